@@ -44,8 +44,21 @@ The records of a full-size workload (`steady`, seed 4101) were replayed into one
 The second run had a profiler on.
 
 **The heap's soft limit was first set too low.** We guessed 1,200 MiB from the ledger's own size. Two full-size labs on 32 cores then had up to 1,064 and 1,022 MiB in use after a major collection, and a controller took 2.1 to 2.25 GiB.
-Neither finished loading in the time allowed: they had 65,000 and 107,000 tenants after about four minutes, where 0.2.0 loads all in three. Their host was overloaded, and the cores waited for it for 3,182 and 1,660 s. Whether the collector
-had a share in that is not known. The limit is now 2 GiB, which has not run at full size, and with which a controller will take more than the 2 GiB that were the aim.
+Neither finished loading in the time allowed: they had 65,000 and 107,000 tenants after about four minutes, where 0.2.0 loads all in three. Their host was overloaded, and the cores waited for it for 3,182 and 1,660 s. The limit is now 2 GiB.
+
+To see whether this change was to blame, the whole load was replayed three times side by side, with checkpoints, 500 MiB of other objects, and ten looks at each tenant before it existed.
+
+| CPU, s | applying | the collector |
+|---|---|---|
+| Before this change, with a soft limit of 4 GiB | 74.7 | 12.8 |
+| Now, at 2 GiB | 66.0 | 12.1 |
+| Now, at 1,200 MiB | 67.1 | 18.7 |
+
+So the ledger is no slower. The cache doesn't remember that a tenant is absent, and those ten looks cost 33 µs. The replay allocates much less than a controller does, so it can't clear the tighter limit.
+An agent's translation of a tenant has not changed (148 µs, now 142), and the built-in switch takes 7.4 µs for an entry where it took 5.7, in one run each.
+
+A full-size `release` on a quiet host, at `5b7f6206` with 2 GiB, then loaded in 181 s, which is as before. A killed leader voted again after 5.9 s, and a controller took 3,078 MiB. At the end of loading 1.1 to 1.4 GiB were in use, and 0.5 after a restart.
+The ledger with a full cache takes under 0.4 GiB, and what holds the rest has not been found. A start from an empty disk has not been timed at full size.
 
 **Tests.** `StoredIndexTest` starts from a store whose policies can't be read. `StoredSumsTest` restarts at random. The store of the simulation and of the cores' tests has room for 4 kB of tenants, so they are dropped and read all the time.
 The simulation compares replicas' stores by a checksum, which now leaves out the two kinds of keys that hold sums: replicas lay those out differently. It compares their values instead, and every 16 records checks all stored sums against a full recount. `sums-deleted-too-early` is planted.
