@@ -24,3 +24,6 @@ Reading the code gave three causes. The slow commits were not traced, and the th
 - A caller's drain waited for any earlier drain of the tenant, which doubles the time. It now runs beside that one, and shares its questions.
 - A round that took 250 ms counted as late, which adds a whole grace period, even if only the cap on questions had delayed it. Such a wait no longer counts.
 - A tenant on 2,000 links needed four beats for each round. Questions that were not asked in quiet times can now be made up, at twice the rate and for 10,000 at most. The lasting rate is as before.
+
+[With 2,400 switches and 30 commits a second](one-thread-for-an-agent.md#the-whole-fabric-and-frames-in-place-of-grpc), the slowest of 12 commits that waited for collection took 732 and 784 ms before, and 542 and 526 ms after.
+Unasked, the p99 was 13.6 to 13.7 s in all four runs. They had no faults, so they say nothing of a release day.
