@@ -26,3 +26,8 @@ The sum is now 1,709, and the latest catch is at seed 120. The job took 49 minut
 
 - For the cache, the first trial corrupted a rule on every switch under traffic, and caught 0 of 100. The timeline of seed 941 showed what it takes: a *transit* switch with no slice at all, since an edge's repair changes the stamp and waits for that reason.
 - The removal seemed to belong to the dead switch's trial as it was, which caught 0 of 100: it always said that the switch was off. Only a storm's retirement had ever left that out.
+
+## Routes that change all at once
+
+On `9dda0d82` that planted bug escaped its 100 seeds, and one of 600 caught it. Its limit was left alone. Every trial of the underlay now also drains four links in turn, while all switches but the link's ends are frozen.
+Seed 1 then catches it, but only 2 of 300 do, where we had expected most of the 60 that play this trial. Why is not known, so it can escape again. `range-is-no-part-of-an-identity` is now as rare: its first catch is seed 992.

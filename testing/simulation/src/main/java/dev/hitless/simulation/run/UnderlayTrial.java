@@ -72,6 +72,7 @@ record UnderlayTrial(
         runUntil(() -> allPaths().allMatch(Optional::isPresent), 20 * SECOND),
         "some switch has no way to another after the storm");
     engine().runFor(5 * SECOND);
+    drainLinksWhoseEndsHearFirst();
     switch (dice().between(0, 3)) {
       case 0 -> cutALink();
       case 1 -> flapALink();
@@ -89,14 +90,37 @@ record UnderlayTrial(
       administrator.insistOn(next.build());
       cluster.sites().forEach(site -> site.frozen().lastFor(dice().between(0, 150) * MILLISECOND));
       engine().after(dice().between(0, 200) * MILLISECOND, this::restartSomething);
-      long untilMicros = engine().nowMicros() + 1_500 * MILLISECOND;
-      while (engine().nowMicros() < untilMicros) {
-        require(allPaths().allMatch(Optional::isPresent), "a frame was lost in a drain");
-        engine().runFor(15 * MILLISECOND);
-      }
-      settling.await("after a drain");
+      requireNoLossFor(1_500 * MILLISECOND);
     }
     administrator.putWholeFabric();
+  }
+
+  /**
+   * An end that turns frames away from its link sends them to switches that still send them back.
+   */
+  private void drainLinksWhoseEndsHearFirst() {
+    for (int turn = 0; turn < 4; turn++) {
+      FabricSpec.Builder next = FabricSpecs.write(cabling()).toBuilder();
+      var link = dice().oneOf(next.getLinksBuilderList()).setDraining(true);
+      var ends =
+          Stream.of(link.getA(), link.getB()).map(end -> FabricSpecs.port(end).switchId()).toList();
+      cluster.sites().stream()
+          .filter(site -> !ends.contains(site.id()))
+          .forEach(site -> site.frozen().lastFor(300 * MILLISECOND));
+      administrator.insistOn(next.build());
+      requireNoLossFor(400 * MILLISECOND);
+    }
+    administrator.putWholeFabric();
+    requireNoLossFor(SECOND);
+  }
+
+  private void requireNoLossFor(long micros) {
+    long untilMicros = engine().nowMicros() + micros;
+    while (engine().nowMicros() < untilMicros) {
+      require(allPaths().allMatch(Optional::isPresent), "a frame was lost in a drain");
+      engine().runFor(15 * MILLISECOND);
+    }
+    settling.await("after a drain");
   }
 
   private void restartSomething() {
