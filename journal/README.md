@@ -321,6 +321,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [Eleven promises that no run had checked, and four scripts that had stopped working](runs/promises-never-checked.md)
 - [The promises, and what holds them](runs/promises.md)
 - [The release day after the fixes of 0.3.0](runs/release-after-the-fixes-of-0.3.0.md)
+- [The release day of 0.3.0, against 0.2.0](runs/release-day-of-0.3.0.md)
 - [The promises, one by one](runs/verdicts.md)
 
 ## Testing
