@@ -30,11 +30,6 @@ def main() -> int:
         "--to", dest="new", type=Path, metavar="DIR", help="the one to test; by default this one"
     )
     parser.add_argument("--commits", type=int, default=10, help="the least in each step")
-    parser.add_argument(
-        "--no-pinning",
-        action="store_true",
-        help="let the hosts need ARP while Open vSwitch restarts, which shows the known issue K36",
-    )
     options = parser.parse_args()
     if not options.new:
         run(str(CHECKOUT / "hitless"), "--version")
@@ -46,7 +41,7 @@ def main() -> int:
     print(f"The logs are in {folder}, and are kept if the run fails.", flush=True)
     with ExitStack() as cleanup:
         scenario = Scenario(folder, (options.old or new).resolve(), new, options.commits, cleanup)
-        record = scenario.run(pins_neighbours=not options.no_pinning)
+        record = scenario.run()
     print(verdict.table(record))
     faults = verdict.faults(record)
     for fault in faults:

@@ -5,7 +5,6 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
-from functools import partial
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
 from typing import NamedTuple
@@ -43,7 +42,7 @@ class Scenario:
         # That needs format level 6, which an upgrade reaches only near its end.
         self._serves_hosts = old == new
 
-    def run(self, pins_neighbours: bool) -> Record:
+    def run(self) -> Record:
         self._set_up()
         self._step("traffic starts", self._start_traffic, committing=False, refills_cache=True)
         # Agents before this release crash Open vSwitch when they commit, so they go first.
@@ -52,8 +51,7 @@ class Scenario:
         self._step("leader killed", self._kill_leader)
         self._step("controllers upgraded", self._upgrade_controllers)
         # With no daemon to ask, the kernel drops the first packets of a new version.
-        restart = partial(self._restart, pins_neighbours)
-        self._step("Open vSwitch restarted", restart, committing=False, refills_cache=True)
+        self._step("Open vSwitch restarted", self._restart, committing=False, refills_cache=True)
         self._step("commits again", lambda: None)
         return Record(self._steps, self._guest.call("stop_traffic"), self._guest.call("aborts"))
 
@@ -129,7 +127,7 @@ class Scenario:
         if self._old != self._new:
             self._cluster.command("cluster", "raise-level")
 
-    def _restart(self, pins_neighbours: bool) -> None:
-        self._guest.call("restart_open_vswitch", str(self._new), pins_neighbours)
+    def _restart(self) -> None:
+        self._guest.call("restart_open_vswitch", str(self._new))
         self._cluster.await_switches()
         time.sleep(1)

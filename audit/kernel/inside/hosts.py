@@ -17,6 +17,7 @@ class Host:
         self.leaf = leaf
         self._set_up_by = (0, 0)
         self.address = plan.address(leaf)
+        self._neighbour = plan.address(1 - leaf)
         self.cable = f"{tenant.name}-{1 + leaf}"
         self._namespace = f"/run/netns/{self.cable}"
         run("ip", "netns", "add", self.cable)
@@ -29,8 +30,9 @@ class Host:
         run(*self.command("sh", "-ec", "\n".join(script)))
 
     def set_up_by_hand(self) -> None:
+        """For an attachment without addresses, which gets neither DHCP nor ARP."""
         run(*self.command("ip", "address", "add", f"{self.address}/24", "dev", self._device))
-        self.pin_neighbour(True)
+        run(*self.command("ip", "neighbour", "add", self._neighbour, "lladdr", GATEWAY_MAC, "dev", self._device))
 
     def set_up_by_dhcp(self) -> None:
         script = Path("/run/on-lease")
@@ -39,9 +41,14 @@ class Host:
         run(*self.command("busybox", "udhcpc", "-fqn", "-t", "20", "-i", self._device, "-s", str(script)))
         self._set_up_by = self.packets()
 
-    def pin_neighbour(self, pinned: bool) -> None:
-        words = f"neighbour replace {plan.address(1 - self.leaf)} lladdr {GATEWAY_MAC} dev {self._device}"
-        run(*self.command("ip", *words.split(), "nud", "permanent" if pinned else "stale"))
+    def expire_neighbour(self) -> None:
+        """The first host forgets its entry, and so asks everybody. The second asks whom it knows."""
+        entry = [self._neighbour, "dev", self._device]
+        words = ["delete", *entry] if self.leaf == 0 else ["change", *entry, "nud", "probe"]
+        run(*self.command("ip", "neighbour", *words))
+
+    def has_been_answered(self) -> bool:
+        return f"{GATEWAY_MAC} REACHABLE" in run(*self.command("ip", "neighbour", "show", self._neighbour))
 
     def command(self, *words: str) -> list[str]:
         return ["nsenter", f"--net={self._namespace}", *words]

@@ -2,18 +2,24 @@
 
 import os
 import re
+import signal
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 
 from .. import plan
 from ..plan import Json
-from ..processes import PATIENCE_S, run
+from ..processes import PATIENCE_S, run, wait_until
 from .hosts import Host
 from .traffic import Traffic
 from .wiring import agents, wire
 
 OVS_CTL = "/usr/share/openvswitch/scripts/ovs-ctl"
 DAEMONS = ("ovsdb-server", "ovs-vswitchd")
+
+
+def _has_bridges() -> bool:
+    return all(Path(f"/run/openvswitch/{name}.mgmt").exists() for name in plan.SWITCHES)
 
 
 class Machine:
@@ -34,22 +40,32 @@ class Machine:
     def exit_code_of_first_agents(self) -> int | None:
         return self._agents[0].poll()
 
-    def restart_open_vswitch(self, build: str, pins_neighbours: bool) -> None:
+    def restart_open_vswitch(self, build: str) -> None:
         pid_files = [Path(f"/run/openvswitch/{name}.pid") for name in DAEMONS]
         before = {file.read_text() for file in pid_files}
         ofctl = ["ovs-ofctl", "-O", "OpenFlow14"]
         run(*ofctl, "add-flow", plan.LEAVES[0], "table=20,cookie=0x20,actions=drop")
-        # Nothing answers ARP meanwhile, for longer here than Linux bears. See docs/known-issues.md.
-        pinned = self._using_arp if pins_neighbours else []
-        for host in pinned:
-            host.pin_neighbour(True)
-        print(run(f"{build}/packaging/bin/hitless-restart-ovs", "--timeout", str(PATIENCE_S // 2)))
-        for host in pinned:
-            host.pin_neighbour(False)
+        command = [f"{build}/packaging/bin/hitless-restart-ovs", "--timeout", str(PATIENCE_S // 2)]
+        restart = subprocess.Popen(command)
+        self._expire_neighbours(restart, "ovs-vswitchd has ended", lambda: not _has_bridges())
+        self._expire_neighbours(restart, "the next one has its bridges", _has_bridges)
+        if restart.wait(PATIENCE_S) != 0:
+            raise RuntimeError(f"the restart exited with {restart.returncode}")
         if before & {file.read_text() for file in pid_files}:
             raise RuntimeError("a daemon of Open vSwitch has not been restarted")
         if "cookie=0x20" not in run(*ofctl, "dump-flows", plan.LEAVES[0], "table=20"):
             raise RuntimeError("the restart has lost another program's flow")
+
+    def _expire_neighbours(self, restart: subprocess.Popen[bytes], moment: str, has_come: Callable[[], bool]) -> None:
+        """The restart stands still until each host has its answer, which so can't be the next daemon's."""
+        wait_until(moment, lambda: has_come() or restart.poll() is not None)
+        restart.send_signal(signal.SIGSTOP)
+        if _has_bridges() and "flow-restore-wait" not in run("ovs-vsctl", "get", "Open_vSwitch", ".", "other_config"):
+            raise RuntimeError(f"the restart was not stopped when {moment}")
+        for host in self._using_arp:
+            host.expire_neighbour()
+            wait_until(f"{host.cable} has an answer to ARP, when {moment}", host.has_been_answered)
+        restart.send_signal(signal.SIGCONT)
 
     def start_traffic(self, by_dhcp: bool) -> None:
         for host in (host for own in self._hosts.values() for host in own):

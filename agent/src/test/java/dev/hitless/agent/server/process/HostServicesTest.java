@@ -10,7 +10,6 @@ import static org.awaitility.Awaitility.await;
 
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.server.process.FakeController.Peer;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.Bits;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.frame.Arp;
@@ -31,6 +30,7 @@ import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.api.PortStatus;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -217,12 +217,32 @@ class HostServicesTest {
   }
 
   @Test
-  void arpIsAnsweredByTheDatapathAloneAndSoThroughARestart() throws IOException {
-    String trace =
-        ovs.appctl(
-            "ofproto/trace", "br0", "in_port=1,arp,arp_op=1,arp_spa=10.0.0.1,arp_tpa=10.0.0.2");
+  void duringARestartRequestsAreAnsweredAsTheTablesWould() throws IOException {
+    awaitPortTwo(PortStatus.State.UP);
+    ovs.vsctl("del-port", "two");
+    site.own(Wire.plug(ovs, folder, "two", 9));
+    awaitPortTwo(PortStatus.State.MOVED);
+    commit(2, SLICE);
+    var standIn = new NeighbourStandIn(folder);
+    byte[] untagged = Arp.request(0, MAC, address(1), address(2));
+    byte[] tagged = Arp.request(20, MAC, address(200), address(1));
 
-    KnownBug.shows("K36", "slow path because", () -> assertThat(trace).doesNotContain("slow path"));
+    assertThat(standIn.answer(1, untagged)).isEqualTo(replyTo(untagged));
+    assertThat(standIn.answer(9, tagged)).isEqualTo(replyTo(tagged));
+
+    assertThat(standIn.answer(2, tagged)).isEmpty();
+    assertThat(standIn.answer(9, Arrays.copyOf(tagged, 40))).isEmpty();
+    assertThat(standIn.answer(9, replyTo(tagged))).isEmpty();
+    assertThat(standIn.answer(9, Arp.request(20, MAC, 0, address(9)))).isEmpty();
+    assertThat(standIn.answer(9, Arp.request(20, MAC, address(1), address(9)))).isEmpty();
+    assertThat(standIn.answer(9, Arp.request(20, MAC, address(2), address(200)))).isEmpty();
+    assertThat(standIn.answer(9, Arp.request(0, MAC, address(2), address(9)))).isEmpty();
+  }
+
+  private static byte[] replyTo(byte[] request) {
+    byte[] frame = request.clone();
+    Arp.reply(frame, PipelineLayout.GATEWAY_ADDRESS);
+    return frame;
   }
 
   private void awaitPortTwo(PortStatus.State state) {
