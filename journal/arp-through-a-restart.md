@@ -25,3 +25,5 @@ The guest no longer pins anything. It stops the restart script twice, when the o
 So the test meets an expiring entry however fast the machine is, and the answer can't be the next daemon's.
 
 The test of the known bug demanded that the datapath answer alone, which no datapath can. It is replaced by the above, and by one that compares the script's answers with the tables of a real agent, also on a port that has changed its number.
+
+The guest's first run with this passed, at a load average of over 100: its restart took 61 s, and none of 41,355 packets was lost. In the trial with flows of our own, where no request reached the script, no host was answered.
