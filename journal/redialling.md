@@ -29,3 +29,9 @@ The [full lab](runs/many-machines.md), seed 7301, one run each. The second had s
 | `1288a5e` | 37 | **186** | 611 | 32 to 41%; 26% |
 
 The price is that an agent finds a controller that has come back up to 0.6 s later. `RedialerTest` holds both paces.
+
+## A starved agent
+
+In the [guest](kernel-guest.md), a process with 0.4 emulated cores began twelve handshakes at once on one thread. They outlasted TLS's 10 s together, its open streams fell silent behind them, and all began again, for minutes.
+gRPC builds its own `SslHandler`, so that time-out can't be set, and a longer one would not have kept the open streams alive. `HandshakeQueue` lets each thread have one handshake under way for each controller.
+The next may also begin after twenty of the thread's own turns of 50 ms, which is a second if the controller hangs, and as long as it takes if the thread is starved.

@@ -1,5 +1,6 @@
 package dev.hitless.client;
 
+import dev.hitless.wire.api.UpgradeLease;
 import com.google.protobuf.MessageLite;
 import dev.hitless.wire.api.AddControllerRequest;
 import dev.hitless.wire.api.BackUpRequest;
@@ -40,7 +41,7 @@ enum RetrySafety {
     return switch (request) {
       case CommitRequest commit when commit.getValidateOnly() -> NONE;
       case CommitRequest commit -> commit.getRequestId().isEmpty() ? UNREPEATABLE : REPEATABLE;
-      case CancelCommitRequest _, RaiseLevelRequest _ -> REPEATABLE;
+      case CancelCommitRequest _, RaiseLevelRequest _, UpgradeLease _ -> REPEATABLE;
       case ForceStartRequest start when start.getAcceptRisk() -> UNREPEATABLE;
       case FinishRestoreRequest restore when restore.getConfirm() -> BY_REQUEST_ID;
       case QueueRequest _ when isCancellation(method) -> BY_REQUEST_ID;

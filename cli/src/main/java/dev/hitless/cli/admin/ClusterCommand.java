@@ -1,5 +1,7 @@
 package dev.hitless.cli.admin;
 
+import dev.hitless.wire.api.UpgradeLease;
+import java.security.SecureRandom;
 import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.session.AdminCommand;
@@ -109,7 +111,7 @@ public final class ClusterCommand extends AdminCommand {
       description = {
         "Restart the controllers in turn and then the agents, on the release that you have installed.",
         "It goes on only while the whole cluster is well, and otherwise exits with 6. Run again, it"
-            + " does what is left. Run only one at a time."
+            + " does what is left. A second one at the same time is refused."
       })
   void upgrade(@Mixin UpgradeOptions options) throws InterruptedException {
     if (options.controllerCommand.isBlank() && options.agentCommand.isBlank()) {
@@ -119,8 +121,14 @@ public final class ClusterCommand extends AdminCommand {
     if (options.maxBatch < 1) {
       throw new CommandFailure(Exit.USAGE, "error: --batch must be at least 1");
     }
-    var outside = new UpgradeSession(session(), err(), Duration.ofMillis(options.timeoutMs));
-    report(RollingUpgrade.run(options, outside, outside.snapshot(true)).cluster());
+    var outside = new UpgradeSession(session(), err(), Duration.ofMillis(options.timeoutMs), new SecureRandom().nextLong(1, Long.MAX_VALUE));
+    var onInterrupt = new Thread(() -> outside.lease(UpgradeLease.newBuilder().setKeepDue(true)));
+    Runtime.getRuntime().addShutdownHook(onInterrupt);
+    try {
+      report(RollingUpgrade.run(options, outside, outside.snapshot(true)).cluster());
+    } finally {
+      Runtime.getRuntime().removeShutdownHook(onInterrupt);
+    }
   }
 
   @Command(description = "Add a controller that was started with --join.")

@@ -1,5 +1,8 @@
 package dev.hitless.cli.admin;
 
+import java.time.Duration;
+import dev.hitless.wire.api.UpgradeLease;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
 import dev.hitless.cli.admin.ClusterSnapshot.Node;
@@ -35,6 +38,9 @@ final class RollingUpgrade {
     /** Empty if no controller answers. */
     Optional<ClusterSnapshot> look(boolean withSwitches);
 
+    /** Returns the start ids that were last left as due. Throws if another run has the lease. */
+    List<Integer> lease(UpgradeLease.Builder wanted);
+
     /** Returns what went wrong. */
     List<String> run(String command, List<String> names);
 
@@ -60,7 +66,7 @@ final class RollingUpgrade {
       due =
           in.apply(start).stream()
               .filter(node -> !command.isBlank() && !node.release().isEmpty())
-              .filter(node -> options.all || !node.release().equals(options.release))
+              .filter(RollingUpgrade.this::isDue)
               .map(Node::name)
               .toList();
     }
@@ -91,6 +97,7 @@ final class RollingUpgrade {
   private final UpgradeOptions options;
   private final Outside outside;
   private final ClusterSnapshot start;
+  private final Set<Integer> leftEarlier;
   private final Group controllers;
   private final Group agents;
 
@@ -101,6 +108,8 @@ final class RollingUpgrade {
     this.options = options;
     this.outside = outside;
     this.start = start;
+    var asking = UpgradeLease.newBuilder().setKeepDue(true);
+    leftEarlier = options.resume ? Set.copyOf(outside.lease(asking)) : Set.of();
     controllers = new Group(ClusterSnapshot::controllers, options.controllerCommand);
     agents = new Group(ClusterSnapshot::agents, options.agentCommand);
   }
@@ -122,6 +131,34 @@ final class RollingUpgrade {
     if (options.dryRun) {
       return start;
     }
+    leaseFor(stepMs());
+    try {
+      return restartAll();
+    } finally {
+      leaseFor(0);
+    }
+  }
+
+  private boolean isDue(Node node) {
+    return !node.release().equals(options.release)
+        || (options.resume ? leftEarlier.contains(node.startId()) : options.all);
+  }
+
+  /** A step is a command and a return, each of which may take the time-out. */
+  private int stepMs() {
+    return (int) Math.min(2L * options.timeoutMs, Duration.ofHours(1).toMillis());
+  }
+
+  /** A node that restarts gets another start id, so this list never names one that is done. */
+  private void leaseFor(int ms) {
+    var lease = UpgradeLease.newBuilder().setForMs(ms);
+    for (Group group : List.of(controllers, agents)) {
+      group.due.forEach(name -> lease.addDueStartIds(requireNonNull(group.atStart.get(name)).startId()));
+    }
+    outside.lease(lease);
+  }
+
+  private ClusterSnapshot restartAll() throws InterruptedException {
     ClusterSnapshot now = awaitWell();
     for (String name : controllers.due) {
       now = restart(controllers, List.of(name), "Controllers");
@@ -147,6 +184,9 @@ final class RollingUpgrade {
           "no agent answers for %s. Mend that, or give --skip-unreachable"
               .formatted(Phrases.some(down)));
     }
+    if (options.resume && leftEarlier.isEmpty()) {
+      reasons.add("the controllers remember no upgrade to resume. Give --all without --resume");
+    }
     List<String> voters =
         cluster.getControllersList().stream()
             .filter(ControllerStatus::getVoter)
@@ -167,6 +207,7 @@ final class RollingUpgrade {
   private ClusterSnapshot restart(Group group, List<String> names, String heading)
       throws InterruptedException {
     long beganMs = outside.nowMs();
+    leaseFor(stepMs());
     group.restarted.addAll(names);
     outside.say(
         "%s, %d of %d: restarting %s"

@@ -29,6 +29,9 @@ final class UpgradeOptions {
       description = "Also restart those that run it already, as for new settings or a new Java.")
   boolean all;
 
+  @Option(names = "--resume", description = "Also restart those that a stopped --all has left.")
+  boolean resume;
+
   @Option(
       names = "--batch",
       paramLabel = "N",

@@ -1,5 +1,9 @@
 package dev.hitless.cli.admin;
 
+import dev.hitless.wire.api.UpgradeLease;
+import dev.hitless.wire.api.Problem;
+import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.client.CallFailure;
 import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.wire.api.SwitchStatus;
@@ -10,8 +14,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletionException;
 
 /** Connects a {@link RollingUpgrade} to a real cluster, shell and terminal. */
-record UpgradeSession(ClusterSession session, PrintWriter progress, Duration commandTimeout)
+record UpgradeSession(ClusterSession session, PrintWriter progress, Duration commandTimeout, long runId)
     implements RollingUpgrade.Outside {
+  private static final int LEASE_ATTEMPTS = 2;
+
   /** The controllers are asked about last, since a restart must act on fresh news of them. */
   ClusterSnapshot snapshot(boolean withSwitches) {
     List<SwitchStatus> switches = withSwitches ? session.switches().getSwitchesList() : List.of();
@@ -25,6 +31,23 @@ record UpgradeSession(ClusterSession session, PrintWriter progress, Duration com
     } catch (CompletionException _) {
       return Optional.empty();
     }
+  }
+
+  /** An older controller knows no lease. Each step still waits until the cluster is well. */
+  @Override
+  public List<Integer> lease(UpgradeLease.Builder wanted) {
+    UpgradeLease own = wanted.setRunId(runId).build();
+    for (int attempt = 0; attempt < LEASE_ATTEMPTS; attempt++) {
+      try {
+        return session.call(OperatorGrpc.getLeaseUpgradeMethod(), own).getDueStartIdsList();
+      } catch (CompletionException e) {
+        if (!(e.getCause() instanceof CallFailure failure)
+            || failure.problem().getReason() != Problem.Reason.UNKNOWN) {
+          throw e;
+        }
+      }
+    }
+    return List.of();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.hitless.cli.admin;
 
+import dev.hitless.wire.api.UpgradeLease;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,6 +32,7 @@ class RollingUpgradeTest implements RollingUpgrade.Outside {
 
   private String failingCommand = "";
   private String lastSaid = "";
+  private UpgradeLease lease = UpgradeLease.getDefaultInstance();
   private long nowMs;
 
   RollingUpgradeTest() {
@@ -74,6 +76,30 @@ class RollingUpgradeTest implements RollingUpgrade.Outside {
     options.all = true;
     upgrade();
     assertThat(batches).hasSize(7);
+  }
+
+  @Test
+  void aRestartOfAllThatWasStoppedIsResumed() throws InterruptedException {
+    upgrade();
+    batches.clear();
+    options.all = true;
+    failingCommand = "s4";
+    assertStops(Exit.PARTLY_DONE, "s4 failed", "c2", "c3", "c1", "s1", "s2 s3");
+    assertThat(lease.getForMs()).isZero();
+
+    batches.clear();
+    failingCommand = "";
+    options.resume = true;
+    upgrade();
+
+    assertThat(batches).containsExactly("s4", "s5 s6", "s7 s8");
+  }
+
+  @Test
+  void whatTheControllersHaveForgottenIsNotResumed() {
+    options.resume = true;
+
+    assertStops(Exit.REFUSED, "no upgrade to resume");
   }
 
   @Test
@@ -159,6 +185,7 @@ class RollingUpgradeTest implements RollingUpgrade.Outside {
   @Override
   public List<String> run(String command, List<String> names) {
     assertThat(later).as("restarts that are still under way").isEmpty();
+    assertThat(lease.getForMs()).isPositive();
     if (names.contains(failingCommand)) {
       return List.of(failingCommand + " failed");
     }
@@ -206,6 +233,13 @@ class RollingUpgradeTest implements RollingUpgrade.Outside {
     return Optional.of(
         new ClusterSnapshot(
             cluster.build(), withSwitches ? switches.build().getSwitchesList() : List.of()));
+  }
+
+  @Override
+  public List<Integer> lease(UpgradeLease.Builder wanted) {
+    List<Integer> due = lease.getDueStartIdsList();
+    lease = (wanted.getKeepDue() ? wanted.addAllDueStartIds(due) : wanted).build();
+    return due;
   }
 
   @Override

@@ -42,6 +42,17 @@ class DecliningSwitchTest extends ThreeSwitches {
   }
 
   @Test
+  void aSwitchThatDeclinesEverySurveyRaisesOneAlarm() {
+    bench.disconnect(CORE);
+    bench.agent(CORE).declinesSurveys = true;
+    bench.connect(CORE);
+
+    bench.run(30_000);
+
+    assertThat(bench.alarms).singleElement().asString().contains("switch core refuses its links");
+  }
+
+  @Test
   void aSwitchThatDeclinesTheUndoTooStopsNoOtherCommit() {
     bench.agent(CORE).declinesWrites = true;
     CallId declined = submitPatiently();

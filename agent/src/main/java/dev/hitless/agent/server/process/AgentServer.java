@@ -1,5 +1,6 @@
 package dev.hitless.agent.server.process;
 
+import dev.hitless.agent.server.stream.HandshakeQueue;
 import com.google.common.base.Suppliers;
 import dev.hitless.agent.server.disk.WriteLog;
 import dev.hitless.agent.server.metrics.Sample;
@@ -59,11 +60,13 @@ final class AgentServer implements AutoCloseable {
         Executors.newFixedThreadPool(
             Math.min(MAX_DISK_THREADS, assignments.size()), new DefaultThreadFactory("disk", true));
     var redialer = new ReconnectPacer(loops, assignments.size());
+    var handshakes = new ConcurrentHashMap<EventLoop, HandshakeQueue>();
     facilities =
         new SharedResources(
             disk,
             workers,
             redialer,
+            loop -> handshakes.computeIfAbsent(loop, HandshakeQueue::new),
             new HostResolver(InetAddress::getAllByName),
             new ConnectWait(),
             witness,

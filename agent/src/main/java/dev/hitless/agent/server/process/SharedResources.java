@@ -1,5 +1,8 @@
 package dev.hitless.agent.server.process;
 
+import java.util.function.Function;
+import io.netty.channel.EventLoop;
+import dev.hitless.agent.server.stream.HandshakeQueue;
 import dev.hitless.agent.server.disk.WriteLog;
 import dev.hitless.agent.server.stream.ConnectWait;
 import dev.hitless.agent.server.stream.HostResolver;
@@ -22,6 +25,7 @@ record SharedResources(
     Executor disk,
     Executor workers,
     ReconnectPacer redialer,
+    Function<EventLoop, HandshakeQueue> handshakes,
     HostResolver names,
     ConnectWait connectWait,
     WriteLog witness,

@@ -114,6 +114,7 @@ final class SwitchSession {
             assignment.trust(),
             loop,
             facilities.redialer(),
+            facilities.handshakes().apply(loop),
             facilities.names(),
             assignment.revoked(),
             facilities.disk());

@@ -22,6 +22,7 @@ public record ConnectionContext(
     X509TrustManager trust,
     EventLoop loop,
     ReconnectPacer redialer,
+    HandshakeQueue handshakes,
     HostResolver names,
     RevokedFolder revoked,
     Executor disk) {

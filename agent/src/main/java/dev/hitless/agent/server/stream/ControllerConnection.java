@@ -131,7 +131,18 @@ final class ControllerConnection implements ControllerStream.Listener {
 
   void dial() {
     queued = true;
-    dialer.names().find(address.host()).whenCompleteAsync(this::dialAt, dialer.loop());
+    dialer.names().find(address.host()).whenCompleteAsync(this::dialInTurn, dialer.loop());
+  }
+
+  private void dialInTurn(List<InetAddress> hosts, @Nullable Throwable notFound) {
+    dialer
+        .handshakes()
+        .enter(
+            address,
+            () -> {
+              dialAt(hosts, notFound);
+              return dialing == null ? CompletableFuture.completedFuture(null) : dialing.decided();
+            });
   }
 
   private void dialAt(List<InetAddress> hosts, @Nullable Throwable notFound) {

@@ -54,6 +54,7 @@ final class ControllerStream {
   private final ControllerStream carrier;
 
   private final OrderPieces pieces = new OrderPieces();
+  private final CompletableFuture<Void> decided = new CompletableFuture<>();
   private String controller = "";
   private final ClientCall<Reports, Orders> grpc;
   private long heardNanos = System.nanoTime();
@@ -111,6 +112,11 @@ final class ControllerStream {
 
   private SSLSession session() {
     return Objects.requireNonNull(grpc.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
+  }
+
+  /** Completes when the stream is ready, or has ended. */
+  CompletableFuture<Void> decided() {
+    return decided;
   }
 
   ManagedChannel channel() {
@@ -189,6 +195,7 @@ final class ControllerStream {
     public void onReady() {
       if (!ready && !ended) {
         ready = true;
+        decided.complete(null);
         controller = relayedTo.orElseGet(ControllerStream.this::certifiedName);
         heardNanos = System.nanoTime();
         listener.onReady(ControllerStream.this);
@@ -229,6 +236,7 @@ final class ControllerStream {
     @Override
     public void onClose(Status status, Metadata trailers) {
       ended = true;
+      decided.complete(null);
       listener.onEnded(ControllerStream.this, status);
     }
   }

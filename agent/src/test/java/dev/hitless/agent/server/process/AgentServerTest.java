@@ -1,5 +1,6 @@
 package dev.hitless.agent.server.process;
 
+import dev.hitless.agent.server.stream.HandshakeQueue;
 import static dev.hitless.agent.Examples.forwarding;
 import static dev.hitless.agent.Examples.settled;
 import static dev.hitless.agent.Examples.survey;
@@ -250,6 +251,7 @@ class AgentServerTest {
                 site.trust(),
                 loops.next(),
                 new ReconnectPacer(loops, 1),
+                new HandshakeQueue(loops.next()),
                 new HostResolver(InetAddress::getAllByName),
                 new RevokedFolder(folder),
                 Runnable::run),
@@ -327,6 +329,7 @@ class AgentServerTest {
                 site.trust(),
                 loops.next(),
                 new ReconnectPacer(loops, 1),
+                new HandshakeQueue(loops.next()),
                 new HostResolver(resolver),
                 new RevokedFolder(folder),
                 Runnable::run),

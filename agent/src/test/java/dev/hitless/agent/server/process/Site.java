@@ -1,5 +1,6 @@
 package dev.hitless.agent.server.process;
 
+import dev.hitless.agent.server.stream.HandshakeQueue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.Examples;
@@ -87,6 +88,7 @@ final class Site implements AutoCloseable {
             own(Executors.newCachedThreadPool()),
             linkLoops,
             new ReconnectPacer(linkLoops, 1),
+            HandshakeQueue::new,
             new HostResolver(InetAddress::getAllByName),
             new ConnectWait(),
             witness,

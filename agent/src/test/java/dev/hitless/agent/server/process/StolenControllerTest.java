@@ -1,5 +1,6 @@
 package dev.hitless.agent.server.process;
 
+import dev.hitless.agent.server.stream.HandshakeQueue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -460,6 +461,7 @@ class StolenControllerTest {
                 site.trust(),
                 loops.next(),
                 new ReconnectPacer(loops, 100),
+                new HandshakeQueue(loops.next()),
                 new HostResolver(InetAddress::getAllByName),
                 disk(),
                 Runnable::run),

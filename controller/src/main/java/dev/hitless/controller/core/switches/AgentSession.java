@@ -44,6 +44,9 @@ final class AgentSession {
   Epoch surveyedEpoch = Epoch.NONE;
   long surveyedRevision;
 
+  /** In a row. */
+  int declinedSurveys;
+
   /** If so, its links may no longer be as its hello says. */
   boolean everSurveyed;
 

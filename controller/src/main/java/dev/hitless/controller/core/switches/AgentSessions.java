@@ -92,7 +92,7 @@ public final class AgentSessions {
     restoreDrains =
         new LinkDrains(
             replica, out, this, id -> Optional.ofNullable(lines.get(id)).filter(line -> line.open));
-    surveys = new SurveyScheduler(replica, this::send, onFindings);
+    surveys = new SurveyScheduler(replica, out, this::send, onFindings);
   }
 
   public SwitchState stateOf(SwitchId switchId) {

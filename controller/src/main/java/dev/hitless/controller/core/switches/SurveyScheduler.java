@@ -1,5 +1,7 @@
 package dev.hitless.controller.core.switches;
 
+import dev.hitless.controller.core.event.Effect;
+import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Ownership;
@@ -37,6 +39,10 @@ public final class SurveyScheduler {
   /** A switch that declines a survey is set up wrongly, and will be until somebody fixes it. */
   private static final int DECLINED_RETRY_MS = 1_000;
 
+  /** One or two may meet a table that the agent is just mending. */
+  private static final int DECLINES_BEFORE_ALARM = 3;
+
+  private static final int DECLINES_BETWEEN_ALARMS = 600;
   private static final long ROUTINE_EVERY_MS = 60_000;
 
   /** After a new epoch all fall due together. This spreads 2,400 of them over 24 s. */
@@ -50,6 +56,7 @@ public final class SurveyScheduler {
   }
 
   private final LedgerReplica replica;
+  private final Outbox out;
   private final Sender sender;
   private final Consumer<Findings> onFindings;
   private final LinkedHashSet<AgentSession> due = new LinkedHashSet<>();
@@ -67,7 +74,8 @@ public final class SurveyScheduler {
   private long nextRetryMs;
   private long lastFlushMs;
 
-  SurveyScheduler(LedgerReplica replica, Sender sender, Consumer<Findings> onFindings) {
+  SurveyScheduler(LedgerReplica replica, Outbox out, Sender sender, Consumer<Findings> onFindings) {
+    this.out = out;
     this.replica = replica;
     this.sender = sender;
     this.onFindings = onFindings;
@@ -204,6 +212,7 @@ public final class SurveyScheduler {
         answer -> {
           if (answer.isPresent()
               && answer.get().getSurveyed().getDigestsCount() == survey.getShardCount()) {
+            line.declinedSurveys = 0;
             onFindings.accept(
                 new Findings(
                     line.switchId,
@@ -211,11 +220,22 @@ public final class SurveyScheduler {
                     answer.get().getSurveyed().getDigestsList(),
                     answer.get().getSurveyed().getRoutesDigest()));
           } else if (answer.isPresent()) {
-            line.surveyedEpoch = Epoch.NONE;
-            declined.add(line);
+            onDeclined(line, answer.get().getDeclined().getDetail());
           } else if (line.open && line.surveyedEpoch.equals(epoch)) {
             repeat(line);
           }
         });
+  }
+
+  private void onDeclined(AgentSession line, String why) {
+    line.surveyedEpoch = Epoch.NONE;
+    declined.add(line);
+    if (++line.declinedSurveys % DECLINES_BETWEEN_ALARMS == DECLINES_BEFORE_ALARM) {
+      out.emit(
+          new Effect.Alarm(
+              ("switch %s refuses its links and table limits (%.200s), so its rules are neither"
+                      + " checked nor refilled. Check its table limits and its agent's log")
+                  .formatted(line.switchId, why)));
+    }
   }
 }

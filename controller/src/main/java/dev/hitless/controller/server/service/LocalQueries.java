@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.service;
 
+import dev.hitless.wire.api.UpgradeLease;
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.core.event.Event;
@@ -52,6 +53,7 @@ public final class LocalQueries extends PeerQueriesGrpc.PeerQueriesImplBase {
   private final RejectedAgents turnedAway;
   private final AdminToken firstAdmin;
   private final Credentials credentials;
+  final UpgradeLeases upgradeLeases = new UpgradeLeases();
   private final AtomicBoolean handedOver = new AtomicBoolean();
 
   public LocalQueries(
@@ -191,6 +193,11 @@ public final class LocalQueries extends PeerQueriesGrpc.PeerQueriesImplBase {
   @Override
   public void listQueue(QueueQuery query, StreamObserver<QueuePage> reply) {
     answer(reply, () -> new LocalQueueListing(desk).list(query));
+  }
+
+  @Override
+  public void leaseUpgrade(UpgradeLease wanted, StreamObserver<UpgradeLease> reply) {
+    answer(reply, () -> upgradeLeases.takeHere(wanted));
   }
 
   @Override

@@ -109,6 +109,10 @@ public final class OperatorApi {
         OperatorGrpc.getRaiseLevelMethod(),
         ADMINISTER,
         (_, request) -> cluster.raiseLevel(request));
+    add(
+        OperatorGrpc.getLeaseUpgradeMethod(),
+        ADMINISTER,
+        (_, lease) -> parts.own().upgradeLeases.takeEverywhere(lease, new PeerQueryClient(parts.peers())));
     addChange(OperatorGrpc.getBackUpMethod(), ADMINISTER, (call, _) -> restoration.backUp(call));
     addChange(OperatorGrpc.getFinishRestoreMethod(), ADMINISTER, restoration::finish);
     endpoints.add(

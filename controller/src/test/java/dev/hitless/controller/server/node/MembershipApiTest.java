@@ -328,6 +328,26 @@ class MembershipApiTest {
   }
 
   @Test
+  void oneUpgradeRunsAtATimeAndTheNextLearnsWhatItLeft() throws Exception {
+    try (var cluster = new TestCluster(folder, "c1", "c2")) {
+      String path = "/v1/cluster/upgrade-lease";
+      String second = "{'runId': 2, 'forMs': 1, 'keepDue': true}";
+      cluster.api(0).send("POST", path, "{'runId': 1, 'forMs': 3600000, 'dueStartIds': [7]}").ok();
+
+      assertThat(cluster.api(1).send("POST", path, second).problem(409, "CONFLICT"))
+          .contains("another upgrade is under way");
+      cluster.api(1).send("POST", path, "{'forMs': 1}").problem(400, "INVALID");
+
+      cluster.api(1).send("POST", path, "{'runId': 1, 'keepDue': true}").ok();
+      assertThat(cluster.api(0).send("POST", path, second).ok().at("/dueStartIds/0").asInt())
+          .isEqualTo(7);
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .untilAsserted(() -> cluster.api(1).send("POST", path, "{'runId': 3}").ok());
+    }
+  }
+
+  @Test
   void formatLevelRisesOnlyWhenAskedAndEveryNodeUnderstandsIt() throws Exception {
     try (var cluster = new TestCluster(folder, MembershipApiTest::foundAtLevelOne, "c1")) {
       Rest api = cluster.api(0);
