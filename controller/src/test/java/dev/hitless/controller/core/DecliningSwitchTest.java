@@ -42,14 +42,14 @@ class DecliningSwitchTest extends ThreeSwitches {
   }
 
   @Test
-  void aSwitchThatDeclinesEverySurveyRaisesOneAlarm() {
+  void aSwitchThatDeclinesEverySurveyRaisesOneAlarmAtEachController() {
     bench.disconnect(CORE);
     bench.agent(CORE).declinesSurveys = true;
     bench.connect(CORE);
 
     bench.run(30_000);
 
-    assertThat(bench.alarms).singleElement().asString().contains("switch core refuses its links");
+    assertThat(bench.alarms).hasSize(3).allMatch(each -> each.startsWith("switch core refuses its links"));
   }
 
   @Test
