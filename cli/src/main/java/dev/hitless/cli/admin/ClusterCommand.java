@@ -121,7 +121,7 @@ public final class ClusterCommand extends AdminCommand {
     if (options.maxBatch < 1) {
       throw new CommandFailure(Exit.USAGE, "error: --batch must be at least 1");
     }
-    var outside = new UpgradeSession(session(), err(), Duration.ofMillis(options.timeoutMs), new SecureRandom().nextLong(1, Long.MAX_VALUE));
+    var outside = new UpgradeSession(session(), err(), Duration.ofMillis(options.timeoutMs), new SecureRandom().nextInt(1, Integer.MAX_VALUE));
     var onInterrupt = new Thread(() -> outside.lease(UpgradeLease.newBuilder().setKeepDue(true)));
     Runtime.getRuntime().addShutdownHook(onInterrupt);
     try {

@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletionException;
 
 /** Connects a {@link RollingUpgrade} to a real cluster, shell and terminal. */
-record UpgradeSession(ClusterSession session, PrintWriter progress, Duration commandTimeout, long runId)
+record UpgradeSession(ClusterSession session, PrintWriter progress, Duration commandTimeout, int runId)
     implements RollingUpgrade.Outside {
   private static final int LEASE_ATTEMPTS = 2;
 

@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 final class UpgradeLeases {
   private static final long LONGEST_MS = TimeUnit.HOURS.toMillis(1);
 
-  private long holder;
+  private int holder;
   private long endNanos = System.nanoTime();
   private List<Integer> due = List.of();
 
