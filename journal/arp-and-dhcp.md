@@ -35,6 +35,7 @@ The meter bounds answers, not work. No datapath can rewrite ARP, so each request
 
 `ovs-save` saves no meters, and restores a bridge's flows in one bundle. `hitless-restart-ovs` therefore puts the meters back first. After a plain `ovs-ctl restart` the whole restore
 fails, and with it other programs' tables. We found no cure: the one meter that no entry names, that of the slow path, is shared by all hosts and by LACP and BFD, and an agent that adds meters races with the restore.
+[A cure was found later](meters-and-saved-flows.md).
 
 A check with real hosts found two holes in our first version. An endpoint of `0.0.0.0/0` includes the source of probes, so they were answered. And a /24 could not find an endpoint inside it that was on another
 port, which `proxyArp` now names.

@@ -64,6 +64,7 @@ public enum Field {
   public static final int ETH_TYPE_IPV4 = 0x0800;
   public static final int ETH_TYPE_ARP = 0x0806;
   public static final int ARP_REQUEST = 1;
+  public static final int ARP_REPLY = 2;
   public static final int IP_PROTO_ICMP = 1;
   public static final int IP_PROTO_TCP = 6;
   public static final int IP_PROTO_UDP = 17;

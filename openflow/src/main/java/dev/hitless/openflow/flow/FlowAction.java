@@ -101,6 +101,17 @@ public sealed interface FlowAction {
     }
   }
 
+  /**
+   * Open vSwitch's extension: outputs to the controller, within that meter's rate. Unlike {@link
+   * Meter}, it is accepted though the meter doesn't exist, and then has no limit.
+   */
+  record ToController(int meter) implements FlowAction {
+    @Override
+    public String toString() {
+      return "controller(meter_id=" + meter + ")";
+    }
+  }
+
   /** Open vSwitch's extension: does nothing, and keeps these words for whoever reads the entry. */
   record Note(List<Long> words) implements FlowAction {
     @Override

@@ -26,6 +26,10 @@ final class ActionCodec {
   private static final int NICIRA = 0x2320;
   private static final int NICIRA_BUNDLE = 12;
   private static final int NICIRA_RESUBMIT = 14;
+  private static final int NICIRA_CONTROLLER = 37;
+
+  /** Its type and length. */
+  private static final int METER_PROPERTY = 5 << 16 | 8;
 
   /** The header of Nicira's 16-bit field, since OpenFlow's own can't be set. */
   private static final int NICIRA_IN_PORT = 2;
@@ -129,6 +133,11 @@ final class ActionCodec {
       case FlowAction.Load load -> LoadCodec.write(out, load);
       case FlowAction.ChooseLive choice -> LoadCodec.write(out, choice);
       case FlowAction.Meter(int id) -> out.writeInt(METER << 16).writeInt(id);
+      case FlowAction.ToController(int meter) ->
+          beginExtension(out, NICIRA_CONTROLLER)
+              .writeZero(6)
+              .writeInt(METER_PROPERTY)
+              .writeInt(meter);
       case FlowAction.Track track -> HostActionCodec.write(out, track);
       case FlowAction.SetInPortFromSource _ -> HostActionCodec.writeInPortFromSource(out);
       case FlowAction.CommitConnection commit -> {
@@ -186,6 +195,10 @@ final class ActionCodec {
       return LoadCodec.readLoad(in);
     } else if (kind == LoadCodec.BUNDLE_LOAD) {
       return LoadCodec.readChoice(in);
+    } else if (kind == NICIRA_CONTROLLER) {
+      OpenFlowError.BAD_ACTION.unless(
+          in.skipBytes(6).readableBytes() == 8 && in.readInt() == METER_PROPERTY);
+      return new FlowAction.ToController(in.readInt());
     } else if (kind == NICIRA_RESUBMIT) {
       OpenFlowError.BAD_ACTION.unless(in.readUnsignedShort() == SAME_IN_PORT);
       return new FlowAction.Resubmit(in.readUnsignedByte());

@@ -62,6 +62,11 @@ public final class AttachmentFlows {
     return placeMatchedBy(flow.match());
   }
 
+  /** Whether such an entry names its tenant by a port and VLAN, and not by the tag. */
+  public static boolean goesByPlace(int table, FlowMatch match) {
+    return table == PipelineLayout.ATTACHMENTS || ArpLimit.isAt(table, match);
+  }
+
   /** As {@link #readIngress}. */
   public static Attachment placeMatchedBy(FlowMatch match) {
     return new Attachment(

@@ -34,7 +34,7 @@ public final class HostFlows {
     return id >>> 28 == FIRST_METER >>> 28;
   }
 
-  /** As many as {@link Addressing#flowCount} says. */
+  /** In the table of attachments, as many as {@link Addressing#flowCount} says. */
   static List<Flow> of(TenantNumber tenant, Attachment at) {
     Addressing addressing = at.addressing();
     var flows = new ArrayList<Flow>();
@@ -51,6 +51,7 @@ public final class HostFlows {
     if (addressing.lease().isPresent()) {
       flows.add(dhcp(tenant, at));
     }
+    flows.addAll(ArpLimit.of(tenant, at, meter(at)));
     return flows;
   }
 
@@ -62,7 +63,19 @@ public final class HostFlows {
     return of(tenant, addressed).contains(flow)
         || flow.equals(answeringFor(tenant, at, target))
         || flow.equals(ignoringProbes(tenant, at))
-        || flow.equals(dhcp(tenant, at));
+        || flow.equals(dhcp(tenant, at))
+        || isEarlierForm(tenant, at, flow);
+  }
+
+  /** Earlier builds named the meter in each answering entry. It serves until it is rewritten. */
+  private static boolean isEarlierForm(TenantNumber tenant, Attachment at, Flow flow) {
+    if (flow.actions().indexOf(new FlowAction.Meter(meter(at))) != 0) {
+      return false;
+    }
+    Flow unmetered = flow.withActions(flow.actions().stream().skip(1).toList());
+    var toAgent = new FlowAction.Output(FlowAction.Output.CONTROLLER);
+    return isOneOf(tenant, at, unmetered)
+        || unmetered.equals(dhcp(tenant, at).withActions(List.of(toAgent)));
   }
 
   private static Flow admitting(TenantNumber tenant, Attachment at, Prefix source) {
@@ -91,7 +104,6 @@ public final class HostFlows {
         priority,
         match,
         List.of(
-            meter(at),
             new FlowAction.ReplyToArp(PipelineLayout.GATEWAY_ADDRESS),
             new FlowAction.WriteMetadata(
                 PipelineLayout.portMetadata(at.port()), PipelineLayout.PORT_MASK),
@@ -104,16 +116,12 @@ public final class HostFlows {
             .with(Field.IP_PROTO, Field.IP_PROTO_UDP)
             .with(Field.SRC_PORT, DhcpMessage.CLIENT_PORT)
             .with(Field.DST_PORT, DhcpMessage.SERVER_PORT);
-    return entry(
-        tenant,
-        EXCEPTION,
-        match,
-        List.of(meter(at), new FlowAction.Output(FlowAction.Output.CONTROLLER)));
+    return entry(tenant, EXCEPTION, match, List.of(new FlowAction.ToController(meter(at))));
   }
 
   /** Each attachment has its own, so that no host can use up another's answers. */
-  private static FlowAction meter(Attachment at) {
-    return new FlowAction.Meter(FIRST_METER | at.place());
+  private static int meter(Attachment at) {
+    return FIRST_METER | at.place();
   }
 
   private static FlowMatch arpRequests(Attachment at) {

@@ -32,11 +32,12 @@ public final class SliceReader {
   /** Whether the entry takes only packets of the tenant that its cookie names. */
   public static boolean belongsToTenant(Flow flow) {
     var tenant = new TenantNumber(PipelineLayout.tenantOf(flow.cookie()));
-    if (tenant.value() <= 0 || !PipelineLayout.TENANT_TABLES.contains(flow.table())) {
+    if (tenant.value() <= 0) {
       return false;
     }
-    if (flow.table() != PipelineLayout.ATTACHMENTS) {
-      return PipelineLayout.packetsOf(tenant).includes(flow.match());
+    if (!AttachmentFlows.goesByPlace(flow.table(), flow.match())) {
+      return PipelineLayout.TENANT_TABLES.contains(flow.table())
+          && PipelineLayout.packetsOf(tenant).includes(flow.match());
     }
     try {
       Flow untracked = TrackerFlows.untracked(flow);

@@ -181,7 +181,7 @@ public final class InstalledTables {
 
   /** The part that has the agent's own entries with that match, if it has any. */
   public TablePartition partAt(int table, FlowMatch match) {
-    if (table != PipelineLayout.ATTACHMENTS) {
+    if (!AttachmentFlows.goesByPlace(table, match)) {
       return TablePartition.of(PipelineLayout.tenantMatchedBy(match));
     }
     try {

@@ -34,10 +34,12 @@ final class Meters {
   CompletableFuture<Void> addThoseOf(List<FlowMod> bundle) {
     var ids = new HashSet<Integer>();
     for (FlowMod mod : bundle) {
-      if (mod instanceof FlowMod.Add(Flow flow)
-          && !flow.actions().isEmpty()
-          && flow.actions().getFirst() instanceof FlowAction.Meter(int id)) {
-        ids.add(id);
+      if (mod instanceof FlowMod.Add(Flow flow) && !flow.actions().isEmpty()) {
+        switch (flow.actions().getFirst()) {
+          case FlowAction.Meter(int id) -> ids.add(id);
+          case FlowAction.ToController(int id) -> ids.add(id);
+          default -> {}
+        }
       }
     }
     if (ids.isEmpty()) {

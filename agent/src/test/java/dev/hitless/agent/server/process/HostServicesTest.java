@@ -126,6 +126,22 @@ class HostServicesTest {
   @Test
   void aFloodUsesUpOnlyItsOwnAttachmentsAnswers() throws IOException {
     ovs.appctl("time/stop");
+
+    assertThat(answersToAFlood()).isBetween(900, 1_100);
+    assertArpIsAnswered(two, 20, 2, 1);
+  }
+
+  @Test
+  void dhcpUsesUpTheSameAnswers() throws IOException {
+    ovs.appctl("time/stop");
+    for (int request = 0; request < 300; request++) {
+      ask(one, 0, DhcpMessage.DISCOVER, 0);
+    }
+
+    assertThat(answersToAFlood()).isBetween(600, 800);
+  }
+
+  private int answersToAFlood() throws IOException {
     int answers = 0;
     for (int round = 0; round < 60; round++) {
       for (int request = 0; request < 50; request++) {
@@ -136,9 +152,7 @@ class HostServicesTest {
         answers++;
       }
     }
-
-    assertThat(answers).isBetween(900, 1_100);
-    assertArpIsAnswered(two, 20, 2, 1);
+    return answers;
   }
 
   @Test

@@ -809,10 +809,30 @@ class OpenVswitchTest {
     ovs.powerOff();
     ovs.powerOn();
 
-    shell("sh restore || true");
+    shell("sh restore");
 
-    String restored = ofctl("dump-aggregate", "table=9");
-    KnownBug.shows("K35", "flow_count=0", () -> assertThat(restored).contains("flow_count=1"));
+    assertThat(ofctl("dump-aggregate", "table=9")).contains("flow_count=1");
+  }
+
+  /** The repair writes the metered entry after its twin, which a first write doesn't. */
+  @Test
+  void repairedMetersDoNotSpoilASaveAndAreBackAfterTheRestore() throws Exception {
+    site.startAgent(ovs.openflow());
+    Slice hosts = Slice.of(List.of(new Attachment(1, 7, Attachment.NO_MAC, leasing(1))));
+    site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, hosts))).join();
+    ofctl("add-flow", "table=9,arp,actions=NORMAL");
+    ofctl("del-meters", "meter=all");
+    await().atMost(Site.PATIENCE).until(() -> ofctl("dump-flows", "table=7").contains("meter:"));
+    shell("TMPDIR=$PWD /usr/share/openvswitch/scripts/ovs-save save-flows br0 > restore");
+    ovs.powerOff();
+    ovs.vsctl("--no-wait", "set", "Open_vSwitch", ".", "other_config:flow-restore-wait=true");
+    ovs.powerOn();
+
+    shell("sh restore");
+    ovs.vsctl("remove", "Open_vSwitch", ".", "other_config", "flow-restore-wait");
+
+    await().atMost(Site.PATIENCE).until(() -> ofctl("dump-flows", "table=7").contains("meter:"));
+    assertThat(ofctl("dump-flows", "table=9")).contains("NORMAL");
   }
 
   @Test

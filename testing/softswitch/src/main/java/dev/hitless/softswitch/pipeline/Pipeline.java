@@ -99,6 +99,8 @@ public final class Pipeline {
             departures.add(
                 new Departure(
                     port == FlowAction.Output.IN_PORT ? inPort : port, packet.copyOfFrame()));
+        case FlowAction.ToController _ ->
+            departures.add(new Departure(FlowAction.Output.CONTROLLER, packet.copyOfFrame()));
         case FlowAction.PushVlan _ -> packet.pushVlan();
         case FlowAction.PopVlan _ -> packet.popVlan();
         case FlowAction.SetField(Field field, long value) -> packet.set(field, value);

@@ -39,6 +39,7 @@ final class ActionLists {
   private static final int COMMIT_CONNECTION = -6;
   private static final int SET_IN_PORT_FROM_SOURCE = -7;
   private static final int RESUBMIT_COPY = -8;
+  private static final int TO_CONTROLLER = -19;
 
   // These two are followed by words as a note is.
   private static final int LOAD = -20;
@@ -76,6 +77,7 @@ final class ActionLists {
             case FlowAction.ResubmitCopy(int reg2, int table) ->
                 prepend(RESUBMIT_COPY, (long) reg2 << Integer.SIZE | table, list);
             case FlowAction.Meter(int id) -> prepend(METER, id, list);
+            case FlowAction.ToController(int meter) -> prepend(TO_CONTROLLER, meter, list);
             case FlowAction.ReplyToArp(long mac) -> prepend(REPLY_TO_ARP, mac, list);
             case FlowAction.Note(List<Long> words) -> prependWords(NOTE, words, list);
             case FlowAction.Load(Field field, int offset, int bits, long value) ->
@@ -154,6 +156,7 @@ final class ActionLists {
       case SET_IN_PORT_FROM_SOURCE -> new FlowAction.SetInPortFromSource();
       case RESUBMIT_COPY ->
           new FlowAction.ResubmitCopy((int) (operand >>> Integer.SIZE), (int) operand);
+      case TO_CONTROLLER -> new FlowAction.ToController((int) operand);
       case METER -> new FlowAction.Meter((int) operand);
       case REPLY_TO_ARP -> new FlowAction.ReplyToArp(operand);
       case NOTE -> new FlowAction.Note(words(cell).toList());
