@@ -13,6 +13,7 @@ import dev.hitless.wire.agent.BridgeFlaw;
 import dev.hitless.wire.agent.Order;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** What an {@link Agent} is told. */
 public sealed interface Event {
@@ -52,6 +53,9 @@ public sealed interface Event {
 
   /** The bridge's settings now have these flaws, or none any more. */
   record BridgeJudged(List<BridgeFlaw> flaws) implements Event {}
+
+  /** The tracker must get no IP fragments in these zones, and may in all others. */
+  record FragmentsBanned(Set<Integer> zones) implements Event {}
 
   /** Some ports take no packets, because an agent has shut them for a restart of the switch. */
   record PortsShut() implements Event {}
