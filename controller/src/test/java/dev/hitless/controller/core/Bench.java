@@ -13,6 +13,7 @@ import dev.hitless.controller.core.health.HealthReadings;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.store.MemoryStore;
+import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Fabric;
@@ -38,6 +39,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +48,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -79,7 +82,8 @@ final class Bench {
   long recordsHeldUntilMs;
   long readsHeldUntilMs;
   final List<LedgerRecord> records = new ArrayList<>();
-  private final Map<ControllerId, MemoryStore> stores = new HashMap<>();
+  private final Map<ControllerId, Store> stores = new HashMap<>();
+  private final Function<ControllerId, Store> newStore;
   private final Map<StreamId, SwitchId> streams = new LinkedHashMap<>();
   private final Map<StreamId, FakeAgent> others = new HashMap<>();
   private final Map<CallId, Answer> answers = new HashMap<>();
@@ -94,6 +98,7 @@ final class Bench {
   private long lastId;
   int level;
   int changesForwarded;
+  long messagesToAgents;
 
   Bench(Fabric fabric) {
     this(fabric, CoreSettings.DEFAULT);
@@ -110,6 +115,20 @@ final class Bench {
 
   /** A cluster that was founded at that format level. */
   Bench(int level, Fabric fabric, CoreSettings tuning, long... errorsMs) {
+    this(_ -> new MemoryStore(), level, fabric, tuning, errorsMs);
+  }
+
+  Bench(Function<ControllerId, Store> newStore, Fabric fabric, int controllers) {
+    this(newStore, FormatLevel.SUPPORTED, fabric, CoreSettings.DEFAULT, new long[controllers]);
+  }
+
+  private Bench(
+      Function<ControllerId, Store> newStore,
+      int level,
+      Fabric fabric,
+      CoreSettings tuning,
+      long... errorsMs) {
+    this.newStore = newStore;
     this.level = level;
     this.tuning = tuning;
     for (int i = 0; i < errorsMs.length; i++) {
@@ -160,7 +179,7 @@ final class Bench {
 
   /** At the start, and again as if a snapshot had been installed. */
   void restore(ControllerId id) {
-    tell(id, new Event.Restored(stores.computeIfAbsent(id, _ -> new MemoryStore())));
+    tell(id, new Event.Restored(stores.computeIfAbsent(id, newStore)));
   }
 
   void connect(SwitchId id) {
@@ -235,7 +254,7 @@ final class Bench {
   }
 
   MemoryStore copyLedger() {
-    return Objects.requireNonNull(stores.get(controllers.lastKey())).copy();
+    return ((MemoryStore) Objects.requireNonNull(stores.get(controllers.lastKey()))).copy();
   }
 
   /** Starts all controllers again from that ledger, with no agent connected. */
@@ -332,16 +351,21 @@ final class Bench {
           (id, controller) ->
               controller.on(
                   new Event.WallClockRead(nowMs + clockErrorsMs.getOrDefault(id, 0L)), nowMs));
-      controllers.forEach(
-          (id, controller) ->
-              meter.run(
-                  id,
-                  controller,
-                  () ->
-                      controller
-                          .flush(nowMs)
-                          .forEach(effect -> inFlight.add(delivery(id, effect)))));
+      controllers.forEach(this::flush);
     }
+  }
+
+  private void flush(ControllerId id, Controller controller) {
+    var effects = new ArrayList<Effect>();
+    meter.run(id, controller, () -> effects.addAll(controller.flush(nowMs)));
+    var told = new HashSet<StreamId>();
+    for (Effect effect : effects) {
+      inFlight.add(delivery(id, effect));
+      if (effect instanceof Effect.TellAgent order) {
+        told.add(order.stream());
+      }
+    }
+    messagesToAgents += told.size();
   }
 
   private Runnable delivery(ControllerId from, Effect effect) {

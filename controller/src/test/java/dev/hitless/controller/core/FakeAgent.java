@@ -142,9 +142,9 @@ final class FakeAgent {
     SliceWrites.resolveAgainst(write, slices.getOrDefault(write.getTenant(), LiveSlice.ABSENT), key)
         .ifPresentOrElse(
             slice -> {
-              var after = new HashMap<>(slices);
-              after.put(write.getTenant(), slice);
-              if (!fits.test(after.values())) {
+              LiveSlice before = slices.put(write.getTenant(), slice);
+              if (!fits.test(slices.values())) {
+                slices.compute(write.getTenant(), (_, _) -> before);
                 report.setDeclined(Declined.newBuilder().setCause(Declined.Cause.FULL));
                 return;
               }
