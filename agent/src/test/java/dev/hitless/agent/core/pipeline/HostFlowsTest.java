@@ -31,6 +31,6 @@ class HostFlowsTest {
       }
     }
 
-    assertThat(earlier).hasSize(2).allMatch(flow -> SliceReader.belongsToTenant(TENANT, flow));
+    assertThat(earlier).hasSize(2).allMatch(SliceReader::belongsToTenant);
   }
 }
