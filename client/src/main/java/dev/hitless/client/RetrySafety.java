@@ -1,6 +1,5 @@
 package dev.hitless.client;
 
-import dev.hitless.wire.api.UpgradeLease;
 import com.google.protobuf.MessageLite;
 import dev.hitless.wire.api.AddControllerRequest;
 import dev.hitless.wire.api.BackUpRequest;
@@ -24,6 +23,7 @@ import dev.hitless.wire.api.ReplaceSwitchRequest;
 import dev.hitless.wire.api.ResumeClusterRequest;
 import dev.hitless.wire.api.RevokeCertificateRequest;
 import dev.hitless.wire.api.RevokeTokenRequest;
+import dev.hitless.wire.api.UpgradeLease;
 import io.grpc.MethodDescriptor;
 
 /** What an attempt at a call may do, and so when another is safe. */

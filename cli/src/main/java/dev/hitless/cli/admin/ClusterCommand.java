@@ -1,7 +1,5 @@
 package dev.hitless.cli.admin;
 
-import dev.hitless.wire.api.UpgradeLease;
-import java.security.SecureRandom;
 import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.session.AdminCommand;
@@ -22,6 +20,8 @@ import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.RaiseLevelRequest;
 import dev.hitless.wire.api.RemoveControllerRequest;
 import dev.hitless.wire.api.ResumeClusterRequest;
+import dev.hitless.wire.api.UpgradeLease;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -121,7 +121,12 @@ public final class ClusterCommand extends AdminCommand {
     if (options.maxBatch < 1) {
       throw new CommandFailure(Exit.USAGE, "error: --batch must be at least 1");
     }
-    var outside = new UpgradeSession(session(), err(), Duration.ofMillis(options.timeoutMs), new SecureRandom().nextInt(1, Integer.MAX_VALUE));
+    var outside =
+        new UpgradeSession(
+            session(),
+            err(),
+            Duration.ofMillis(options.timeoutMs),
+            new SecureRandom().nextInt(1, Integer.MAX_VALUE));
     var onInterrupt = new Thread(() -> outside.lease(UpgradeLease.newBuilder().setKeepDue(true)));
     Runtime.getRuntime().addShutdownHook(onInterrupt);
     try {

@@ -1,7 +1,5 @@
 package dev.hitless.cli.admin;
 
-import java.time.Duration;
-import dev.hitless.wire.api.UpgradeLease;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
@@ -13,6 +11,8 @@ import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.Release;
 import dev.hitless.wire.api.ClusterStatus;
 import dev.hitless.wire.api.ControllerStatus;
+import dev.hitless.wire.api.UpgradeLease;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -153,7 +153,8 @@ final class RollingUpgrade {
   private void leaseFor(int ms) {
     var lease = UpgradeLease.newBuilder().setForMs(ms);
     for (Group group : List.of(controllers, agents)) {
-      group.due.forEach(name -> lease.addDueStartIds(requireNonNull(group.atStart.get(name)).startId()));
+      group.due.forEach(
+          name -> lease.addDueStartIds(requireNonNull(group.atStart.get(name)).startId()));
     }
     outside.lease(lease);
   }

@@ -1,12 +1,12 @@
 package dev.hitless.cli.admin;
 
-import dev.hitless.wire.api.UpgradeLease;
-import dev.hitless.wire.api.Problem;
-import dev.hitless.wire.api.OperatorGrpc;
-import dev.hitless.client.CallFailure;
 import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.session.ClusterSession;
+import dev.hitless.client.CallFailure;
+import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.SwitchStatus;
+import dev.hitless.wire.api.UpgradeLease;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
@@ -14,7 +14,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletionException;
 
 /** Connects a {@link RollingUpgrade} to a real cluster, shell and terminal. */
-record UpgradeSession(ClusterSession session, PrintWriter progress, Duration commandTimeout, int runId)
+record UpgradeSession(
+    ClusterSession session, PrintWriter progress, Duration commandTimeout, int runId)
     implements RollingUpgrade.Outside {
   private static final int LEASE_ATTEMPTS = 2;
 

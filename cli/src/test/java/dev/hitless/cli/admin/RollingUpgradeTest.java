@@ -1,6 +1,5 @@
 package dev.hitless.cli.admin;
 
-import dev.hitless.wire.api.UpgradeLease;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import dev.hitless.wire.api.ClusterStatus;
 import dev.hitless.wire.api.ControllerStatus;
 import dev.hitless.wire.api.SwitchList;
 import dev.hitless.wire.api.SwitchStatus;
+import dev.hitless.wire.api.UpgradeLease;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

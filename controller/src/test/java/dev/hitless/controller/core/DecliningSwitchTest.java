@@ -49,7 +49,9 @@ class DecliningSwitchTest extends ThreeSwitches {
 
     bench.run(30_000);
 
-    assertThat(bench.alarms).hasSize(3).allMatch(each -> each.startsWith("switch core refuses its links"));
+    assertThat(bench.alarms)
+        .hasSize(3)
+        .allMatch(each -> each.startsWith("switch core refuses its links"));
   }
 
   @Test

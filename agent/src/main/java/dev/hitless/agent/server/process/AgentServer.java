@@ -1,10 +1,10 @@
 package dev.hitless.agent.server.process;
 
-import dev.hitless.agent.server.stream.HandshakeQueue;
 import com.google.common.base.Suppliers;
 import dev.hitless.agent.server.disk.WriteLog;
 import dev.hitless.agent.server.metrics.Sample;
 import dev.hitless.agent.server.stream.ConnectWait;
+import dev.hitless.agent.server.stream.HandshakeQueue;
 import dev.hitless.agent.server.stream.HostResolver;
 import dev.hitless.agent.server.stream.ReconnectPacer;
 import dev.hitless.openflow.connection.Endpoint;

@@ -1,15 +1,15 @@
 package dev.hitless.agent.server.process;
 
-import java.util.function.Function;
-import io.netty.channel.EventLoop;
-import dev.hitless.agent.server.stream.HandshakeQueue;
 import dev.hitless.agent.server.disk.WriteLog;
 import dev.hitless.agent.server.stream.ConnectWait;
+import dev.hitless.agent.server.stream.HandshakeQueue;
 import dev.hitless.agent.server.stream.HostResolver;
 import dev.hitless.agent.server.stream.ReconnectPacer;
+import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**

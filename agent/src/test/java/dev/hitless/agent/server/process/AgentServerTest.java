@@ -1,6 +1,5 @@
 package dev.hitless.agent.server.process;
 
-import dev.hitless.agent.server.stream.HandshakeQueue;
 import static dev.hitless.agent.Examples.forwarding;
 import static dev.hitless.agent.Examples.settled;
 import static dev.hitless.agent.Examples.survey;
@@ -19,6 +18,7 @@ import dev.hitless.agent.server.stream.ConnectionContext;
 import dev.hitless.agent.server.stream.ControllerAddress;
 import dev.hitless.agent.server.stream.ControllerConnections;
 import dev.hitless.agent.server.stream.ControllerList;
+import dev.hitless.agent.server.stream.HandshakeQueue;
 import dev.hitless.agent.server.stream.HostResolver;
 import dev.hitless.agent.server.stream.ReconnectPacer;
 import dev.hitless.openflow.connection.Endpoint;

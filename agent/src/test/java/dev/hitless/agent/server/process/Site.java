@@ -1,6 +1,5 @@
 package dev.hitless.agent.server.process;
 
-import dev.hitless.agent.server.stream.HandshakeQueue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.Examples;
@@ -12,6 +11,7 @@ import dev.hitless.agent.server.process.FakeController.Peer;
 import dev.hitless.agent.server.stream.ConnectWait;
 import dev.hitless.agent.server.stream.ControllerAddress;
 import dev.hitless.agent.server.stream.ControllerList;
+import dev.hitless.agent.server.stream.HandshakeQueue;
 import dev.hitless.agent.server.stream.HostResolver;
 import dev.hitless.agent.server.stream.ReconnectPacer;
 import dev.hitless.openflow.connection.Endpoint;

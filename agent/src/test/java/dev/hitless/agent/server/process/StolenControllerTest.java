@@ -1,6 +1,5 @@
 package dev.hitless.agent.server.process;
 
-import dev.hitless.agent.server.stream.HandshakeQueue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -14,6 +13,7 @@ import dev.hitless.agent.server.stream.ConnectionContext;
 import dev.hitless.agent.server.stream.ControllerAddress;
 import dev.hitless.agent.server.stream.ControllerConnections;
 import dev.hitless.agent.server.stream.ControllerList;
+import dev.hitless.agent.server.stream.HandshakeQueue;
 import dev.hitless.agent.server.stream.HostResolver;
 import dev.hitless.agent.server.stream.ReconnectPacer;
 import dev.hitless.knownbug.KnownBug;

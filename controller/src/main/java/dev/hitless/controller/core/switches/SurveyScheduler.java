@@ -1,8 +1,8 @@
 package dev.hitless.controller.core.switches;
 
+import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
-import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.Epoch;

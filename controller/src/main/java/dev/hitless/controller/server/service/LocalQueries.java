@@ -1,6 +1,5 @@
 package dev.hitless.controller.server.service;
 
-import dev.hitless.wire.api.UpgradeLease;
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.core.event.Event;
@@ -27,6 +26,7 @@ import dev.hitless.wire.api.Notice;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.QueuePage;
 import dev.hitless.wire.api.TurnedAwayList;
+import dev.hitless.wire.api.UpgradeLease;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.AuditCopy;
 import dev.hitless.wire.peer.FirstAdminQuery;

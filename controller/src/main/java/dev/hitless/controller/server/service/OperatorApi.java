@@ -112,7 +112,8 @@ public final class OperatorApi {
     add(
         OperatorGrpc.getLeaseUpgradeMethod(),
         ADMINISTER,
-        (_, lease) -> parts.own().upgradeLeases.takeEverywhere(lease, new PeerQueryClient(parts.peers())));
+        (_, lease) ->
+            parts.own().upgradeLeases.takeEverywhere(lease, new PeerQueryClient(parts.peers())));
     addChange(OperatorGrpc.getBackUpMethod(), ADMINISTER, (call, _) -> restoration.backUp(call));
     addChange(OperatorGrpc.getFinishRestoreMethod(), ADMINISTER, restoration::finish);
     endpoints.add(
