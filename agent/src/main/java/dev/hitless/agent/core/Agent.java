@@ -41,6 +41,7 @@ public final class Agent {
   private final CablingChecks proofs;
   private final DriftRepair upkeep;
   private final Takeover takeover;
+  private final Handover handover;
   private @Nullable Fence fence;
   private boolean portsShut;
   private int mendsWithPortsShut;
@@ -60,6 +61,7 @@ public final class Agent {
     identification = new Identification(id, outbox, streams, served);
     proofs = new CablingChecks(id, outbox, streams, identification);
     upkeep = new DriftRepair(outbox, tables, streams, suspicion, identification, proofs);
+    handover = new Handover(outbox, tables, suspicion, identification);
     this.takeover =
         new Takeover(outbox, tables, suspicion, identification, tenure, memory, this::beginServing);
   }
@@ -89,7 +91,7 @@ public final class Agent {
    */
   public List<Effect> start(DatapathId datapath, long random) {
     identification.begin(datapath, random);
-    takeover.start();
+    takeover.start(handover);
     return outbox.drain();
   }
 
@@ -108,6 +110,7 @@ public final class Agent {
       case Event.Received received ->
           received.orders().stream().mapToLong(Order::getSerializedSize).sum() > MANY_ORDER_BYTES;
       case Event.FlowsRead read -> read.dump().size() > MANY_FLOWS_READ;
+      case Event.TablesCopied _ -> true;
       default -> false;
     };
   }
@@ -161,6 +164,8 @@ public final class Agent {
       case Event.BridgeJudged judged -> bridge.judge(judged.flaws());
       case Event.FragmentsBanned banned -> fragmentBans.set(banned.zones());
       case Event.PortsShut _ -> portsShut = true;
+      case Event.HasPredecessor _ -> handover.expectPredecessor();
+      case Event.SuccessorAsked _ -> handover.onAsked();
       case Event.Demoted _ -> outbox.stopAsReplaced();
       case Event.Reply reply -> outbox.resume(reply);
     }
@@ -197,6 +202,9 @@ public final class Agent {
   /** From when it learns of a foreign write until that is mended, the agent serves no order. */
   private void takeTurn(Fence fence) {
     if (upkeep.ports().takeTurn(upkeep) || bridge.takeTurn()) {
+      return;
+    }
+    if (handover.takeTurn(takeover.tenure().served())) {
       return;
     }
     if (proofs.takeStale()) {

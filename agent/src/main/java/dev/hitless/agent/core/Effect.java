@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.core.tables.TableCopy;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
 import dev.hitless.agent.core.ports.BridgeInterface;
 import dev.hitless.openflow.flow.FlowFilter;
@@ -25,6 +26,9 @@ public sealed interface Effect {
    * Event.Refused}.
    */
   record Monitor() implements Request {}
+
+  /** Answered by {@link Event.TablesCopied}, and soon, even if the predecessor hangs. */
+  record AskPredecessor() implements Request {}
 
   /** Answered by {@link Event.FlowsRead}. */
   record ReadFlows(FlowFilter filter) implements Request {}
@@ -110,6 +114,9 @@ public sealed interface Effect {
    * Requests and other waits go on meanwhile.
    */
   record AwaitFlowCache(long waitNumber) implements Effect {}
+
+  /** Answers an {@link Event.SuccessorAsked}. Empty if this agent can't vouch for its tables. */
+  record TellSuccessor(Optional<TableCopy> copy) implements Effect {}
 
   record Send(long stream, List<Report> reports) implements Effect {}
 

@@ -1,5 +1,7 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.core.tables.TableCopy;
+import java.util.Optional;
 import dev.hitless.agent.core.ports.BridgeInterface;
 import dev.hitless.agent.core.ports.PortBindings;
 import dev.hitless.openflow.flow.FlowUpdate;
@@ -83,6 +85,12 @@ public sealed interface Event {
    */
   record FlowCacheRevised(long waitNumber, boolean keysHoldStamps) implements Event {}
 
+  /** Another agent seems to serve the switch. If so, this comes before {@link Agent#start}. */
+  record HasPredecessor() implements Event {}
+
+  /** A new agent, whose flow monitor already runs, wants the tables. No other asks until it has its answer. */
+  record SuccessorAsked() implements Event {}
+
   record FrameArrived(PortFrame frame) implements Event {}
 
   /**
@@ -107,6 +115,8 @@ public sealed interface Event {
   record Monitoring() implements Reply {}
 
   record FlowsRead(FlowDump dump) implements Reply {}
+
+  record TablesCopied(Optional<TableCopy> copy) implements Reply {}
 
   /** With what each port is bound to, as {@link PortBindings} has that. */
   record InterfacesRead(List<BridgeInterface> interfaces, Map<Integer, String> bindings)

@@ -66,6 +66,10 @@ final class Identification {
     connectionId = random;
   }
 
+  DatapathId datapath() {
+    return datapath;
+  }
+
   @Nullable Served served() {
     return served;
   }

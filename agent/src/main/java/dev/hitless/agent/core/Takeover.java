@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Takes a switch over from whichever agent has it.
  *
  * <p>Nobody serves the switch from the moment that the other agent is demoted until this one says
- * hello. So the tables are read beforehand, while the other may still write, and then again and
+ * hello. So the tables are read or {@linkplain Handover handed over} beforehand, while the other may still write, and then again and
  * again those parts that the flow monitor has named meanwhile. Little is left to read as master.
  */
 final class Takeover {
@@ -79,7 +79,7 @@ final class Takeover {
     return fixtures;
   }
 
-  void start() {
+  void start(Handover handover) {
     outbox.ask(
         new Effect.Monitor(),
         Event.Reply.class,
@@ -91,8 +91,7 @@ final class Takeover {
                             .formatted(error)
                         + " Upgrade to Open vSwitch 3.1 or later"));
           } else {
-            suspicion.addAll();
-            readSuspected(() -> catchUp(TablePartition.COUNT));
+            handover.receive(() -> readSuspected(() -> catchUp(TablePartition.COUNT)));
           }
         });
   }

@@ -1,5 +1,7 @@
 package dev.hitless.agent.core;
 
+import java.util.function.Supplier;
+import dev.hitless.agent.core.tables.TableCopy;
 import dev.hitless.agent.Examples;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.tables.TablePartition;
@@ -58,6 +60,10 @@ final class Rig {
   int flowsRead;
   boolean cachesFlows;
   private boolean needsGuards;
+
+  /** What a new agent gets if it asks for the tables. Without it, none asks. */
+  @Nullable Supplier<Optional<TableCopy>> predecessor;
+
 
   /** Its agents take it for an Open vSwitch. */
   static Rig needingGuards() {
@@ -154,6 +160,9 @@ final class Rig {
       }
       if (cachesFlows) {
         tell(new Event.CachesFlows());
+      }
+      if (predecessor != null) {
+        tell(new Event.HasPredecessor());
       }
       take(agent.start(datapath, drawing.getAsLong()));
       tell(new Event.StreamOpened(1, "c1"));
@@ -277,6 +286,7 @@ final class Rig {
           flowMods += apply.bundle().size();
           yield new Event.Applied();
         }
+        case Effect.AskPredecessor _ -> new Event.TablesCopied(Objects.requireNonNull(predecessor).get());
         case Effect.OpenPorts _ -> new Event.Applied();
         case Effect.SyncInterfaces _ -> throw new AssertionError("it names no interfaces");
         case Effect.SetLimits _ -> new Event.LimitsSet(tables.limit(PipelineLayout.RULES));

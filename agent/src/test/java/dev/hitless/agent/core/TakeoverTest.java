@@ -38,10 +38,11 @@ class TakeoverTest {
     rig = new Rig();
   }
 
-  @Property(tries = 150, seed = "1")
-  void aSuccessorMissesNoWriteThatRacesWithItAndRewritesNothing(@ForAll long seed) {
+  @Property(tries = 300, seed = "1")
+  void aSuccessorMissesNoWriteThatRacesWithItAndRewritesNothing(@ForAll long seed, @ForAll boolean isHandedOver) {
     var random = new Random(seed);
     Rig.Running old = rig.serving();
+    rig.predecessor = isHandedOver ? () -> HandoverTest.copyFrom(old) : null;
     Rig.Running fresh = rig.starting();
     var written = new TreeMap<Integer, LiveSlice>();
     while (fresh.pending != null) {

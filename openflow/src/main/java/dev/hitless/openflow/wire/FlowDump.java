@@ -23,11 +23,13 @@ public final class FlowDump {
   }
 
   /**
-   * Tenants choose the entries, so the key is secret: a foreign write that left the sum of their
-   * fingerprints as it was would go unmended. No fingerprint leaves the process.
+   * Tenants choose the entries, so the key of fingerprints is secret: a foreign write that left
+   * their sum as it was would go unmended.
    */
-  private static final HashFunction FINGERPRINT =
-      Hashing.sipHash24(new SecureRandom().nextLong(), new SecureRandom().nextLong());
+  public record Key(long high, long low) {
+    public static final Key OF_THIS_PROCESS =
+        new Key(new SecureRandom().nextLong(), new SecureRandom().nextLong());
+  }
 
   private final List<ByteBuf> parts = new ArrayList<>();
   private int size;
@@ -62,8 +64,13 @@ public final class FlowDump {
   }
 
   public void skim(Skimmer skimmer) {
+    skim(Key.OF_THIS_PROCESS, skimmer);
+  }
+
+  public void skim(Key key, Skimmer skimmer) {
+    HashFunction fingerprint = Hashing.sipHash24(key.high(), key.low());
     for (ByteBuf part : parts) {
-      FlowStatsCodec.skimEntries(part.duplicate(), FINGERPRINT, skimmer);
+      FlowStatsCodec.skimEntries(part.duplicate(), fingerprint, skimmer);
     }
   }
 

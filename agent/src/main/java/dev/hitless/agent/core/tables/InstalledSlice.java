@@ -65,7 +65,7 @@ public sealed interface InstalledSlice {
         : this;
   }
 
-  static InstalledSlice of(PlacedSlice placement) {
+  static Intact of(PlacedSlice placement) {
     LiveSlice live = placement.live();
     if (live.isAbsent() || !live.isTidy() || placement.dropsFragments()) {
       LiveSlice.Size size = live.size();
@@ -87,7 +87,7 @@ public sealed interface InstalledSlice {
 
   static InstalledSlice read(TenantNumber tenant, List<Flow> flows) {
     return SliceReader.read(tenant, flows)
-        .map(InstalledSlice::of)
+        .<InstalledSlice>map(InstalledSlice::of)
         .orElseGet(() -> new Damaged(flows));
   }
 

@@ -1,5 +1,10 @@
 package dev.hitless.agent.core.tables;
 
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.OptionalLong;
+import dev.hitless.policy.DatapathId;
+import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.agent.core.pipeline.AttachmentFlows;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.openflow.flow.FlowMatch;
@@ -41,6 +46,7 @@ public final class InstalledTables {
   private final Int2IntMap tenantByPlace = new Int2IntOpenHashMap();
   private final SortedMap<Integer, Integer> placesByPort = new TreeMap<>();
   private final Zones zones = new Zones();
+  private FlowDump.Key fingerprintKey = FlowDump.Key.OF_THIS_PROCESS;
   private Usage usage = Usage.NONE;
   private Mark mark = Mark.getDefaultInstance();
   private Mark newestMark = mark;
@@ -217,6 +223,43 @@ public final class InstalledTables {
       }
     }
     return parts;
+  }
+
+  /** What is damaged is left out, since only the switch can show it. */
+  public TableCopy copy(DatapathId datapath, long generation) {
+    var slices = new ArrayList<TableCopy.Held>(holdings.size());
+    var unvouched = new BitSet();
+    for (var each : holdings.int2ObjectEntrySet()) {
+      int tenant = each.getIntKey();
+      if (each.getValue() instanceof InstalledSlice.Intact whole) {
+        OptionalLong fingerprint =
+            fingerprints.containsKey(tenant) ? OptionalLong.of(fingerprints.get(tenant)) : OptionalLong.empty();
+        slices.add(new TableCopy.Held(new TenantNumber(tenant), whole, fingerprint));
+      } else {
+        unvouched.set(TablePartition.of(tenant).index());
+      }
+    }
+    return new TableCopy(
+        datapath,
+        generation,
+        slices,
+        unvouched.stream().mapToObj(TablePartition::new).toList(),
+        fingerprintKey,
+        Optional.ofNullable(summedUnder).map(key -> new TableCopy.Summing(shardDigests.length, key)));
+  }
+
+  /** For tables that are empty. The sums are made now, so that the first survey needn't wait. */
+  public void fillFrom(TableCopy copy) {
+    fingerprintKey = copy.fingerprintKey();
+    copy.summing().ifPresent(summing -> shardDigests(summing.shardCount(), summing.key()));
+    for (TableCopy.Held held : copy.slices()) {
+      put(held.tenant(), held.slice());
+      held.fingerprint().ifPresent(seen -> fingerprints.put(held.tenant().value(), seen));
+    }
+  }
+
+  FlowDump.Key fingerprintKey() {
+    return fingerprintKey;
   }
 
   /** Notes how the holdings look that a reading found as they are remembered. */

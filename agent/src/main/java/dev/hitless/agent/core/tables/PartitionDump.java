@@ -33,6 +33,7 @@ public record PartitionDump(
   public static PartitionDump of(TablePartition part, FlowDump dump, InstalledTables tables) {
     var fingerprints = new Int2LongOpenHashMap();
     dump.skim(
+        tables.fingerprintKey(),
         (table, cookie, fingerprint) -> {
           if (part.holds(table, cookie)) {
             fingerprints.addTo(PipelineLayout.tenantOf(cookie), fingerprint);

@@ -57,6 +57,11 @@ public final class FenceFile {
     presence = new AgentLockFile(this.folder);
   }
 
+  /** Beside the folder, because some tools can't copy a folder that holds a socket. */
+  public Path handoverSocket() {
+    return folder.resolveSibling(folder.getFileName() + "@handover");
+  }
+
   public FenceFile forAnotherAgent() {
     return new FenceFile(folder);
   }

@@ -158,6 +158,7 @@ final class AgentLifecycle {
   }
 
   private void succeedWhenReady(SwitchSession fresh) {
+    fresh.expectPredecessor();
     var linked = fresh.links().connected(facilities.connectWait());
     CompletableFuture.allOf(linked, facilities.warmUp().get())
         .whenCompleteAsync(

@@ -1,5 +1,6 @@
 package dev.hitless.agent.server.process;
 
+import java.util.Optional;
 import dev.hitless.agent.core.Agent;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
@@ -109,6 +110,7 @@ final class AgentWarmUp {
             Effect.EndStream _,
             Effect.SendFrames _,
             Effect.RunBfd _,
+            Effect.TellSuccessor _,
             Effect.Unfit _ ->
             throw new IllegalStateException("" + effect);
       }
@@ -118,6 +120,7 @@ final class AgentWarmUp {
   private static Event.Reply replyTo(Effect.Request request) {
     return switch (request) {
       case Effect.SyncInterfaces _ -> new Event.InterfacesRead(List.of(), Map.of());
+      case Effect.AskPredecessor _ -> new Event.TablesCopied(Optional.empty());
       case Effect.Monitor _ -> new Event.Monitoring();
       case Effect.ReadFlows _ -> new Event.FlowsRead(new FlowDump());
       case Effect.RequestRole _ -> new Event.RoleKnown(new RoleState(Role.MASTER, 0));

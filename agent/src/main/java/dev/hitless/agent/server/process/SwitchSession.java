@@ -1,5 +1,8 @@
 package dev.hitless.agent.server.process;
 
+import java.util.Optional;
+import dev.hitless.agent.core.tables.TableCopy;
+import dev.hitless.agent.server.disk.HandoverSocket;
 import dev.hitless.agent.core.Agent;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
@@ -72,6 +75,7 @@ final class SwitchSession {
   private final ScheduledFuture<?> rereads;
   private final ScheduledFuture<?> checks;
   private final RepairLog repairs;
+  private final HandoverSocket handover;
   private final SessionMeters meters = new SessionMeters();
   private final CompletableFuture<Void> serving = new CompletableFuture<>();
   private final CompletableFuture<Void> waiting = new CompletableFuture<>();
@@ -79,6 +83,8 @@ final class SwitchSession {
   private final Semaphore waitingFrames = new Semaphore(MAX_WAITING_FRAMES);
   private final Semaphore waitingHostFrames = new Semaphore(MAX_WAITING_FRAMES);
   private CompletableFuture<Void> lastCheck = CompletableFuture.completedFuture(null);
+  private @Nullable Thread handingOver;
+  private CompletableFuture<Optional<TableCopy>> wantedCopy = new CompletableFuture<>();
   private long lastRequestNanos;
   private long lastCheckNanos = System.nanoTime();
   private long replyCount;
@@ -135,6 +141,7 @@ final class SwitchSession {
             ThreadLocalRandom.current().nextLong(Event.Checked.PERIOD_MS),
             Event.Checked.PERIOD_MS,
             TimeUnit.MILLISECONDS);
+    handover = new HandoverSocket(assignment.fence().handoverSocket(), loop);
     repairs = new RepairLog(assignment.id(), loop);
     device.demoted().thenRunAsync(() -> handle(new Event.Demoted()), loop);
     device.closed().thenRunAsync(() -> end(new End.SwitchLost()), loop);
@@ -169,6 +176,22 @@ final class SwitchSession {
 
   CompletableFuture<End> ended() {
     return ended;
+  }
+
+  /** Before {@link #takeOver}, if another agent seems to serve the switch. */
+  void expectPredecessor() {
+    handle(new Event.HasPredecessor());
+  }
+
+  /** On any thread. */
+  private CompletableFuture<Optional<TableCopy>> copyTables() {
+    var copy = new CompletableFuture<Optional<TableCopy>>();
+    loop.execute(
+        () -> {
+          wantedCopy = copy;
+          handle(new Event.SuccessorAsked());
+        });
+    return copy;
   }
 
   /** Completes when the agent serves, has to wait for a controller, or never will serve. */
@@ -276,6 +299,7 @@ final class SwitchSession {
       case Effect.AwaitFlowCache(long number) ->
           device.awaitFlowCache(number).whenCompleteAsync(this::finish, loop);
       case Effect.Send(long stream, List<Report> reports) -> links.send(stream, reports);
+      case Effect.TellSuccessor(var copy) -> wantedCopy.complete(copy);
       case Effect.RunBfd(Set<Integer> ports) -> device.runBfd(ports);
       case Effect.SendFrames(List<PortFrame> frames) -> device.send(frames);
       case Effect.EndStream(long stream, String why) -> {
@@ -296,6 +320,7 @@ final class SwitchSession {
     FenceFile fence = assignment.fence();
     return switch (request) {
       case Effect.Monitor _ -> device.monitor(event -> loop.execute(() -> handle(event)));
+      case Effect.AskPredecessor _ -> handover.ask().thenApply(Event.TablesCopied::new);
       case Effect.ReadFlows(FlowFilter filter) -> device.read(filter);
       case Effect.RequestRole(Role role, long generation) -> device.requestRole(role, generation);
       case Effect.Apply apply -> device.apply(apply);
@@ -347,6 +372,7 @@ final class SwitchSession {
     switch (fact) {
       case Effect.Serving _ -> {
         serving.complete(null);
+        handingOver = handover.serve(this::copyTables);
         device.pinDatapathId();
         device.watchCarriers(event -> loop.execute(() -> handle(event)));
       }
@@ -386,6 +412,9 @@ final class SwitchSession {
     closed = true;
     rereads.cancel(false);
     checks.cancel(false);
+    if (handingOver != null) {
+      handingOver.interrupt();
+    }
     if (linger.isZero()) {
       links.close();
     } else {

@@ -92,6 +92,8 @@ class AgentServerTest {
   void anUpgradeKeepsEpochAndRulesAndEndsTheOldAgent() throws Exception {
     AgentServer old = site.startAgent(openflow);
     site.surveyed(3, CAPACITY).ask(write(3, 7, settled(1, forwarding(0, 5)))).join();
+    // As with an agent of the release before.
+    await().atMost(Site.PATIENCE).until(() -> Files.deleteIfExists(site.handoverSocket()));
     site.startAgent(openflow);
     assertThat(old.awaitFinished()).isTrue();
     Peer fresh = site.surveyed(3, CAPACITY);
@@ -108,6 +110,22 @@ class AgentServerTest {
             "serving 2 3 5",
             "rejected 2 3",
             "accepted 3 1 0 0 0");
+  }
+
+  /** On a busy machine a predecessor may be too late, and the next one is then asked. */
+  @Test
+  void aSuccessorThatIsHandedTheTablesReadsNoRuleAndRewritesNone() throws Exception {
+    site.startAgent(openflow);
+    Peer peer = site.surveyed(3, CAPACITY);
+    peer.ask(write(3, 7, settled(1, forwarding(0, 5)))).join();
+
+    while (site.witnessed().stream().noneMatch(line -> line.matches("serving \\d+ 3 0"))) {
+      site.startAgent(openflow);
+      peer = site.surveyed(3, CAPACITY);
+    }
+
+    peer.ask(write(3, 7, settled(1, forwarding(0, 5)))).join();
+    assertThat(site.witnessed()).contains("accepted 3 1 0 0 0");
   }
 
   @Test

@@ -144,6 +144,10 @@ final class Site implements AutoCloseable {
     return resource;
   }
 
+  Path handoverSocket() {
+    return new FenceFile(folder.resolve("disk")).handoverSocket();
+  }
+
   @Override
   public void close() throws Exception {
     for (AutoCloseable resource : started.reversed()) {

@@ -1,5 +1,9 @@
 package dev.hitless.simulation.cluster;
 
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import dev.hitless.agent.core.tables.TableCopy;
 import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 
 import dev.hitless.agent.core.Agent;
@@ -43,6 +47,7 @@ public final class AgentProcess {
   private boolean alive = true;
   private boolean switchWasHeard;
   private boolean hasClaimed;
+  private @Nullable Consumer<Optional<TableCopy>> successor;
 
   AgentProcess(Cluster cluster, SwitchNode site, SwitchId claimed, int number) {
     this.claimed = claimed;
@@ -110,7 +115,18 @@ public final class AgentProcess {
     perform(
         core.on(new Event.PassesFrames(site.datapath().value() + engine.nowMicros())),
         engine.nowMicros());
+    if (site.handsOver()) {
+      perform(core.on(new Event.HasPredecessor()), engine.nowMicros());
+    }
     perform(core.start(site.datapath(), engine.dice().anyLong()), engine.nowMicros());
+  }
+
+  /** Like its socket, it serves one at a time. The answer may never come. */
+  void askForTables(Consumer<Optional<TableCopy>> answer) {
+    if (isRunning() && successor == null) {
+      successor = answer;
+      deliver(new Event.SuccessorAsked(), engine.nowMicros());
+    }
   }
 
   void tellOfCarrier(int port, boolean hasCarrier) {
@@ -131,6 +147,7 @@ public final class AgentProcess {
 
   private void hangUp() {
     effects.clear();
+    successor = null;
     streams.keySet().forEach(AgentStream::closeAtAgent);
     streams.clear();
     connection.close();
@@ -275,6 +292,10 @@ public final class AgentProcess {
       }
       case Effect.AwaitFlowCache(long number) -> connection.awaitFlowCache(number);
       case Effect.RunBfd _ -> {}
+      case Effect.TellSuccessor(var copy) -> {
+        Objects.requireNonNull(successor).accept(copy);
+        successor = null;
+      }
       case Effect.SendFrames(var frames) -> connection.sendFrames(frames);
       case Effect.EndStream(long id, _) -> find(id).ifPresent(this::end);
       case Effect.Replaced() -> {
@@ -291,6 +312,7 @@ public final class AgentProcess {
       case Effect.TurnedAway _ -> engine.note(this, effect::toString);
       case Effect.Serving _ -> {
         engine.note(this, effect::toString);
+        site.listenForSuccessors(this);
         site.portsWithoutCarrier().forEach(port -> tellOfCarrier(port, false));
       }
       case Effect.Fact _ -> {}

@@ -1,5 +1,13 @@
 package dev.hitless.simulation.cluster;
 
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import dev.hitless.agent.core.tables.TableCopy;
+import dev.hitless.agent.core.tables.TableCopyCodec;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
@@ -29,6 +37,7 @@ import java.util.TreeMap;
  */
 final class SwitchConnection {
   private static final long MAX_MONITOR_PAUSE_MICROS = 200 * Engine.MILLISECOND;
+  private static final long HANDOVER_TIMEOUT_MICROS = 500 * Engine.MILLISECOND;
   private static final long ROUND_TRIP_MICROS = 200;
 
   private final Cluster cluster;
@@ -197,7 +206,31 @@ final class SwitchConnection {
         });
   }
 
+  private void askPredecessor() {
+    long transferMicros = engine.dice().spread(1_000, HANDOVER_TIMEOUT_MICROS);
+    var first = new CompletableFuture<Optional<TableCopy>>();
+    first.thenAccept(
+        copy -> toAgent.send(() -> agent.deliver(new Event.TablesCopied(copy), engine.nowMicros())));
+    site.listening().ifPresent(old -> old.askForTables(copy -> engine.after(transferMicros, () -> first.complete(copy.map(this::carry)))));
+    engine.after(HANDOVER_TIMEOUT_MICROS, () -> first.complete(Optional.empty()));
+  }
+
+  private TableCopy carry(TableCopy copy) {
+    engine.reach(RarePath.TABLES_HANDED_OVER);
+    try {
+      var bytes = new ByteArrayOutputStream();
+      TableCopyCodec.write(copy, bytes);
+      return TableCopyCodec.read(new ByteArrayInputStream(bytes.toByteArray()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   void request(Effect.Request request) {
+    if (request instanceof Effect.AskPredecessor) {
+      askPredecessor();
+      return;
+    }
     if (request instanceof Effect.StoreEpoch && site.hungDisk().isOn()) {
       engine.after(
           10 * Engine.MILLISECOND,
@@ -266,6 +299,7 @@ final class SwitchConnection {
         case Effect.OpenPorts() -> new Event.Applied();
         case Effect.SetLimits(int capacity, _) -> setLimits(capacity);
         case Effect.SyncInterfaces _ -> throw new IllegalStateException("it names no interfaces");
+        case Effect.AskPredecessor() -> throw new IllegalStateException("it is not for the switch");
         case Effect.ReadDisk() -> site.readDisk(agent);
         case Effect.TakeOverDisk() -> site.takeOverDisk(agent);
         case Effect.ReplaceEpoch(Epoch stray, Epoch next) -> site.replaceEpoch(stray, next);

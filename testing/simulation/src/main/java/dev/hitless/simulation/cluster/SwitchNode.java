@@ -67,6 +67,8 @@ public final class SwitchNode {
   private Event.DiskRead disk = EMPTY_DISK;
   private DatapathId datapath;
   private int agentsStarted;
+  private boolean handsOver;
+  private Optional<AgentProcess> listening = Optional.empty();
 
   SwitchNode(Cluster cluster, Fabric.Switch plan) {
     this.cluster = cluster;
@@ -155,6 +157,24 @@ public final class SwitchNode {
   public void startSlowAgent(long gapMicros) {
     startAgent();
     agents.getLast().stallOnceMaster(gapMicros);
+  }
+
+  /** From now on, new agents ask for the tables before they read them. */
+  public void beginHandingOver() {
+    handsOver = true;
+  }
+
+  boolean handsOver() {
+    return handsOver;
+  }
+
+  void listenForSuccessors(AgentProcess agent) {
+    listening = Optional.of(agent);
+  }
+
+  /** The last agent that began to serve. */
+  Optional<AgentProcess> listening() {
+    return listening;
   }
 
   public void startAgent() {

@@ -47,6 +47,7 @@ public enum RarePath {
   /** The controller that the agent reached was cut from the one that it wanted. */
   STREAM_RELAYED_TWICE,
   AGENT_DEMOTED,
+  TABLES_HANDED_OVER,
   /** An agent ended its streams, because its switch or its disk hung. */
   AGENT_REPORTED_A_STALL,
   FOREIGN_WRITE_MENDED,

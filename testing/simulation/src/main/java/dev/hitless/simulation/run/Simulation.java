@@ -1,5 +1,6 @@
 package dev.hitless.simulation.run;
 
+import dev.hitless.simulation.cluster.SwitchNode;
 import static dev.hitless.simulation.engine.Engine.SECOND;
 
 import dev.hitless.controller.core.event.CoreCounters;
@@ -44,6 +45,8 @@ public final class Simulation {
 
   private static final int QUEUE_TRIAL_EVERY = 5;
 
+  private static final int HANDOVER_TRIAL_EVERY = 10;
+
   private static final int UNDERLAY_TRIAL_EVERY = 5;
 
   /** One seed in so many begins at the level of the release before, and raises it in the storm. */
@@ -86,6 +89,11 @@ public final class Simulation {
         var underlayEngine = new Engine(-seed, timeline);
         new Simulation(underlayEngine, false).playOverUnderlay();
         engine.coverage().addAll(underlayEngine.coverage());
+      }
+      if (seed % HANDOVER_TRIAL_EVERY == 2) {
+        var handoverEngine = new Engine(~seed, timeline);
+        new Simulation(handoverEngine, false).playWithHandovers();
+        engine.coverage().addAll(handoverEngine.coverage());
       }
       if (seed % QUEUE_TRIAL_EVERY == 0) {
         var queueEngine = new Engine(seed, timeline);
@@ -144,6 +152,23 @@ public final class Simulation {
     settling.await("after every switch was put back in the fabric");
     operators.beginNothingUnasked();
     trial.playChanges();
+    cluster.controllers().forEach(ControllerNode::crash);
+  }
+
+  /** The same storm, while agents are replaced all the time and hand their tables over. */
+  private void playWithHandovers() {
+    engine.note("handover trial", scenario::toString);
+    cluster.sites().forEach(SwitchNode::beginHandingOver);
+    cluster.start();
+    administrator.putFirstFabric();
+    new Traffic(cluster, referee).start();
+    long endMicros = engine.nowMicros() + scenario.stormMicros();
+    engine.repeat(
+        () -> engine.dice().spread(SECOND / 20, SECOND),
+        () -> engine.nowMicros() < endMicros && cluster.isStormy(),
+        () -> engine.dice().oneOf(cluster.sites()).startAgent());
+    storm();
+    new Settling(cluster, referee, operators).await("after the faults stopped");
     cluster.controllers().forEach(ControllerNode::crash);
   }
 
