@@ -54,6 +54,7 @@ Rounds remain for files with more than 127 sets. The registers are words of `Bit
 
 The gain came from searching over numbered switches, and from laying a path only until it meets another. They were not timed apart, but the first row has almost only the former.
 An edge needs two entries for each endpoint that it reaches, so a tenant that is spread thinly still has a product: leaves times endpoints. It misses the second at 200 leaves.
+With `towards`, which files now use, the two middle rows have 70,251 and 474,427 entries, and take 0.24 and 1.1 s in all.
 
 Through a real controller, with those 1,000 endpoints on 25 leaves, at a load average of 90 on 32 cores:
 

@@ -6,6 +6,7 @@ import com.google.protobuf.util.JsonFormat;
 import dev.hitless.agent.core.pipeline.BaseFlows;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.PlacedSlice;
+import dev.hitless.agent.core.pipeline.RouteEntries;
 import dev.hitless.agent.core.pipeline.SliceFlows;
 import dev.hitless.agent.core.pipeline.TrackerFlows;
 import dev.hitless.checker.model.Json;
@@ -28,9 +29,11 @@ import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.RouteTable;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.SwitchLabels;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Validation;
 import dev.hitless.policy.Version;
@@ -50,6 +53,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -80,14 +84,19 @@ final class Judges {
   Judges(Change stamped, Change other, Optional<TracedOvs> ovs) throws IOException {
     this.ovs = ovs;
     Items items = PolicyWriter.difference(Validation.check(FABRIC, Policy.NONE, stamped)).getPut();
-    policy = PolicyReader.whole(items);
+    policy =
+        Policy.NONE.after(
+            Validation.check(
+                FABRIC, Policy.NONE, PolicyReader.read(items, Items.getDefaultInstance(), true)),
+            new Version(1));
     var model = new dev.hitless.checker.model.Policy();
     var change = Json.change(JsonFormat.printer().print(CommitRequest.newBuilder().setPut(items)));
     var fabric = Json.fabric(JsonFormat.printer().print(FabricSpecs.write(FABRIC)));
     Map<String, Integer> space = model.apply(change);
     assertThat(new Validity(fabric, model).flawIn(change)).isEmpty();
     checker = new Walker(fabric, model);
-    List<Policy> live = List.of(policy, policy.after(other, new Version(2)));
+    List<Policy> live =
+        List.of(policy, policy.after(Validation.check(FABRIC, policy, other), new Version(2)));
     for (Fabric.Switch each : FABRIC.switches()) {
       assertThat(policy.sliceOn(each.id()).asFlows().ruleCount())
           .as("table space")
@@ -105,7 +114,7 @@ final class Judges {
           .add(leaf, 100_000, false)
           .link(new Port(leaf, 49), new Port(spine, 49 + Draw.LEAVES.indexOf(name)), false);
     }
-    return fabric.build();
+    return fabric.build().labelled(SwitchLabels.NONE);
   }
 
   static SortedSet<Integer> portsOf(Fabric.Switch on) {
@@ -114,11 +123,29 @@ final class Judges {
     return ports;
   }
 
+  /** By the link to the target if there is one, and else by a leaf's only link. */
+  private static RouteTable routesOf(Fabric.Switch on) {
+    var runs = new ArrayList<RouteTable.Run>();
+    for (SwitchId target : FABRIC.labels().names()) {
+      int label = FABRIC.labels().of(target);
+      int port =
+          on.links().entrySet().stream()
+              .filter(link -> link.getValue().peer().switchId().equals(target))
+              .mapToInt(Map.Entry::getKey)
+              .findAny()
+              .orElse(49);
+      runs.add(
+          new RouteTable.Run(label, label, target.equals(on.id()) ? List.of() : List.of(port)));
+    }
+    return RouteTable.of(FABRIC.labels().of(on.id()), runs);
+  }
+
   private void load(Fabric.Switch on, LiveSlice slice) {
     var flows =
         new ArrayList<>(
             BaseFlows.withSctp(
                 BaseFlows.of(new TreeSet<>(on.links().keySet()), portsOf(on), true)));
+    flows.addAll(RouteEntries.of(routesOf(on), new TreeSet<>(on.links().keySet()), Set.of()));
     boolean tracks = slice.generations().stream().anyMatch(Slice::tracksConnections);
     flows.addAll(TrackerFlows.fixtures(tracks));
     flows.addAll(
@@ -217,7 +244,7 @@ final class Judges {
     rememberOnlyTheRequestOf(sending);
     var priorities = new ArrayList<Integer>();
     Port in = sending.entry();
-    for (int hop = 0; hop < HOPS_COMPARED; hop++) {
+    for (int hop = 0; hop < HOPS_COMPARED; ) {
       Verdict verdict =
           Pipeline.process(Objects.requireNonNull(builtIn.get(in.switchId())), in.number(), frame);
       if (ovs.isPresent()) {
@@ -236,6 +263,8 @@ final class Judges {
             priorities, Optional.of(new Exit(new Port(in.switchId(), left.port()), vlan)));
       }
       in = link.peer();
+      // Trace leaves out a switch that only carries the packet on.
+      hop += prioritiesIn(verdict).isEmpty() ? 0 : 1;
     }
     return new Way(priorities, Optional.empty());
   }

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** A network file drawn from a seed, and what it means, worked out with no code of the compiler. */
-record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine) {
+record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine, boolean explicit) {
   private static final int ANY = -1;
   private static final int UNUSED_PROTOCOL = 47;
   private static final List<String> GROUPS = List.of("red", "green", "blue");
@@ -146,7 +146,8 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine) {
         hosts,
         draw.several(
             1, isLong ? 400 : 12, () -> line(draw, items, isPlain, isLong && !draw.oneIn(4))),
-        draw.oneIn(4));
+        draw.oneIn(4),
+        draw.oneIn(2));
   }
 
   private static Line line(Draw draw, List<String> items, boolean isPlain, boolean isIdle) {
@@ -186,7 +187,7 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine) {
             OFFICE,
             hosts.stream().map(Host::yaml).collect(Collectors.joining()),
             lines.stream().map(Line::yaml).collect(Collectors.joining()),
-            throughSpine ? "paths: {explicit: true, through: spine}" : "paths: {explicit: true}");
+            "paths: {explicit: " + explicit + (throughSpine ? ", through: spine}" : "}"));
   }
 
   Sending sending(Draw draw) {

@@ -110,6 +110,12 @@ final class RandomRules {
             ? new Action.Output(port, vlanAt(port), dscp)
             : new Action.Output(
                 draw.of(List.copyOf(on.links().keySet())), Action.Output.NO_VLAN, dscp);
+    if (draw.oneIn(5)) {
+      return new Action.Towards(
+          draw.of(
+              Judges.FABRIC.labels().names().stream().filter(id -> !id.equals(on.id())).toList()),
+          dscp);
+    }
     return draw.oneIn(5) ? Action.DROP : output;
   }
 }
