@@ -38,3 +38,8 @@ Such a file now compiles to [stages](stages.md), and one that is still too large
 Following blocks to the endpoints that moved compared every block with every two endpoints. It now finds the moves once, and counts its work.
 
 Beside four callers who sent dry runs of 1,000 endpoints without pause, under the same token, a small tenant's files came into force in 81 ms at the median and 195 ms at worst. Alone they took 86 and 130 ms (60 commits each, on a busy machine).
+
+The simulation empties tenants by a file with no endpoints, which takes such a call through handovers and retries. Other files are not in it, since its checks of tables don't know attachments with addresses. The lab's `groups` workload has them.
+
+That changed the course of some seeds, and seed 30 then broke `FOREIGN_WRITE_MENDED`. A stranger flushed a switch whose links were still closed, the links answered 2 ms later, and the agent rightly left them open.
+The check wanted the closing entries back. It now lets go of just those two, for a link that was closed only for want of an answer, and has given one.

@@ -2,6 +2,8 @@ package dev.hitless.simulation.check;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.hitless.agent.core.pipeline.LinkEntries;
+import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMatch;
 import dev.hitless.openflow.flow.FlowMod;
@@ -127,6 +129,20 @@ final class DriftWatch {
     unmended
         .entrySet()
         .removeIf(each -> !strays.containsKey(each.getKey()) && isClosed(each.getValue(), closed));
+  }
+
+  /** Nor need the two that kept a link closed until it answered, once it has. */
+  void proven(Predicate<Integer> hasAnswered) {
+    for (Wrong wrong : List.copyOf(unmended.values())) {
+      int port = wrong.right() == null ? 0 : (int) wrong.right().match().value(Field.IN_PORT);
+      List<Flow> closing = LinkEntries.closing(port, LinkEntries.UNPROVEN);
+      if (closing.getFirst().equals(wrong.right()) && hasAnswered.test(port)) {
+        closing.stream()
+            .map(Identity::new)
+            .filter(entry -> !strays.containsKey(entry))
+            .forEach(unmended::remove);
+      }
+    }
   }
 
   private static boolean isClosed(Wrong wrong, Predicate<Integer> closed) {

@@ -72,6 +72,10 @@ final class ProofWatch {
     answered.add(end);
   }
 
+  boolean hasAnswered(Port end) {
+    return answered.contains(end) && !unpluggedMicros.containsKey(end);
+  }
+
   void carrierChanged(Port end, boolean hasCarrier) {
     if (hasCarrier) {
       unpluggedMicros.remove(end);

@@ -384,6 +384,7 @@ public final class Referee implements Observer {
       List<Integer> linkPorts = order.getSurvey().getLinkPortsList();
       driftOn(on).surveyed(port -> !linkPorts.contains(port) && !links.isOpen(new Port(on, port)));
     }
+    driftOn(on).proven(port -> proofs.hasAnswered(new Port(on, port)));
     driftOn(on).answered(report, decidedMicros);
     rest.answered(on, order, report);
     restores.answered(on, order, report);

@@ -5,6 +5,7 @@ import static dev.hitless.simulation.engine.Engine.SECOND;
 
 import com.google.protobuf.ByteString;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.simulation.check.AnswerCheck;
 import dev.hitless.simulation.check.Referee;
@@ -109,7 +110,7 @@ public final class Operators {
       case 5, 6 -> call.setConfirmWithinMs(dice.spread(1, 2_000));
       case 7 -> call.clearChange().setMalformed("priority must be 1 to 60,000");
       case 8 -> converse(call.clone().setKind(Call.Kind.VALIDATE).build()).askOnce();
-      default -> {}
+      default -> writeAsFileIfEmpty(call, amendment);
     }
     Conversation conversation = register(tenant, call.build(), amendment);
     if (dice.percent(10)) {
@@ -125,6 +126,16 @@ public final class Operators {
     }
     if (dice.percent(8)) {
       reuseLater(tenant, call.getRequestId());
+    }
+  }
+
+  /** A network with no endpoints is the one that compiles to the same over any fabric. */
+  private void writeAsFileIfEmpty(Call.Builder call, Amendment amendment) {
+    if (amendment.replace()
+        && amendment.put().isEmpty()
+        && Feature.COMPILED_NETWORKS.isOnAt(referee.ledger().ownership().level())) {
+      call.clearChange().getCompileBuilder().setOverwrite(true);
+      call.getProvenanceBuilder().setSource("{tenant: " + call.getTenant() + ", endpoints: {}}");
     }
   }
 
