@@ -51,7 +51,7 @@ A rule stores its target's name and label. The name is for operators and rollbac
 
 ## Collection
 
-A version with `towards` names no links. In a small fabric all links are drained, three times for each switch. Beyond 10,000 frames the version waits its 12 s instead.
+A version with `towards` names no links. In a small fabric all links are drained, once for each switch and leg. Beyond 10,000 frames the version waits its 12 s instead.
 A watermark of the whole fabric would end that wait sooner, and is not built.
 
 ## Measured
@@ -73,3 +73,36 @@ A file compiles to `towards` unless it has `avoid` or `explicit`. We expected a 
 an edge's filters all name a port, so a carried packet meets only the rule for its destination. Tests of how explicit paths spread, stay and meet blocks now ask for `explicit`, and assert what they did.
 
 `fabric drain --wait` asks the neighbours' agents which targets still leave by those ports, so any controller can answer, and the answer is of the tables.
+
+It plans each file before it commits it. A file from before level 6 would get address checks and tracked connections too, which a drain must not do unasked.
+
+The first run of the workload `paths`, with 24 switches, **failed** with 465 leftover rules and no other finding. It has not been run since. The lab read a label's lowest bit in a route's match as part of a tenant's number.
+
+## What the simulation found
+
+- Seed 21: after a reboot, routes were rewritten before the tables had their limits back.
+- Seed 111: a commit that waited for its target's label was not judged again, since that record changed no revision that it watched.
+- Seed 911: with the only link removed, commits towards the far switch began, were declined until their deadlines, and held up their tenant. They now wait without beginning.
+  That still happens if the link is in the fabric and has never worked.
+- Seed 2746: a drain allowed for a frame that passes every switch in all three layers, and took 1.7 s among eight switches, so a backlog that needed table space did not clear in 30 s. A frame leaves
+  the first layer only where its path is cut, so a drain now allows for that layer alone.
+- Seed 2851: a stranger deleted a link's entries of the underlay, the link then closed, and they were not put back. They now stay under the entry that closes it, like the link's others.
+  The check also learnt that a last resort's entry belongs to its link, and goes when a survey removes that.
+
+## Size
+
+| all leaves are targets | links | flow entries | most on a switch | CPU to plan, cold, on a busy machine |
+|---|---|---|---|---|
+| 2,388 switches | 40,131 | 710,565 | 744 | 0.8 s |
+| 24,079 switches | 1,279,200 | 18,884,493 | 2,155 | 29 s |
+
+Each change plans everything again on one thread, so at the larger size switches rely on their detours for half a minute. The searches are independent, and could share the workers.
+At full size, draining one spine changes the routes of 1,627 switches, by at most 9,869 orders in 13 rounds. That was counted, and not timed.
+
+| a file with a machine on each of | entries, and switches, with explicit paths | on the underlay |
+|---|---|---|
+| 4 leaves | 88 on 27 | 64 on 4 |
+| 50 | 6,271 on 1,205 | 3,100 on 50 |
+| 200 | 82,143 on 1,418 | 42,400 on 200 |
+
+The time that this saves a wide commit was not measured.
