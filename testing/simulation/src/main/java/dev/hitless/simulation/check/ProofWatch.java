@@ -25,6 +25,7 @@ final class ProofWatch {
   private final Fabric cabling;
   private final LinkWatch links;
   private final Set<Port> answered = new HashSet<>();
+  private final Set<Port> answeredSinceLastLoss = new HashSet<>();
   private final Set<Port> carrying = new HashSet<>();
   private final Set<Port> excused = new HashSet<>();
 
@@ -69,11 +70,12 @@ final class ProofWatch {
   }
 
   void answered(Port end) {
+    answeredSinceLastLoss.add(end);
     answered.add(end);
   }
 
   boolean hasAnswered(Port end) {
-    return answered.contains(end) && !unpluggedMicros.containsKey(end);
+    return answeredSinceLastLoss.contains(end);
   }
 
   void carrierChanged(Port end, boolean hasCarrier) {
@@ -81,6 +83,7 @@ final class ProofWatch {
       unpluggedMicros.remove(end);
     } else {
       unpluggedMicros.put(end, 0L);
+      answeredSinceLastLoss.remove(end);
       excused.add(end);
     }
   }
@@ -88,6 +91,7 @@ final class ProofWatch {
   void tablesLost(SwitchId on, boolean remembered) {
     List<Port> ends = endsOf(on);
     excused.addAll(ends);
+    ends.forEach(answeredSinceLastLoss::remove);
     ends.stream().filter(carrying::remove).forEach(rememberedOpen::add);
     ends.forEach(end -> unpluggedMicros.replace(end, 0L));
     if (!remembered) {
