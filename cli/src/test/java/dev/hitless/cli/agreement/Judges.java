@@ -145,7 +145,8 @@ final class Judges {
         new ArrayList<>(
             BaseFlows.withSctp(
                 BaseFlows.of(new TreeSet<>(on.links().keySet()), portsOf(on), true)));
-    flows.addAll(RouteEntries.of(routesOf(on), new TreeSet<>(on.links().keySet()), Set.of()));
+    flows.addAll(
+        RouteEntries.of(routesOf(on), new TreeSet<>(on.links().keySet()), Set.of(), Set.of()));
     boolean tracks = slice.generations().stream().anyMatch(Slice::tracksConnections);
     flows.addAll(TrackerFlows.fixtures(tracks));
     flows.addAll(
