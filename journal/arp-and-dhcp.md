@@ -52,4 +52,4 @@ would gain some 20 s, but nobody records what it has asked.
 
 Linux takes no TCP from a broadcast frame. We wanted TCP to work with every accepted file, and every file of 0.2.0 to stay accepted, and can't have both.
 Learning the address would need the agent to ask silent hosts, and nobody answers for the addresses behind a router. So an endpoint in any new form must have a `mac`, and one
-in the old form still needn't.
+in the old form still needn't. [That was mended later](learning-macs.md).

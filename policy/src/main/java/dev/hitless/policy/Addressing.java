@@ -14,8 +14,9 @@ import java.util.stream.Stream;
  * answers their ARP requests.
  *
  * @param proxyArp addresses within those that are somewhere else
+ * @param learnsMac whether the edge finds out its hosts' Ethernet addresses, and sends TCP to those
  */
-public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet, List<Prefix> proxyArp) {
+public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet, List<Prefix> proxyArp, boolean learnsMac) {
   public static final int MAX_PROXY_ARP = 256;
   public static final int MAX_ADDRESSES = 1_024;
   public static final Addressing NONE = new Addressing(List.of(), Optional.empty());
@@ -28,6 +29,7 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet, List<P
   private static final int DNS = 5;
   private static final int MTU = 6;
   private static final int PROXY_ARP = 7;
+ private static final int LEARNS_MAC = 8;
   private static final int KIND_SHIFT = 40;
 
   public Addressing {
@@ -40,7 +42,10 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet, List<P
     if ((subnet.isPresent() || !proxyArp.isEmpty()) && addresses.isEmpty()) {
       throw new InvalidPolicyException("subnet and proxyArp go with addresses. Give the host's");
     }
-    if (subnet.flatMap(Subnet::dhcp).isPresent() && firstHost(addresses, subnet.get()).isEmpty()) {
+    if (learnsMac && addresses.isEmpty()) {
+ throw new InvalidPolicyException("learnMac goes with addresses. Give the host's");
+}
+if (subnet.flatMap(Subnet::dhcp).isPresent() && firstHost(addresses, subnet.get()).isEmpty()) {
       throw new InvalidPolicyException(
           "dhcp has nothing to lease. Add a single host's address in %s to the addresses"
               .formatted(subnet.get().prefix()));
@@ -48,7 +53,7 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet, List<P
   }
 
   public Addressing(List<Prefix> addresses, Optional<Subnet> subnet) {
-    this(addresses, subnet, List.of());
+    this(addresses, subnet, List.of(), false);
   }
 
   public static Addressing of(Prefix... addresses) {
@@ -109,7 +114,7 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet, List<P
         : 2 * addresses.size()
             + local().size()
             + remote().size()
-            + (includesProbes() ? 1 : 0)
+            + (includesProbes() ? 1 : 0) + (learnsMac ? 4 : 0)
             + (lease().isPresent() ? 1 : 0);
   }
 
@@ -130,7 +135,8 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet, List<P
               dhcp.mtu().ifPresent(mtu -> words.add(word(MTU, mtu)));
             });
     proxyArp.forEach(prefix -> words.add(word(PROXY_ARP, prefix)));
-    return words.build().toArray();
+    if (learnsMac) { words.add(word(LEARNS_MAC, 0)); }
+return words.build().toArray();
   }
 
   /** Only writing it again shows whether the words were exactly its own. */
@@ -150,7 +156,7 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet, List<P
         prefixes(words, SUBNET)
             .findFirst()
             .map(prefix -> new Subnet(prefix, values(words, GATEWAY).findFirst(), dhcp)),
-        prefixes(words, PROXY_ARP).toList());
+        prefixes(words, PROXY_ARP).toList(), values(words, LEARNS_MAC).findAny().isPresent());
   }
 
   private static long word(int kind, Prefix prefix) {

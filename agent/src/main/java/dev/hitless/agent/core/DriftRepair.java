@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.core.hosts.LearnedMacs;
 import dev.hitless.agent.core.pipeline.BaseFlows;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
 import dev.hitless.agent.core.pipeline.CacheKeyEntry;
@@ -65,6 +66,7 @@ final class DriftRepair {
   private final CablingChecks proofs;
   private final EdgePorts ports;
   private final InstalledRoutes routes;
+ private final LearnedMacs macs;
   private final BitSet due = new BitSet();
 
   /** The parts that the switch has refused to have mended, since it last took any mending. */
@@ -104,6 +106,7 @@ final class DriftRepair {
       CablingChecks proofs) {
     this.proofs = proofs;
     routes = new InstalledRoutes(outbox, proofs);
+ macs = new LearnedMacs(tables);
     ports = new EdgePorts(outbox, streams, tables);
     this.identification = identification;
     this.outbox = outbox;
@@ -138,7 +141,9 @@ final class DriftRepair {
     return routes;
   }
 
-  int ruleLimit() {
+  LearnedMacs macs() { return macs; }
+
+int ruleLimit() {
     return ruleLimit;
   }
 
@@ -171,6 +176,7 @@ final class DriftRepair {
     proofs.recall(fixtures);
     routes.set(RouteEntries.read(fixtures));
     ports.recall(fixtures);
+ macs.recall(fixtures);
     ports.follow(fixtures(), level);
   }
 
@@ -208,6 +214,7 @@ final class DriftRepair {
       fixtures = CacheKeyEntry.addTo(fixtures);
     }
     fixtures = TrackerFlows.addTo(fixtures, tables.zones().anyInUse());
+ fixtures = macs.addTo(fixtures);
     return identification.addTo(
         MarkEntry.addTo(routes.addTo(proofs.addTo(ports.addTo(fixtures))), tables.mark()));
   }

@@ -40,7 +40,10 @@ public final class AttachmentFlows {
 
   /** The entries of an attachment that the stamped version has. */
   static List<Flow> admitting(TenantNumber tenant, Attachment attachment) {
-    return attachment.addressing().isNone()
+    if (attachment.addressing().learnsMac()) {
+ return MacLearningFlows.addTo(HostFlows.of(tenant, attachment), tenant, attachment);
+}
+return attachment.addressing().isNone()
         ? List.of(ingress(tenant, attachment, true))
         : HostFlows.of(tenant, attachment);
   }
@@ -94,7 +97,9 @@ public final class AttachmentFlows {
     actions.add(
         new SetField(
             Field.ETH_DST, addressed ? attachment.mac() : PipelineLayout.BROADCAST_ADDRESS));
-    actions.add(new Output(attachment.port()));
+    if (attachment.addressing().learnsMac()) {
+actions.addAll(MacLearningFlows.delivering(attachment));
+} else { actions.add(new Output(attachment.port())); }
     actions.add(new GotoTable(PipelineLayout.EGRESS));
     // The priority tells a broadcast address that was asked for from one that stands for none.
     return new Flow(

@@ -108,8 +108,12 @@ public final class HostFlows {
         tenant,
         EXCEPTION,
         match,
-        List.of(meter(at), new FlowAction.Output(FlowAction.Output.CONTROLLER)));
-  }
+        toAgent(at));
+}
+
+static List<FlowAction> toAgent(Attachment at) {
+ return List.of(meter(at), new FlowAction.Output(FlowAction.Output.CONTROLLER));
+}
 
   /** Each attachment has its own, so that no host can use up another's answers. */
   private static FlowAction meter(Attachment at) {

@@ -19,7 +19,7 @@ import java.util.Optional;
  */
 public final class LinkFrames {
   /** IEEE 802's first type for local use. */
-  static final int ETH_TYPE = 0x88b5;
+  public static final int ETH_TYPE = 0x88b5;
 
   /** No port has this address, since none has the number 0. */
   static final long ASKER = 0x0200_0000_0000L;

@@ -1,5 +1,7 @@
 package dev.hitless.agent.server.process;
 
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.agent.core.pipeline.LinkFrames;
 import dev.hitless.agent.core.Agent;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
@@ -191,8 +193,8 @@ final class SwitchSession {
 
   /** Whoever is at the far end of a link can send any number. Hosts must not crowd it out. */
   private void onFrame(PortFrame frame) {
-    boolean isDhcp = Headers.ipv4At(frame.bytes()) != Headers.ABSENT;
-    Semaphore room = isDhcp ? waitingHostFrames : waitingFrames;
+    boolean isOfALink = Headers.of(frame.bytes()).get(Field.ETH_TYPE) == LinkFrames.ETH_TYPE;
+Semaphore room = isOfALink ? waitingFrames : waitingHostFrames;
     if (room.tryAcquire()) {
       loop.execute(() -> handle(new Event.FrameArrived(frame)).thenRun(room::release));
     }

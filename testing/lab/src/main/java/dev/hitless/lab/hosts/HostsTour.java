@@ -47,7 +47,17 @@ public final class HostsTour {
   private static final String RULE =
       "rules:\n- allow: {from: web, to: db, ports: 5432, protocol: tcp}\n- allow: {from: web, to: db, ports: 5432, protocol: udp}\n";
 
-  private record Host(String name, String address, String mac, int port, List<String> switches) {
+  private static final String WITHOUT_MACS =
+      """
+      tenant: shop
+      endpoints:
+        web: {switch: %s, port: 1, vlan: 10, address: 10.0.1.1}
+        db: {switch: %s, port: 2, vlan: 10, address: 10.0.2.0/24}
+      rules:
+      - allow: {from: web, to: db, replies: true}
+      """;
+
+private record Host(String name, String address, String mac, int port, List<String> switches) {
     String endpoints() {
       var text = new StringBuilder();
       for (String on : switches) {
@@ -130,6 +140,18 @@ public final class HostsTour {
 
     apply("");
     requireNo(webMachine.tell("is answered"), "The rule is removed, which cuts the connection.");
+talkWithoutMacs(webMachine, dbMachine);
+}
+
+private void talkWithoutMacs(Machine webMachine, Machine dbMachine) throws IOException {
+ applyFile(WITHOUT_MACS.formatted(web.switches().getFirst(), db.switches().getFirst()));
+ webMachine.tell("join vlan", "10");
+ dbMachine.tell("join vlan", "10");
+ webMachine.tell("talk", db.address(), "5432");
+ webMachine.tell("await", QUESTIONS_PER_STEP);
+ webMachine.tell("stop");
+ tell.accept("Under a file that names no mac, the switches find the hosts, and TCP works too.");
+
   }
 
   private void boot(Host host, Machine machine) throws IOException {
@@ -160,11 +182,15 @@ public final class HostsTour {
   }
 
   private void apply(String rules) {
+ applyFile(SUBNET + web.endpoints() + db.endpoints() + rules);
+}
+
+private void applyFile(String text) {
     var request =
         CommitRequest.newBuilder()
             .setTenant("shop")
             .setTimeoutMs(PATIENCE_MS)
-            .setNetwork(SUBNET + web.endpoints() + db.endpoints() + rules);
+            .setNetwork(text);
     Outcome outcome = Waiting.result("apply the network", client.commit(request.build()));
     if (!(outcome instanceof Outcome.Committed)) {
       throw new LabException("the network was not applied: " + outcome);

@@ -13,7 +13,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-PATIENCE_S, EVERY_PROTOCOL, PERIOD_S = 60, 3, 0.005
+PATIENCE_S, EVERY_PROTOCOL, PERIOD_S, TAG_AT = 60, 3, 0.005, 12
 # Nothing but the machine's own stack may answer, and nobody else would finish its checksums.
 SET_UP = """
 ip link add name eth0 address "$0" type veth peer name cable
@@ -49,6 +49,7 @@ class Cable:
         self._wire.bind(("cable", EVERY_PROTOCOL))
         self._ports: list[socket.socket] = []
         self._in_use = 0
+        self._tag = b""
         spawn(self._send)
 
     def plug(self, path: str, greeting: str) -> None:
@@ -61,10 +62,14 @@ class Cable:
     def move(self) -> None:
         self._in_use += 1
 
+    def join_vlan(self, vlan: int) -> None:
+        self._tag = b"\x81\x00" + vlan.to_bytes(2, "big")
+
     def _send(self) -> None:
         while True:
             frame, (_, _, direction, _, _) = self._wire.recvfrom(65_535)
             if direction != socket.PACKET_OUTGOING and self._ports:
+                frame = frame[:TAG_AT] + self._tag + frame[TAG_AT:]
                 self._ports[self._in_use].sendall(len(frame).to_bytes(2, "big") + frame)
 
     def _receive(self, index: int) -> None:
@@ -74,7 +79,7 @@ class Cable:
             if index == self._in_use and index > 0:
                 self._ports[index - 1].shutdown(socket.SHUT_RD)
             if index <= self._in_use:
-                self._wire.send(frame)
+                self._wire.send(frame[:TAG_AT] + frame[TAG_AT:].removeprefix(self._tag))
 
 
 def echo(connection: socket.socket) -> None:
@@ -165,6 +170,8 @@ def main(mac: str, folder: Path) -> None:
                 cable.plug(path, greeting)
             case ["move"]:
                 cable.move()
+            case ["join vlan", vlan]:
+                cable.join_vlan(int(vlan))
             case ["lease"]:
                 script = folder / f"on-lease-{os.getpid()}"
                 script.write_text(ON_LEASE)

@@ -50,8 +50,9 @@ final class Bridge {
   }
 
   List<Verdict.Departure> forward(int inPort, byte[] frame) {
-    return Pipeline.process(tables, inPort, frame).departures();
-  }
+    return process(inPort, frame).departures(); }
+
+Verdict process(int inPort, byte[] frame) { return Pipeline.process(tables, inPort, frame); }
 
   /** The interfaces by which the frame leaves. */
   List<String> exits(int inPort, byte[] frame) {

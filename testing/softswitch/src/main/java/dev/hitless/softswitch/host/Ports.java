@@ -93,7 +93,8 @@ final class Ports {
       var dropped = new Frame(id, arrived.port(), verdict.frame(), journey);
       process.feeds.ended(dropped, verdict.drop(), verdict.lastTable());
     }
-    for (Verdict.Departure departure : verdict.departures()) {
+    verdict.copiesForMaster().forEach(copy -> datapath.handToMaster(verdict.lastTable(), copy));
+for (Verdict.Departure departure : verdict.departures()) {
       if (departure.port() == FlowAction.Output.CONTROLLER) {
         datapath.handToMaster(
             verdict.lastTable(), new PortFrame(arrived.port(), departure.frame()));

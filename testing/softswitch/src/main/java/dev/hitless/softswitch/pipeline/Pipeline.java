@@ -1,5 +1,6 @@
 package dev.hitless.softswitch.pipeline;
 
+import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.openflow.flow.Bits;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
@@ -28,7 +29,8 @@ public final class Pipeline {
   private final IntPredicate isLive;
   private final List<Flow> hits = new ArrayList<>();
   private final List<Departure> departures = new ArrayList<>(1);
-  private int inPort;
+  private final List<PortFrame> copiesForMaster = new ArrayList<>(0);
+private int inPort;
   private int resubmits;
   private int trackedZone;
   private FrameFate ifNoDeparture = FrameFate.DROPPED;
@@ -49,7 +51,7 @@ public final class Pipeline {
   /** The same, on a switch of which only some ports work. */
   public static Verdict process(FlowTables tables, IntPredicate isLive, int inPort, byte[] frame) {
     if (frame.length < Headers.ETHERNET_BYTES) {
-      return new Verdict(List.of(), List.of(), FrameFate.MALFORMED, 0, frame);
+      return new Verdict(List.of(), List.of(), FrameFate.MALFORMED, 0, frame, List.of());
     }
     return new Pipeline(tables, isLive, inPort, new Packet(inPort, frame)).runFrom(0);
   }
@@ -57,7 +59,7 @@ public final class Pipeline {
   private Verdict runFrom(int first) {
     if (packet.lacksSctpPorts()
         || (packet.isFragment() && tables.fragmentMode() == FragmentMode.DROP)) {
-      return new Verdict(hits, departures, FrameFate.DROPPED, 0, packet.copyOfFrame());
+      return new Verdict(hits, departures, FrameFate.DROPPED, 0, packet.copyOfFrame(), List.of());
     }
     if (packet.isFragment() && tables.fragmentMode() == FragmentMode.NORMAL) {
       packet.hidePorts();
@@ -74,7 +76,7 @@ public final class Pipeline {
       next = execute(flow.actions());
     }
     FrameFate drop = departures.isEmpty() ? ifNoDeparture : null;
-    return new Verdict(hits, departures, drop, table, packet.copyOfFrame());
+    return new Verdict(hits, departures, drop, table, packet.copyOfFrame(), copiesForMaster);
   }
 
   /** What the copy hits is left out of the verdict, which follows the frame itself. */
@@ -84,7 +86,12 @@ public final class Pipeline {
       copy.packet.set(Field.REG2, Integer.toUnsignedLong(reg2));
       copy.trackedZone = trackedZone;
       copy.resubmits = resubmits;
-      departures.addAll(copy.runFrom(table).departures());
+      for (Departure each : copy.runFrom(table).departures()) {
+ if (each.port() == FlowAction.Output.CONTROLLER) {
+  copiesForMaster.add(new PortFrame(copy.inPort, each.frame()));
+ } else { departures.add(each); }
+}
+copiesForMaster.addAll(copy.copiesForMaster);
       resubmits = copy.resubmits;
     }
   }

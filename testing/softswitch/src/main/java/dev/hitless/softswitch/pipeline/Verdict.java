@@ -1,5 +1,6 @@
 package dev.hitless.softswitch.pipeline;
 
+import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.frame.FrameFate;
 import java.util.List;
@@ -11,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param hits the entries that it hit, in order
  * @param drop why there are no departures, or null if there are some
  * @param frame as it was when the pipeline ended
+ * @param copiesForMaster with the ports that they seemed to have come by
  */
 public record Verdict(
     List<Flow> hits,
     List<Departure> departures,
     @Nullable FrameFate drop,
     int lastTable,
-    byte[] frame) {
-  public record Departure(int port, byte[] frame) {}
+    byte[] frame, List<PortFrame> copiesForMaster) {
+
+ public record Departure(int port, byte[] frame) {}
 }
