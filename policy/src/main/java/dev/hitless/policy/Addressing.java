@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  * @param proxyArp addresses within those that are somewhere else
  * @param learnsMac whether the edge finds out its hosts' Ethernet addresses, and sends TCP to those
  */
-public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet, List<Prefix> proxyArp, boolean learnsMac) {
+public record Addressing(
+    List<Prefix> addresses, Optional<Subnet> subnet, List<Prefix> proxyArp, boolean learnsMac) {
   public static final int MAX_PROXY_ARP = 256;
   public static final int MAX_ADDRESSES = 1_024;
   public static final Addressing NONE = new Addressing(List.of(), Optional.empty());
@@ -29,7 +30,7 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet, List<P
   private static final int DNS = 5;
   private static final int MTU = 6;
   private static final int PROXY_ARP = 7;
- private static final int LEARNS_MAC = 8;
+  private static final int LEARNS_MAC = 8;
   private static final int KIND_SHIFT = 40;
 
   public Addressing {
@@ -43,9 +44,9 @@ public record Addressing(List<Prefix> addresses, Optional<Subnet> subnet, List<P
       throw new InvalidPolicyException("subnet and proxyArp go with addresses. Give the host's");
     }
     if (learnsMac && addresses.isEmpty()) {
- throw new InvalidPolicyException("learnMac goes with addresses. Give the host's");
-}
-if (subnet.flatMap(Subnet::dhcp).isPresent() && firstHost(addresses, subnet.get()).isEmpty()) {
+      throw new InvalidPolicyException("learnMac goes with addresses. Give the host's");
+    }
+    if (subnet.flatMap(Subnet::dhcp).isPresent() && firstHost(addresses, subnet.get()).isEmpty()) {
       throw new InvalidPolicyException(
           "dhcp has nothing to lease. Add a single host's address in %s to the addresses"
               .formatted(subnet.get().prefix()));
@@ -114,7 +115,8 @@ if (subnet.flatMap(Subnet::dhcp).isPresent() && firstHost(addresses, subnet.get(
         : 2 * addresses.size()
             + local().size()
             + remote().size()
-            + (includesProbes() ? 1 : 0) + (learnsMac ? 4 : 0)
+            + (includesProbes() ? 1 : 0)
+            + (learnsMac ? 4 : 0)
             + (lease().isPresent() ? 1 : 0);
   }
 
@@ -135,8 +137,10 @@ if (subnet.flatMap(Subnet::dhcp).isPresent() && firstHost(addresses, subnet.get(
               dhcp.mtu().ifPresent(mtu -> words.add(word(MTU, mtu)));
             });
     proxyArp.forEach(prefix -> words.add(word(PROXY_ARP, prefix)));
-    if (learnsMac) { words.add(word(LEARNS_MAC, 0)); }
-return words.build().toArray();
+    if (learnsMac) {
+      words.add(word(LEARNS_MAC, 0));
+    }
+    return words.build().toArray();
   }
 
   /** Only writing it again shows whether the words were exactly its own. */
@@ -156,7 +160,8 @@ return words.build().toArray();
         prefixes(words, SUBNET)
             .findFirst()
             .map(prefix -> new Subnet(prefix, values(words, GATEWAY).findFirst(), dhcp)),
-        prefixes(words, PROXY_ARP).toList(), values(words, LEARNS_MAC).findAny().isPresent());
+        prefixes(words, PROXY_ARP).toList(),
+        values(words, LEARNS_MAC).findAny().isPresent());
   }
 
   private static long word(int kind, Prefix prefix) {

@@ -21,9 +21,9 @@ public record Attachment(int port, int vlan, long mac, Addressing addressing) im
       requireVlanId(vlan);
     }
     InvalidPolicyException.requireRange("mac", mac, NO_MAC, (1L << 48) - 1);
-if (mac != NO_MAC && addressing.learnsMac()) {
- throw new InvalidPolicyException("give either mac or learnMac, not both");
-}
+    if (mac != NO_MAC && addressing.learnsMac()) {
+      throw new InvalidPolicyException("give either mac or learnMac, not both");
+    }
   }
 
   public Attachment(int port, int vlan, long mac) {

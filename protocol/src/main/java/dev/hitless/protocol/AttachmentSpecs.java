@@ -58,13 +58,17 @@ final class AttachmentSpecs {
   }
 
   private static Addressing addressing(AttachmentSpec spec) {
-    if (spec.getAddressesCount() == 0 && !spec.hasSubnet() && spec.getProxyArpCount() == 0 && !spec.getLearnMac()) {
+    if (spec.getAddressesCount() == 0
+        && !spec.hasSubnet()
+        && spec.getProxyArpCount() == 0
+        && !spec.getLearnMac()) {
       return Addressing.NONE;
     }
     return new Addressing(
         spec.getAddressesList().stream().map(Prefix::parse).toList(),
         spec.hasSubnet() ? Optional.of(subnet(spec.getSubnet())) : Optional.empty(),
-        spec.getProxyArpList().stream().map(Prefix::parse).toList(), spec.getLearnMac());
+        spec.getProxyArpList().stream().map(Prefix::parse).toList(),
+        spec.getLearnMac());
   }
 
   private static Subnet subnet(SubnetSpec spec) {
@@ -95,7 +99,9 @@ final class AttachmentSpecs {
       spec.setVlan(attachment.vlan());
     }
     attachment.macText().ifPresent(spec::setMac);
-if (attachment.addressing().learnsMac()) { spec.setLearnMac(true); }
+    if (attachment.addressing().learnsMac()) {
+      spec.setLearnMac(true);
+    }
     attachment.addressing().addresses().forEach(prefix -> spec.addAddresses(textOf(prefix)));
     attachment.addressing().proxyArp().forEach(prefix -> spec.addProxyArp(textOf(prefix)));
     attachment.addressing().subnet().ifPresent(subnet -> write(subnet, spec.getSubnetBuilder()));

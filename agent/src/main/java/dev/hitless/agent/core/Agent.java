@@ -141,7 +141,7 @@ public final class Agent {
       case Event.Checked(boolean switchWasHeard) -> {
         progress.check(switchWasHeard);
         proofs.onCheck();
- upkeep.macs().onCheck();
+        upkeep.macs().onCheck();
       }
       case Event.Woke _ -> proofs.awaitSurvey();
       case Event.PassesFrames(long secret) -> proofs.enable(secret);
@@ -149,7 +149,8 @@ public final class Agent {
       case Event.CachesFlows _ -> cache.enable();
       case Event.FlowCacheRevised revised -> cache.onRevised(revised);
       case Event.FrameArrived(PortFrame frame) when tables.edgePorts().contains(frame.port()) ->
-          DhcpServer.answer(tables, frame).or(() -> upkeep.macs().hear(frame))
+          DhcpServer.answer(tables, frame)
+              .or(() -> upkeep.macs().hear(frame))
               .ifPresent(answer -> upkeep.ports().send(frame.port(), answer));
       case Event.FrameArrived(PortFrame frame) -> proofs.onFrame(frame);
       case Event.CarrierChanged(int port, boolean hasCarrier) -> {

@@ -66,7 +66,7 @@ final class DriftRepair {
   private final CablingChecks proofs;
   private final EdgePorts ports;
   private final InstalledRoutes routes;
- private final LearnedMacs macs;
+  private final LearnedMacs macs;
   private final BitSet due = new BitSet();
 
   /** The parts that the switch has refused to have mended, since it last took any mending. */
@@ -106,7 +106,7 @@ final class DriftRepair {
       CablingChecks proofs) {
     this.proofs = proofs;
     routes = new InstalledRoutes(outbox, proofs);
- macs = new LearnedMacs(tables);
+    macs = new LearnedMacs(tables);
     ports = new EdgePorts(outbox, streams, tables);
     this.identification = identification;
     this.outbox = outbox;
@@ -141,9 +141,11 @@ final class DriftRepair {
     return routes;
   }
 
-  LearnedMacs macs() { return macs; }
+  LearnedMacs macs() {
+    return macs;
+  }
 
-int ruleLimit() {
+  int ruleLimit() {
     return ruleLimit;
   }
 
@@ -176,7 +178,7 @@ int ruleLimit() {
     proofs.recall(fixtures);
     routes.set(RouteEntries.read(fixtures));
     ports.recall(fixtures);
- macs.recall(fixtures);
+    macs.recall(fixtures);
     ports.follow(fixtures(), level);
   }
 
@@ -214,7 +216,7 @@ int ruleLimit() {
       fixtures = CacheKeyEntry.addTo(fixtures);
     }
     fixtures = TrackerFlows.addTo(fixtures, tables.zones().anyInUse());
- fixtures = macs.addTo(fixtures);
+    fixtures = macs.addTo(fixtures);
     return identification.addTo(
         MarkEntry.addTo(routes.addTo(proofs.addTo(ports.addTo(fixtures))), tables.mark()));
   }

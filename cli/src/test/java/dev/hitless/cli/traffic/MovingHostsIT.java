@@ -31,6 +31,7 @@ class MovingHostsIT {
         .contains(
             "web boots on leaf-1, and DHCP gives it 10.0.1.1/16 via 10.0.0.1.",
             "db moves from leaf-2 to leaf-3.",
-            "The rule is removed, which cuts the connection.", "Under a file that names no mac, the switches find the hosts, and TCP works too.");
+            "The rule is removed, which cuts the connection.",
+            "Under a file that names no mac, the switches find the hosts, and TCP works too.");
   }
 }

@@ -55,7 +55,8 @@ final class Attachments {
         sharing.stream()
             .flatMap(each -> each.attachment().addressing().subnet().stream())
             .min(Comparator.comparing(subnet -> subnet.dhcp().isEmpty())),
-        othersWithin(own, all), sharing.getFirst().attachment().mac() == Attachment.NO_MAC);
+        othersWithin(own, all),
+        sharing.getFirst().attachment().mac() == Attachment.NO_MAC);
   }
 
   /** A prefix around more than a switch answers for is no segment: its router needs the gateway. */

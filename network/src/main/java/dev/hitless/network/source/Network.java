@@ -54,9 +54,13 @@ public record Network(
       more.add(
           "below format level 6, replies are told by their ports alone, and don't include ICMP's \"fragmentation needed\". Apply this file again once the level is raised");
     }
-    firstWithoutMac(endpoints.stream()).ifPresent(each -> more.add(
- "%s: %s has no mac, and so gets no TCP below format level 6. Give it one, or apply this file again once the level is raised".formatted(each.line(), each.name())));
-return new Network(
+    firstWithoutMac(endpoints.stream())
+        .ifPresent(
+            each ->
+                more.add(
+                    "%s: %s has no mac, and so gets no TCP below format level 6. Give it one, or apply this file again once the level is raised"
+                        .formatted(each.line(), each.name())));
+    return new Network(
         tenant,
         endpoints,
         kept,
@@ -70,10 +74,10 @@ return new Network(
   }
 
   static Optional<Endpoint> firstWithoutMac(Stream<Endpoint> endpoints) {
- return endpoints.filter(each -> each.attachment().mac() == Attachment.NO_MAC).findFirst();
-}
+    return endpoints.filter(each -> each.attachment().mac() == Attachment.NO_MAC).findFirst();
+  }
 
-/** With replies told from requests as before format level 6. */
+  /** With replies told from requests as before format level 6. */
   public Network withoutTracking() {
     List<Clause> stateless =
         clauses.stream()

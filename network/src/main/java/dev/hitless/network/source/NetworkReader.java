@@ -1,6 +1,5 @@
 package dev.hitless.network.source;
 
-import java.util.stream.Stream;
 import dev.hitless.network.source.Network.Clause;
 import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.network.source.Network.NamedSwitch;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Reads a network file, and finds every mistake that shows without the fabric. */
 public final class NetworkReader {
@@ -49,7 +49,8 @@ public final class NetworkReader {
                 .flatMap(value -> value.find("explicit"))
                 .filter(NetworkReader::isTrue)
                 .isPresent(),
-            Stream.concat(reader.warnings(endpoints).stream(), routerWithoutMac(endpoints).stream()).toList(),
+            Stream.concat(reader.warnings(endpoints).stream(), routerWithoutMac(endpoints).stream())
+                .toList(),
             root.line(),
             reader
                 .firstOfLevel6()
@@ -59,13 +60,18 @@ public final class NetworkReader {
     return reader.keepsEarlierRules(clauses) ? network.withoutTracking() : network;
   }
 
-  /** Hosts can be asked for their Ethernet addresses, but nobody answers for those behind a router. */
-private static Optional<String> routerWithoutMac(List<Endpoint> endpoints) {
- return Network.firstWithoutMac(endpoints.stream().filter(each -> !each.address().isSingle()))
-   .map(each -> "%s: %s has no mac. If it is a router, give it one: without, it passes on only TCP, and only once its switch has heard from it".formatted(each.line(), each.name()));
-}
+  /**
+   * Hosts can be asked for their Ethernet addresses, but nobody answers for those behind a router.
+   */
+  private static Optional<String> routerWithoutMac(List<Endpoint> endpoints) {
+    return Network.firstWithoutMac(endpoints.stream().filter(each -> !each.address().isSingle()))
+        .map(
+            each ->
+                "%s: %s has no mac. If it is a router, give it one: without, it passes on only TCP, and only once its switch has heard from it"
+                    .formatted(each.line(), each.name()));
+  }
 
-private static Optional<SourceLocation> secondPlace(List<Endpoint> endpoints) {
+  private static Optional<SourceLocation> secondPlace(List<Endpoint> endpoints) {
     var seen = new HashSet<Prefix>();
     return endpoints.stream()
         .filter(each -> !seen.add(each.address()))

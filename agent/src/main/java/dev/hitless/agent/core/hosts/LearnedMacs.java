@@ -1,26 +1,26 @@
 package dev.hitless.agent.core.hosts;
 
-import java.util.HashMap;
-import dev.hitless.policy.Addressing;
-import dev.hitless.openflow.frame.Arp;
-import dev.hitless.policy.Attachment;
+import dev.hitless.agent.core.pipeline.MacLearningFlows;
+import dev.hitless.agent.core.pipeline.MacLearningFlows.Neighbour;
+import dev.hitless.agent.core.pipeline.PipelineLayout;
+import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.openflow.flow.Bits;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
-import java.util.HashSet;
+import dev.hitless.openflow.frame.Arp;
 import dev.hitless.openflow.frame.Headers;
-import dev.hitless.agent.core.tables.InstalledTables;
+import dev.hitless.openflow.frame.PortFrame;
+import dev.hitless.policy.Addressing;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Prefix;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import dev.hitless.agent.core.pipeline.MacLearningFlows;
 import java.util.Map;
 import java.util.Optional;
-import dev.hitless.agent.core.pipeline.PipelineLayout;
-import dev.hitless.openflow.frame.PortFrame;
-import dev.hitless.policy.Prefix;
 import java.util.Set;
 import java.util.stream.Stream;
-import dev.hitless.agent.core.pipeline.MacLearningFlows.Neighbour;
 
 /**
  * The Ethernet addresses of the hosts behind attachments that name none. ARP gives that of one IP
@@ -47,7 +47,9 @@ public final class LearnedMacs {
     this.tables = tables;
   }
 
-  /** Learns from a frame that an edge port took in or sent out. Returns a question for that port. */
+  /**
+   * Learns from a frame that an edge port took in or sent out. Returns a question for that port.
+   */
   public Optional<byte[]> hear(PortFrame frame) {
     Bits headers = Headers.of(frame.bytes());
     int tag = (int) headers.get(Field.VLAN_VID) & ~Field.VLAN_PRESENT;
@@ -56,7 +58,8 @@ public final class LearnedMacs {
     long mac = headers.get(Field.ETH_SRC);
     boolean isArp = headers.get(Field.ETH_TYPE) == Field.ETH_TYPE_ARP;
     boolean isDelivered = !isArp && mac == PipelineLayout.GATEWAY_ADDRESS;
-    int address = (int) headers.get(isArp ? Field.ARP_SPA : isDelivered ? Field.IPV4_DST : Field.IPV4_SRC);
+    int address =
+        (int) headers.get(isArp ? Field.ARP_SPA : isDelivered ? Field.IPV4_DST : Field.IPV4_SRC);
     if (address == 0
         || !isAHosts(mac)
         || !(isArp || headers.get(Field.TCP_OPENING) == 1)
@@ -76,7 +79,8 @@ public final class LearnedMacs {
       learn(others, mac);
     }
     boolean mayAnswer =
-        !macs.containsKey(others) || addressing.get().local().stream().anyMatch(host.address()::overlaps);
+        !macs.containsKey(others)
+            || addressing.get().local().stream().anyMatch(host.address()::overlaps);
     // From 0.0.0.0, for which a host needs no route, and remembers nothing.
     return mayAnswer && asked.add(host)
         ? Optional.of(Arp.request(tag, PipelineLayout.GATEWAY_ADDRESS, 0, address))
@@ -90,9 +94,11 @@ public final class LearnedMacs {
         .filter(Addressing::learnsMac);
   }
 
-  private static Neighbour othersBeside(Neighbour one) { return new Neighbour(one.port(), one.vlan(), Prefix.ANY); }
+  private static Neighbour othersBeside(Neighbour one) {
+    return new Neighbour(one.port(), one.vlan(), Prefix.ANY);
+  }
 
-private static boolean isAHosts(long mac) {
+  private static boolean isAHosts(long mac) {
     return mac != 0 && (mac >>> 40 & 1) == 0;
   }
 
@@ -102,7 +108,10 @@ private static boolean isAHosts(long mac) {
     if (before == null) {
       List<Neighbour> here =
           macs.keySet().stream()
-              .filter(each -> othersBeside(each).equals(othersBeside(neighbour)) && each.address().isSingle())
+              .filter(
+                  each ->
+                      othersBeside(each).equals(othersBeside(neighbour))
+                          && each.address().isSingle())
               .toList();
       if (here.size() > (macs.size() > MAX_PER_SWITCH ? 0 : MAX_PER_ATTACHMENT)) {
         macs.remove(here.getFirst());
@@ -115,7 +124,10 @@ private static boolean isAHosts(long mac) {
     asked.clear();
     writes = 0;
     var ended = new HashMap<Neighbour, Boolean>();
-stale |= macs.keySet().removeIf(each -> ended.computeIfAbsent(othersBeside(each), at -> learningAt(at).isEmpty()));
+    stale |=
+        macs.keySet()
+            .removeIf(
+                each -> ended.computeIfAbsent(othersBeside(each), at -> learningAt(at).isEmpty()));
   }
 
   /** Whether the fixtures must now be written again. */
@@ -140,11 +152,16 @@ stale |= macs.keySet().removeIf(each -> ended.computeIfAbsent(othersBeside(each)
 
   private void takeAsWritten() {
     stale = false;
-    written = macs.entrySet().stream().map(each -> MacLearningFlows.fixture(each.getKey(), each.getValue())).toList();
+    written =
+        macs.entrySet().stream()
+            .map(each -> MacLearningFlows.fixture(each.getKey(), each.getValue()))
+            .toList();
   }
 
   /** Those fixtures, with these in place of any others. */
   public List<Flow> addTo(List<Flow> fixtures) {
-    return Stream.concat(fixtures.stream().filter(flow -> !MacLearningFlows.isFixture(flow)), written.stream()).toList();
+    return Stream.concat(
+            fixtures.stream().filter(flow -> !MacLearningFlows.isFixture(flow)), written.stream())
+        .toList();
   }
 }

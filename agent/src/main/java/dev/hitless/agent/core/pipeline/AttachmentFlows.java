@@ -41,9 +41,9 @@ public final class AttachmentFlows {
   /** The entries of an attachment that the stamped version has. */
   static List<Flow> admitting(TenantNumber tenant, Attachment attachment) {
     if (attachment.addressing().learnsMac()) {
- return MacLearningFlows.addTo(HostFlows.of(tenant, attachment), tenant, attachment);
-}
-return attachment.addressing().isNone()
+      return MacLearningFlows.addTo(HostFlows.of(tenant, attachment), tenant, attachment);
+    }
+    return attachment.addressing().isNone()
         ? List.of(ingress(tenant, attachment, true))
         : HostFlows.of(tenant, attachment);
   }
@@ -98,8 +98,10 @@ return attachment.addressing().isNone()
         new SetField(
             Field.ETH_DST, addressed ? attachment.mac() : PipelineLayout.BROADCAST_ADDRESS));
     if (attachment.addressing().learnsMac()) {
-actions.addAll(MacLearningFlows.delivering(attachment));
-} else { actions.add(new Output(attachment.port())); }
+      actions.addAll(MacLearningFlows.delivering(attachment));
+    } else {
+      actions.add(new Output(attachment.port()));
+    }
     actions.add(new GotoTable(PipelineLayout.EGRESS));
     // The priority tells a broadcast address that was asked for from one that stands for none.
     return new Flow(

@@ -104,16 +104,12 @@ public final class HostFlows {
             .with(Field.IP_PROTO, Field.IP_PROTO_UDP)
             .with(Field.SRC_PORT, DhcpMessage.CLIENT_PORT)
             .with(Field.DST_PORT, DhcpMessage.SERVER_PORT);
-    return entry(
-        tenant,
-        EXCEPTION,
-        match,
-        toAgent(at));
-}
+    return entry(tenant, EXCEPTION, match, toAgent(at));
+  }
 
-static List<FlowAction> toAgent(Attachment at) {
- return List.of(meter(at), new FlowAction.Output(FlowAction.Output.CONTROLLER));
-}
+  static List<FlowAction> toAgent(Attachment at) {
+    return List.of(meter(at), new FlowAction.Output(FlowAction.Output.CONTROLLER));
+  }
 
   /** Each attachment has its own, so that no host can use up another's answers. */
   private static FlowAction meter(Attachment at) {

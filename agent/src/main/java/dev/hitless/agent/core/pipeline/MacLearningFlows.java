@@ -1,19 +1,19 @@
 package dev.hitless.agent.core.pipeline;
 
-import dev.hitless.openflow.frame.Arp;
-import java.util.ArrayList;
-import dev.hitless.policy.Attachment;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowAction;
 import dev.hitless.openflow.flow.FlowMatch;
+import dev.hitless.openflow.frame.Arp;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.TenantNumber;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import dev.hitless.policy.Prefix;
 import java.util.stream.Stream;
-import dev.hitless.policy.TenantNumber;
 
 /**
  * The entries of an attachment that learns its hosts' Ethernet addresses. The tenant's own show the
@@ -30,7 +30,7 @@ public final class MacLearningFlows {
 
   // Above all else in the table of attachments.
   private static final int ARP_REPLY = 29;
-private static final int UNWANTED_COPY = 30;
+  private static final int UNWANTED_COPY = 30;
   private static final int WANTED_COPY = 31;
 
   // Above all else in the last table.
@@ -44,7 +44,9 @@ private static final int UNWANTED_COPY = 30;
 
   /** Those entries of the table of attachments, as they are if that attachment learns. */
   static List<Flow> addTo(List<Flow> plain, TenantNumber tenant, Attachment at) {
-    return Stream.concat(plain.stream().map(MacLearningFlows::copying), ownEntries(tenant, at).stream()).toList();
+    return Stream.concat(
+            plain.stream().map(MacLearningFlows::copying), ownEntries(tenant, at).stream())
+        .toList();
   }
 
   private static Flow copying(Flow flow) {
@@ -52,7 +54,8 @@ private static final int UNWANTED_COPY = 30;
       return flow;
     }
     var actions = new ArrayList<>(flow.actions());
-    actions.add((int) actions.stream().takeWhile(FlowAction.Meter.class::isInstance).count(), SEND_COPY);
+    actions.add(
+        (int) actions.stream().takeWhile(FlowAction.Meter.class::isInstance).count(), SEND_COPY);
     return flow.withActions(actions);
   }
 
@@ -64,13 +67,14 @@ private static final int UNWANTED_COPY = 30;
 
   static List<Flow> ownEntries(TenantNumber tenant, Attachment at) {
     FlowMatch arp = AttachmentFlows.entering(at, Field.ETH_TYPE_ARP).with(Field.REG2, COPY);
-FlowMatch reply = AttachmentFlows.entering(at, Field.ETH_TYPE_ARP).with(Field.ARP_OP, Arp.REPLY);
+    FlowMatch reply =
+        AttachmentFlows.entering(at, Field.ETH_TYPE_ARP).with(Field.ARP_OP, Arp.REPLY);
     FlowMatch ip = arp.with(Field.ETH_TYPE, Field.ETH_TYPE_IPV4);
     FlowMatch opening = ip.with(Field.IP_PROTO, Field.IP_PROTO_TCP).with(Field.TCP_OPENING, 1);
     long cookie = PipelineLayout.cookie(tenant);
     return List.of(
         new Flow(PipelineLayout.ATTACHMENTS, ARP_REPLY, cookie, reply, HostFlows.toAgent(at)),
-new Flow(PipelineLayout.ATTACHMENTS, UNWANTED_COPY, cookie, ip, List.of()),
+        new Flow(PipelineLayout.ATTACHMENTS, UNWANTED_COPY, cookie, ip, List.of()),
         new Flow(PipelineLayout.ATTACHMENTS, WANTED_COPY, cookie, arp, HostFlows.toAgent(at)),
         new Flow(PipelineLayout.ATTACHMENTS, WANTED_COPY, cookie, opening, HostFlows.toAgent(at)));
   }
@@ -83,7 +87,8 @@ new Flow(PipelineLayout.ATTACHMENTS, UNWANTED_COPY, cookie, ip, List.of()),
   /** Only TCP needs it, so a wrong address harms nothing that a broadcast would bring. */
   public static Flow fixture(Neighbour to, long mac) {
     FlowMatch match =
-        AttachmentFlows.entering(new Attachment(to.port(), to.vlan(), Attachment.NO_MAC), Field.ETH_TYPE_IPV4)
+        AttachmentFlows.entering(
+                new Attachment(to.port(), to.vlan(), Attachment.NO_MAC), Field.ETH_TYPE_IPV4)
             .with(Field.METADATA, PipelineLayout.portMetadata(to.port()), PipelineLayout.PORT_MASK)
             .with(Field.ETH_DST, PipelineLayout.BROADCAST_ADDRESS)
             .with(Field.IP_PROTO, Field.IP_PROTO_TCP);
@@ -92,7 +97,9 @@ new Flow(PipelineLayout.ATTACHMENTS, UNWANTED_COPY, cookie, ip, List.of()),
         to.address().isSingle() ? ONE_ADDRESS : ANY_ADDRESS,
         0,
         RuleFlows.narrow(match, Field.IPV4_DST, to.address()),
-        List.of(new FlowAction.SetField(Field.ETH_DST, mac), new FlowAction.Resubmit(PipelineLayout.EGRESS)));
+        List.of(
+            new FlowAction.SetField(Field.ETH_DST, mac),
+            new FlowAction.Resubmit(PipelineLayout.EGRESS)));
   }
 
   /** Whether the entry is in a place that only {@link #fixture} takes. */

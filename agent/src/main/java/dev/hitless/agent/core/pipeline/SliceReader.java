@@ -41,8 +41,9 @@ public final class SliceReader {
     try {
       Flow untracked = TrackerFlows.untracked(flow);
       return AttachmentFlows.isPlainIngress(tenant, untracked)
-          || HostFlows.isOneOf(tenant, AttachmentFlows.readIngress(flow), MacLearningFlows.withoutCopy(untracked))
-|| MacLearningFlows.ownEntries(tenant, AttachmentFlows.readIngress(flow)).contains(flow)
+          || HostFlows.isOneOf(
+              tenant, AttachmentFlows.readIngress(flow), MacLearningFlows.withoutCopy(untracked))
+          || MacLearningFlows.ownEntries(tenant, AttachmentFlows.readIngress(flow)).contains(flow)
           || IngressMark.isMarked(tenant, flow);
     } catch (InvalidPolicyException noSuchPlace) {
       return false;

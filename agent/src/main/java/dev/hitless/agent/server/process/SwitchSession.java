@@ -1,10 +1,9 @@
 package dev.hitless.agent.server.process;
 
-import dev.hitless.openflow.flow.Field;
-import dev.hitless.agent.core.pipeline.LinkFrames;
 import dev.hitless.agent.core.Agent;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
+import dev.hitless.agent.core.pipeline.LinkFrames;
 import dev.hitless.agent.core.tables.TablePartition;
 import dev.hitless.agent.server.device.Device;
 import dev.hitless.agent.server.disk.FenceFile;
@@ -12,6 +11,7 @@ import dev.hitless.agent.server.metrics.Sample;
 import dev.hitless.agent.server.metrics.SessionMeters;
 import dev.hitless.agent.server.stream.ConnectionContext;
 import dev.hitless.agent.server.stream.ControllerConnections;
+import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.frame.Headers;
@@ -194,7 +194,7 @@ final class SwitchSession {
   /** Whoever is at the far end of a link can send any number. Hosts must not crowd it out. */
   private void onFrame(PortFrame frame) {
     boolean isOfALink = Headers.of(frame.bytes()).get(Field.ETH_TYPE) == LinkFrames.ETH_TYPE;
-Semaphore room = isOfALink ? waitingFrames : waitingHostFrames;
+    Semaphore room = isOfALink ? waitingFrames : waitingHostFrames;
     if (room.tryAcquire()) {
       loop.execute(() -> handle(new Event.FrameArrived(frame)).thenRun(room::release));
     }

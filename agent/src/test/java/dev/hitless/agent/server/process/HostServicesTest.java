@@ -99,7 +99,8 @@ class HostServicesTest {
         new Addressing(
             List.of(Prefix.ANY, Prefix.parse("10.0.0.0/24")),
             Optional.empty(),
-            List.of(Prefix.parse("10.0.0.3")), false);
+            List.of(Prefix.parse("10.0.0.3")),
+            false);
     commit(2, SLICE.with(Slice.of(new Attachment(2, 20, MAC, addressing))));
 
     two.send(Arp.request(20, MAC, 0, address(999)));

@@ -32,7 +32,9 @@ public record Attachment(String switchId, int port, int vlan, long mac, Set<Pref
 
   /** Whatever its subnet and proxyArp are, which change the way of no probe. */
   public int mostFlows() {
-    return sources.isEmpty() ? 1 : 3 * (sources.size() + 1) + MAX_PROXY_ARP + (mac == BROADCAST ? 4 : 0);
+    return sources.isEmpty()
+        ? 1
+        : 3 * (sources.size() + 1) + MAX_PROXY_ARP + (mac == BROADCAST ? 4 : 0);
   }
 
   boolean admits(int source) {

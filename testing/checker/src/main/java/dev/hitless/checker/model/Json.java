@@ -79,7 +79,9 @@ public final class Json {
     attachment.path("proxyArp").forEach(each -> remote.add(Prefix.parse(each.asText())));
     if (attachment.path("addresses").size() > 1_024
         || remote.size() > (sources.isEmpty() ? 0 : Attachment.MAX_PROXY_ARP)
-        || remote.stream().anyMatch(Prefix::hasHostBits) || (truth(attachment, "learnMac") == 1 && (sources.isEmpty() || attachment.hasNonNull("mac")))
+        || remote.stream().anyMatch(Prefix::hasHostBits)
+        || (truth(attachment, "learnMac") == 1
+            && (sources.isEmpty() || attachment.hasNonNull("mac")))
         || sources.stream().anyMatch(Prefix::hasHostBits)
         || (attachment.hasNonNull("subnet") && !isSubnetFor(attachment.path("subnet"), sources))) {
       throw new IllegalArgumentException(

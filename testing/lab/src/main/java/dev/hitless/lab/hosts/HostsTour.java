@@ -57,7 +57,7 @@ public final class HostsTour {
       - allow: {from: web, to: db, replies: true}
       """;
 
-private record Host(String name, String address, String mac, int port, List<String> switches) {
+  private record Host(String name, String address, String mac, int port, List<String> switches) {
     String endpoints() {
       var text = new StringBuilder();
       for (String on : switches) {
@@ -140,18 +140,17 @@ private record Host(String name, String address, String mac, int port, List<Stri
 
     apply("");
     requireNo(webMachine.tell("is answered"), "The rule is removed, which cuts the connection.");
-talkWithoutMacs(webMachine, dbMachine);
-}
+    talkWithoutMacs(webMachine, dbMachine);
+  }
 
-private void talkWithoutMacs(Machine webMachine, Machine dbMachine) throws IOException {
- applyFile(WITHOUT_MACS.formatted(web.switches().getFirst(), db.switches().getFirst()));
- webMachine.tell("join vlan", "10");
- dbMachine.tell("join vlan", "10");
- webMachine.tell("talk", db.address(), "5432");
- webMachine.tell("await", QUESTIONS_PER_STEP);
- webMachine.tell("stop");
- tell.accept("Under a file that names no mac, the switches find the hosts, and TCP works too.");
-
+  private void talkWithoutMacs(Machine webMachine, Machine dbMachine) throws IOException {
+    applyFile(WITHOUT_MACS.formatted(web.switches().getFirst(), db.switches().getFirst()));
+    webMachine.tell("join vlan", "10");
+    dbMachine.tell("join vlan", "10");
+    webMachine.tell("talk", db.address(), "5432");
+    webMachine.tell("await", QUESTIONS_PER_STEP);
+    webMachine.tell("stop");
+    tell.accept("Under a file that names no mac, the switches find the hosts, and TCP works too.");
   }
 
   private void boot(Host host, Machine machine) throws IOException {
@@ -182,15 +181,12 @@ private void talkWithoutMacs(Machine webMachine, Machine dbMachine) throws IOExc
   }
 
   private void apply(String rules) {
- applyFile(SUBNET + web.endpoints() + db.endpoints() + rules);
-}
+    applyFile(SUBNET + web.endpoints() + db.endpoints() + rules);
+  }
 
-private void applyFile(String text) {
+  private void applyFile(String text) {
     var request =
-        CommitRequest.newBuilder()
-            .setTenant("shop")
-            .setTimeoutMs(PATIENCE_MS)
-            .setNetwork(text);
+        CommitRequest.newBuilder().setTenant("shop").setTimeoutMs(PATIENCE_MS).setNetwork(text);
     Outcome outcome = Waiting.result("apply the network", client.commit(request.build()));
     if (!(outcome instanceof Outcome.Committed)) {
       throw new LabException("the network was not applied: " + outcome);

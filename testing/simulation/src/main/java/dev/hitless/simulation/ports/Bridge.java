@@ -50,9 +50,12 @@ final class Bridge {
   }
 
   List<Verdict.Departure> forward(int inPort, byte[] frame) {
-    return process(inPort, frame).departures(); }
+    return process(inPort, frame).departures();
+  }
 
-Verdict process(int inPort, byte[] frame) { return Pipeline.process(tables, inPort, frame); }
+  Verdict process(int inPort, byte[] frame) {
+    return Pipeline.process(tables, inPort, frame);
+  }
 
   /** The interfaces by which the frame leaves. */
   List<String> exits(int inPort, byte[] frame) {

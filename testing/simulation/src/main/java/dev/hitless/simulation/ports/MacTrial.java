@@ -1,36 +1,38 @@
 package dev.hitless.simulation.ports;
 
 import dev.hitless.agent.core.Event;
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.FlowAction;
+import dev.hitless.openflow.frame.Arp;
+import dev.hitless.openflow.frame.Headers;
+import dev.hitless.openflow.frame.PortFrame;
+import dev.hitless.openflow.frame.Probe;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Addressing;
-import dev.hitless.openflow.frame.Arp;
-import java.util.ArrayList;
 import dev.hitless.policy.Attachment;
-import dev.hitless.simulation.engine.Check;
 import dev.hitless.policy.Condition;
-import dev.hitless.simulation.engine.Dice;
-import dev.hitless.simulation.engine.Engine;
 import dev.hitless.policy.Entry;
-import dev.hitless.openflow.flow.Field;
-import dev.hitless.openflow.frame.Headers;
-import java.util.List;
 import dev.hitless.policy.LiveSlice;
-import java.util.Map;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
-import java.util.Optional;
-import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.policy.Prefix;
-import dev.hitless.openflow.frame.Probe;
-import dev.hitless.wire.agent.Report;
 import dev.hitless.policy.Rule;
-import java.util.Set;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.Stamp;
 import dev.hitless.policy.TenantNumber;
+import dev.hitless.policy.Version;
+import dev.hitless.simulation.engine.Check;
+import dev.hitless.simulation.engine.Dice;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.softswitch.pipeline.Verdict;
+import dev.hitless.wire.agent.Report;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import dev.hitless.policy.Version;
 
 /**
  * Silent hosts share an attachment that names no Ethernet address, and a router has another. They
@@ -125,7 +127,11 @@ public final class MacTrial {
   }
 
   private void send(int port, byte[] frame) {
-    bridge.process(port, frame).copiesForMaster().forEach(copy -> agent.tell(new Event.FrameArrived(copy)));
+    Verdict verdict = bridge.process(port, frame);
+    verdict.copiesForMaster().forEach(copy -> agent.tell(new Event.FrameArrived(copy)));
+    verdict.departures().stream()
+        .filter(left -> left.port() == FlowAction.Output.CONTROLLER)
+        .forEach(left -> agent.tell(new Event.FrameArrived(new PortFrame(port, left.frame()))));
   }
 
   private static byte[] segment(int from, int to, boolean syn) {

@@ -1,7 +1,7 @@
 package dev.hitless.simulation.run;
 
-import dev.hitless.simulation.ports.MacTrial;
 import static dev.hitless.simulation.engine.Engine.SECOND;
+
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.simulation.check.Referee;
@@ -20,6 +20,7 @@ import dev.hitless.simulation.fault.Nemesis;
 import dev.hitless.simulation.gate.GateTrial;
 import dev.hitless.simulation.ports.ConnectionTrial;
 import dev.hitless.simulation.ports.InterfaceTrial;
+import dev.hitless.simulation.ports.MacTrial;
 import dev.hitless.simulation.scenario.Scenario;
 import dev.hitless.simulation.workload.Administrator;
 import dev.hitless.simulation.workload.Operators;
@@ -82,7 +83,7 @@ public final class Simulation {
       engine.coverage().addAll(sidesEngine.coverage());
       new InterfaceTrial(new Engine(seed, timeline)).play();
       new ConnectionTrial(new Engine(seed, timeline)).play();
- new MacTrial(new Engine(seed, timeline)).play();
+      new MacTrial(new Engine(seed, timeline)).play();
       if (seed % UNDERLAY_TRIAL_EVERY == 1) {
         var underlayEngine = new Engine(-seed, timeline);
         new Simulation(underlayEngine, false).playOverUnderlay();

@@ -94,7 +94,7 @@ final class Ports {
       process.feeds.ended(dropped, verdict.drop(), verdict.lastTable());
     }
     verdict.copiesForMaster().forEach(copy -> datapath.handToMaster(verdict.lastTable(), copy));
-for (Verdict.Departure departure : verdict.departures()) {
+    for (Verdict.Departure departure : verdict.departures()) {
       if (departure.port() == FlowAction.Output.CONTROLLER) {
         datapath.handToMaster(
             verdict.lastTable(), new PortFrame(arrived.port(), departure.frame()));

@@ -1,6 +1,5 @@
 package dev.hitless.softswitch.pipeline;
 
-import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.openflow.flow.Bits;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
@@ -8,6 +7,7 @@ import dev.hitless.openflow.flow.FlowAction;
 import dev.hitless.openflow.flow.FragmentMode;
 import dev.hitless.openflow.frame.FrameFate;
 import dev.hitless.openflow.frame.Headers;
+import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.softswitch.pipeline.Verdict.Departure;
 import dev.hitless.softswitch.table.FlowTables;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -30,7 +30,7 @@ public final class Pipeline {
   private final List<Flow> hits = new ArrayList<>();
   private final List<Departure> departures = new ArrayList<>(1);
   private final List<PortFrame> copiesForMaster = new ArrayList<>(0);
-private int inPort;
+  private int inPort;
   private int resubmits;
   private int trackedZone;
   private FrameFate ifNoDeparture = FrameFate.DROPPED;
@@ -87,11 +87,13 @@ private int inPort;
       copy.trackedZone = trackedZone;
       copy.resubmits = resubmits;
       for (Departure each : copy.runFrom(table).departures()) {
- if (each.port() == FlowAction.Output.CONTROLLER) {
-  copiesForMaster.add(new PortFrame(copy.inPort, each.frame()));
- } else { departures.add(each); }
-}
-copiesForMaster.addAll(copy.copiesForMaster);
+        if (each.port() == FlowAction.Output.CONTROLLER) {
+          copiesForMaster.add(new PortFrame(copy.inPort, each.frame()));
+        } else {
+          departures.add(each);
+        }
+      }
+      copiesForMaster.addAll(copy.copiesForMaster);
       resubmits = copy.resubmits;
     }
   }

@@ -1,8 +1,8 @@
 package dev.hitless.softswitch.pipeline;
 
-import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.frame.FrameFate;
+import dev.hitless.openflow.frame.PortFrame;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,8 @@ public record Verdict(
     List<Departure> departures,
     @Nullable FrameFate drop,
     int lastTable,
-    byte[] frame, List<PortFrame> copiesForMaster) {
+    byte[] frame,
+    List<PortFrame> copiesForMaster) {
 
- public record Departure(int port, byte[] frame) {}
+  public record Departure(int port, byte[] frame) {}
 }
