@@ -28,13 +28,13 @@ import java.util.stream.Stream;
  * from one of them. They are kept in the switch's fixtures, so the next agent knows them too.
  */
 public final class LearnedMacs {
-  static final int MAX_PER_ATTACHMENT = 1_024;
+  private static final int MAX_PER_ATTACHMENT = 1_024;
 
   /** Beyond this an attachment keeps only one, which still serves a lone host or a router. */
   private static final int MAX_PER_SWITCH = 16_384;
 
   /** Commits wait for each, so a host that keeps changing its address must not cause many. */
-  static final int MAX_WRITES_PER_CHECK = 2;
+  private static final int MAX_WRITES_PER_CHECK = 2;
 
   private final InstalledTables tables;
   private final Map<Neighbour, Long> macs = new LinkedHashMap<>();

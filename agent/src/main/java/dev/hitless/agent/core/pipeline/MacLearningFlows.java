@@ -4,7 +4,6 @@ import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowAction;
 import dev.hitless.openflow.flow.FlowMatch;
-import dev.hitless.openflow.frame.Arp;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Prefix;
@@ -54,8 +53,7 @@ public final class MacLearningFlows {
       return flow;
     }
     var actions = new ArrayList<>(flow.actions());
-    actions.add(
-        (int) actions.stream().takeWhile(FlowAction.Meter.class::isInstance).count(), SEND_COPY);
+    actions.addFirst(SEND_COPY);
     return flow.withActions(actions);
   }
 
@@ -68,7 +66,7 @@ public final class MacLearningFlows {
   static List<Flow> ownEntries(TenantNumber tenant, Attachment at) {
     FlowMatch arp = AttachmentFlows.entering(at, Field.ETH_TYPE_ARP).with(Field.REG2, COPY);
     FlowMatch reply =
-        AttachmentFlows.entering(at, Field.ETH_TYPE_ARP).with(Field.ARP_OP, Arp.REPLY);
+        AttachmentFlows.entering(at, Field.ETH_TYPE_ARP).with(Field.ARP_OP, Field.ARP_REPLY);
     FlowMatch ip = arp.with(Field.ETH_TYPE, Field.ETH_TYPE_IPV4);
     FlowMatch opening = ip.with(Field.IP_PROTO, Field.IP_PROTO_TCP).with(Field.TCP_OPENING, 1);
     long cookie = PipelineLayout.cookie(tenant);

@@ -220,6 +220,34 @@ class HostServicesTest {
   }
 
   @Test
+  void aSilentHostsMacIsFoundForTcpAndOutlastsTheAgent() throws Exception {
+    var learning =
+        new Addressing(List.of(Prefix.parse("10.0.0.2")), Optional.empty(), List.of(), true);
+    Slice slice = SLICE.with(Slice.of(new Attachment(2, 20, Attachment.NO_MAC, learning)));
+    commit(2, slice);
+    byte[] segment = new Probe(1, 0, 0, address(1), address(2), Match.TCP, 1, 2).toFrame();
+
+    one.send(new Probe(1, 0, 0, address(1), address(2), Match.TCP, 1, 2, true).toFrame());
+    byte[] question = two.receive();
+    if (Headers.of(question).get(Field.ETH_TYPE) != Field.ETH_TYPE_ARP) {
+      question = two.receive();
+    }
+    Arp.reply(question, MAC);
+    two.send(question);
+    do {
+      one.send(segment);
+    } while (Headers.of(two.receive()).get(Field.ETH_DST) != MAC);
+
+    agent.stop(Site.ID);
+    agent = site.startAgent(ovs.openflow());
+    peer = site.surveyed(1, 100);
+    commit(3, slice);
+    one.send(segment);
+    assertThat(Headers.of(two.receive()).get(Field.ETH_DST)).isEqualTo(MAC);
+    assertThat(site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
+  }
+
+  @Test
   void metersComeBackAfterARestartOfTheSwitch() throws Exception {
     ovs.powerOff();
     ovs.powerOn();

@@ -90,7 +90,7 @@ public final class Validation {
           OpenFlowError.TOO_MANY_ACTIONS.unless(noted <= MAX_NOTED_WORDS);
         }
         case FlowAction.ReplyToArp _ ->
-            OpenFlowError.MATCH_INCONSISTENT.unless(i <= 2 && match.guarantees(Field.ARP_OP));
+            OpenFlowError.MATCH_INCONSISTENT.unless(i <= 1 && match.guarantees(Field.ARP_OP));
         case FlowAction.Load _ -> {}
         case FlowAction.ChooseLive(List<Integer> ports, _) -> {
           noted += ports.size();
