@@ -97,9 +97,25 @@ public final class Hitless {
   }
 
   public static void main(String[] args) {
+    var preloader = Preloader.start(named(args).stream().map(Map.Entry::getValue).anyMatch(Hitless::usesTls));
     // Picocli's own writer can't tell that the standard output has failed.
     var out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
-    System.exit(commandLine(args).setOut(out).execute(args));
+    CommandLine root = commandLine(args).setOut(out);
+    root.setExecutionStrategy(
+        parsed -> {
+          preloader.await();
+          return execute(parsed);
+        });
+    System.exit(root.execute(args));
+  }
+
+  private static List<Map.Entry<String, Class<?>>> named(String... args) {
+    return COMMANDS.stream().filter(each -> args.length > 0 && each.getKey().equals(args[0])).toList();
+  }
+
+  private static boolean usesTls(Class<?> command) {
+    return Stream.of(OperatorCommand.class, AgentCommand.class, ControllerCommand.class)
+        .anyMatch(kind -> kind.isAssignableFrom(command));
   }
 
   /**
@@ -107,8 +123,7 @@ public final class Hitless {
    * processes, and none should pay for reflecting on every operator command.
    */
   static CommandLine commandLine(String... args) {
-    var named =
-        COMMANDS.stream().filter(each -> args.length > 0 && each.getKey().equals(args[0])).toList();
+    var named = named(args);
     var root = new CommandLine(new Hitless());
     (named.isEmpty() ? COMMANDS : named).forEach(each -> root.addSubcommand(each.getValue()));
     if (root.getSubcommands().get("switch") instanceof CommandLine switches) {

@@ -1,5 +1,11 @@
 package dev.hitless.client;
 
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.Timestamp;
@@ -47,6 +53,9 @@ final class ControllerChannel {
   private final URI address;
   private final Optional<String> token;
   private final Executor dispatcher;
+  // gRPC's own threads would outlive the client, and a JVM that exits waits 0.3 s for them.
+  private final EventLoopGroup loops =
+      new MultiThreadIoEventLoopGroup(2, new DefaultThreadFactory("hitless-link", true), NioIoHandler.newFactory());
   private final ManagedChannel main;
   // Large requests travel apart, so that neither pings nor small commits queue behind them.
   private final ManagedChannel bulk;
@@ -179,10 +188,13 @@ final class ControllerChannel {
   void close() {
     main.shutdownNow();
     bulk.shutdownNow();
+    loops.shutdownGracefully(0, 1, SECONDS);
   }
 
   private ManagedChannel channel(ChannelCredentials credentials) {
     return NettyChannelBuilder.forAddress(address.getHost(), address.getPort(), credentials)
+        .eventLoopGroup(loops)
+        .channelType(NioSocketChannel.class)
         .directExecutor()
         .disableRetry()
         .maxInboundMessageSize(Integer.MAX_VALUE)

@@ -194,8 +194,10 @@ final class ControllerConnection implements ControllerStream.Listener {
     return clearance().filter(owner.vouching()::needsChallenge).isPresent();
   }
 
+  /** Controllers say nothing until the agent has, and then usually vouch for each other. */
   private void challengeIfNeeded() {
-    if (isHealthy() && needsChallenge()) {
+    boolean isInUse = hasWaiting() || inUse().filter(ControllerStream::hasReported).isPresent();
+    if (isInUse && isHealthy() && needsChallenge()) {
       clearance().ifPresent(EndorsementGate::challenge);
     }
   }

@@ -1,5 +1,6 @@
 package dev.hitless.simulation.cluster;
 
+import java.util.Optional;
 import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 
 import dev.hitless.agent.core.Event;
