@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -68,6 +67,11 @@ public final class Fabric {
 
   /** Whether links lead from the one to the other. */
   public boolean joins(SwitchId one, SwitchId other) {
+    return pieceOf(one).equals(pieceOf(other));
+  }
+
+  /** The same for all switches that links join. */
+  public SwitchId pieceOf(SwitchId id) {
     Map<SwitchId, SwitchId> known = pieces;
     if (known == null) {
       known = new HashMap<>();
@@ -83,7 +87,7 @@ public final class Fabric {
       }
       pieces = known;
     }
-    return Objects.equals(known.get(one), known.get(other));
+    return known.getOrDefault(id, id);
   }
 
   /** Empty until the fabric has an underlay. */

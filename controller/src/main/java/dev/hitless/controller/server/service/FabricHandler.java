@@ -103,7 +103,9 @@ final class FabricHandler {
             .setBaseRevision(Integer.toUnsignedLong(base))
             .setPoweredOff(poweredOff);
     if (known.revision == base) {
-      put.setPatch(FabricPatches.between(known.fabric, FabricSpecs.read(spec)));
+      Fabric after = FabricSpecs.read(spec);
+      new LastPathCheck(desk, known.fabric, after).require();
+      put.setPatch(FabricPatches.between(known.fabric, after));
     } else {
       put.setFabric(spec);
     }

@@ -16,6 +16,8 @@ import dev.hitless.simulation.check.RouteWalks;
 import dev.hitless.simulation.check.TenantHistory;
 import dev.hitless.simulation.cluster.Cluster;
 import dev.hitless.simulation.cluster.ControllerNode;
+import dev.hitless.simulation.cluster.Costs;
+import dev.hitless.simulation.cluster.SwitchNode;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Dice;
 import dev.hitless.simulation.engine.Engine;
@@ -72,6 +74,7 @@ record UnderlayTrial(
         runUntil(() -> allPaths().allMatch(Optional::isPresent), 20 * SECOND),
         "some switch has no way to another after the storm");
     engine().runFor(5 * SECOND);
+    replaceEveryProcess();
     switch (dice().between(0, 3)) {
       case 0 -> cutALink();
       case 1 -> flapALink();
@@ -97,6 +100,21 @@ record UnderlayTrial(
       settling.await("after a drain");
     }
     administrator.putWholeFabric();
+  }
+
+  /** New agents read the routes back, and a new owner of shard 0 finds them right. */
+  private void replaceEveryProcess() {
+    engine().runFor(LONGEST_HOLD_MICROS);
+    cluster.costs().take();
+    cluster.sites().forEach(SwitchNode::startAgent);
+    engine().runFor(2 * SECOND);
+    ControllerNode keeper = cluster.controller(referee.ledger().ownership().owners().getFirst());
+    keeper.crash();
+    keeper.start();
+    engine().runFor(5 * SECOND);
+    settling.await("after all agents and a controller were replaced");
+    long written = cluster.costs().take().getOrDefault(Costs.Kind.FLOW_MODS, 0L);
+    require(written == 0, "new agents and a takeover wrote " + written + " entries");
   }
 
   private void restartSomething() {
@@ -130,7 +148,6 @@ record UnderlayTrial(
                   Objects.requireNonNull(
                           cabling().require(end.switchId()).links().get(end.number()))
                       .peer();
-              engine().runFor(LONGEST_HOLD_MICROS);
               for (int flap = 0; flap < 6; flap++) {
                 cluster.site(end.switchId()).unplugCable(end.number(), SECOND / 2);
                 engine().runFor(4 * SECOND);
