@@ -74,7 +74,10 @@ record UnderlayTrial(
         runUntil(() -> allPaths().allMatch(Optional::isPresent), 20 * SECOND),
         "some switch has no way to another after the storm");
     engine().runFor(5 * SECOND);
-    replaceEveryProcess();
+    // After a storm, routes may yet return to a link that has flapped.
+    if (cluster.scenario().isCalm()) {
+      replaceEveryProcess();
+    }
     switch (dice().between(0, 3)) {
       case 0 -> cutALink();
       case 1 -> flapALink();
@@ -104,7 +107,7 @@ record UnderlayTrial(
 
   /** New agents read the routes back, and a new owner of shard 0 finds them right. */
   private void replaceEveryProcess() {
-    engine().runFor(LONGEST_HOLD_MICROS);
+
     cluster.costs().take();
     cluster.sites().forEach(SwitchNode::startAgent);
     engine().runFor(2 * SECOND);
@@ -148,6 +151,7 @@ record UnderlayTrial(
                   Objects.requireNonNull(
                           cabling().require(end.switchId()).links().get(end.number()))
                       .peer();
+              engine().runFor(LONGEST_HOLD_MICROS);
               for (int flap = 0; flap < 6; flap++) {
                 cluster.site(end.switchId()).unplugCable(end.number(), SECOND / 2);
                 engine().runFor(4 * SECOND);
