@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -67,11 +68,6 @@ public final class Fabric {
 
   /** Whether links lead from the one to the other. */
   public boolean joins(SwitchId one, SwitchId other) {
-    return pieceOf(one).equals(pieceOf(other));
-  }
-
-  /** The same for all switches that links join. */
-  public SwitchId pieceOf(SwitchId id) {
     Map<SwitchId, SwitchId> known = pieces;
     if (known == null) {
       known = new HashMap<>();
@@ -87,7 +83,7 @@ public final class Fabric {
       }
       pieces = known;
     }
-    return known.getOrDefault(id, id);
+    return Objects.equals(known.get(one), known.get(other));
   }
 
   /** Empty until the fabric has an underlay. */

@@ -51,7 +51,9 @@ public final class SwitchLabels {
     return names;
   }
 
-  public boolean isEmpty() {
+  public SwitchId nameOf(int label) { return names.get(label - 1); }
+
+public boolean isEmpty() {
     return names.isEmpty();
   }
 

@@ -1,5 +1,7 @@
 package dev.hitless.ledger.state;
 
+import java.util.BitSet;
+import dev.hitless.policy.SwitchLabels;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Slice;
@@ -113,8 +115,9 @@ record FabricChange(
 
   /** The switches at which it clashes with what tenants have there. */
   List<SwitchId> obstructed() {
+ boolean splits = splitsUnderlay();
     return before.switches().stream()
-        .filter(old -> problem(old, false).isPresent())
+        .filter(old -> problem(old, false).isPresent() || (splits && !targetsCutFrom(old.id()).isEmpty()))
         .map(Fabric.Switch::id)
         .toList();
   }
@@ -170,6 +173,56 @@ record FabricChange(
                     + ". Move them off before the links there change");
   }
 
+  /** A rule with {@code towards} names no link, and needs only that some path remains. */
+  Optional<Blocker> obstacleOfLastPaths() {
+    return !splitsUnderlay()
+        ? Optional.empty()
+        : before.switches().stream()
+            .flatMap(old -> lastPathFrom(old.id()).stream())
+            .findFirst()
+            .map(message -> Blocker.lasting(Refusal.Reason.CONFLICT, message));
+  }
+
+  private boolean splitsUnderlay() {
+    return !before.labels().isEmpty()
+        && before.switches().stream()
+            .filter(old -> after.find(old.id()).filter(next -> !losesALink(old, next)).isEmpty())
+            .anyMatch(old -> old.links().values().stream().anyMatch(link -> separates(old.id(), link.peer().switchId())));
+  }
+
+  private boolean separates(SwitchId one, SwitchId other) {
+    return before.joins(one, other) && !after.joins(one, other);
+  }
+
+  /** The labels that its rules and rollbacks send towards, and that would have no path. */
+  private BitSet targetsCutFrom(SwitchId id) {
+    BitSet used = tenants.on(id).labels();
+    reservingOn(id).forEach(tenant -> used.or(tenant.reservedOn(id).labels()));
+    used.clear(SwitchLabels.UNLABELLED);
+    var cut = new BitSet();
+    used.stream().filter(label -> separates(id, before.labels().nameOf(label))).forEach(cut::set);
+    return cut;
+  }
+
+  private Optional<String> lastPathFrom(SwitchId id) {
+    int label = targetsCutFrom(id).nextSetBit(0);
+    if (label < 0) {
+      return Optional.empty();
+    }
+    return usedBy(id, slice -> slice.labels().get(label))
+        .map(users -> users + " use. Move them first")
+        .or(() -> reservingOn(id)
+            .filter(tenant -> tenant.reservedOn(id).labels().get(label))
+            .map(Tenant::id)
+            .min(Comparator.naturalOrder())
+            .map("the rollback of tenant %1$s's unconfirmed commit needs. Wait for the end of its window, or first: hitless confirm %1$s"::formatted))
+        .map(why -> "this would take the last path from %s towards %s, which %s".formatted(id, before.labels().nameOf(label), why));
+  }
+
+  private Stream<Tenant> reservingOn(SwitchId id) {
+    return tenants.on(id).reservations.tenants().stream().flatMap(number -> tenants.find(number).stream());
+  }
+
   /** Their removal lets commits come into force, which is true only if they forward nothing. */
   Optional<Blocker> obstacleOfPins() {
     Set<SwitchId> removed = removed();
@@ -215,7 +268,7 @@ record FabricChange(
       return Stream.empty();
     }
     Stream<Tenant> waiting =
-        held.reservations.tenants().stream().flatMap(number -> tenants.find(number).stream());
+        reservingOn(old.id());
     Fabric.Switch next = after.find(old.id()).orElse(null);
     if (next == null
         || next.capacity()

@@ -103,9 +103,7 @@ final class FabricHandler {
             .setBaseRevision(Integer.toUnsignedLong(base))
             .setPoweredOff(poweredOff);
     if (known.revision == base) {
-      Fabric after = FabricSpecs.read(spec);
-      new LastPathCheck(desk, known.fabric, after).require();
-      put.setPatch(FabricPatches.between(known.fabric, after));
+      put.setPatch(FabricPatches.between(known.fabric, FabricSpecs.read(spec)));
     } else {
       put.setFabric(spec);
     }

@@ -1,5 +1,6 @@
 package dev.hitless.simulation.check;
 
+import dev.hitless.policy.Slice;
 import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.ControllerId;
@@ -74,7 +75,11 @@ final class LedgerWatch {
             ? ledger.tenantOrUnborn(new TenantId(record.getTenant().getTenant())).committed()
             : Policy.NONE;
     long entries = ledger.madeCommits().count();
-    Applied applied = ledger.apply(record);
+    Fabric fabricBefore = ledger.fabric();
+Applied applied = ledger.apply(record);
+ if (record.getAdmin().hasPutFabric() && !ledger.quarantines().mayHaveLostRecords()) {
+   ledger.tenants().forEach(tenant -> requirePathsKept(tenant, fabricBefore));
+ }
     disk.countRecord();
     checksums.add(disk.checksum());
     switch (applied) {
@@ -106,7 +111,17 @@ final class LedgerWatch {
     return applied;
   }
 
-  private void requireInTrail(Map<String, Outcome> outcomes, long entriesBefore) {
+  private void requirePathsKept(Tenant tenant, Fabric before) {
+  for (SwitchId from : switches) {
+    for (Slice slice : tenant.sliceOn(from).generations()) {
+      slice.labels().stream().mapToObj(before.labels()::nameOf).forEach(to ->
+        Check.UNDERLAY_CARRIES.require(!before.joins(from, to) || ledger.fabric().joins(from, to),
+          () -> "an edit took %s's last path from %s towards %s".formatted(tenant.id(), from, to)));
+    }
+  }
+ }
+
+ private void requireInTrail(Map<String, Outcome> outcomes, long entriesBefore) {
     List<String> entered =
         ledger.madeCommits().between(entriesBefore, ledger.madeCommits().count()).stream()
             .map(TrailEntry::getRequestId)

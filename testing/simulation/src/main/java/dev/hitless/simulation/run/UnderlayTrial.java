@@ -67,7 +67,22 @@ record UnderlayTrial(
     require(walks().walk(from, to).isPresent(), "a rule was committed before its route worked");
     operators.submit(tenant, Amendment.replacingWith(List.of()), Stage.COLLECTED);
     settling.await("after the first use of the underlay");
-  }
+ raceForTheLastPath(tenant, new Item(from, rule), to);
+ }
+
+ /** Of a commit and an edit that takes its only path, at most one is made. */
+ private void raceForTheLastPath(TenantHistory tenant, Item rule, SwitchId to) {
+   Conversation commit = operators.submit(tenant, Amendment.putting(List.of(rule)), Stage.COMMITTED);
+   engine().runFor(dice().between(0, 8) * MILLISECOND);
+   administrator.unlink(to);
+   engine().runUntil(() -> commit.answer().isPresent(), SECOND);
+   engine().runFor(SECOND / 4);
+   require(commit.answer().filter(answer -> answer.hasCommitted()).isEmpty() || !referee.ledger().fabric().require(to).links().isEmpty(),
+      "a rule was committed, and its last path was removed");
+   administrator.putWholeFabric();
+   operators.submit(tenant, Amendment.replacingWith(List.of()), Stage.COLLECTED);
+   settling.await("after the race for a last path");
+ }
 
   void playChanges() {
     require(
@@ -78,6 +93,7 @@ record UnderlayTrial(
     if (cluster.scenario().isCalm()) {
       replaceEveryProcess();
     }
+    drainLinksWhoseEndsHearFirst();
     switch (dice().between(0, 3)) {
       case 0 -> cutALink();
       case 1 -> flapALink();
@@ -95,19 +111,13 @@ record UnderlayTrial(
       administrator.insistOn(next.build());
       cluster.sites().forEach(site -> site.frozen().lastFor(dice().between(0, 150) * MILLISECOND));
       engine().after(dice().between(0, 200) * MILLISECOND, this::restartSomething);
-      long untilMicros = engine().nowMicros() + 1_500 * MILLISECOND;
-      while (engine().nowMicros() < untilMicros) {
-        require(allPaths().allMatch(Optional::isPresent), "a frame was lost in a drain");
-        engine().runFor(15 * MILLISECOND);
-      }
-      settling.await("after a drain");
+      requireNoLossFor(1_500 * MILLISECOND);
     }
     administrator.putWholeFabric();
   }
 
   /** New agents read the routes back, and a new owner of shard 0 finds them right. */
   private void replaceEveryProcess() {
-
     cluster.costs().take();
     cluster.sites().forEach(SwitchNode::startAgent);
     engine().runFor(2 * SECOND);
@@ -118,6 +128,34 @@ record UnderlayTrial(
     settling.await("after all agents and a controller were replaced");
     long written = cluster.costs().take().getOrDefault(Costs.Kind.FLOW_MODS, 0L);
     require(written == 0, "new agents and a takeover wrote " + written + " entries");
+  }
+
+  /**
+   * An end that turns frames away from its link sends them to switches that still send them back.
+   */
+  private void drainLinksWhoseEndsHearFirst() {
+    for (int turn = 0; turn < 4; turn++) {
+      FabricSpec.Builder next = FabricSpecs.write(cabling()).toBuilder();
+      var link = dice().oneOf(next.getLinksBuilderList()).setDraining(true);
+      var ends =
+          Stream.of(link.getA(), link.getB()).map(end -> FabricSpecs.port(end).switchId()).toList();
+      cluster.sites().stream()
+          .filter(site -> !ends.contains(site.id()))
+          .forEach(site -> site.frozen().lastFor(300 * MILLISECOND));
+      administrator.insistOn(next.build());
+      requireNoLossFor(400 * MILLISECOND);
+    }
+    administrator.putWholeFabric();
+    requireNoLossFor(SECOND);
+  }
+
+  private void requireNoLossFor(long micros) {
+    long untilMicros = engine().nowMicros() + micros;
+    while (engine().nowMicros() < untilMicros) {
+      require(allPaths().allMatch(Optional::isPresent), "a frame was lost in a drain");
+      engine().runFor(15 * MILLISECOND);
+    }
+    settling.await("after a drain");
   }
 
   private void restartSomething() {

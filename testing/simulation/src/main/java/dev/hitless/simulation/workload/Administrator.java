@@ -90,7 +90,11 @@ public final class Administrator {
     put(without(id), true);
   }
 
-  public void removeThoughItMayHavePower(SwitchId id) {
+  public void unlink(SwitchId id) {
+ put(without(id).toBuilder().clearSwitches().addAllSwitches(cabling.getSwitchesList()).build());
+ }
+
+ public void removeThoughItMayHavePower(SwitchId id) {
     put(without(id), false);
   }
 
