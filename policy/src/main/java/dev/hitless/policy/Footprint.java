@@ -3,6 +3,7 @@ package dev.hitless.policy;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -11,12 +12,15 @@ import java.util.Set;
  * @param outputs the ports by which they go over a link to a switch that has something for them
  * @param longestPath no packet crosses more links than this, unless it loops
  */
-public record Footprint(Set<SwitchId> switches, Set<Port> outputs, int longestPath) {
-  /** Too many links to drain. Such packets are given all the time that any may take. */
-  public static final Footprint UNBOUNDED = new Footprint(Set.of(), Set.of(), Integer.MAX_VALUE);
-
-  /** The most frames that are spent on draining a whole fabric. */
-  private static final int MAX_UNDERLAY_FRAMES = 10_000;
+public record Footprint(
+    Set<SwitchId> switches, Set<Port> outputs, int longestPath, Optional<Carried> carried) {
+  /**
+   * What the underlay carries of them, between switches that are named by their labels.
+   *
+   * @param legs no packet is in the underlay after it has crossed so many links, counting each of
+   *     its trips there as one
+   */
+  public record Carried(BitSet sources, BitSet targets, int legs) {}
 
   /** No search is worth making to shorten a path that crosses three tiers and comes back. */
   private static final int SHORT_PATH = 4;
@@ -30,9 +34,7 @@ public record Footprint(Set<SwitchId> switches, Set<Port> outputs, int longestPa
   }
 
   static Footprint of(List<Policy> versions, Fabric fabric, long stepsPerVersion) {
-    if (versions.stream().anyMatch(Policy::usesUnderlay)) {
-      return overUnderlay(versions, fabric, stepsPerVersion);
-    }
+
     var switches = new LinkedHashSet<SwitchId>();
     versions.forEach(version -> switches.addAll(version.switches()));
     var outputs = new LinkedHashSet<Port>();
@@ -49,30 +51,35 @@ public record Footprint(Set<SwitchId> switches, Set<Port> outputs, int longestPa
         longest = Math.max(longest, LongestPath.of(version, fabric, budget).orElse(bound));
       }
     }
-    return new Footprint(switches, outputs, longest);
+    Optional<Carried> carried = carriedBy(versions, fabric, stepsPerVersion);
+    return new Footprint(
+        switches, outputs, Math.max(longest, carried.map(Carried::legs).orElse(0)), carried);
   }
 
-  /**
-   * Such a version names no links. A frame may pass every switch, and some twice only if its path
-   * is cut.
-   */
-  private static Footprint overUnderlay(List<Policy> versions, Fabric fabric, long steps) {
-    var switches = new LinkedHashSet<SwitchId>();
-    fabric.switches().forEach(on -> switches.add(on.id()));
-    long links = fabric.switches().stream().mapToInt(on -> on.links().size()).sum() / 2;
-    int perLeg = Math.min(LongestPath.MAX_LINKS, switches.size() - 1);
-    int longest = perLeg;
+  private static Optional<Carried> carriedBy(List<Policy> versions, Fabric fabric, long steps) {
+    var sources = new BitSet();
+    var targets = new BitSet();
+    int legs = 1;
     for (Policy version : versions) {
-      if (links * longest <= MAX_UNDERLAY_FRAMES) {
-        int legs =
-            LongestPath.of(version, fabric, new WorkBudget(steps)).orElse(LongestPath.MAX_LINKS);
-        longest = Math.clamp((long) legs * perLeg, longest, LongestPath.MAX_LINKS);
+      if (version.usesUnderlay()) {
+        for (SwitchId id : version.switches()) {
+          int source = fabric.labels().of(id);
+          version
+              .sliceOn(id)
+              .forEachLabel(
+                  target -> {
+                    sources.set(source);
+                    targets.set(target);
+                  });
+        }
+        legs =
+            Math.max(
+                legs,
+                LongestPath.of(version, fabric, new WorkBudget(steps))
+                    .orElse(LongestPath.MAX_LINKS));
       }
     }
-    if (links * longest > MAX_UNDERLAY_FRAMES) {
-      return UNBOUNDED;
-    }
-    return new Footprint(switches, among(switches, fabric).outputs(), longest);
+    return targets.isEmpty() ? Optional.empty() : Optional.of(new Carried(sources, targets, legs));
   }
 
   /** For rules that nobody knows. Their packets may cross each link once in each direction. */
@@ -84,7 +91,8 @@ public record Footprint(Set<SwitchId> switches, Set<Port> outputs, int longestPa
           .filter(link -> switches.contains(link.getValue().peer().switchId()))
           .forEach(link -> outputs.add(new Port(id, link.getKey())));
     }
-    return new Footprint(switches, outputs, Math.min(LongestPath.MAX_LINKS, outputs.size()));
+    return new Footprint(
+        switches, outputs, Math.min(LongestPath.MAX_LINKS, outputs.size()), Optional.empty());
   }
 
   private static void addOutputs(

@@ -51,9 +51,11 @@ public final class SwitchLabels {
     return names;
   }
 
-  public SwitchId nameOf(int label) { return names.get(label - 1); }
+  public SwitchId nameOf(int label) {
+    return names.get(label - 1);
+  }
 
-public boolean isEmpty() {
+  public boolean isEmpty() {
     return names.isEmpty();
   }
 

@@ -12,8 +12,8 @@ import java.util.List;
 public final class RouteOrders {
   private RouteOrders() {}
 
-  public static SetRoutes write(int label, List<RouteTable.Run> runs) {
-    var order = SetRoutes.newBuilder().setLabel(label);
+  public static SetRoutes write(int label, List<RouteTable.Run> runs, boolean moreFollow) {
+    var order = SetRoutes.newBuilder().setLabel(label).setMoreFollow(moreFollow);
     runs.forEach(
         run ->
             order

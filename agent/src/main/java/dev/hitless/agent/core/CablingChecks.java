@@ -48,6 +48,7 @@ final class CablingChecks {
   private final Streams streams;
   private final Identification identification;
   private final LinkDrainer drainer;
+  private final ReturningNeighbours returning;
   private final SortedMap<Integer, CablingCheck> byPort = new TreeMap<>();
   private final Map<Integer, Bound> instances = new HashMap<>();
 
@@ -77,6 +78,15 @@ final class CablingChecks {
     this.streams = streams;
     this.identification = identification;
     drainer = new LinkDrainer(outbox, streams);
+    returning = new ReturningNeighbours(outbox);
+  }
+
+  ReturningNeighbours returning() {
+    return returning;
+  }
+
+  boolean isOpen(int port) {
+    return byPort.get(port) instanceof CablingCheck link && link.closedFor() == 0;
   }
 
   void enable(long secret) {
@@ -226,11 +236,13 @@ final class CablingChecks {
 
   void onCheck() {
     byPort.values().forEach(CablingCheck::onCheck);
+    returning.onCheck();
     checksSinceSurvey += surveyed && checksSinceSurvey < EARLY_CHECKS ? 1 : 0;
     hasNews = true;
   }
 
   void onFrame(PortFrame frame) {
+    returning.onFrame(frame);
     CablingCheck link = byPort.get(frame.port());
     LinkFrames.Answer answer = LinkFrames.answerIn(frame.bytes()).orElse(null);
     if (link == null || answer == null || nonces == null) {

@@ -9,7 +9,6 @@ import dev.hitless.agent.core.pipeline.MarkEntry;
 import dev.hitless.agent.core.pipeline.PerTenantSplitter;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.PriorityOrderSplitter;
-import dev.hitless.agent.core.pipeline.RouteEntries;
 import dev.hitless.agent.core.pipeline.RowsOutSplitter;
 import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
 import dev.hitless.agent.core.pipeline.TrackerFlows;
@@ -103,7 +102,7 @@ final class DriftRepair {
       Identification identification,
       CablingChecks proofs) {
     this.proofs = proofs;
-    routes = new InstalledRoutes(outbox, proofs);
+    routes = new InstalledRoutes(outbox, proofs, suspicion);
     ports = new EdgePorts(outbox, streams, tables);
     this.identification = identification;
     this.outbox = outbox;
@@ -169,7 +168,7 @@ final class DriftRepair {
   void keep(List<Flow> fixtures) {
     keptFixtures = SavedFlowsGuard.opened(fixtures);
     proofs.recall(fixtures);
-    routes.set(RouteEntries.read(fixtures));
+    routes.recall(fixtures);
     ports.recall(fixtures);
     ports.follow(fixtures(), level);
   }

@@ -14,14 +14,13 @@ import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Routed;
 import dev.hitless.wire.agent.SetRoutes;
-import dev.hitless.wire.api.LinkStatus;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -32,7 +31,13 @@ import java.util.TreeSet;
 final class InstalledRoutes {
   private final Outbox outbox;
   private final CablingChecks links;
+  private final DirtyPartitions dirty;
   private RouteTable table = RouteTable.NONE;
+
+  /** A switch that came blank gets its routes in several orders. */
+  private boolean isComplete;
+
+  private Set<Integer> unanswering = Set.of();
 
   /** As the entries were last made. */
   private Set<Integer> doubted = Set.of();
@@ -40,13 +45,22 @@ final class InstalledRoutes {
   private Optional<Cabling> seen = Optional.empty();
   private Optional<Set<Integer>> watched = Optional.empty();
 
-  InstalledRoutes(Outbox outbox, CablingChecks links) {
+  InstalledRoutes(Outbox outbox, CablingChecks links, DirtyPartitions dirty) {
+    this.dirty = dirty;
     this.outbox = outbox;
     this.links = links;
   }
 
   RouteTable table() {
     return table;
+  }
+
+  /** Goes on from where those fixtures' author was. */
+  void recall(List<Flow> fixtures) {
+    table = RouteEntries.read(fixtures);
+    isComplete = !table.isNone();
+    doubted = RouteEntries.avoidedAmong(fixtures);
+    links.returning().await(doubted);
   }
 
   void set(RouteTable next) {
@@ -66,6 +80,10 @@ final class InstalledRoutes {
   Report.Builder answer(SetRoutes order) {
     if (!RouteOrders.apply(order, table).equals(table)) {
       throw new InvalidPolicyException("routes before a survey");
+    }
+    if (!isComplete && !order.getMoreFollow()) {
+      isComplete = true;
+      links.returning().answerUnasked(links.ports());
     }
     return Report.newBuilder().setRouted(Routed.newBuilder().setDigest(table.digest()));
   }
@@ -91,18 +109,16 @@ final class InstalledRoutes {
       watched = Optional.of(new TreeSet<>(links.ports()));
       outbox.emit(new Effect.RunBfd(watched.get()));
     }
-    if (seen.equals(links.told())) {
-      return false;
+    if (!seen.equals(links.told())) {
+      seen = links.told();
+      Cabling now = seen.orElse(Cabling.getDefaultInstance());
+      links.returning().follow(LinkFaults.in(now).keySet());
+      unanswering = LinkFaults.in(now.toBuilder().clearBfdDown().clearNoCarrier().build()).keySet();
     }
-    seen = links.told();
-    SortedMap<Integer, LinkStatus.State> faults =
-        LinkFaults.in(
-            seen.orElse(Cabling.getDefaultInstance()).toBuilder()
-                .clearBfdDown()
-                .clearNoCarrier()
-                .build());
+    links.returning().speak(port -> isComplete && !dirty.exists() && links.isOpen(port));
     Set<Integer> before = doubted;
-    doubted = faults.keySet();
+    doubted = new HashSet<>(unanswering);
+    doubted.addAll(links.returning().avoidedAmong(links.ports()));
     return !doubted.equals(before);
   }
 

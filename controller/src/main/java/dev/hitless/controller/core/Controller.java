@@ -28,6 +28,7 @@ import dev.hitless.controller.core.routing.RequestRouter;
 import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.controller.core.switches.SurveyScheduler;
 import dev.hitless.controller.core.switches.SuspectSliceRecorder;
+import dev.hitless.controller.core.switches.UnderlayQuestions;
 import dev.hitless.controller.core.underlay.Underlay;
 import dev.hitless.controller.core.work.JobScheduler;
 import dev.hitless.ledger.state.Applied;
@@ -77,6 +78,7 @@ public final class Controller {
   private final SuspectSliceRecorder doubtKeeper;
   private final RestoreDriver restorer;
   private final Underlay underlay;
+  private final UnderlayQuestions underlayQuestions;
   private final int restoreMargin;
   private final List<SurveyScheduler.Findings> findings = new ArrayList<>();
   private Epoch seenEpoch = Epoch.NONE;
@@ -91,7 +93,8 @@ public final class Controller {
       ControllerId self, long incarnation, DigestKey foundingKey, CoreSettings tuning) {
     replica = new LedgerReplica(self, incarnation, tuning.retention(), out);
     post = new PeerMessenger(replica, out);
-    switches = new AgentSessions(replica, out, findings::add);
+    underlayQuestions = new UnderlayQuestions(replica, post, out);
+    switches = new AgentSessions(replica, out, underlayQuestions, findings::add);
     claimants = new AgentIdentityCheck(replica, switches, post, out);
     steward = new ShardBalancer(replica, out, tuning, foundingKey);
     observations = new ClockExchange(replica, switches, post, out);
@@ -102,7 +105,7 @@ public final class Controller {
     reconciler = new Reconciler(replica, switches, out, tuning, rollouts);
     doubtKeeper = new SuspectSliceRecorder(replica, switches, out);
     restorer = new RestoreDriver(replica, switches, out, tuning);
-    underlay = new Underlay(replica, switches, workers, out);
+    underlay = new Underlay(replica, switches, post, workers, out, tuning);
     restoreMargin = tuning.restoreMargin();
   }
 
@@ -251,6 +254,10 @@ public final class Controller {
       case RELAYED -> post.onRelayed(message.getRelayed(), this::onMessage);
       case HOLDER_QUERY, HOLDER_STATE -> claimants.onMessage(from, message);
       case ROOM_WANTED -> rollouts.onRoomWanted(message.getRoomWanted());
+      case DRAIN_UNDERLAY ->
+          underlay.drain(
+              new ReplyAddress(from, message.getIncarnation(), id), message.getDrainUnderlay());
+      case UNDERLAY_DRAINED -> underlayQuestions.onAnswer(from, message);
       case HEARTBEAT, KIND_NOT_SET -> {}
     }
   }

@@ -389,9 +389,9 @@ final class AdminState {
       obstacle = obstacle.or(() -> change.obstacleOfRollbacks(mayCut));
     }
     if (put.getKeepsLastPaths() && !mayCut) {
- obstacle = obstacle.or(change::obstacleOfLastPaths);
- }
- if (Feature.REMOVAL_NEEDS_POWER_OFF.isOnAt(level) && !put.getPoweredOff()) {
+      obstacle = obstacle.or(change::obstacleOfLastPaths);
+    }
+    if (Feature.REMOVAL_NEEDS_POWER_OFF.isOnAt(level) && !put.getPoweredOff()) {
       obstacle = obstacle.or(change::obstacleOfPins);
     }
     if (obstacle.isEmpty()) {

@@ -1,16 +1,16 @@
 package dev.hitless.ledger.state;
 
-import java.util.BitSet;
-import dev.hitless.policy.SwitchLabels;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.SwitchLabels;
 import dev.hitless.protocol.FabricPatches;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.wire.ledger.FabricPatch;
 import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.Refusal;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -115,9 +115,11 @@ record FabricChange(
 
   /** The switches at which it clashes with what tenants have there. */
   List<SwitchId> obstructed() {
- boolean splits = splitsUnderlay();
+    boolean splits = splitsUnderlay();
     return before.switches().stream()
-        .filter(old -> problem(old, false).isPresent() || (splits && !targetsCutFrom(old.id()).isEmpty()))
+        .filter(
+            old ->
+                problem(old, false).isPresent() || (splits && !targetsCutFrom(old.id()).isEmpty()))
         .map(Fabric.Switch::id)
         .toList();
   }
@@ -187,7 +189,10 @@ record FabricChange(
     return !before.labels().isEmpty()
         && before.switches().stream()
             .filter(old -> after.find(old.id()).filter(next -> !losesALink(old, next)).isEmpty())
-            .anyMatch(old -> old.links().values().stream().anyMatch(link -> separates(old.id(), link.peer().switchId())));
+            .anyMatch(
+                old ->
+                    old.links().values().stream()
+                        .anyMatch(link -> separates(old.id(), link.peer().switchId())));
   }
 
   private boolean separates(SwitchId one, SwitchId other) {
@@ -211,16 +216,24 @@ record FabricChange(
     }
     return usedBy(id, slice -> slice.labels().get(label))
         .map(users -> users + " use. Move them first")
-        .or(() -> reservingOn(id)
-            .filter(tenant -> tenant.reservedOn(id).labels().get(label))
-            .map(Tenant::id)
-            .min(Comparator.naturalOrder())
-            .map("the rollback of tenant %1$s's unconfirmed commit needs. Wait for the end of its window, or first: hitless confirm %1$s"::formatted))
-        .map(why -> "this would take the last path from %s towards %s, which %s".formatted(id, before.labels().nameOf(label), why));
+        .or(
+            () ->
+                reservingOn(id)
+                    .filter(tenant -> tenant.reservedOn(id).labels().get(label))
+                    .map(Tenant::id)
+                    .min(Comparator.naturalOrder())
+                    .map(
+                        "the rollback of tenant %1$s's unconfirmed commit needs. Wait for the end of its window, or first: hitless confirm %1$s"
+                            ::formatted))
+        .map(
+            why ->
+                "this would take the last path from %s towards %s, which %s"
+                    .formatted(id, before.labels().nameOf(label), why));
   }
 
   private Stream<Tenant> reservingOn(SwitchId id) {
-    return tenants.on(id).reservations.tenants().stream().flatMap(number -> tenants.find(number).stream());
+    return tenants.on(id).reservations.tenants().stream()
+        .flatMap(number -> tenants.find(number).stream());
   }
 
   /** Their removal lets commits come into force, which is true only if they forward nothing. */
@@ -267,8 +280,7 @@ record FabricChange(
     if (held.reservations.tenants().isEmpty()) {
       return Stream.empty();
     }
-    Stream<Tenant> waiting =
-        reservingOn(old.id());
+    Stream<Tenant> waiting = reservingOn(old.id());
     Fabric.Switch next = after.find(old.id()).orElse(null);
     if (next == null
         || next.capacity()

@@ -660,7 +660,10 @@ public final class Ledger {
 
   /** Present if that edit would now be refused for leaving a rule with {@code towards} no path. */
   public Optional<Blocker> lastPathTakenBy(PutFabric edit) {
-    return !edit.hasPatch() || edit.getBaseRevision() != fabricRevision() || fabric().labels().isEmpty() || quarantines().mayHaveLostRecords()
+    return !edit.hasPatch()
+            || edit.getBaseRevision() != fabricRevision()
+            || fabric().labels().isEmpty()
+            || quarantines().mayHaveLostRecords()
         ? Optional.empty()
         : changeBy(edit).flatMap(FabricChange::obstacleOfLastPaths);
   }

@@ -1,6 +1,5 @@
 package dev.hitless.ledger.state;
 
-import java.util.BitSet;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.LiveSlice;
@@ -12,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.objects.ReferenceArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -29,7 +29,7 @@ final class SwitchTotals {
   private final StoredSums.Sums digestByTenant;
   private final StoredSums.Sums tenantByPlace;
   private final StoredSums.Sums rulesByOutput;
- private final StoredSums.Sums rulesByLabel;
+  private final StoredSums.Sums rulesByLabel;
 
   SwitchTotals(SwitchId id, StoredSums sums, int shardCount, DigestKey key) {
     this.key = key;
@@ -37,7 +37,7 @@ final class SwitchTotals {
     digestByTenant = sums.named("digests on " + id);
     tenantByPlace = sums.named("attachments on " + id);
     rulesByOutput = sums.named("outputs of " + id);
- rulesByLabel = sums.named("targets of " + id);
+    rulesByLabel = sums.named("targets of " + id);
     digestByShard = new long[shardCount];
     for (var each : Int2LongMaps.fastIterable(digestByTenant.all())) {
       digestByShard[new TenantNumber(each.getIntKey()).shard(shardCount)] += each.getLongValue();
@@ -95,15 +95,15 @@ final class SwitchTotals {
     entries.forEachOutput(port -> byPort.addTo(port, sign));
     Int2IntMaps.fastForEach(
         byPort, each -> rulesByOutput.add(each.getIntKey(), each.getIntValue()));
- entries.forEachLabel(label -> rulesByLabel.add(label, sign));
- }
+    entries.forEachLabel(label -> rulesByLabel.add(label, sign));
+  }
 
- /** Those towards which a rule of a live or open version sends. */
- BitSet labels() {
-   var labels = new BitSet();
-   rulesByLabel.all().keySet().intStream().forEach(labels::set);
-   return labels;
- }
+  /** Those towards which a rule of a live or open version sends. */
+  BitSet labels() {
+    var labels = new BitSet();
+    rulesByLabel.all().keySet().intStream().forEach(labels::set);
+    return labels;
+  }
 
   /** Whether a rule of a live or open version outputs to that port. */
   boolean sendsTo(int port) {

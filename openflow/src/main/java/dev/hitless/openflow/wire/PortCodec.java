@@ -45,12 +45,12 @@ public final class PortCodec {
     return readPort(message.readerIndex(STATUS_PORT_AT), exists);
   }
 
-  /** Says that a port of no name has lost its carrier, or has it again. */
-  public static void writeStatus(ByteBuf out, int port, boolean hasCarrier) {
+  /** Says whether a port of no name has a carrier, and whether it hears its far end. */
+  public static void writeStatus(ByteBuf out, int port, boolean hasCarrier, boolean isLive) {
     int start = Messages.begin(out, Messages.PORT_STATUS, 0);
     out.writeByte(MODIFIED).writeZero(STATUS_PORT_AT - Messages.HEADER_BYTES - 1);
     out.writeInt(port).writeShort(MIN_LENGTH).writeZero(STATE_AT - LENGTH_AT - Short.BYTES);
-    out.writeInt(hasCarrier ? LIVE : LINK_DOWN);
+    out.writeInt((isLive ? LIVE : 0) | (hasCarrier ? 0 : LINK_DOWN));
     Structures.end(out, start);
   }
 

@@ -57,6 +57,30 @@ public final class LinkFrames {
     }
   }
 
+  /** What two agents say to each other of routes. No port has such a source, so it is no answer. */
+  public enum OfRoutes {
+    QUESTION(ASKER | 1L << Short.SIZE),
+    HAS_THEM(ASKER | 2L << Short.SIZE);
+
+    private final long source;
+
+    OfRoutes(long source) {
+      this.source = source;
+    }
+
+    public byte[] frame() {
+      byte[] frame = question(0, Errand.NONE);
+      Headers.write(frame, ADDRESS_BYTES, ADDRESS_BYTES, source);
+      return frame;
+    }
+
+    public boolean isIn(byte[] frame) {
+      return frame.length >= FRAME_BYTES
+          && Headers.read(frame, ADDRESS_BYTES, ADDRESS_BYTES) == source
+          && Headers.read(frame, Headers.TYPE_AT, Short.BYTES) == ETH_TYPE;
+    }
+  }
+
   private LinkFrames() {}
 
   static long sourceOfClosed(Port end) {

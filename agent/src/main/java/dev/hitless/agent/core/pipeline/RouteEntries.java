@@ -217,6 +217,22 @@ public final class RouteEntries {
     return label == SwitchLabels.UNLABELLED ? RouteTable.NONE : RouteTable.NONE.with(label, runs);
   }
 
+  /** The ports that those fixtures' routes have, and don't choose. */
+  public static Set<Integer> avoidedAmong(List<Flow> fixtures) {
+    var avoided = new HashSet<Integer>();
+    var chosen = new HashSet<Integer>();
+    for (Flow flow : fixtures.stream().filter(RouteEntries::isAt).toList()) {
+      avoided.addAll(portsOf(flow));
+      for (FlowAction action : flow.actions()) {
+        if (action instanceof ChooseLive(List<Integer> ports, _)) {
+          chosen.addAll(ports);
+        }
+      }
+    }
+    avoided.removeAll(chosen);
+    return avoided;
+  }
+
   private static List<Integer> portsOf(Flow flow) {
     for (FlowAction action : flow.actions()) {
       if (action instanceof FlowAction.Note(List<Long> ports)) {

@@ -44,6 +44,7 @@ public final class CoreCounters {
     GRACE_DRAINS(
         "Frames sent over a link to see whether it may be holding an old version's packets"),
     GRACE_REPORTS("Reports from agents that such frames have come back"),
+    UNDERLAY_SWEEPS("Times that routes were drained, for all old versions that were waiting"),
     GRACE_PERIODS_STRETCHED("Old versions whose drain was held up by a link or a switch"),
     VERSIONS_COLLECTED("Old versions given up"),
     SHARDS_GAINED("Shards that came to this controller"),

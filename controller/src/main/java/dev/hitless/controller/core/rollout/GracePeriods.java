@@ -194,15 +194,13 @@ final class GracePeriods {
             () -> Footprint.of(versions, fabric),
             footprint ->
                 under.drain =
-                    footprint.equals(Footprint.UNBOUNDED)
-                        ? null
-                        : sessions
-                            .drains()
-                            .begin(
-                                footprint,
-                                sinceMs + tuning.graceMs() / 16,
-                                on -> isExcused(on, versions, harmless),
-                                onNews)));
+                    sessions
+                        .drains()
+                        .begin(
+                            footprint,
+                            sinceMs + tuning.graceMs() / 16,
+                            on -> isExcused(on, versions, harmless),
+                            onNews)));
   }
 
   private boolean isExcused(SwitchId on, List<Policy> versions, Map<SwitchId, Boolean> known) {

@@ -304,14 +304,17 @@ public final class AdminProposer {
   }
 
   private void propose(Queued queued) {
- AdminRecord.Builder change = queued.change().toBuilder();
- if (change.hasPutFabric()) {
-   change.getPutFabricBuilder().setKeepsLastPaths(true);
- }
- // The ledger refuses it too, but a replica of an earlier build of this level would not.
- replica.ledger().lastPathTakenBy(change.getPutFabric()).ifPresentOrElse(
-    obstacle -> refuseFirst(obstacle.refusal().getMessage()),
-    () -> propose(change, applied -> onApplied(queued, applied)));
+    AdminRecord.Builder change = queued.change().toBuilder();
+    if (change.hasPutFabric()) {
+      change.getPutFabricBuilder().setKeepsLastPaths(true);
+    }
+    // The ledger refuses it too, but a replica of an earlier build of this level would not.
+    replica
+        .ledger()
+        .lastPathTakenBy(change.getPutFabric())
+        .ifPresentOrElse(
+            obstacle -> refuseFirst(obstacle.refusal().getMessage()),
+            () -> propose(change, applied -> onApplied(queued, applied)));
   }
 
   private void propose(AdminRecord.Builder change, Consumer<Applied> then) {

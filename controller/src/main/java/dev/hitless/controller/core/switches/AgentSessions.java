@@ -78,7 +78,10 @@ public final class AgentSessions {
   private final SortedSet<SwitchId> wantedTargets = new TreeSet<>();
 
   public AgentSessions(
-      LedgerReplica replica, Outbox out, Consumer<SurveyScheduler.Findings> onFindings) {
+      LedgerReplica replica,
+      Outbox out,
+      UnderlayQuestions underlay,
+      Consumer<SurveyScheduler.Findings> onFindings) {
     this.replica = replica;
     this.out = out;
     quarantines = new QuarantineRecorder(replica);
@@ -88,10 +91,18 @@ public final class AgentSessions {
     linkStates = new LinkStates(replica, out);
     drains =
         new LinkDrains(
-            replica, out, this, id -> Optional.ofNullable(lines.get(id)).filter(_ -> reaches(id)));
+            replica,
+            out,
+            this,
+            underlay,
+            id -> Optional.ofNullable(lines.get(id)).filter(_ -> reaches(id)));
     restoreDrains =
         new LinkDrains(
-            replica, out, this, id -> Optional.ofNullable(lines.get(id)).filter(line -> line.open));
+            replica,
+            out,
+            this,
+            underlay,
+            id -> Optional.ofNullable(lines.get(id)).filter(line -> line.open));
     surveys = new SurveyScheduler(replica, this::send, onFindings);
   }
 

@@ -13,6 +13,7 @@ import dev.hitless.wire.agent.Drained;
 import dev.hitless.wire.agent.Echo;
 import dev.hitless.wire.agent.Order;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -44,7 +45,10 @@ public final class LinkDrains {
 
   private record Batch(AgentSession to, boolean together) {}
 
+  private record Asked(SwitchId id, List<Integer> ports, long atMs) {}
+
   private final LedgerReplica replica;
+  private final UnderlayQuestions underlay;
   private final Outbox out;
   private final AgentSessions switches;
   private final Function<SwitchId, Optional<AgentSession>> reachable;
@@ -55,6 +59,7 @@ public final class LinkDrains {
   private final Map<Port, Watermark.OfLink> byEnd = new HashMap<>();
 
   private final Map<Batch, Drain.Builder> batches = new LinkedHashMap<>();
+  private final Map<Asked, List<Watermark>> askedTogether = new HashMap<>();
   private long nextBeatMs;
   private int questionsLeft;
   private long savedQuestions;
@@ -63,7 +68,9 @@ public final class LinkDrains {
       LedgerReplica replica,
       Outbox out,
       AgentSessions switches,
+      UnderlayQuestions underlay,
       Function<SwitchId, Optional<AgentSession>> reachable) {
+    this.underlay = underlay;
     this.replica = replica;
     this.out = out;
     this.switches = switches;
@@ -89,8 +96,34 @@ public final class LinkDrains {
               });
     }
     unlinked.forEach(id -> marks.add(markOf(id)));
-    int hops = packets.switches().size() > 1 ? Math.max(MIN_HOPS, packets.longestPath() + 1) : 1;
-    var drain = new PacketDrain(List.copyOf(marks), hops, sinceMs, excused, onOver);
+    int legs = packets.carried().map(Footprint.Carried::legs).orElse(0);
+    boolean isExplicit =
+        packets.switches().size() > 1 && (legs == 0 || !packets.outputs().isEmpty());
+    int count = isExplicit ? Math.max(MIN_HOPS, packets.longestPath() + 1) : Math.max(1, legs);
+    var hops = new ArrayList<>(Collections.nCopies(count, List.copyOf(marks)));
+    for (int leg = 0; leg < legs; leg++) {
+      hops.set(leg, new ArrayList<>(marks));
+      hops.get(leg).add(underlay.markOf(packets.carried().orElseThrow()));
+    }
+    return add(new PacketDrain(hops, sinceMs, excused, onOver));
+  }
+
+  /**
+   * Follows the packets that are in the fabric now. Each hop has the ports to ask at, by switch.
+   */
+  public PacketDrain begin(
+      List<Map<SwitchId, List<Integer>>> portsByHop, Predicate<SwitchId> excused) {
+    var hops = new ArrayList<List<Watermark>>();
+    for (Map<SwitchId, List<Integer>> hop : portsByHop) {
+      hops.add(new ArrayList<>());
+      hop.forEach((id, ports) -> hops.getLast().add(new Watermark.OfLinks(id, ports)));
+    }
+    return add(
+        new PacketDrain(
+            hops.isEmpty() ? List.of(List.of()) : hops, out.nowMs(), excused, () -> {}));
+  }
+
+  private PacketDrain add(PacketDrain drain) {
     drains.add(drain);
     return drain;
   }
@@ -132,6 +165,9 @@ public final class LinkDrains {
     questionsLeft = (int) Math.min(savedQuestions, MAX_QUESTIONS_PER_BEAT);
     savedQuestions -= questionsLeft;
     drains.removeIf(PacketDrain::isOver);
+    askedTogether
+        .keySet()
+        .removeIf(asked -> nowMs - asked.atMs() > PacketDrain.WITHOUT_EVIDENCE_MS);
     drains.forEach(drain -> drain.advance(nowMs));
     drains.sort(Comparator.comparingInt(drain -> drain.awaited.size()));
     for (PacketDrain drain : drains) {
@@ -143,12 +179,7 @@ public final class LinkDrains {
       }
     }
     savedQuestions += questionsLeft;
-    batches.forEach(
-        (batch, order) -> {
-          order.setAskedMs(nowMs).setTogether(batch.together());
-          out.emit(
-              new Effect.TellAgent(batch.to().stream, Order.newBuilder().setDrain(order).build()));
-        });
+    batches.forEach(this::send);
     batches.clear();
   }
 
@@ -157,6 +188,20 @@ public final class LinkDrains {
     drain.awaited.clear();
     for (Watermark mark : marks) {
       switch (mark) {
+        case Watermark.OfUnderlay carried -> {
+          drain.awaited.add(carried);
+          underlay.ask(carried, drain.excused);
+        }
+        case Watermark.OfLinks links
+            when !canAskAt(links.id) || (links.isUnanswered() && links.mayAsk(out.nowMs())) ->
+            links.ports.stream()
+                .map(port -> new Port(links.id, port))
+                .forEach(
+                    end -> peerOf(end).ifPresent(peer -> drain.awaited.add(markOf(end, peer))));
+        case Watermark.OfLinks links -> {
+          drain.awaited.add(links);
+          ask(links);
+        }
         case Watermark.OfLink link when isBeyondAsking(link, drain.excused) -> {
           drain.awaited.add(markOf(link.near.switchId()));
           drain.awaited.add(markOf(link.far.switchId()));
@@ -200,9 +245,31 @@ public final class LinkDrains {
   }
 
   private boolean canAskAt(Port end) {
+    return canAskAt(end.switchId()) && !leadsNowhere(end);
+  }
+
+  private boolean canAskAt(SwitchId id) {
     return SurveyScheduler.provesLinks(replica.ledger())
-        && reachable.apply(end.switchId()).filter(line -> line.hello.getDrainsLinks()).isPresent()
-        && !leadsNowhere(end);
+        && reachable.apply(id).filter(line -> line.hello.getDrainsLinks()).isPresent();
+  }
+
+  private void ask(Watermark.OfLinks links) {
+    if (questionsLeft > 0 && !links.isUnanswered()) {
+      links.onAsked(out.nowMs());
+      askedTogether
+          .computeIfAbsent(new Asked(links.id, links.ports, out.nowMs()), _ -> new ArrayList<>())
+          .add(links);
+      send(
+          new Batch(reachable.apply(links.id).orElseThrow(), true),
+          Drain.newBuilder().addAllPorts(links.ports));
+      questionsLeft--;
+      out.count(CoreCounters.Name.GRACE_DRAINS, links.ports.size());
+    }
+  }
+
+  private void send(Batch batch, Drain.Builder order) {
+    order.setAskedMs(out.nowMs()).setTogether(batch.together());
+    out.emit(new Effect.TellAgent(batch.to().stream, Order.newBuilder().setDrain(order).build()));
   }
 
   /**
@@ -252,6 +319,11 @@ public final class LinkDrains {
   /** An agent of the release before reports each link by itself, whatever it was told. */
   void onDrained(SwitchId from, Drained drained) {
     out.count(CoreCounters.Name.GRACE_REPORTS);
+    List<Watermark> together =
+        askedTogether.remove(new Asked(from, drained.getPortsList(), drained.getAskedMs()));
+    if (together != null) {
+      together.forEach(mark -> mark.raiseTo(drained.getAskedMs()));
+    }
     for (int port : drained.getPort() == 0 ? drained.getPortsList() : List.of(drained.getPort())) {
       Watermark.OfLink link =
           port >= 1 && port <= Port.HIGHEST ? byEnd.get(new Port(from, port)) : null;

@@ -15,14 +15,14 @@ public final class PacketDrain {
   public static final long WITHOUT_EVIDENCE_MS = 12_000;
 
   /** Many times a round trip over a busy link. */
-  static final long LATE_MS = 250;
+  public static final long LATE_MS = 250;
 
   final Predicate<SwitchId> excused;
 
   /** What the present hop waits for. */
   final List<Watermark> awaited = new ArrayList<>();
 
-  private final List<Watermark> all;
+  private final List<List<Watermark>> hops;
   private final Runnable onNews;
   private int hopsLeft;
   private long sinceMs;
@@ -31,13 +31,13 @@ public final class PacketDrain {
   private long lateMs = Long.MIN_VALUE / 2;
 
   PacketDrain(
-      List<Watermark> all, int hops, long sinceMs, Predicate<SwitchId> excused, Runnable onNews) {
-    this.all = all;
-    this.hopsLeft = hops;
+      List<List<Watermark>> hops, long sinceMs, Predicate<SwitchId> excused, Runnable onNews) {
+    this.hops = hops;
+    this.hopsLeft = hops.size();
     this.sinceMs = sinceMs;
     this.excused = excused;
     this.onNews = onNews;
-    awaited.addAll(all);
+    awaited.addAll(hops.getFirst());
   }
 
   /** Only a question that was asked later than this counts for the present hop. */
@@ -49,11 +49,12 @@ public final class PacketDrain {
   void advance(long nowMs) {
     awaited.removeIf(mark -> mark.hasPassed(sinceMs));
     lateMs = late ? nowMs : lateMs;
-    late = !awaited.isEmpty() && nowMs - Math.max(sinceMs, postponedMs) >= LATE_MS;
+    long waitedMs = nowMs - Math.max(sinceMs, postponedMs);
+    late = waitedMs >= LATE_MS && awaited.stream().anyMatch(mark -> waitedMs >= mark.lateAfterMs());
     if (awaited.isEmpty()) {
       sinceMs = nowMs;
       if (--hopsLeft > 0) {
-        awaited.addAll(all);
+        awaited.addAll(hops.get(hops.size() - hopsLeft));
       } else {
         onNews.run();
       }
@@ -73,6 +74,19 @@ public final class PacketDrain {
   /** Whether some link or switch is keeping it waiting. */
   public boolean isLate() {
     return late;
+  }
+
+  /** Whether it may be waiting for one of those switches, or for a link between two of them. */
+  public boolean awaitsAmong(Predicate<SwitchId> switches) {
+    return awaited.stream()
+        .anyMatch(
+            mark ->
+                switch (mark) {
+                  case Watermark.OfSwitch on -> switches.test(on.id);
+                  case Watermark.OfLink link ->
+                      switches.test(link.near.switchId()) && switches.test(link.far.switchId());
+                  case Watermark.OfLinks _, Watermark.OfUnderlay _ -> true;
+                });
   }
 
   /** When that was last so. */

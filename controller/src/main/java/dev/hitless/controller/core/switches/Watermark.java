@@ -1,7 +1,9 @@
 package dev.hitless.controller.core.switches;
 
+import dev.hitless.policy.Footprint;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
+import java.util.List;
 
 /**
  * Until when a link or a switch is known to have passed on all packets that it was given. Every
@@ -37,11 +39,45 @@ abstract sealed class Watermark {
     }
   }
 
+  /** Links of one switch that are asked once, together, which costs no more than one does. */
+  static final class OfLinks extends Watermark {
+    final SwitchId id;
+    final List<Integer> ports;
+
+    OfLinks(SwitchId id, List<Integer> ports) {
+      this.id = id;
+      this.ports = ports;
+    }
+  }
+
+  /** Serves one leg of one drain. Those of all drains are answered together. */
+  static final class OfUnderlay extends Watermark {
+    /** Its answer takes a round of questions for each link of a route. */
+    private static final long LATE_MS = 4 * PacketDrain.LATE_MS;
+
+    final long number;
+    final Footprint.Carried packets;
+
+    OfUnderlay(long number, Footprint.Carried packets) {
+      this.number = number;
+      this.packets = packets;
+    }
+
+    @Override
+    long lateAfterMs() {
+      return LATE_MS;
+    }
+  }
+
   /** When the newest question that has been answered was asked. */
   private long passedMs = NEVER;
 
   private long askedMs = NEVER;
   private long retryMs;
+
+  long lateAfterMs() {
+    return PacketDrain.LATE_MS;
+  }
 
   boolean hasPassed(long timeMs) {
     return passedMs > timeMs;
@@ -57,7 +93,7 @@ abstract sealed class Watermark {
   }
 
   void onAsked(long nowMs) {
-    retryMs = isUnanswered() ? Math.min(2 * retryMs, MAX_RETRY_MS) : PacketDrain.LATE_MS;
+    retryMs = isUnanswered() ? Math.min(2 * retryMs, MAX_RETRY_MS) : lateAfterMs();
     askedMs = nowMs;
   }
 

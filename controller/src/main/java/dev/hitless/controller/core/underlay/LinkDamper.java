@@ -18,10 +18,12 @@ final class LinkDamper {
   private static final class History {
     int failures;
     boolean isDown;
-    long upMs;
+    long changedMs;
 
     long heldUntilMs() {
-      return failures < 2 ? upMs : upMs + (FIRST_HOLD_MS << Math.min(failures - 2, MAX_DOUBLINGS));
+      return failures < 2
+          ? changedMs
+          : changedMs + (FIRST_HOLD_MS << Math.min(failures - 2, MAX_DOUBLINGS));
     }
   }
 
@@ -30,7 +32,7 @@ final class LinkDamper {
 
   /** Returns the links that are up, and held back. */
   Set<Port> follow(Set<Port> down, long nowMs) {
-    links.values().removeIf(link -> !link.isDown && nowMs - link.upMs > FORGOTTEN_AFTER_MS);
+    links.values().removeIf(link -> !link.isDown && nowMs - link.changedMs > FORGOTTEN_AFTER_MS);
     down.forEach(link -> links.computeIfAbsent(link, _ -> new History()));
     var held = new HashSet<Port>();
     nextChangeMs = Long.MAX_VALUE;
@@ -39,7 +41,7 @@ final class LinkDamper {
           if (link.isDown != down.contains(name)) {
             link.isDown = !link.isDown;
             link.failures += link.isDown ? 1 : 0;
-            link.upMs = nowMs;
+            link.changedMs = nowMs;
           }
           if (!link.isDown && nowMs < link.heldUntilMs()) {
             held.add(name);
@@ -47,6 +49,10 @@ final class LinkDamper {
           }
         });
     return held;
+  }
+
+  boolean isDownSince(Port name, long timeMs) {
+    return links.get(name) instanceof History link && link.isDown && link.changedMs <= timeMs;
   }
 
   /** When the first hold ends. */

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * A {@link Topology} in arrays. A node is a label, and an arc is one direction of a link that is
@@ -67,5 +68,45 @@ final class LinkGraph {
 
   int[] neighboursOf(int node) {
     return Arrays.stream(head, firstArc[node], firstArc[node + 1]).distinct().toArray();
+  }
+
+  /** A bit for each of the 64 labels from that one on. */
+  long targetsFrom(int base) {
+    return Arrays.stream(targets.get(base, base + Long.SIZE).toLongArray()).sum();
+  }
+
+  int arcAt(int node, int number) {
+    return Arrays.binarySearch(port, firstArc[node], firstArc[node + 1], number);
+  }
+
+  int tailOf(int arc) {
+    int found = Arrays.binarySearch(firstArc, arc);
+    int node = found < 0 ? -2 - found : found;
+    while (firstArc[node + 1] == arc) {
+      node++;
+    }
+    return node;
+  }
+
+  /** The nodes whose arcs a search would find to be otherwise, in a graph with the same labels. */
+  BitSet differingFrom(LinkGraph other) {
+    var nodes = new BitSet();
+    for (int node = 1; node < nodeCount(); node++) {
+      nodes.set(node, !Arrays.equals(arcsOf(node), other.arcsOf(node)));
+    }
+    return nodes;
+  }
+
+  private long[] arcsOf(int node) {
+    return IntStream.range(firstArc[node], firstArc[node + 1])
+        .mapToLong(
+            arc ->
+                (long) head[arc] << Integer.SIZE
+                    | (long) port[arc] << 4
+                    | (drainingArcs.get(arc) ? 1 : 0)
+                    | (flappingArcs.get(arc) ? 2 : 0)
+                    | (drainingNodes.get(head[arc]) ? 4 : 0)
+                    | (unwritableNodes.get(head[arc]) ? 8 : 0))
+        .toArray();
   }
 }

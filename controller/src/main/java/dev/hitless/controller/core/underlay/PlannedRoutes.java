@@ -3,27 +3,32 @@ package dev.hitless.controller.core.underlay;
 import dev.hitless.policy.RouteTable;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * The routes that one switch is to get, each with the round in which it may. For a key that has
  * none here, the switch keeps what it has. A route takes one word.
  */
 public final class PlannedRoutes {
-  // round:15 first:17 last:17 ports:15
+  // first:17 last:17 round:14 ports:15
   private static final int INDEX_BITS = 15;
+  private static final int LAST_AT = INDEX_BITS + 14;
   private static final int KEY_BITS = 17;
-  private static final int ROUND_AT = INDEX_BITS + 2 * KEY_BITS;
+  private static final long WAY_MASK = (1L << LAST_AT) - 1;
 
   private final int label;
   private final List<List<Integer>> portLists = new ArrayList<>();
   private Map<List<Integer>, Integer> indexOfPorts = new HashMap<>();
-  private final int[] latestOfLayer = new int[RouteTable.LAYERS];
+
+  /** Once it is finished, in the order of their keys, and each as long as it can be. */
   private long[] routes = new long[16];
+
   private int count;
+  private int[] rounds = {};
   private long digest;
 
   PlannedRoutes(int label) {
@@ -35,47 +40,90 @@ public final class PlannedRoutes {
     if (index == portLists.size()) {
       portLists.add(List.copyOf(ports));
     }
-    int layer = first / RouteTable.KEYS_PER_LAYER;
-    int at = latestOfLayer[layer];
-    if (count > 0 && first > 0 && routes[at] == pack(round, key(routes[at], 1), first - 1, index)) {
-      routes[at] = pack(round, key(routes[at], 1), last, index);
-    } else {
-      routes = count < routes.length ? routes : Arrays.copyOf(routes, count + count / 2);
-      at = count++;
-      routes[at] = pack(round, first, last, index);
+    if (count == routes.length) {
+      join();
+      routes = Arrays.copyOf(routes, 2 * count + 16);
     }
-    // Only a route that ends where its search does can go on in the next.
-    latestOfLayer[layer] = (last + 1) % Long.SIZE == 0 ? at : latestOfLayer[layer];
+    routes[count++] = pack(first, last, (long) round << INDEX_BITS | index);
   }
 
-  /** Nothing is added afterwards. */
-  void finish() {
+  private void join() {
+    Arrays.sort(routes, 0, count);
+    int kept = 0;
+    for (int at = 0; at < count; at++) {
+      long route = routes[at];
+      if (kept > 0
+          && last(routes[kept - 1]) + 1 == first(route)
+          && ((routes[kept - 1] ^ route) & WAY_MASK) == 0) {
+        route = pack(first(routes[--kept]), last(route), route & WAY_MASK);
+      }
+      routes[kept++] = route;
+    }
+    count = kept;
+  }
+
+  /** Takes over those of its routes that lead to none of these labels. */
+  void addAllBut(BitSet labels, PlannedRoutes other) {
+    for (long route : other.routes) {
+      for (int from = first(route);
+          from <= last(route) && round(route) < RoutePlan.CLEARING_ROUND; ) {
+        int label = from % RouteTable.KEYS_PER_LAYER;
+        int change = labels.get(label) ? labels.nextClearBit(label) : labels.nextSetBit(label);
+        int until =
+            Math.min(
+                last(route) + 1, from - label + (change < 0 ? RouteTable.KEYS_PER_LAYER : change));
+        if (!labels.get(label)) {
+          add(round(route), from, until - 1, other.ports(route));
+        }
+        from = until;
+      }
+    }
+  }
+
+  /** Nothing is added afterwards. Returns the earlier ones if they are the same. */
+  PlannedRoutes finish(PlannedRoutes earlier) {
+    join();
     routes = Arrays.copyOf(routes, count);
+    if (count == earlier.count
+        && IntStream.range(0, count)
+            .allMatch(
+                at ->
+                    (routes[at] ^ earlier.routes[at]) >>> INDEX_BITS == 0
+                        && ports(routes[at]).equals(earlier.ports(earlier.routes[at])))) {
+      return earlier;
+    }
     indexOfPorts = Map.of();
+    rounds = Arrays.stream(routes).mapToInt(PlannedRoutes::round).distinct().sorted().toArray();
     digest = table().digest();
-    Arrays.sort(routes);
+    return this;
   }
 
-  private static long pack(int round, int first, int last, int index) {
-    return (((long) round << KEY_BITS | first) << KEY_BITS | last) << INDEX_BITS | index;
+  private static long pack(int first, int last, long way) {
+    return ((long) first << KEY_BITS | last) << LAST_AT | way;
   }
 
-  private static int key(long route, int place) {
-    return (int) (route >>> (INDEX_BITS + place * KEY_BITS)) & ((1 << KEY_BITS) - 1);
+  private static int first(long route) {
+    return (int) (route >>> (LAST_AT + KEY_BITS));
+  }
+
+  private static int last(long route) {
+    return (int) (route >>> LAST_AT) & ((1 << KEY_BITS) - 1);
+  }
+
+  private static int round(long route) {
+    return (int) ((route & WAY_MASK) >>> INDEX_BITS);
+  }
+
+  private List<Integer> ports(long route) {
+    return portLists.get((int) route & ((1 << INDEX_BITS) - 1));
   }
 
   private RouteTable.Run unpack(long route) {
-    return new RouteTable.Run(
-        key(route, 1), key(route, 0), portLists.get((int) route & ((1 << INDEX_BITS) - 1)));
+    return new RouteTable.Run(first(route), last(route), ports(route));
   }
 
   public RouteTable table() {
-    return RouteTable.of(
-        label,
-        Arrays.stream(routes)
-            .mapToObj(this::unpack)
-            .sorted(Comparator.comparingInt(RouteTable.Run::first))
-            .toList());
+    return RouteTable.of(label, Arrays.stream(routes).mapToObj(this::unpack).toList());
   }
 
   /** That of {@link #table}. */
@@ -85,18 +133,29 @@ public final class PlannedRoutes {
 
   /** The first round from that one on in which it has routes; {@link RoutePlan#END} if none. */
   public int nextRound(int from) {
-    int at = indexOf(from);
-    return at == count ? RoutePlan.END : (int) (routes[at] >>> ROUND_AT);
+    int found = Arrays.binarySearch(rounds, from);
+    int at = found < 0 ? -1 - found : found;
+    return at == rounds.length ? RoutePlan.END : rounds[at];
   }
 
   public List<RouteTable.Run> in(int round) {
-    return Arrays.stream(routes, indexOf(round), indexOf(round + 1))
+    return Arrays.stream(routes)
+        .filter(route -> round(route) == round)
         .mapToObj(this::unpack)
         .toList();
   }
 
-  private int indexOf(int round) {
-    int found = Arrays.binarySearch(routes, (long) round << ROUND_AT);
-    return found < 0 ? -1 - found : found;
+  /** Of the 64 keys from that one on, a bit for each that gets its route in that round. */
+  long keysIn(int round, int base) {
+    int found = Arrays.binarySearch(routes, pack(base + Long.SIZE, 0, 0));
+    long keys = 0;
+    for (int at = -2 - found; at >= 0 && last(routes[at]) >= base; at--) {
+      if (round(routes[at]) == round) {
+        keys |=
+            -1L << Math.max(0, first(routes[at]) - base)
+                & -1L >>> Math.max(0, base + Long.SIZE - 1 - last(routes[at]));
+      }
+    }
+    return keys;
   }
 }

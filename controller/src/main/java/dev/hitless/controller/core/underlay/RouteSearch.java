@@ -3,7 +3,10 @@ package dev.hitless.controller.core.underlay;
 import dev.hitless.policy.RouteTable;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Finds the routes of one layer to 64 consecutive labels at once, with a bit for each. It grows the
@@ -14,7 +17,7 @@ import java.util.List;
  * Layer 2 stays away from the other half, and from each link that is layer 1's only choice.
  */
 final class RouteSearch {
-  private enum Grade {
+  enum Grade {
     GOOD,
     DRAINING,
     AVOIDED,
@@ -29,39 +32,123 @@ final class RouteSearch {
     void accept(int node, int step, int firstLabel, int lastLabel, List<Integer> ports);
   }
 
+  /** One step of a search: the worst links that it took, and how many switches found routes. */
+  record Step(Grade worst, int finders) {}
+
+  /** The targets to which a switch found its routes in one step of an earlier search. */
+  interface Findings {
+    long at(int node, int step);
+  }
+
+  /** The switches whose links have changed, and the others that those lead to. */
+  static final class Region {
+    private final LinkGraph graph;
+    private final int[] changed;
+    private final int[] border;
+
+    /** The changed ones on which some other's routes may depend. */
+    private final BitSet exposed = new BitSet();
+
+    private final long[] onlyChoices;
+
+    Region(LinkGraph graph, BitSet nodes) {
+      this.graph = graph;
+      changed = nodes.stream().toArray();
+      var others = new BitSet();
+      for (int node : changed) {
+        for (int neighbour : graph.neighboursOf(node)) {
+          if (!nodes.get(neighbour)) {
+            others.set(neighbour);
+            exposed.set(node);
+          }
+        }
+      }
+      border = others.stream().toArray();
+      onlyChoices = new long[graph.head.length];
+    }
+
+    void forgetOnlyChoices() {
+      for (int node : changed) {
+        Arrays.fill(onlyChoices, graph.firstArc[node], graph.firstArc[node + 1], 0);
+      }
+    }
+  }
+
   private final LinkGraph graph;
   private final int base;
-  private final Sink sink;
+  private final boolean notesOnlyChoices;
   private final long[] reached;
   private final long[] avoidedNodes;
   private final long[] forks;
-  private final long[] onlyChoices;
+  private long[] onlyChoices = {};
   private long targets;
-  private long[] taken = new long[0];
+  private long[] taken = {};
 
-  private RouteSearch(LinkGraph graph, int base, Sink sink, long[] onlyChoices) {
+  RouteSearch(LinkGraph graph, int base, int layer) {
     this.graph = graph;
     this.base = base;
-    this.sink = sink;
-    this.onlyChoices = onlyChoices;
-    reached = new long[graph.nodeCount()];
+    notesOnlyChoices = layer == 1;
+    reached = new long[graph.targetsFrom(base) == 0 ? 0 : graph.nodeCount()];
     avoidedNodes = new long[reached.length];
     forks = new long[reached.length];
+    graph.targets.get(base, base + Long.SIZE).stream().forEach(bit -> startAt(bit, layer));
   }
 
   /**
-   * @param onlyChoices by arc. It must be clear before layer 0, and is filled in by layer 1
+   * @param choices by arc. It must be clear before layer 0, and is filled in by layer 1
    */
-  static void run(LinkGraph graph, int base, int layer, long[] onlyChoices, Sink sink) {
-    var search = new RouteSearch(graph, base, sink, onlyChoices);
-    graph.targets.get(base, base + Long.SIZE).stream().forEach(bit -> search.startAt(bit, layer));
-    int step = 0;
-    for (int grade = 0; grade < GRADES.length; grade++) {
-      if (search.step(GRADES[grade], step, layer == 1)) {
-        step++;
+  List<Step> run(long[] choices, Sink sink) {
+    onlyChoices = choices;
+    int[] nodes = IntStream.range(0, reached.length).toArray();
+    var course = new ArrayList<Step>();
+    for (int grade = 0; grade < GRADES.length && course.size() < RoutePlan.MAX_STEPS; grade++) {
+      long[] fresh = step(nodes, GRADES[grade], course.size(), sink);
+      int finders = (int) Arrays.stream(fresh).filter(found -> found != 0).count();
+      if (finders > 0) {
+        course.add(new Step(GRADES[grade], finders));
         grade = -1;
       }
     }
+    return course;
+  }
+
+  boolean startsAs(RouteSearch other) {
+    return targets == other.targets
+        && Arrays.equals(avoidedNodes, other.avoidedNodes)
+        && Arrays.equals(forks, other.forks);
+  }
+
+  /**
+   * Searches only in the region, and takes the other switches to find what they did before.
+   *
+   * @return empty if they might not
+   */
+  Optional<List<Step>> replay(List<Step> earlier, Findings before, Region region, Sink sink) {
+    onlyChoices = region.onlyChoices;
+    var course = new ArrayList<Step>();
+    for (int grade = 0; targets != 0 && grade < GRADES.length; grade++) {
+      int step = course.size();
+      boolean wasTaken = step < earlier.size() && earlier.get(step).worst() == GRADES[grade];
+      int finders = wasTaken ? earlier.get(step).finders() : 0;
+      long[] fresh = step(region.changed, GRADES[grade], step, sink);
+      for (int i = 0; i < fresh.length; i++) {
+        long found = wasTaken ? before.at(region.changed[i], step) : 0;
+        if (fresh[i] != found && region.exposed.get(region.changed[i])) {
+          return Optional.empty();
+        }
+        finders += (fresh[i] == 0 ? 0 : 1) - (found == 0 ? 0 : 1);
+      }
+      if (wasTaken != (finders > 0)) {
+        return Optional.empty();
+      } else if (wasTaken) {
+        for (int node : region.border) {
+          reached[node] |= before.at(node, step);
+        }
+        course.add(new Step(GRADES[grade], finders));
+        grade = -1;
+      }
+    }
+    return Optional.of(course);
   }
 
   private void startAt(int bit, int layer) {
@@ -93,25 +180,24 @@ final class RouteSearch {
         .toArray();
   }
 
-  private boolean step(Grade worst, int step, boolean notesOnlyChoices) {
-    long[] fresh = new long[reached.length];
-    boolean any = false;
-    for (int node = 1; node < reached.length; node++) {
-      long missing = targets & ~reached[node];
-      if (missing != 0) {
-        fresh[node] = extend(node, missing, worst, notesOnlyChoices);
-        if (fresh[node] != 0) {
-          any = true;
-          report(node, step, fresh[node]);
-        }
+  /** Returns the targets to which each of those nodes has found its routes. */
+  private long[] step(int[] nodes, Grade worst, int step, Sink sink) {
+    long[] fresh = new long[nodes.length];
+    for (int i = 0; i < nodes.length; i++) {
+      long missing = targets & ~reached[nodes[i]];
+      fresh[i] = missing == 0 ? 0 : extend(nodes[i], missing, worst);
+      if (fresh[i] != 0) {
+        report(nodes[i], step, fresh[i], sink);
       }
     }
-    Arrays.setAll(reached, node -> reached[node] | fresh[node]);
-    return any;
+    for (int i = 0; i < nodes.length; i++) {
+      reached[nodes[i]] |= fresh[i];
+    }
+    return fresh;
   }
 
   /** Leaves in {@link #taken} the targets of each of the node's arcs, and returns them all. */
-  private long extend(int node, long missing, Grade worst, boolean notesOnlyChoices) {
+  private long extend(int node, long missing, Grade worst) {
     int first = graph.firstArc[node];
     int count = graph.firstArc[node + 1] - first;
     taken = taken.length < count ? new long[count] : taken;
@@ -148,7 +234,7 @@ final class RouteSearch {
     return allowed;
   }
 
-  private void report(int node, int step, long found) {
+  private void report(int node, int step, long found, Sink sink) {
     int first = graph.firstArc[node];
     int count = graph.firstArc[node + 1] - first;
     long ends = Long.MIN_VALUE;

@@ -197,11 +197,15 @@ final class RouteWriter {
   private void send(SwitchId id, int label, List<RouteTable.Run> runs, Runnable onConfirmed) {
     Target target = target(id);
     target.isWriting = true;
+    boolean moreFollow =
+        runs.isEmpty()
+            || Objects.requireNonNull(behind.get(id)).nextRound(round + 1)
+                < RoutePlan.CLEARING_ROUND;
     target.holds = runs.isEmpty() ? target.holds : 0;
     out.count(CoreCounters.Name.ROUTE_ORDERS);
     sessions.send(
         id,
-        Order.newBuilder().setSetRoutes(RouteOrders.write(label, runs)),
+        Order.newBuilder().setSetRoutes(RouteOrders.write(label, runs, moreFollow)),
         answer -> {
           target.isWriting = false;
           if (answer.filter(Report::hasRouted).isPresent()) {

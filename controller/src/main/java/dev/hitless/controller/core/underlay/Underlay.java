@@ -1,9 +1,13 @@
 package dev.hitless.controller.core.underlay;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
+import dev.hitless.controller.core.cluster.PeerMessenger;
+import dev.hitless.controller.core.cluster.ReplyAddress;
+import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.links.LinkStates;
 import dev.hitless.controller.core.switches.AgentSessions;
+import dev.hitless.controller.core.switches.PacketDrain;
 import dev.hitless.controller.core.work.JobScheduler;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Epoch;
@@ -12,10 +16,14 @@ import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.Feature;
+import dev.hitless.wire.api.LinkStatus;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.peer.DrainUnderlay;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +48,9 @@ public final class Underlay {
   private final JobScheduler workers;
   private final Outbox out;
   private final LinkDamper damper = new LinkDamper();
+  private final UnderlaySweeps sweeps;
   private @Nullable RouteWriter writer;
+  private Optional<RoutePlan> latest = Optional.empty();
   private Epoch ownedSince = Epoch.NONE;
   private @Nullable Topology planned;
   private Set<Port> down = Set.of();
@@ -53,11 +63,22 @@ public final class Underlay {
   private boolean isPlanning;
   private LedgerReplica.@Nullable Proposal proposal;
 
-  public Underlay(LedgerReplica replica, AgentSessions sessions, JobScheduler workers, Outbox out) {
+  public Underlay(
+      LedgerReplica replica,
+      AgentSessions sessions,
+      PeerMessenger peers,
+      JobScheduler workers,
+      Outbox out,
+      CoreSettings settings) {
     this.replica = replica;
     this.sessions = sessions;
     this.workers = workers;
     this.out = out;
+    sweeps = new UnderlaySweeps(replica, sessions, peers, workers, out, settings);
+  }
+
+  public void drain(ReplyAddress from, DrainUnderlay request) {
+    sweeps.take(from, request);
   }
 
   public void onSurveyed(SwitchId id, long routesDigest) {
@@ -96,6 +117,21 @@ public final class Underlay {
     if (writer != null) {
       writer.flush();
     }
+    sweeps.flush(
+        latest.filter(_ -> writer != null && planned != null && !isBusy()), this::stalledLinks);
+  }
+
+  /**
+   * A link that is closed or has no carrier is cut. One that only went quiet may lead to a paused
+   * switch.
+   */
+  private Set<Port> stalledLinks() {
+    SortedMap<Port, LinkStatus.State> stalled = sessions.linkStates().down();
+    stalled.values().retainAll(Set.of(LinkStatus.State.BFD_DOWN, LinkStatus.State.SILENT));
+    stalled
+        .keySet()
+        .removeIf(link -> damper.isDownSince(link, out.nowMs() - PacketDrain.WITHOUT_EVIDENCE_MS));
+    return stalled.keySet();
   }
 
   private void followOwnership(Ledger ledger) {
@@ -155,15 +191,17 @@ public final class Underlay {
     gapMs = wasCalm ? SHORTEST_GAP_MS : Math.min(2 * gapMs, LONGEST_GAP_MS);
     planned = now;
     isPlanning = true;
+    Optional<RoutePlan> before = latest;
     workers.submit(
         new JobScheduler.Job<>(
             WORKERS_TURN,
             NO_TENANT,
             () -> writer == current,
-            () -> RoutePlan.of(now),
+            () -> before.map(old -> old.changedTo(now)).orElseGet(() -> RoutePlan.of(now)),
             plan -> {
               isPlanning = false;
               plannedMs = out.nowMs();
+              latest = Optional.of(plan);
               current.follow(plan);
             }));
   }

@@ -10,6 +10,7 @@ import dev.hitless.policy.SwitchId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -130,6 +131,60 @@ class RoutePlanTest {
         }
       }
     }
+  }
+
+  @Test
+  void aPlanThatFollowsAChangeIsTheSameAsOneMadeAfresh() {
+    var random = new Random(1);
+    for (Fabric whole :
+        List.of(
+            Topologies.clos(8, 20, 4, 3),
+            Topologies.torus(9),
+            Topologies.ring(40),
+            Topologies.random(150, 200, 1))) {
+      List<Port> ports = ports(whole).toList();
+      RoutePlan plan = RoutePlan.of(Topologies.whole(whole));
+      for (int change = 0; change < 100; change++) {
+        Topology next =
+            changed(
+                change % 8 == 0 ? Topologies.whole(whole) : plan.topology(),
+                ports.get(random.nextInt(ports.size())),
+                random.nextInt(5));
+        plan = plan.changedTo(next);
+
+        assertThat(byRound(plan)).isEqualTo(byRound(RoutePlan.of(next)));
+      }
+    }
+  }
+
+  private static Topology changed(Topology before, Port at, int how) {
+    Fabric fabric = before.fabric();
+    var down = new HashSet<>(before.down());
+    var flapping = new HashSet<>(before.flapping());
+    var unwritable = new HashSet<>(before.unwritable());
+    switch (how) {
+      case 0 -> down.add(at);
+      case 1 -> flapping.add(at);
+      case 2 -> unwritable.add(at.switchId());
+      case 3 ->
+          ports(fabric).filter(port -> port.switchId().equals(at.switchId())).forEach(down::add);
+      default -> fabric = fabric.toBuilder().put(at.switchId(), 1, true, DatapathId.NONE).build();
+    }
+    return new Topology(fabric, down, flapping, unwritable, Set.of());
+  }
+
+  private static List<List<Object>> byRound(RoutePlan plan) {
+    var orders = new ArrayList<List<Object>>();
+    plan.bySwitch()
+        .forEach(
+            (id, routes) -> {
+              for (int round = routes.nextRound(0);
+                  round < RoutePlan.END;
+                  round = routes.nextRound(round + 1)) {
+                orders.add(List.of(id, routes.digest(), round, routes.in(round)));
+              }
+            });
+    return orders;
   }
 
   private static int nextRound(RoutePlan plan, int from) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,7 +33,12 @@ class TowardsApiTest {
       assertThat(api.get("/v1/tenants/shop").ok().findValuesAsText("towards"))
           .containsExactly("leaf-2", "leaf-1");
       api.send("POST", EDITS, UNLINK).problem(409, "CONFLICT");
-      api.commit("shop", "{'replace': true}").ok();
+      api.commit("shop", "{'requestId': 'gone', 'replace': true}").ok();
+      assertThat(
+              Stream.generate(() -> api.get("/v1/tenants/shop/commits/gone?wait=COLLECTED").ok())
+                  .limit(6)
+                  .anyMatch(answer -> answer.get("state").asText().equals("COLLECTED")))
+          .isTrue();
       api.send("POST", EDITS, UNLINK).ok();
     }
   }

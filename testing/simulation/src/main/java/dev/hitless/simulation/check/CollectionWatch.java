@@ -13,10 +13,12 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.RarePath;
-import dev.hitless.simulation.reference.Intent;
+import dev.hitless.simulation.reference.Item;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * A version goes only once each switch that may hold its packets has been seen to run since it was
@@ -29,7 +31,10 @@ final class CollectionWatch {
   private final Engine engine;
   private final Map<SwitchId, Long> ranMicros = new HashMap<>();
 
-  CollectionWatch(Engine engine) {
+  private final RouteHistory routes;
+
+  CollectionWatch(Engine engine, RouteHistory routes) {
+    this.routes = routes;
     this.engine = engine;
   }
 
@@ -45,11 +50,12 @@ final class CollectionWatch {
       return;
     }
     engine.reach(RarePath.COLLECTED_ON_EVIDENCE);
+    Set<SwitchId> carrying = carrying(tenant, version, endedMicros);
     for (Fabric.Switch on : ledger.fabric().switches()) {
       Check.NO_COMMITTED_FLOW_REMOVED.require(
           ranMicros.getOrDefault(on.id(), Long.MIN_VALUE) >= endedMicros
               || tenant.on(on.id()).wasEvictedWith(version)
-              || !(isCarried(tenant.history().carriedBy(version))
+              || !(carrying.contains(on.id())
                   || mayPassOn(on, tenant.history().carriedBy(version).on(on.id()))),
           () ->
               "%s's version %d went, and %s may still hold its packets"
@@ -67,9 +73,16 @@ final class CollectionWatch {
                         && on.links().containsKey(to.port()));
   }
 
-  /** Then its packets may be on any switch. */
-  private static boolean isCarried(Intent version) {
-    return version.rules().stream()
-        .anyMatch(item -> item.entry() instanceof Rule(_, _, Action.Towards _));
+  /** Packets from or to an evicted switch are given up. */
+  private Set<SwitchId> carrying(TenantWatch tenant, int version, long micros) {
+    var switches = new HashSet<SwitchId>();
+    for (Item item : tenant.history().carriedBy(version).rules()) {
+      if (item.entry() instanceof Rule(_, _, Action.Towards to)
+          && Stream.of(item.on(), to.target())
+              .noneMatch(end -> tenant.on(end).wasEvictedWith(version))) {
+        switches.addAll(routes.onTheWay(item.on(), to.label(), micros));
+      }
+    }
+    return switches;
   }
 }

@@ -1,6 +1,5 @@
 package dev.hitless.simulation.check;
 
-import dev.hitless.policy.Slice;
 import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.ControllerId;
@@ -10,6 +9,7 @@ import dev.hitless.policy.Entry;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.simulation.cluster.Disk;
@@ -76,10 +76,10 @@ final class LedgerWatch {
             : Policy.NONE;
     long entries = ledger.madeCommits().count();
     Fabric fabricBefore = ledger.fabric();
-Applied applied = ledger.apply(record);
- if (record.getAdmin().hasPutFabric() && !ledger.quarantines().mayHaveLostRecords()) {
-   ledger.tenants().forEach(tenant -> requirePathsKept(tenant, fabricBefore));
- }
+    Applied applied = ledger.apply(record);
+    if (record.getAdmin().hasPutFabric() && !ledger.quarantines().mayHaveLostRecords()) {
+      ledger.tenants().forEach(tenant -> requirePathsKept(tenant, fabricBefore));
+    }
     disk.countRecord();
     checksums.add(disk.checksum());
     switch (applied) {
@@ -112,16 +112,22 @@ Applied applied = ledger.apply(record);
   }
 
   private void requirePathsKept(Tenant tenant, Fabric before) {
-  for (SwitchId from : switches) {
-    for (Slice slice : tenant.sliceOn(from).generations()) {
-      slice.labels().stream().mapToObj(before.labels()::nameOf).forEach(to ->
-        Check.UNDERLAY_CARRIES.require(!before.joins(from, to) || ledger.fabric().joins(from, to),
-          () -> "an edit took %s's last path from %s towards %s".formatted(tenant.id(), from, to)));
+    for (SwitchId from : switches) {
+      for (Slice slice : tenant.sliceOn(from).generations()) {
+        slice.labels().stream()
+            .mapToObj(before.labels()::nameOf)
+            .forEach(
+                to ->
+                    Check.UNDERLAY_CARRIES.require(
+                        !before.joins(from, to) || ledger.fabric().joins(from, to),
+                        () ->
+                            "an edit took %s's last path from %s towards %s"
+                                .formatted(tenant.id(), from, to)));
+      }
     }
   }
- }
 
- private void requireInTrail(Map<String, Outcome> outcomes, long entriesBefore) {
+  private void requireInTrail(Map<String, Outcome> outcomes, long entriesBefore) {
     List<String> entered =
         ledger.madeCommits().between(entriesBefore, ledger.madeCommits().count()).stream()
             .map(TrailEntry::getRequestId)

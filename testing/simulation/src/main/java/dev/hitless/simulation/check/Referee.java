@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ public final class Referee implements Observer {
   private final LinkWatch links;
   private final ProofWatch proofs;
   private final TimeWatch time;
+  private final RouteHistory routes;
   private final CollectionWatch collections;
   private final QuarantineWatch quarantines;
   private final RestoreWatch restores;
@@ -75,7 +77,8 @@ public final class Referee implements Observer {
     cutOffs = new CutOffWatch(scenario.cabling(), links);
     tenants.values().forEach(tenant -> tenant.slices().forEach(slice -> slice.follow(cutOffs)));
     time = new TimeWatch(engine);
-    collections = new CollectionWatch(engine);
+    routes = new RouteHistory(engine, scenario.cabling());
+    collections = new CollectionWatch(engine, routes);
     scenario.switchIds().forEach(id -> drifts.put(id, new DriftWatch(engine, id)));
     rest = new Rest(ledger, tenants.values(), drifts.values(), proofs);
   }
@@ -253,6 +256,7 @@ public final class Referee implements Observer {
   public void bundleApplied(
       SwitchId on, List<FlowMod> bundle, List<Flow> removed, List<Flow> added) {
     engine.coverage().add(Volume.BUNDLES_JUDGED, 1);
+    routes.bundleApplied(on, removed, added);
     if (rollback != null) {
       rollback.bundleApplied(on, removed, added);
       return;
@@ -303,6 +307,7 @@ public final class Referee implements Observer {
   @Override
   public void tablesLost(SwitchId on, boolean remembered) {
     links.tablesLost(on);
+    routes.tablesLost(on);
     proofs.tablesLost(on, remembered);
     tenants.values().forEach(tenant -> tenant.on(on).wipe(engine.nowMicros(), remembered));
     for (Tenant tenant : ledger().tenants()) {
@@ -345,6 +350,7 @@ public final class Referee implements Observer {
   @Override
   public void corrupted(SwitchId on, List<Flow> removed, List<Flow> added) {
     driftOn(on).corrupted(removed, added);
+    routes.bundleApplied(on, removed, added);
     links.bundleApplied(on, removed, added.stream().filter(Flows::closesLink).toList());
     proofs.corrupted(on, Stream.concat(removed.stream(), added.stream()).toList());
     boolean fixtures =
@@ -395,5 +401,10 @@ public final class Referee implements Observer {
     if (report.hasDeclined()) {
       engine.coverage().add(report.getDeclined().getCause(), 1);
     }
+  }
+
+  /** The switches that a frame to that label can now reach from there. */
+  public Set<SwitchId> onTheWay(SwitchId from, int label) {
+    return routes.onTheWay(from, label, engine.nowMicros());
   }
 }

@@ -114,7 +114,11 @@ public final class AgentProcess {
   }
 
   void tellOfCarrier(int port, boolean hasCarrier) {
-    connection.tellOfCarrier(port, hasCarrier);
+    connection.tellOfPort(new Event.CarrierChanged(port, hasCarrier));
+  }
+
+  public void tellOfBfd(int port, boolean isDown) {
+    connection.tellOfPort(new Event.BfdChanged(port, isDown));
   }
 
   void hand(PortFrame frame) {

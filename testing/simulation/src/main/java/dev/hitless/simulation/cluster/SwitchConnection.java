@@ -117,10 +117,9 @@ final class SwitchConnection {
     }
   }
 
-  void tellOfCarrier(int port, boolean hasCarrier) {
+  void tellOfPort(Event news) {
     if (isUp()) {
-      toAgent.send(
-          () -> agent.deliver(new Event.CarrierChanged(port, hasCarrier), engine.nowMicros()));
+      toAgent.send(() -> agent.deliver(news, engine.nowMicros()));
     }
   }
 

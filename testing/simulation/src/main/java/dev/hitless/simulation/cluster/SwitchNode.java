@@ -249,6 +249,15 @@ public final class SwitchNode {
     }
   }
 
+  public void tellNeighboursOfBfd(boolean isDown) {
+    for (Fabric.LinkEnd link : plan.links().values()) {
+      cluster
+          .site(link.peer().switchId())
+          .agents()
+          .forEach(agent -> agent.tellOfBfd(link.peer().number(), isDown));
+    }
+  }
+
   boolean hasCarrier(int port) {
     return cluster.hasCarrier(new Port(id(), port));
   }

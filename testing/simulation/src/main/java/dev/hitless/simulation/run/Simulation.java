@@ -137,13 +137,23 @@ public final class Simulation {
     administrator.putWholeFabric();
     trial.playFirstUse();
     new Traffic(cluster, referee).start();
-    storm();
+    RestoreWatch.Backup backup = storm();
     settling.await("after the faults stopped");
     administrator.putWholeFabric();
     operators.lookUpEveryCommit();
     settling.await("after every switch was put back in the fabric");
     operators.beginNothingUnasked();
-    trial.playChanges();
+    var finale = new Finale(cluster, referee, operators, administrator, settling, backup);
+    if (engine.dice().percent(20)) {
+      finale.play(Optional.of(Finale.Kind.RESTORE_BACKUP));
+      trial.awaitAllPaths();
+    } else if (engine.dice().percent(15)) {
+      finale.play(
+          Optional.of(
+              engine.dice().oneOf(List.of(Finale.Kind.OLD_DISKS, Finale.Kind.FORCED_START))));
+    } else {
+      trial.playChanges(finale);
+    }
     cluster.controllers().forEach(ControllerNode::crash);
   }
 

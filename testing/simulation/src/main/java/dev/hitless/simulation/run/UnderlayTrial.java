@@ -3,6 +3,7 @@ package dev.hitless.simulation.run;
 import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 import static dev.hitless.simulation.engine.Engine.SECOND;
 
+import dev.hitless.openflow.flow.FlowAction;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Match;
@@ -67,36 +68,46 @@ record UnderlayTrial(
     require(walks().walk(from, to).isPresent(), "a rule was committed before its route worked");
     operators.submit(tenant, Amendment.replacingWith(List.of()), Stage.COLLECTED);
     settling.await("after the first use of the underlay");
- raceForTheLastPath(tenant, new Item(from, rule), to);
- }
+    raceForTheLastPath(tenant, new Item(from, rule), to);
+  }
 
- /** Of a commit and an edit that takes its only path, at most one is made. */
- private void raceForTheLastPath(TenantHistory tenant, Item rule, SwitchId to) {
-   Conversation commit = operators.submit(tenant, Amendment.putting(List.of(rule)), Stage.COMMITTED);
-   engine().runFor(dice().between(0, 8) * MILLISECOND);
-   administrator.unlink(to);
-   engine().runUntil(() -> commit.answer().isPresent(), SECOND);
-   engine().runFor(SECOND / 4);
-   require(commit.answer().filter(answer -> answer.hasCommitted()).isEmpty() || !referee.ledger().fabric().require(to).links().isEmpty(),
-      "a rule was committed, and its last path was removed");
-   administrator.putWholeFabric();
-   operators.submit(tenant, Amendment.replacingWith(List.of()), Stage.COLLECTED);
-   settling.await("after the race for a last path");
- }
+  /** Of a commit and an edit that takes its only path, at most one is made. */
+  private void raceForTheLastPath(TenantHistory tenant, Item rule, SwitchId to) {
+    Conversation commit =
+        operators.submit(tenant, Amendment.putting(List.of(rule)), Stage.COMMITTED);
+    engine().runFor(dice().between(0, 8) * MILLISECOND);
+    administrator.unlink(to);
+    engine().runUntil(() -> commit.answer().isPresent(), SECOND);
+    // An edit may wait 2 s for old versions.
+    engine().runFor(3 * SECOND);
+    require(
+        commit.answer().filter(answer -> answer.hasCommitted()).isEmpty()
+            || !referee.ledger().fabric().require(to).links().isEmpty(),
+        "a rule was committed, and its last path was removed");
+    administrator.putWholeFabric();
+    operators.submit(tenant, Amendment.replacingWith(List.of()), Stage.COLLECTED);
+    settling.await("after the race for a last path");
+  }
 
-  void playChanges() {
+  void awaitAllPaths() {
     require(
         runUntil(() -> allPaths().allMatch(Optional::isPresent), 20 * SECOND),
         "some switch has no way to another after the storm");
+  }
+
+  void playChanges(Finale finale) {
+    awaitAllPaths();
     engine().runFor(5 * SECOND);
     // After a storm, routes may yet return to a link that has flapped.
     if (cluster.scenario().isCalm()) {
       replaceEveryProcess();
     }
     drainLinksWhoseEndsHearFirst();
-    switch (dice().between(0, 3)) {
+    switch (dice().between(0, 6)) {
       case 0 -> cutALink();
       case 1 -> flapALink();
+      case 2 -> returnBlank(dice().oneOf(cluster.sites()));
+      case 3, 4 -> new CarriedVersions(finale, cluster).play();
       default -> drainInTurn();
     }
     settling.await("after the underlay's trial");
@@ -156,6 +167,45 @@ record UnderlayTrial(
       engine().runFor(15 * MILLISECOND);
     }
     settling.await("after a drain");
+  }
+
+  /** Its BFD sessions come up at once, and no controller is there to turn the routes away. */
+  private void returnBlank(SwitchNode site) {
+    List<Port> entrances =
+        cabling().require(site.id()).links().values().stream()
+            .map(Fabric.LinkEnd::peer)
+            .filter(
+                end ->
+                    cabling().require(end.switchId()).links().values().stream()
+                        .anyMatch(link -> !link.peer().switchId().equals(site.id())))
+            .filter(this::isChosen)
+            .toList();
+    cluster.members().forEach(ControllerNode::crash);
+    site.loseDisk().reboot();
+    for (boolean isDown : List.of(true, false)) {
+      site.tellNeighboursOfBfd(isDown);
+      engine().runFor(SECOND / 4);
+    }
+    if (dice().percent(50)) {
+      cluster.sites().forEach(SwitchNode::killAgents);
+    }
+    engine().runFor(SECOND);
+    require(
+        entrances.stream().noneMatch(this::isChosen), site + " has no routes, and is sent frames");
+    cluster.members().forEach(ControllerNode::start);
+    settling.await("after " + site + " came back blank");
+    require(
+        runUntil(() -> entrances.stream().allMatch(this::isChosen), LONGEST_HOLD_MICROS),
+        site + " has its routes, and is still avoided");
+  }
+
+  private boolean isChosen(Port end) {
+    return cluster.site(end.switchId()).flows().stream()
+        .flatMap(flow -> flow.actions().stream())
+        .anyMatch(
+            action ->
+                action instanceof FlowAction.ChooseLive(List<Integer> ports, _)
+                    && ports.contains(end.number()));
   }
 
   private void restartSomething() {

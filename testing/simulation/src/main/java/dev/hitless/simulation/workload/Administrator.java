@@ -91,10 +91,10 @@ public final class Administrator {
   }
 
   public void unlink(SwitchId id) {
- put(without(id).toBuilder().clearSwitches().addAllSwitches(cabling.getSwitchesList()).build());
- }
+    put(without(id).toBuilder().clearSwitches().addAllSwitches(cabling.getSwitchesList()).build());
+  }
 
- public void removeThoughItMayHavePower(SwitchId id) {
+  public void removeThoughItMayHavePower(SwitchId id) {
     put(without(id), false);
   }
 

@@ -29,7 +29,12 @@ public record Datapath(
 
   /** Does nothing if there is no master. */
   public void tellOfCarrier(int port, boolean hasCarrier) {
-    roles.master().ifPresent(master -> master.tellOfCarrier(port, hasCarrier));
+    roles.master().ifPresent(master -> master.tellOfPort(port, hasCarrier, hasCarrier));
+  }
+
+  /** As Open vSwitch tells of a BFD session. */
+  public void tellOfLiveness(int port, boolean isLive) {
+    roles.master().ifPresent(master -> master.tellOfPort(port, true, isLive));
   }
 
   /** Does nothing if there is no master. */

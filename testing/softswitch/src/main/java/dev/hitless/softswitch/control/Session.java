@@ -107,8 +107,8 @@ public final class Session implements AutoCloseable {
     }
   }
 
-  void tellOfCarrier(int port, boolean hasCarrier) {
-    outbox.send(out -> PortCodec.writeStatus(out, port, hasCarrier));
+  void tellOfPort(int port, boolean hasCarrier, boolean isLive) {
+    outbox.send(out -> PortCodec.writeStatus(out, port, hasCarrier, isLive));
   }
 
   private void writeConfig(ByteBuf out, int xid) {

@@ -21,6 +21,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,8 @@ final class HostedSwitch {
 
   private CompletableFuture<@Nullable Channel> listener = CompletableFuture.completedFuture(null);
   private boolean paused;
+  private boolean isKnownGone;
+  private long commands;
 
   HostedSwitch(
       Command.AddSwitch settings, EventLoop loop, EventLoop forwarder, SwitchProcess process) {
@@ -61,7 +64,35 @@ final class HostedSwitch {
     this.forwarder = forwarder;
     this.turns = new Turns(forwarder, this::forwardWaiting);
     this.process = process;
-    this.ports = new Ports(process);
+    this.ports =
+        new Ports(process, port -> loop.execute(() -> control(() -> tellOfLiveness(port))));
+  }
+
+  private void tellOfLiveness(int port) {
+    if (datapath != null && ports.linkAt(port).isPresent()) {
+      datapath.tellOfLiveness(port, ports.liveness.isLive(port));
+    }
+  }
+
+  private void tellNeighboursIfGone(long command) {
+    if (command == commands) {
+      isKnownGone = true;
+      ports.tellNeighbours(settings.id(), LinkLiveness.GONE);
+    }
+  }
+
+  private void tellNeighbours() {
+    long command = ++commands;
+    if (paused || datapath == null) {
+      var _ =
+          loop.schedule(
+              () -> control(() -> tellNeighboursIfGone(command)),
+              LinkLiveness.DETECTION_MS,
+              TimeUnit.MILLISECONDS);
+    } else if (isKnownGone) {
+      isKnownGone = false;
+      ports.tellNeighbours(settings.id(), LinkLiveness.BACK);
+    }
   }
 
   void receive(Frame frame) {
@@ -123,6 +154,7 @@ final class HostedSwitch {
           case POWER_ON -> powerOn();
           case POWER_OFF, REMOVE -> powerOff();
         }
+        tellNeighbours();
       }
     }
   }

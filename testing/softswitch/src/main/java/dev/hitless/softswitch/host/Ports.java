@@ -21,8 +21,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
 
 /**
  * What lies behind each port of one switch, and the way of a frame from port to port. Used only in
@@ -38,17 +38,18 @@ final class Ports {
   private final Map<Integer, Command.Link> links = new HashMap<>();
   private final BitSet cut = new BitSet();
 
-  /** The ports whose far end was gone when a frame was sent, until one comes from there. */
-  private final Set<Integer> deserted = ConcurrentHashMap.newKeySet();
+  final LinkLiveness liveness;
 
   private final Map<Integer, Channel> attached = new ConcurrentHashMap<>();
 
-  Ports(SwitchProcess process) {
+  Ports(SwitchProcess process, IntConsumer onLivenessChanged) {
+    liveness = new LinkLiveness(onLivenessChanged);
     this.process = process;
   }
 
   void link(Command.Link link) {
     links.put(link.port(), link);
+    liveness.set(link.port(), !cut.get(link.port()));
   }
 
   Optional<Command.Link> linkAt(int port) {
@@ -61,6 +62,7 @@ final class Ports {
       case CUT -> cut.set(order.port());
       case RESTORE -> cut.clear(order.port());
     }
+    liveness.set(order.port(), !cut.get(order.port()));
   }
 
   /** Gives an edge port's frames to a channel, and closes the one that had them. */
@@ -73,9 +75,12 @@ final class Ports {
   }
 
   void forward(Datapath datapath, Frame arrived) {
-    deserted.remove(arrived.port());
+
     if (cut.get(arrived.port())) {
       process.feeds.ended(arrived, FrameFate.LINK_DOWN, 0);
+      return;
+    }
+    if (links.containsKey(arrived.port()) && liveness.hear(arrived.port(), arrived.bytes())) {
       return;
     }
     if (arrived.journey().encoded().length > MAX_JOURNEY_BYTES) {
@@ -107,11 +112,13 @@ final class Ports {
     }
   }
 
-  /**
-   * This switch has no BFD, but is told of a cut, and learns of a dead neighbour from a lost frame.
-   */
+  void tellNeighbours(String ownId, byte[] notice) {
+    links.keySet().forEach(port -> send(new Frame(ownId, port, notice, ProbeHops.NONE), 0));
+  }
+
   private boolean isLive(int port) {
-    return links.containsKey(port) && !cut.get(port) && !deserted.contains(port);
+    liveness.use();
+    return links.containsKey(port) && liveness.isLive(port);
   }
 
   private static Hop hop(Frame arrived, long timeNanos, Verdict verdict) {
@@ -134,7 +141,7 @@ final class Ports {
           link.peerProcess(),
           why -> {
             if (why == FrameFate.LINK_DOWN) {
-              deserted.add(leaving.port());
+              liveness.set(leaving.port(), false);
             }
             process.feeds.ended(leaving, why, lastTable);
           });
