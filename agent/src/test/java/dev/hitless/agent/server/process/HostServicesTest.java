@@ -10,7 +10,6 @@ import static org.awaitility.Awaitility.await;
 
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.server.process.FakeController.Peer;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.Bits;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.frame.Arp;
@@ -31,6 +30,7 @@ import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.api.PortStatus;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -99,7 +99,8 @@ class HostServicesTest {
         new Addressing(
             List.of(Prefix.ANY, Prefix.parse("10.0.0.0/24")),
             Optional.empty(),
-            List.of(Prefix.parse("10.0.0.3")));
+            List.of(Prefix.parse("10.0.0.3")),
+            false);
     commit(2, SLICE.with(Slice.of(new Attachment(2, 20, MAC, addressing))));
 
     two.send(Arp.request(20, MAC, 0, address(999)));
@@ -126,6 +127,22 @@ class HostServicesTest {
   @Test
   void aFloodUsesUpOnlyItsOwnAttachmentsAnswers() throws IOException {
     ovs.appctl("time/stop");
+
+    assertThat(answersToAFlood()).isBetween(900, 1_100);
+    assertArpIsAnswered(two, 20, 2, 1);
+  }
+
+  @Test
+  void dhcpUsesUpTheSameAnswers() throws IOException {
+    ovs.appctl("time/stop");
+    for (int request = 0; request < 300; request++) {
+      ask(one, 0, DhcpMessage.DISCOVER, 0);
+    }
+
+    assertThat(answersToAFlood()).isBetween(600, 800);
+  }
+
+  private int answersToAFlood() throws IOException {
     int answers = 0;
     for (int round = 0; round < 60; round++) {
       for (int request = 0; request < 50; request++) {
@@ -136,9 +153,7 @@ class HostServicesTest {
         answers++;
       }
     }
-
-    assertThat(answers).isBetween(900, 1_100);
-    assertArpIsAnswered(two, 20, 2, 1);
+    return answers;
   }
 
   @Test
@@ -205,6 +220,34 @@ class HostServicesTest {
   }
 
   @Test
+  void aSilentHostsMacIsFoundForTcpAndOutlastsTheAgent() throws Exception {
+    var learning =
+        new Addressing(List.of(Prefix.parse("10.0.0.2")), Optional.empty(), List.of(), true);
+    Slice slice = SLICE.with(Slice.of(new Attachment(2, 20, Attachment.NO_MAC, learning)));
+    commit(2, slice);
+    byte[] segment = new Probe(1, 0, 0, address(1), address(2), Match.TCP, 1, 2).toFrame();
+
+    one.send(new Probe(1, 0, 0, address(1), address(2), Match.TCP, 1, 2, true).toFrame());
+    byte[] question = two.receive();
+    if (Headers.of(question).get(Field.ETH_TYPE) != Field.ETH_TYPE_ARP) {
+      question = two.receive();
+    }
+    Arp.reply(question, MAC);
+    two.send(question);
+    do {
+      one.send(segment);
+    } while (Headers.of(two.receive()).get(Field.ETH_DST) != MAC);
+
+    agent.stop(Site.ID);
+    agent = site.startAgent(ovs.openflow());
+    peer = site.surveyed(1, 100);
+    commit(3, slice);
+    one.send(segment);
+    assertThat(Headers.of(two.receive()).get(Field.ETH_DST)).isEqualTo(MAC);
+    assertThat(site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
+  }
+
+  @Test
   void metersComeBackAfterARestartOfTheSwitch() throws Exception {
     ovs.powerOff();
     ovs.powerOn();
@@ -217,12 +260,32 @@ class HostServicesTest {
   }
 
   @Test
-  void arpIsAnsweredByTheDatapathAloneAndSoThroughARestart() throws IOException {
-    String trace =
-        ovs.appctl(
-            "ofproto/trace", "br0", "in_port=1,arp,arp_op=1,arp_spa=10.0.0.1,arp_tpa=10.0.0.2");
+  void duringARestartRequestsAreAnsweredAsTheTablesWould() throws IOException {
+    awaitPortTwo(PortStatus.State.UP);
+    ovs.vsctl("del-port", "two");
+    site.own(Wire.plug(ovs, folder, "two", 9));
+    awaitPortTwo(PortStatus.State.MOVED);
+    commit(2, SLICE);
+    var standIn = new NeighbourStandIn(folder);
+    byte[] untagged = Arp.request(0, MAC, address(1), address(2));
+    byte[] tagged = Arp.request(20, MAC, address(200), address(1));
 
-    KnownBug.shows("K36", "slow path because", () -> assertThat(trace).doesNotContain("slow path"));
+    assertThat(standIn.answer(1, untagged)).isEqualTo(replyTo(untagged));
+    assertThat(standIn.answer(9, tagged)).isEqualTo(replyTo(tagged));
+
+    assertThat(standIn.answer(2, tagged)).isEmpty();
+    assertThat(standIn.answer(9, Arrays.copyOf(tagged, 40))).isEmpty();
+    assertThat(standIn.answer(9, replyTo(tagged))).isEmpty();
+    assertThat(standIn.answer(9, Arp.request(20, MAC, 0, address(9)))).isEmpty();
+    assertThat(standIn.answer(9, Arp.request(20, MAC, address(1), address(9)))).isEmpty();
+    assertThat(standIn.answer(9, Arp.request(20, MAC, address(2), address(200)))).isEmpty();
+    assertThat(standIn.answer(9, Arp.request(0, MAC, address(2), address(9)))).isEmpty();
+  }
+
+  private static byte[] replyTo(byte[] request) {
+    byte[] frame = request.clone();
+    Arp.reply(frame, PipelineLayout.GATEWAY_ADDRESS);
+    return frame;
   }
 
   private void awaitPortTwo(PortStatus.State state) {
