@@ -9,6 +9,7 @@ import dev.hitless.policy.Entry;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.simulation.cluster.Disk;
@@ -74,7 +75,11 @@ final class LedgerWatch {
             ? ledger.tenantOrUnborn(new TenantId(record.getTenant().getTenant())).committed()
             : Policy.NONE;
     long entries = ledger.madeCommits().count();
+    Fabric fabricBefore = ledger.fabric();
     Applied applied = ledger.apply(record);
+    if (record.getAdmin().hasPutFabric() && !ledger.quarantines().mayHaveLostRecords()) {
+      ledger.tenants().forEach(tenant -> requirePathsKept(tenant, fabricBefore));
+    }
     disk.countRecord();
     checksums.add(disk.checksum());
     switch (applied) {
@@ -104,6 +109,22 @@ final class LedgerWatch {
       audit();
     }
     return applied;
+  }
+
+  private void requirePathsKept(Tenant tenant, Fabric before) {
+    for (SwitchId from : switches) {
+      for (Slice slice : tenant.sliceOn(from).generations()) {
+        slice.labels().stream()
+            .mapToObj(before.labels()::nameOf)
+            .forEach(
+                to ->
+                    Check.UNDERLAY_CARRIES.require(
+                        !before.joins(from, to) || ledger.fabric().joins(from, to),
+                        () ->
+                            "an edit took %s's last path from %s towards %s"
+                                .formatted(tenant.id(), from, to)));
+      }
+    }
   }
 
   private void requireInTrail(Map<String, Outcome> outcomes, long entriesBefore) {
