@@ -1,5 +1,6 @@
 package dev.hitless.cli;
 
+import dev.hitless.cli.adopt.AdoptCommand;
 import static java.util.Map.entry;
 
 import dev.hitless.agent.server.process.AgentCommand;
@@ -77,6 +78,7 @@ public final class Hitless {
               entry("switch", SwitchCommand.class),
               entry("link", LinkCommand.class),
               entry("fabric", FabricCommand.class),
+              entry("adopt", AdoptCommand.class),
               entry("cluster", ClusterCommand.class),
               entry("token", TokenCommand.class),
               entry("certificate", CertificateCommand.class),

@@ -64,7 +64,7 @@ public record Condition(MatchField field, long first, long last) {
   }
 
   /** The fewest blocks that make it up, in rising order. A range of ports has 30 at most. */
-  List<Condition> blocks() {
+  public List<Condition> blocks() {
     var blocks = new ArrayList<Condition>();
     for (long next = first; next <= last; next = blocks.getLast().last + 1) {
       long size = Long.lowestOneBit(next | Long.highestOneBit(last - next + 1));

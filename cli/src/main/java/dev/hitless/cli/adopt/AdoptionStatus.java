@@ -1,0 +1,64 @@
+package dev.hitless.cli.adopt;
+
+import java.util.ArrayList;
+import dev.hitless.policy.Attachment;
+import dev.hitless.cli.session.ClusterSession;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.List;
+import java.util.Map;
+import dev.hitless.cli.session.OperatorCommand;
+import java.util.Optional;
+import dev.hitless.cli.output.Phrases;
+import dev.hitless.policy.Policy;
+import dev.hitless.protocol.PolicyReader;
+import dev.hitless.policy.SwitchId;
+/** Where each tenant's packets go, from what the switches say. */
+final class AdoptionStatus {
+  private final OperatorCommand command;
+  private final Map<SwitchId, Steering> steering = new ConcurrentHashMap<>();
+  private final List<String> faults;
+
+  AdoptionStatus(OperatorCommand command, SwitchShell shell, List<SwitchId> switches) {
+    this.command = command;
+    faults =
+        new Batches(command.err(), "switches read", switches.size())
+            .map(switches, id -> read(shell, id)).stream().flatMap(Optional::stream).toList();
+  }
+
+  /** A sentence for each switch that is not as it should be. */
+  List<String> faults() {
+    return faults;
+  }
+
+  List<TenantReport> of(List<String> tenants) {
+    return new Batches(command.err(), "tenants read", tenants.size()).map(tenants, this::reportOn);
+  }
+
+  private Optional<String> read(SwitchShell shell, SwitchId id) {
+    try {
+      Steering said = shell.steering(id);
+      steering.put(id, said);
+      String fault = said.isPrepared() ? Phrases.count(said.wrongFlows(), "steering flow") + " wrong" : "not prepared";
+      return said.isPrepared() && said.wrongFlows() == 0
+          ? Optional.empty()
+          : Optional.of("%s: %s. Run: hitless adopt prepare".formatted(id, fault));
+    } catch (SwitchShell.SwitchFailure e) {
+      return Optional.ofNullable(e.getMessage());
+    }
+  }
+
+  private TenantReport reportOn(String tenant) {
+    Policy policy = PolicyReader.whole(ClusterSession.itemsOf(command.session().policy(tenant, null, true)));
+    var stages = new ArrayList<Stage>();
+    for (SwitchId edge : policy.edges()) {
+      Steering there = steering.get(edge);
+      if (there == null) {
+        return TenantReport.failed(tenant, "unknown at " + edge);
+      }
+      for (Attachment each : policy.sliceOn(edge).attachments()) {
+        stages.add(there.isComplete() ? Stage.FINISHED : there.stageOf(Steering.Place.of(each)));
+      }
+    }
+    return new TenantReport(tenant, true, Stage.summary(stages), List.of());
+  }
+}

@@ -1,0 +1,54 @@
+package dev.hitless.cli.adopt;
+
+import dev.hitless.policy.Attachment;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.StringJoiner;
+/**
+ * What a switch says that it sends to hitless.
+ *
+ * @param wrongFlows how many steering flows are missing, or left over
+ */
+record Steering(boolean isPrepared, boolean isComplete, int wrongFlows, Map<Place, Steered> places) {
+  private static final Pattern PLACE =
+      Pattern.compile("(?m)^at-(\\d{1,5})-(\\d{1,4}) ([a-z0-9-]+)\\.(moved|finished|returning|moved-again)$");
+  private static final Pattern WRONG = Pattern.compile("(?m)^wrong (\\d{1,9})$");
+
+  record Place(int port, int vlan) {
+    static Place of(Attachment attachment) {
+      return new Place(attachment.port(), attachment.vlan());
+    }
+  }
+
+  record Steered(String tenant, Stage stage) {}
+
+  static Steering read(String report) {
+    var places = new LinkedHashMap<Place, Steered>();
+    for (Matcher line = PLACE.matcher(report); line.find(); ) {
+      places.put(
+          new Place(Integer.parseInt(line.group(1)), Integer.parseInt(line.group(2))),
+          new Steered(line.group(3), Stage.valueOf(line.group(4).toUpperCase(Locale.ROOT).replace('-', '_'))));
+    }
+    Matcher wrong = WRONG.matcher(report);
+    boolean isPrepared = wrong.find();
+    return new Steering(
+        isPrepared,
+        report.lines().anyMatch("complete true"::equals),
+        isPrepared ? Integer.parseInt(wrong.group(1)) : 0,
+        places);
+  }
+
+  static String request(Map<Place, Steered> changes) {
+    var text = new StringJoiner("\n").add("steer");
+    changes.forEach((at, to) -> text.add(at.port() + " " + at.vlan() + " " + to.tenant() + " " + to.stage().word()));
+    return text.toString();
+  }
+
+  Stage stageOf(Place place) {
+    Steered steered = places.get(place);
+    return steered == null ? Stage.OLD : steered.stage();
+  }
+}

@@ -1,0 +1,188 @@
+package dev.hitless.cli.adopt;
+
+import java.util.ArrayList;
+import dev.hitless.cli.session.ClusterSession;
+import dev.hitless.cli.session.CommandFailure;
+import dev.hitless.network.adopt.Comparison;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import dev.hitless.cli.session.Exit;
+import dev.hitless.policy.Fabric;
+import dev.hitless.network.adopt.Finding;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Gatherers;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import dev.hitless.network.adopt.OldFabric;
+import dev.hitless.cli.session.OperatorCommand;
+import java.util.Optional;
+import dev.hitless.cli.output.Phrases;
+import dev.hitless.policy.Policy;
+import dev.hitless.protocol.PolicyReader;
+import dev.hitless.wire.api.PortStatus;
+import java.util.function.Predicate;
+import java.util.Set;
+import java.util.stream.Stream;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.api.TenantPolicy;
+import java.util.TreeMap;
+import dev.hitless.cli.adopt.Steering.Place;
+import dev.hitless.cli.adopt.Steering.Steered;
+/**
+ * Checks tenants, and steers their attachments to a stage. The attachments may change in any order,
+ * since both networks deliver to all of them. So it keeps no record, and a run that was cut short
+ * is simply made again.
+ */
+final class TenantMover {
+  /** Each switch is asked twice for a batch, however many of its tenants are there. */
+  private static final int BATCH = 5_000;
+
+  private final OperatorCommand command;
+  private final SwitchShell shell;
+  private final Stage goal;
+  private final Map<SwitchId, FutureTask<Steering>> before = new ConcurrentHashMap<>();
+  private final Map<String, Map<SwitchId, Map<Place, Steered>>> planned = new ConcurrentHashMap<>();
+  private boolean hasWritten;
+
+  TenantMover(OperatorCommand command, SwitchShell shell, Stage goal) {
+    this.command = command;
+    this.shell = shell.required();
+    this.goal = goal;
+  }
+
+  /** Returns the exit code. */
+  int run(TenantNames names, Set<Finding.Kind> accepted) {
+    List<String> tenants = names.resolve(command.session());
+    Fabric fabric = command.session().fabric();
+    var progress = new Batches(command.err(), "tenants compared", tenants.size());
+    var reports = new ArrayList<TenantReport>();
+    for (List<String> batch : tenants.stream().gather(Gatherers.windowFixed(BATCH)).toList()) {
+      var old = new OldFabric(fabric, shell::dump);
+      var links = new WorkingLinks(command.session(), fabric);
+      reports.addAll(write(progress.map(batch, tenant -> TenantReport.orFailure(tenant, () -> check(tenant, old, links, accepted)))));
+    }
+    return TenantReport.print(command, reports, hasWritten);
+  }
+
+  /** Needs no controller, since a switch knows whose each steered attachment is. */
+  int runUnchecked(TenantNames names, List<SwitchId> switches) {
+    Predicate<String> isNamed = names.matcher();
+    var reports = new ArrayList<TenantReport>();
+    Batches.inParallel(switches, this::readOnce);
+    for (SwitchId id : switches) {
+      try {
+        steeringOf(id).places().entrySet().stream()
+            .filter(each -> isNamed.test(each.getValue().tenant()))
+            .forEach(each -> plan(each.getValue().tenant(), id, each.getKey()));
+      } catch (SwitchShell.SwitchFailure e) {
+        reports.add(TenantReport.failed(String.join(" ", names.words()), String.valueOf(e.getMessage())));
+      }
+    }
+    if (planned.isEmpty() && reports.isEmpty()) {
+      throw new CommandFailure(Exit.REFUSED, "not found: those switches steer no such tenant to hitless");
+    }
+    planned.keySet().stream().sorted().forEach(tenant -> reports.add(new TenantReport(tenant, true, "", List.of())));
+    List<TenantReport> outcomes = write(reports);
+    return TenantReport.print(command, outcomes, hasWritten);
+  }
+
+  private TenantReport check(String tenant, OldFabric old, WorkingLinks links, Set<Finding.Kind> accepted) {
+    boolean isToHitless = goal == Stage.MOVED || goal == Stage.FINISHED;
+    TenantPolicy stored = command.session().policy(tenant, null, !isToHitless);
+    Policy policy = PolicyReader.whole(ClusterSession.itemsOf(stored));
+    policy.edges().forEach(this::steeringOf);
+    Optional<String> fault = isToHitless ? faultOf(stored).or(() -> links.faultFor(policy)) : Optional.empty();
+    if (fault.isPresent()) {
+      return TenantReport.failed(tenant, "hitless can't carry it yet: " + fault.get());
+    }
+    List<Finding> findings =
+        changesNothing(policy)
+            ? List.of()
+            : Comparison.of(old, policy).stream()
+                .filter(each -> goal == Stage.FINISHED || each.kind() != Finding.Kind.UNCARRIED)
+                .toList();
+    TenantReport report = TenantReport.judged(tenant, "", findings, accepted);
+    if (report.isDone()) {
+      policy.edges().forEach(edge -> placesOf(tenant, policy, edge).forEach(place -> plan(tenant, edge, place)));
+    }
+    return report;
+  }
+
+  private static Optional<String> faultOf(TenantPolicy stored) {
+    return stored.getInForceVersion() < stored.getVersion()
+        ? Optional.of("version %d is not in force".formatted(stored.getVersion()))
+        : stored.getTroubledPortsList().stream()
+            .filter(port -> port.getState() == PortStatus.State.MISSING)
+            .map(PortStatus::getMessage)
+            .findFirst();
+  }
+
+  private boolean changesNothing(Policy policy) {
+    return policy.edges().stream()
+        .flatMap(edge -> policy.sliceOn(edge).attachments().stream().map(Place::of).map(steeringOf(edge)::stageOf))
+        .allMatch(stage -> stage.towards(goal) == stage);
+  }
+
+  /** Also those that its policy has lost since they were steered. */
+  private Stream<Place> placesOf(String tenant, Policy policy, SwitchId edge) {
+    return Stream.concat(
+        policy.sliceOn(edge).attachments().stream().map(Place::of),
+        steeringOf(edge).places().entrySet().stream()
+            .filter(each -> each.getValue().tenant().equals(tenant))
+            .map(Map.Entry::getKey));
+  }
+
+  private void plan(String tenant, SwitchId at, Place place) {
+    planned
+        .computeIfAbsent(tenant, _ -> new TreeMap<>())
+        .computeIfAbsent(at, _ -> new LinkedHashMap<>())
+        .put(place, new Steered(tenant, steeringOf(at).stageOf(place).towards(goal)));
+  }
+
+  private List<TenantReport> write(List<TenantReport> checked) {
+    var bySwitch = new TreeMap<SwitchId, Map<Place, Steered>>();
+    planned.values().forEach(plan -> plan.forEach((id, places) -> bySwitch.computeIfAbsent(id, _ -> new HashMap<>()).putAll(places)));
+    hasWritten |= !bySwitch.isEmpty();
+    var failures = new ConcurrentHashMap<SwitchId, String>();
+    new Batches(command.err(), "switches steered", bySwitch.size())
+        .map(
+            bySwitch.entrySet(),
+            each -> shell.tell(each.getKey(), Steering.request(each.getValue())).map(why -> failures.put(each.getKey(), why)));
+    List<TenantReport> reports = checked.stream().map(each -> each.isDone() ? outcome(each, failures) : each).toList();
+    planned.clear();
+    before.clear();
+    return reports;
+  }
+
+  private TenantReport outcome(TenantReport checked, Map<SwitchId, String> failures) {
+    Map<SwitchId, Map<Place, Steered>> plan = planned.getOrDefault(checked.tenant(), Map.of());
+    List<String> own = plan.keySet().stream().map(failures::get).filter(Objects::nonNull).toList();
+    return own.isEmpty()
+        ? checked.in(Stage.summary(plan.values().stream().flatMap(places -> places.values().stream()).map(Steered::stage).toList()))
+        : TenantReport.failed(checked.tenant(), "not steered everywhere, which is safe. Run this again after mending " + Phrases.some(own));
+  }
+
+  private FutureTask<Steering> readOnce(SwitchId id) {
+    FutureTask<Steering> reading = before.computeIfAbsent(id, _ -> new FutureTask<>(() -> shell.steering(id)));
+    reading.run();
+    return reading;
+  }
+
+  private Steering steeringOf(SwitchId id) {
+    Steering steering;
+    try {
+      steering = readOnce(id).get();
+    } catch (ExecutionException | InterruptedException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+    }
+    if (!steering.isPrepared()) {
+      throw new SwitchShell.SwitchFailure(id, "it is not prepared. Run: hitless adopt prepare");
+    } else if (steering.isComplete()) {
+      throw new SwitchShell.SwitchFailure(id, "all its packets go to hitless, until: hitless adopt complete --undo");
+    }
+    return steering;
+  }
+}

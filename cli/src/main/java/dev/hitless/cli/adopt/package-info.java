@@ -1,0 +1,2 @@
+/** Takes a live fabric over from another controller, tenant by tenant. */
+package dev.hitless.cli.adopt;

@@ -1,0 +1,48 @@
+package dev.hitless.network.adopt;
+
+import java.util.ArrayList;
+import dev.hitless.policy.Attachment;
+import java.util.Comparator;
+import dev.hitless.policy.InvalidPolicyException;
+import java.util.List;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.SwitchId;
+/** One address or prefix of an attachment. */
+record HostAddress(Port port, Attachment attachment, Prefix prefix) {
+  /** Inner prefixes come before those around them. */
+  static List<HostAddress> allOf(Policy policy) {
+    var all = new ArrayList<HostAddress>();
+    for (SwitchId edge : policy.edges()) {
+      for (Attachment each : policy.sliceOn(edge).attachments()) {
+        if (each.mac() == Attachment.NO_MAC || each.addressing().isNone()) {
+          throw new InvalidPolicyException(
+              "%s on %s needs a mac and addresses, to tell which packets its host sends and takes"
+                  .formatted(each, edge));
+        }
+        for (Prefix prefix : each.addressing().addresses()) {
+          all.add(new HostAddress(new Port(edge, each.port()), each, prefix));
+        }
+      }
+    }
+    all.sort(Comparator.comparingInt(each -> -each.prefix().length()));
+    return all;
+  }
+
+  boolean sharesAttachmentWith(HostAddress other) {
+    return port.equals(other.port) && attachment.vlan() == other.attachment.vlan();
+  }
+
+  boolean receives(Fate fate) {
+    return fate instanceof Fate.Delivered to && to.port().equals(port) && to.vlan() == attachment.vlan();
+  }
+
+  boolean surrounds(HostAddress other) {
+    return prefix.length() < other.prefix.length() && prefix.overlaps(other.prefix);
+  }
+
+  FieldBits as(HeaderField field) {
+    return new FieldBits(field, Integer.toUnsignedLong(prefix.address()), Integer.toUnsignedLong(prefix.mask()));
+  }
+}
