@@ -211,7 +211,7 @@ class AdoptionIT {
 
   private Process startHitless() throws IOException {
     if (STAY_SECONDS == null) {
-      hosts.forEach(host -> host.run("ip ntable change name arp_cache dev eth0 base_reachable 1000 delay_probe 1000; echo 1000 > /proc/sys/net/ipv4/neigh/eth0/base_reachable_time_ms"));
+      hosts.forEach(host -> host.run("ip ntable change name arp_cache dev eth0 base_reachable 1000 delay_probe 1000"));
     }
     ports = Ports.claim(scratch, 4);
     Finished.inProcess("certs", "--dir=" + scratch.resolve("pki"), "--controller=c1", "--host=127.0.0.1", "--agent=leaf-1,leaf-2,spine").succeeded();

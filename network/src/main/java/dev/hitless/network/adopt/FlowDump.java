@@ -14,7 +14,7 @@ public final class FlowDump {
   private static final String ACTIONS = "actions=";
   private static final Pattern COLOUR = Pattern.compile("\u001b\\[[0-9;]*[mK]");
   private static final Pattern HEADING = Pattern.compile("(nxst|ofpst)_(flow|group_desc) reply[^:]*:( flags=\\S*)?");
-  private static final Pattern PROMPT = Pattern.compile("ovs-ofctl .{0,200}dump-(flows|groups)");
+  private static final Pattern PROMPT = Pattern.compile("ovs-ofctl .{0,200}dump-(flows|groups)|^\\[?[\\w.-]+@[\\w.-]+[: ]\\S*$|^\\$$");
   private static final Pattern GROUP = Pattern.compile("group_id=(\\w+), ?type=(\\w+)");
 
   private final String file;
@@ -69,8 +69,7 @@ public final class FlowDump {
   private static String withoutDecoration(String line) {
     String plain = line.indexOf('\u001b') < 0 ? line : COLOUR.matcher(line).replaceAll("");
     int comment = plain.indexOf('#');
-    boolean isPrompt = comment >= 0 && !plain.contains(ACTIONS) && PROMPT.matcher(plain).find();
-    return (comment < 0 || isPrompt ? plain : plain.substring(0, comment)).replace('\u00a0', ' ').strip();
+    return (comment < 0 ? plain : plain.substring(0, comment)).replace('\u00a0', ' ').strip();
   }
 
   private void add(OldFlow flow) {

@@ -96,8 +96,15 @@ final class MatchText {
       }
       default ->
           HeaderField.named(name)
-              .ifPresentOrElse(field -> add(ValueText.bits(field, value)), () -> unreadField = name + "=");
+              .ifPresentOrElse(field -> add(ValueText.bits(field, value)), () -> unreadField = word(name));
     }
+  }
+
+  private static String word(String name) {
+    if (!name.matches("[a-z]\\w*")) {
+      throw new InvalidPolicyException("\"%.40s\" is not the name of a field".formatted(name));
+    }
+    return name;
   }
 
   static FieldBits taggedWith(long vlan) {

@@ -62,6 +62,13 @@ final class OldWalk {
       this.packets = packets;
     }
 
+    Position hitting(OldFlow flow, int some) {
+      Position next = narrowedTo(some);
+      next.last = new Hit(flow, header, last);
+      next.header = header.with(flow.match());
+      return next;
+    }
+
     Position narrowedTo(int some) {
       var next = new Position(at, dump, header, some);
       next.setDscp = setDscp;
@@ -115,16 +122,13 @@ final class OldWalk {
       }
       if (!flow.unreadField().isEmpty()) {
         // It may match none of them, so later flows get them too.
-        giveUp(from.narrowedTo(matching), flow, "matches " + flow.unreadField() + ", which no rule does");
+        giveUp(from.hitting(flow, matching), flow, "matches " + flow.unreadField() + ", which no rule does");
         continue;
       }
       samePriority.add(flow);
       if (taken != PacketSets.NONE) {
         left = sets.minus(left, taken);
-        Position next = from.narrowedTo(taken);
-        next.last = new Hit(flow, from.header, from.last);
-        next.header = from.header.with(flow.match());
-        run(next, new Todo(flow, flow.actions(), 0, then));
+        run(from.hitting(flow, taken), new Todo(flow, flow.actions(), 0, then));
       }
     }
     if (left != PacketSets.NONE) {

@@ -1,0 +1,212 @@
+package dev.hitless.network.adopt;
+
+import dev.hitless.policy.Change;
+import dev.hitless.network.compile.Compiler;
+import org.junit.jupiter.params.provider.CsvSource;
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import com.code_intelligence.jazzer.api.FuzzedDataProvider;
+import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.network.source.NetworkReader;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.Rule;
+import java.util.stream.Stream;
+import dev.hitless.policy.SwitchId;
+import org.junit.jupiter.api.Test;
+import dev.hitless.policy.Validation;
+import dev.hitless.policy.Version;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.hitless.policy.Fabric;
+class AdoptionTest {
+  private static final SwitchId A = new SwitchId("a");
+  private static final SwitchId B = new SwitchId("b");
+  private static final Fabric FABRIC =
+      new Fabric.Builder().add(A, 9_000, false).add(B, 9_000, false)
+          .link(new Port(A, 49), new Port(B, 49), false)
+          .link(new Port(A, 50), new Port(B, 50), false)
+          .build();
+  private static final String ENDPOINTS =
+      """
+      tenant: shop
+      endpoints:
+        web: {switch: a, port: 1, vlan: 10, mac: "52:54:00:00:00:01", addresses: [10.0.0.1]}
+        db: {switch: b, port: 1, mac: "52:54:00:00:00:02", addresses: [10.0.0.2]}
+      """;
+  private static final String ON_A =
+      """
+      NXST_FLOW reply (xid=0x4):
+       cookie=0x0, duration=1.5s, table=0, n_packets=0, n_bytes=0, idle_age=1, priority=9,in_port=1,dl_vlan=10 actions=load:0x7->NXM_NX_REG1[],resubmit(,1)
+       cookie=0x0, duration=1.5s, table=0, n_packets=0, n_bytes=0, idle_age=1, priority=8,dl_vlan=10,dl_dst=52:54:00:00:00:01 actions=output:1
+       cookie=0x0, duration=1.5s, table=1, n_packets=0, n_bytes=0, idle_age=1, priority=9,tcp,reg1=0x7,tp_dst=5432 actions=output:49
+      """;
+  private static final String ON_B =
+      """
+      priority=9,in_port=1,tcp,tp_src=5432 actions=push_vlan:0x8100,set_field:4106->vlan_vid,output:49
+      priority=8,dl_vlan=10,dl_dst=52:54:00:00:00:02 actions=pop_vlan,output:1
+      """;
+
+  @Test
+  void aPipelineBecomesRulesAtTheEdges() {
+    ImportedTenant imported = importOf(ON_A);
+
+    assertThat(imported.findings()).isEmpty();
+    assertThat(policyOf(imported.policy()).sliceOn(A).rules())
+        .map(Rule::toString)
+        .containsExactlyInAnyOrder(
+            "rule [priority 101, inPort=1 ipSrc=10.0.0.1/32 ipDst=10.0.0.2/32 ipProto=6 dstPort=5432 -> towards=b]",
+            "rule [priority 100, inPort=1 -> drop]",
+            "rule [priority 33, ipDst=10.0.0.1/32 -> output=1 vlan=10]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          table=1,udp actions=ct(commit,table=2)                     | the action ct(commit,table=2)
+          table=1,udp actions=mod_nw_dst:10.0.0.9,output:49          | the action mod_nw_dst
+          table=1,udp actions=set_field:53->udp_dst,output:49        | the action set_field
+          table=1,udp actions=CONTROLLER:65535                       | to the old controller
+          table=1,udp actions=NORMAL                                 | MAC learning
+          table=1,udp actions=output:49,output:7                     | several copies
+          table=1,udp actions=group:5                                | group 5, which the dump lacks
+          table=1,udp actions=resubmit(,1)                           | a loop
+          table=1,udp,nw_ecn=1 actions=output:49                     | matches nw_ecn
+          table=1,udp,tp_dst=1/1 actions=output:49                   | these bits of tp_dst
+          table=1,priority=5,tcp,tcp_flags=+ack actions=output:49    | these bits of tcp_flags
+          table=1,idle_timeout=60,udp actions=output:49              | expires
+          table=1,priority=9,tcp actions=drop                        | priority of the one on line 4
+          table=1,udp actions=output:7                               | delivered at a:7 vlan 10
+          table=1,dl_dst=52:54:00:00:00:03 actions=output:3          | delivered at a:3 vlan 10
+          table=1,ip,nw_dst=10.0.0.3 actions=output:3                | to 10.0.0.3
+          table=1,ipv6 actions=output:3                              | other protocols
+          """)
+  void aFlowThatNoRuleCanSayIsNamed(String flow, String why) {
+    assertThat(importOf(ON_A + flow).findings())
+        .filteredOn(each -> !each.flow().isEmpty())
+.allMatch(each -> each.place().equals("a:5") && each.flow().equals(flow))
+        .anySatisfy(each -> assertThat(each.message()).contains(why));
+  }
+
+  @Test
+  void oddFlowsThatItsPacketsNeverMeetAreNoFindings() {
+    String others = "dl_vlan=11 actions=NORMAL\ntable=1,priority=1,tcp,tp_dst=5432 actions=learn(table=3)";
+
+    assertThat(importOf(ON_A + others)).isEqualTo(importOf(ON_A));
+  }
+
+  @Test
+  void everyBucketOfAGroupIsFollowed() {
+    String spread =
+        ON_A.replace("output:49", "group:1")
+            + "group_id=1,type=select,bucket=weight:1,actions=output:49,bucket=actions=";
+
+    assertThat(importOf(spread + "output:50")).isEqualTo(importOf(ON_A));
+    assertThat(importOf(spread + "mod_vlan_vid:11,output:50").findings())
+        .singleElement().asString().contains("dropped by the old flows, and delivered at b:1 untagged by the rules");
+  }
+
+  @Test
+  void theAddressOfARouterIsFound() {
+    String routed =
+        ON_A.replace("5432 actions=", "5432,dl_dst=0e:00:00:00:00:01,nw_dst=10.0.0.2 actions=dec_ttl,mod_dl_dst:52:54:00:00:00:02,");
+
+    assertThat(importOf(routed)).isEqualTo(importOf(ON_A));
+  }
+
+  @Test
+  void onePacketThatDiffersIsFound() {
+    Policy policy = policyOf(importOf(ON_A).policy());
+    String hole = "table=1,tcp,tp_src=31337,tp_dst=5432,nw_tos=8 actions=drop";
+
+    assertThat(Comparison.of(old(ON_A), policy)).isEmpty();
+    assertThat(Comparison.of(old(ON_A + hole), policy))
+        .singleElement().asString()
+        .startsWith("different: a:5: TCP from port 31337 to port 5432, sent by 10.0.0.1 at a:1 to 10.0.0.2, is dropped");
+  }
+
+  @Test
+  void aFileThatTracksConnectionsDiffersFromFlowsThatDoNot() {
+    Policy tracked = compiled(ENDPOINTS + "rules: [allow: {from: web, to: db, protocol: tcp, ports: 5432}]");
+
+    assertThat(Comparison.of(old(ON_A), tracked))
+        .anySatisfy(each -> assertThat(each.message()).contains("from port 5432", "dropped by the rules"));
+  }
+
+  @Test
+  void dumpsReadAlikeHoweverTheyWereSaved() {
+    Stream.of(
+            ON_A.replace("\n", "\r\n"),
+            ON_A.replace("\n", " \t\n\n"),
+            ON_A.replace(' ', '\u00a0'),
+            ON_A.replace(" actions", ",actions").strip(),
+            ON_A.replace("priority=", "\u001b[35m\u001b[Kpriority=\u001b[m\u001b[K"),
+            "root@a:~# ovs-ofctl -O OpenFlow13 dump-flows br0\n# Friday\n" + ON_A + "root@a:~# ",
+            "OFPST_FLOW reply (OF1.3) (xid=0x2): flags=[more]\n" + ON_A + ON_A)
+        .forEach(text -> assertThat(importOf(text)).as(text).isEqualTo(importOf(ON_A)));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          in_port="vnet-3" actions=drop            | --no-names
+          in_port=1 actions=output:eth1            | --no-names
+          table=classifier actions=drop            | --no-names
+          cookie=0x0, duration=1.5s, tab           | wrapped or cut
+          ip,nw_dst=10.0.0.256 actions=drop        | 10.0.0.256
+          tcp,tp_dst=65536 actions=drop            | 65536
+          tp_dst=22 actions=drop                   | ignores tp_dst
+          ip actions=resubmit(,1                   | not closed
+          NXST_FLOW reply (xid=0x4): flags=[more]  | before its last part
+          """)
+  void aBadLineIsRefusedByItsNumber(String line, String why) {
+    assertThatThrownBy(() -> FlowDump.read("a.flows", ON_A + line)).hasMessageStartingWith("a.flows:5: ").hasMessageContaining(why);
+  }
+
+  @FuzzTest
+  void anyDumpImportsToAValidPolicyOrIsRefusedByLine(FuzzedDataProvider data) {
+    var text =
+        new StringBuilder(
+            ON_A
+                + """
+                table=1,udp,nw_dst=10.0.0.0/8,tp_src=0x400/0xfc00,ct_state=-trk actions=mod_nw_tos:8,group:1
+                table=1,icmp,icmp_type=8,nw_frag=no actions=move:reg1[0..7]->reg2[8..15],output:reg2[]
+                group_id=1,type=select,bucket=actions=output:49,bucket=actions=write_metadata:1/3,50
+                """);
+    for (int edit = 0; edit < 6 && data.remainingBytes() > 0; edit++) {
+      int at = data.consumeInt(0, text.length());
+      text.replace(at, at + data.consumeInt(0, 12), data.consumeString(20));
+    }
+    try {
+      FlowDump.read("a", text.toString());
+    } catch (InvalidPolicyException e) {
+      assertThat(e.reason()).matches("(?s)a:\\d+: .*");
+      return;
+    }
+    try {
+      Validation.check(FABRIC, Policy.NONE, importOf(text.toString()).policy());
+    } catch (TooManyCasesException _) {
+      // The command reports that for the tenant.
+    }
+  }
+
+  private static ImportedTenant importOf(String onA) {
+    return ImportedTenant.of(old(onA), compiled(ENDPOINTS));
+  }
+
+  private static OldFabric old(String onA) {
+    return new OldFabric(FABRIC, id -> FlowDump.read(id.value(), id.equals(A) ? onA : ON_B));
+  }
+
+  private static Policy compiled(String file) {
+    return policyOf(Compiler.compile(NetworkReader.read("shop.yaml", file), FABRIC, Policy.NONE));
+  }
+
+  private static Policy policyOf(Change change) {
+    return Policy.NONE.after(change, new Version(1));
+  }
+}
