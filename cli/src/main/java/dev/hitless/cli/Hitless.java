@@ -1,6 +1,5 @@
 package dev.hitless.cli;
 
-import dev.hitless.cli.adopt.AdoptCommand;
 import static java.util.Map.entry;
 
 import dev.hitless.agent.server.process.AgentCommand;
@@ -10,6 +9,7 @@ import dev.hitless.cli.admin.CertificateCommand;
 import dev.hitless.cli.admin.ClusterCommand;
 import dev.hitless.cli.admin.RestoreCommand;
 import dev.hitless.cli.admin.TokenCommand;
+import dev.hitless.cli.adopt.AdoptCommand;
 import dev.hitless.cli.change.ApplyCommand;
 import dev.hitless.cli.change.CancelCommand;
 import dev.hitless.cli.change.ConfirmCommand;

@@ -1,29 +1,31 @@
 package dev.hitless.cli;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.io.CleanupMode;
-import java.time.Duration;
-import java.nio.file.Files;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.hitless.cli.ForeignFabric.Namespace;
+import dev.hitless.lab.Waiting;
 import dev.hitless.lab.hosts.HostsTour;
+import dev.hitless.lab.process.Ports;
 import java.io.IOException;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import dev.hitless.lab.Waiting;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.util.stream.Collectors.joining;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import static org.awaitility.Awaitility.await;
-import dev.hitless.cli.ForeignFabric.Namespace;
-import dev.hitless.lab.process.Ports;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
 /**
  * Follows docs/adopting.md under traffic. The old controller has fixed flows for the tenant shop,
  * and learns the tenant lab on demand.
@@ -76,17 +78,25 @@ class AdoptionIT {
   @BeforeEach
   void startTheOldNetwork() throws IOException {
     fabric = new ForeignFabric(scratch);
-    assumeTrue(HostsTour.canRun() || "true".equals(System.getenv("CI")), "this user can't make Linux hosts");
+    assumeTrue(
+        HostsTour.canRun() || "true".equals(System.getenv("CI")),
+        "this user can't make Linux hosts");
     via = "OVS_RUNDIR=%s/$1 %s/hitless-steer".formatted(scratch, BIN);
     fabric.cable();
     for (String id : ForeignFabric.SWITCHES) {
       fabric.ovs(id).limitTables(Map.of(0, CAPACITY));
-      String others = lines(FILLER, n -> "priority=100,dl_vlan=%d,actions=drop".formatted(100 + n), "\n");
+      String others =
+          lines(FILLER, n -> "priority=100,dl_vlan=%d,actions=drop".formatted(100 + n), "\n");
       fabric.startController(id, (id.equals("spine") ? SPINE_FLOWS : LEAF_FLOWS) + others);
     }
     for (int port = 1; port <= 2; port++) {
       for (int leaf = 1; leaf <= 2; leaf++) {
-        hosts.add(fabric.host("leaf-" + leaf, port, "52:54:00:00:0%d:0%d".formatted(port, leaf), "10.0.%d.%d".formatted(port, leaf)));
+        hosts.add(
+            fabric.host(
+                "leaf-" + leaf,
+                port,
+                "52:54:00:00:0%d:0%d".formatted(port, leaf),
+                "10.0.%d.%d".formatted(port, leaf)));
       }
     }
     awaitPings();
@@ -114,9 +124,14 @@ class AdoptionIT {
     stay("move", "moved", true);
     stay("back", "old", false);
     stay("finish", "finished", true);
-    await().atMost(PATIENCE).until(() -> hosts.get(3).run("ip neighbour").contains("02:00:00:00:00:01"));
-    assertThat(adopt("back", "shop", "lab", "--accept=unknown").succeeded()).contains("lab: returning");
-    await().atMost(PATIENCE).until(() -> hosts.get(3).run("ip neighbour").contains("52:54:00:00:02:01"));
+    await()
+        .atMost(PATIENCE)
+        .until(() -> hosts.get(3).run("ip neighbour").contains("02:00:00:00:00:01"));
+    assertThat(adopt("back", "shop", "lab", "--accept=unknown").succeeded())
+        .contains("lab: returning");
+    await()
+        .atMost(PATIENCE)
+        .until(() -> hosts.get(3).run("ip neighbour").contains("52:54:00:00:02:01"));
     assertThat(adopt("complete").exitedWith(3)).contains("lab is not finished");
     stay("finish", "finished", true);
     adopt("complete").succeeded();
@@ -129,13 +144,18 @@ class AdoptionIT {
     transfer.getOutputStream().close();
     await().atMost(PATIENCE).until(() -> !transfer.isAlive());
     assertThat(transfer.exitValue()).as(log("client")).isZero();
-    await().atMost(Duration.ofSeconds(20)).untilAsserted(() -> assertThat(lost()).isEqualTo(lostBefore));
-    assertThat((log("shop") + log("lab")).lines().filter(line -> line.endsWith(" ms"))).allMatch(line -> line.matches(".* ttl=6[24] .*"));
-    System.out.println("Packets sent: " + hosts.stream().mapToLong(host -> count(host, "OutMsgs", "OutSegs")).sum());
+    await()
+        .atMost(Duration.ofSeconds(20))
+        .untilAsserted(() -> assertThat(lost()).isEqualTo(lostBefore));
+    assertThat((log("shop") + log("lab")).lines().filter(line -> line.endsWith(" ms")))
+        .allMatch(line -> line.matches(".* ttl=6[24] .*"));
+    System.out.println(
+        "Packets sent: "
+            + hosts.stream().mapToLong(host -> count(host, "OutMsgs", "OutSegs")).sum());
 
     steeringComesBackAfterAWipeAndARestart();
     adopt("complete", "--undo").succeeded();
-    assertThat(adopt("back", "shop").exitedWith(3)).contains("dropped by the old flows");
+    assertThat(adopt("back", "shop").exitedWith(3)).contains("no flow matches");
     controller.destroyForcibly().onExit().join();
     everythingIsUndoneWithNoController();
   }
@@ -143,12 +163,23 @@ class AdoptionIT {
   private void prepareAndImport() throws IOException {
     assertThat(adopt("prepare", "--link-vlan=10").exitedWith(6)).contains("VLAN 10 is used by");
     assertThat(adopt("prepare").succeeded()).contains("3 of 3 switches prepared");
-    var agent = new ArrayList<>(List.of("agent", "--controller=127.0.0.1:" + ports.get(1), "--data-dir=agents"));
-    ForeignFabric.SWITCHES.forEach(id -> agent.add("--switch=%s=unix:%s/%1$s/hitless.mgmt".formatted(id, scratch)));
+    var agent =
+        new ArrayList<>(
+            List.of("agent", "--controller=127.0.0.1:" + ports.get(1), "--data-dir=agents"));
+    ForeignFabric.SWITCHES.forEach(
+        id -> agent.add("--switch=%s=unix:%s/%1$s/hitless.mgmt".formatted(id, scratch)));
     server(agent);
-    await().atMost(PATIENCE).until(() -> hitless("link", "list").out().lines().filter(line -> line.endsWith(" up")).count() == 2);
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () ->
+                hitless("link", "list").out().lines().filter(line -> line.endsWith(" up")).count()
+                    == 2);
     String rule = "{\"switch\": \"leaf-%d\", \"priority\": %d, \"action\": {\"drop\": true}}";
-    apply("filler.json", "{\"tenant\": \"filler\", \"put\": {\"rules\": [%s]}}".formatted(lines(2 * FILLER, n -> rule.formatted(1 + n % 2, 1 + n), ",")));
+    apply(
+        "filler.json",
+        "{\"tenant\": \"filler\", \"put\": {\"rules\": [%s]}}"
+            .formatted(lines(2 * FILLER, n -> rule.formatted(1 + n % 2, 1 + n), ",")));
     Path shop = Files.writeString(scratch.resolve("shop.yaml"), endpoints("shop", 1));
     Path lab = Files.writeString(scratch.resolve("lab.yaml"), endpoints("lab", 2));
 
@@ -160,14 +191,18 @@ class AdoptionIT {
 
   private void aPolicyThatDiffersMovesNothing() throws IOException {
     apply("shop.yaml", endpoints("shop", 1) + "rules: [allow: {from: any, to: any}]");
-    assertThat(adopt("move", "shop").exitedWith(3)).contains("to port 23", "tp_dst=23 actions=drop");
+    assertThat(adopt("move", "shop").exitedWith(3))
+        .contains("to port 23", "tp_dst=23 actions=drop");
     assertThat(adopt("status").succeeded()).contains("shop: old");
     apply("shop.json", Files.readString(scratch.resolve("shop.json")));
     adopt("compare", "shop").succeeded();
   }
 
   private void aMoveThatIsCutShortIsMadeAgain() {
-    assertThat(hitless("adopt", "move", "shop", "--via=sed 's/^leaf-2 steer$//' | " + via).exitedWith(6)).contains("not steered everywhere");
+    assertThat(
+            hitless("adopt", "move", "shop", "--via=sed 's/^leaf-2 steer$//' | " + via)
+                .exitedWith(6))
+        .contains("not steered everywhere");
     assertThat(adopt("status", "shop").succeeded()).contains("shop: 1 old, 1 moved");
     outlastArp();
   }
@@ -186,7 +221,8 @@ class AdoptionIT {
 
   private void everythingIsUndoneWithNoController() throws IOException {
     assertThat(adopt("prepare", "--undo", "leaf-1").exitedWith(6)).contains("still steers");
-    assertThat(adopt("back", "*", "--now", "--switch=leaf-1,leaf-2").succeeded()).contains("lab: old", "shop: old");
+    assertThat(adopt("back", "*", "--now", "--switch=leaf-1,leaf-2").succeeded())
+        .contains("lab: old", "shop: old");
     adopt("prepare", "--undo", "leaf-1", "leaf-2", "spine").succeeded();
     for (String id : ForeignFabric.SWITCHES) {
       assertThat(fabric.ovs(id).vsctl("list-br")).isEqualTo("br0\n");
@@ -196,12 +232,20 @@ class AdoptionIT {
 
   /** Only hitless takes something off the time to live. */
   private void stay(String step, String state, boolean isWithHitless) {
-    assertThat(adopt(step, "shop", "l*", "--accept=unknown,uncarried").succeeded()).contains("shop: " + state, "lab: " + state);
+    assertThat(adopt(step, "shop", "--accept=uncarried").succeeded()).contains("shop: " + state);
+    assertThat(adopt(step, "l*", "--accept=unknown,uncarried").succeeded())
+        .contains("lab: " + state);
     outlastArp();
     for (String tenant : List.of("shop", "lab")) {
       await()
           .atMost(PATIENCE)
-          .until(() -> log(tenant).lines().toList().getLast().contains(isWithHitless ? "ttl=62" : "ttl=64"));
+          .until(
+              () ->
+                  log(tenant)
+                      .lines()
+                      .toList()
+                      .getLast()
+                      .contains(isWithHitless ? "ttl=62" : "ttl=64"));
     }
   }
 
@@ -211,24 +255,45 @@ class AdoptionIT {
 
   private Process startHitless() throws IOException {
     if (STAY_SECONDS == null) {
-      hosts.forEach(host -> host.run("ip ntable change name arp_cache dev eth0 base_reachable 1000 delay_probe 1000"));
+      hosts.forEach(
+          host ->
+              host.run(
+                  "ip ntable change name arp_cache dev eth0 base_reachable 1000 delay_probe 1000"));
     }
     ports = Ports.claim(scratch, 4);
-    Finished.inProcess("certs", "--dir=" + scratch.resolve("pki"), "--controller=c1", "--host=127.0.0.1", "--agent=leaf-1,leaf-2,spine").succeeded();
+    Finished.inProcess(
+            "certs",
+            "--dir=" + scratch.resolve("pki"),
+            "--controller=c1",
+            "--host=127.0.0.1",
+            "--agent=leaf-1,leaf-2,spine")
+        .succeeded();
     List<String> at = ports.stream().map(port -> "127.0.0.1:" + port).toList();
     Process controller =
         server(
             List.of(
-                "controller", "--name=c1", "--data-dir=c1", "--warm-up-ms=0",
-                "--api-listen=" + at.get(0), "--agent-listen=" + at.get(1), "--peer-listen=" + at.get(2), "--ledger-listen=" + at.get(3),
+                "controller",
+                "--name=c1",
+                "--data-dir=c1",
+                "--warm-up-ms=0",
+                "--api-listen=" + at.get(0),
+                "--agent-listen=" + at.get(1),
+                "--peer-listen=" + at.get(2),
+                "--ledger-listen=" + at.get(3),
                 "--member=c1=%s,%s,%s".formatted(at.get(3), at.get(2), at.get(1))));
-    String link = "{\"a\": {\"switch\": \"leaf-%d\", \"port\": 49}, \"b\": {\"switch\": \"spine\", \"port\": %1$d}}";
+    String link =
+        "{\"a\": {\"switch\": \"leaf-%d\", \"port\": 49}, \"b\": {\"switch\": \"spine\", \"port\": %1$d}}";
     Path file =
         Files.writeString(
             scratch.resolve("fabric.json"),
             "{\"switches\": [%s], \"links\": [%s]}"
                 .formatted(
-                    lines(3, n -> "{\"id\": \"%s\", \"capacity\": %d}".formatted(ForeignFabric.SWITCHES.get(n), CAPACITY), ","),
+                    lines(
+                        3,
+                        n ->
+                            "{\"id\": \"%s\", \"capacity\": %d}"
+                                .formatted(ForeignFabric.SWITCHES.get(n), CAPACITY),
+                        ","),
                     lines(2, n -> link.formatted(n + 1), ",")));
     hitless("cluster", "wait", "--timeout=2m").succeeded();
     hitless("fabric", "apply", "-f", file.toString()).succeeded();
@@ -239,44 +304,74 @@ class AdoptionIT {
     var command = new ProcessBuilder(BIN + "/hitless").directory(scratch.toFile());
     command.command().addAll(words);
     command.command().add("--certificates=pki");
-    command.environment().putAll(Map.of("JAVA_HOME", System.getProperty("java.home"), "HITLESS_LIB", TestLab.JARS.toString(), "HITLESS_JAVA_OPTS", "-Xms64m -Xmx1g"));
+    command
+        .environment()
+        .putAll(
+            Map.of(
+                "JAVA_HOME",
+                System.getProperty("java.home"),
+                "HITLESS_LIB",
+                TestLab.JARS.toString(),
+                "HITLESS_JAVA_OPTS",
+                "-Xms64m"));
     return fabric.launch(words.getFirst(), command);
   }
 
   private static String endpoints(String tenant, int port) {
-    String endpoint = "  h%1$d: {switch: leaf-%1$d, port: %2$d, mac: \"52:54:00:00:0%2$d:0%1$d\", address: 10.0.%2$d.%1$d}\n";
-    return "tenant: " + tenant + "\nendpoints:\n" + lines(2, n -> endpoint.formatted(n + 1, port), "");
+    String endpoint =
+        "  h%1$d: {switch: leaf-%1$d, port: %2$d, mac: \"52:54:00:00:0%2$d:0%1$d\", address: 10.0.%2$d.%1$d}\n";
+    return "tenant: "
+        + tenant
+        + "\nendpoints:\n"
+        + lines(2, n -> endpoint.formatted(n + 1, port), "");
   }
 
   private void apply(String name, String text) throws IOException {
-    hitless("apply", "--timeout=2m", "-f", Files.writeString(scratch.resolve(name), text).toString()).succeeded();
+    hitless(
+            "apply",
+            "--timeout=2m",
+            "-f",
+            Files.writeString(scratch.resolve(name), text).toString())
+        .succeeded();
   }
 
   private Finished adopt(String... words) {
-    return hitless(Stream.of(List.of("adopt"), List.of(words), List.of("--via=" + via)).flatMap(List::stream).toArray(String[]::new));
+    return hitless(
+        Stream.of(List.of("adopt"), List.of(words), List.of("--via=" + via))
+            .flatMap(List::stream)
+            .toArray(String[]::new));
   }
 
   private Finished hitless(String... words) {
     Stream<String> cluster =
-        Stream.of("--controller=127.0.0.1:" + ports.getFirst(), "--ca=" + scratch.resolve("pki/ca.pem"), "--token-file=" + scratch.resolve("pki/admin.token"));
+        Stream.of(
+            "--controller=127.0.0.1:" + ports.getFirst(),
+            "--ca=" + scratch.resolve("pki/ca.pem"),
+            "--token-file=" + scratch.resolve("pki/admin.token"));
     return Finished.inProcess(Stream.concat(Stream.of(words), cluster).toArray(String[]::new));
   }
 
   private void awaitPings() {
     for (int port = 1; port <= 2; port++) {
-      hosts.get(2 * port - 2).run("timeout 120 sh -c 'until ping -c 1 -W 0.5 10.0.%d.2; do :; done'".formatted(port));
+      hosts
+          .get(2 * port - 2)
+          .run("timeout 120 sh -c 'until ping -c 1 -W 0.5 10.0.%d.2; do :; done'".formatted(port));
     }
   }
 
   /** For each host, the ICMP and TCP packets that it has sent, less those that its peer has got. */
   private List<Long> lost() {
     return IntStream.range(0, hosts.size())
-        .mapToObj(n -> count(hosts.get(n), "OutMsgs", "OutSegs", "RetransSegs") - count(hosts.get(n ^ 1), "InMsgs", "InSegs"))
+        .mapToObj(
+            n ->
+                count(hosts.get(n), "OutMsgs", "OutSegs", "RetransSegs")
+                    - count(hosts.get(n ^ 1), "InMsgs", "InSegs"))
         .toList();
   }
 
   private static long count(Namespace host, String... counters) {
-    List<List<String>> rows = host.run("cat /proc/net/snmp").lines().map(line -> List.of(line.split(" "))).toList();
+    List<List<String>> rows =
+        host.run("cat /proc/net/snmp").lines().map(line -> List.of(line.split(" "))).toList();
     long sum = 0;
     for (int row = 0; row < rows.size(); row += 2) {
       for (String counter : counters) {

@@ -17,6 +17,7 @@ class DocumentedCommandsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "adopting",
         "agent",
         "getting-started",
         "install",

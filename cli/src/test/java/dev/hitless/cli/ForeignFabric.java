@@ -1,15 +1,17 @@
 package dev.hitless.cli;
 
-import java.util.ArrayList;
-import java.nio.file.Files;
-import java.util.HashMap;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.openflow.ovs.PrivateOvs;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import dev.hitless.openflow.ovs.PrivateOvs;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.util.Objects.requireNonNull;
+
 /**
  * Two leaves and a spine under {@code ovs-testcontroller}, each an Open vSwitch in a network
  * namespace of its own, with Linux hosts on veth pairs.
@@ -37,7 +39,13 @@ final class ForeignFabric implements AutoCloseable {
     }
 
     private ProcessBuilder shell(String script) {
-      return new ProcessBuilder("nsenter", "--net", "--target=" + pid, "sh", "-ec", "PATH=$PATH:/usr/sbin:/sbin; " + script);
+      return new ProcessBuilder(
+          "nsenter",
+          "--net",
+          "--target=" + pid,
+          "sh",
+          "-ec",
+          "PATH=$PATH:/usr/sbin:/sbin; " + script);
     }
   }
 
@@ -56,9 +64,16 @@ final class ForeignFabric implements AutoCloseable {
       Namespace own = namespace();
       namespaces.put(id, own);
       PrivateOvs ovs =
-          PrivateOvs.start(folder.resolve(id), (daemon, command) -> own.start(id + "/" + daemon, String.join(" ", command)).toHandle());
+          PrivateOvs.start(
+              folder.resolve(id),
+              (daemon, command) ->
+                  own.start(id + "/" + daemon, String.join(" ", command)).toHandle());
       switches.put(id, ovs);
-      ovs.vsctl("set", "Bridge", "br0", "protocols=" + (id.equals("leaf-1") ? "OpenFlow13" : "OpenFlow10"));
+      ovs.vsctl(
+          "set",
+          "Bridge",
+          "br0",
+          "protocols=" + (id.equals("spine") ? "OpenFlow10" : "OpenFlow13"));
     }
     for (int leaf = 1; leaf <= 2; leaf++) {
       plug("spine", leaf, requireNonNull(namespaces.get("leaf-" + leaf)), "p49");
@@ -70,7 +85,9 @@ final class ForeignFabric implements AutoCloseable {
     Namespace host = namespace();
     plug(leaf, port, host, "eth0");
     // Open vSwitch in user space doesn't finish the checksums that Linux leaves to a card.
-    host.run("ip link set eth0 address %s; ip address add %s/24 dev eth0; ethtool --offload eth0 tx off".formatted(mac, address));
+    host.run(
+        "ip link set eth0 address %s; ip address add %s/24 dev eth0; ethtool --offload eth0 tx off"
+            .formatted(mac, address));
     return host;
   }
 
@@ -81,7 +98,14 @@ final class ForeignFabric implements AutoCloseable {
     controllers.add(
         launch(
             id + "/controller",
-            new ProcessBuilder("ovs-testcontroller", "--unixctl=none", "--with-flows", file.toString(), "punix:" + home.resolve("old"))));
+            new ProcessBuilder(
+                "ovs-testcontroller",
+                "--unixctl=none",
+                // Under OpenFlow 1.0, a flow with no wildcard outranks all others.
+                "--wildcards=0x200000",
+                "--with-flows",
+                file.toString(),
+                "punix:" + home.resolve("old"))));
     ovs(id).vsctl("set-controller", "br0", "unix:" + home.resolve("old"));
   }
 
@@ -95,12 +119,18 @@ final class ForeignFabric implements AutoCloseable {
 
   String ofctl(String id, String words) {
     return requireNonNull(namespaces.get(id))
-        .run("OVS_RUNDIR=%s ovs-ofctl -O OpenFlow10,OpenFlow13,OpenFlow14 %s".formatted(folder.resolve(id), words));
+        .run(
+            "OVS_RUNDIR=%s ovs-ofctl -O OpenFlow10,OpenFlow13,OpenFlow14 %s"
+                .formatted(folder.resolve(id), words));
   }
 
   /** It ends with the fabric. */
   Process launch(String name, ProcessBuilder command) throws IOException {
-    processes.add(command.redirectErrorStream(true).redirectOutput(folder.resolve(name + ".log").toFile()).start());
+    processes.add(
+        command
+            .redirectErrorStream(true)
+            .redirectOutput(folder.resolve(name + ".log").toFile())
+            .start());
     return processes.getLast();
   }
 
@@ -122,12 +152,18 @@ final class ForeignFabric implements AutoCloseable {
 
   private void plug(String id, int port, Namespace far, String farName) throws IOException {
     requireNonNull(namespaces.get(id))
-        .run("ip link add p%d type veth peer name %s netns %d; ".formatted(port, farName, far.pid) + PLUG_IN.formatted("p" + port));
+        .run(
+            "ip link add p%d type veth peer name %s netns %d; ".formatted(port, farName, far.pid)
+                + PLUG_IN.formatted("p" + port));
     far.run(PLUG_IN.formatted(farName));
     addPort(id, port);
   }
 
   private void addPort(String id, int port) throws IOException {
-    ovs(id).vsctl("add-port br0 p%1$d -- set Interface p%1$d ofport_request=%1$d".formatted(port).split(" "));
+    ovs(id)
+        .vsctl(
+            "add-port br0 p%1$d -- set Interface p%1$d ofport_request=%1$d"
+                .formatted(port)
+                .split(" "));
   }
 }

@@ -1,38 +1,39 @@
 package dev.hitless.cli.adopt;
 
-import java.util.ArrayList;
-import dev.hitless.policy.Attachment;
-import dev.hitless.cli.session.ClusterSession;
-import java.util.stream.Collectors;
-import dev.hitless.cli.session.CommandFailure;
-import dev.hitless.network.adopt.Comparison;
-import dev.hitless.policy.DatapathId;
-import dev.hitless.cli.session.Exit;
-import dev.hitless.policy.Fabric;
-import dev.hitless.protocol.Feature;
-import java.util.function.Function;
-import java.util.List;
-import picocli.CommandLine.Mixin;
-import org.jspecify.annotations.Nullable;
-import dev.hitless.network.adopt.OldFabric;
-import dev.hitless.cli.session.OperatorCommand;
-import picocli.CommandLine.Option;
-import java.util.Optional;
-import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import dev.hitless.cli.output.Phrases;
-import dev.hitless.policy.Policy;
-import dev.hitless.protocol.PolicyReader;
-import java.util.Set;
-import java.util.stream.Stream;
-import java.util.StringJoiner;
 import com.google.protobuf.util.Structs;
-import dev.hitless.policy.SwitchId;
-import dev.hitless.cli.session.TextFiles;
 import com.google.protobuf.util.Values;
-import picocli.CommandLine.Command;
+import dev.hitless.cli.output.Phrases;
+import dev.hitless.cli.session.ClusterSession;
+import dev.hitless.cli.session.CommandFailure;
+import dev.hitless.cli.session.Exit;
+import dev.hitless.cli.session.OperatorCommand;
+import dev.hitless.cli.session.TextFiles;
+import dev.hitless.network.adopt.Comparison;
 import dev.hitless.network.adopt.Finding;
 import dev.hitless.network.adopt.FlowDump;
+import dev.hitless.network.adopt.OldFabric;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.DatapathId;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.Feature;
+import dev.hitless.protocol.PolicyReader;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 @Command(
     name = "adopt",
     description = "Take a live fabric over from another controller, tenant by tenant, or go back.",
@@ -94,10 +95,21 @@ public final class AdoptCommand extends OperatorCommand {
       })
   int prepare(
       @Mixin SwitchShell shell,
-      @Option(names = "--bridge", paramLabel = "NAME", defaultValue = "br0", description = "The old controller's. Default: ${DEFAULT-VALUE}.") String bridge,
-      @Option(names = "--link-vlan", paramLabel = "N", defaultValue = "4094", description = "A VLAN that nothing uses, for the links. Default: ${DEFAULT-VALUE}.") int vlan,
+      @Option(
+              names = "--bridge",
+              paramLabel = "NAME",
+              defaultValue = "br0",
+              description = "The old controller's. Default: ${DEFAULT-VALUE}.")
+          String bridge,
+      @Option(
+              names = "--link-vlan",
+              paramLabel = "N",
+              defaultValue = "4094",
+              description = "A VLAN that nothing uses, for the links. Default: ${DEFAULT-VALUE}.")
+          int vlan,
       @Option(names = "--undo", description = "Remove all that was added.") boolean undo,
-      @Parameters(paramLabel = "SWITCH", arity = "0..*", description = "All, if left out.") @Nullable List<String> ids) {
+      @Parameters(paramLabel = "SWITCH", arity = "0..*", description = "All, if left out.")
+          @Nullable List<String> ids) {
     shell.required();
     Attachment.requireVlanId(vlan);
     if (!bridge.matches("[A-Za-z_][\\w.-]{0,62}")) {
@@ -105,12 +117,14 @@ public final class AdoptCommand extends OperatorCommand {
     } else if (undo) {
       return tellAll(shell, ids == null ? allSwitches() : named(ids), _ -> "remove", "as before");
     } else if (!session().has(Feature.HOST_SERVICES)) {
-      throw new CommandFailure(Exit.REFUSED, "refused: adopting needs format level 6. Raise the level first");
+      throw new CommandFailure(
+          Exit.REFUSED, "refused: adopting needs format level 6. Raise the level first");
     }
     Fabric fabric = session().fabric();
     List<SwitchId> switches = ids == null ? allSwitches() : named(ids);
     switches.forEach(fabric::require);
-    return tellAll(shell, switches, id -> preparation(fabric.require(id), bridge, vlan), "prepared");
+    return tellAll(
+        shell, switches, id -> preparation(fabric.require(id), bridge, vlan), "prepared");
   }
 
   private static String preparation(Fabric.Switch at, String bridge, int vlan) {
@@ -129,9 +143,20 @@ public final class AdoptCommand extends OperatorCommand {
   int importTenants(
       @Mixin Dumps dumps,
       @Mixin Accepted accepted,
-      @Option(names = "--to", paramLabel = "FOLDER", required = true, description = "Gets a TENANT.json for each.") Path folder,
-      @Parameters(paramLabel = "FILE", arity = "1..*", description = "Network files, or folders of them. Only endpoints and subnets count.") List<Path> files) {
-    return new TenantImport(this, dumps.of(session().fabric()), accepted.and(Finding.Kind.UNCARRIED)).run(files, folder);
+      @Option(
+              names = "--to",
+              paramLabel = "FOLDER",
+              required = true,
+              description = "Gets a TENANT.json for each.")
+          Path folder,
+      @Parameters(
+              paramLabel = "FILE",
+              arity = "1..*",
+              description = "Network files, or folders of them. Only endpoints and subnets count.")
+          List<Path> files) {
+    return new TenantImport(
+            this, dumps.of(session().fabric()), accepted.and(Finding.Kind.UNCARRIED))
+        .run(files, folder);
   }
 
   @Command(
@@ -142,16 +167,22 @@ public final class AdoptCommand extends OperatorCommand {
   int compare(
       @Mixin Dumps dumps,
       @Mixin Accepted accepted,
-      @Parameters(paramLabel = "TENANT", arity = "1..*", description = TENANTS) List<String> names) {
+      @Parameters(paramLabel = "TENANT", arity = "1..*", description = TENANTS)
+          List<String> names) {
     OldFabric old = dumps.of(session().fabric());
     List<String> tenants = new TenantNames(names).resolve(session());
     Set<Finding.Kind> kinds = accepted.and(Finding.Kind.UNCARRIED);
     var progress = new Batches(err(), "tenants compared", tenants.size());
-    return TenantReport.print(this, progress.map(tenants, tenant -> TenantReport.orFailure(tenant, () -> compared(tenant, old, kinds))), false);
+    return TenantReport.print(
+        this,
+        progress.map(
+            tenants, tenant -> TenantReport.orFailure(tenant, () -> compared(tenant, old, kinds))),
+        false);
   }
 
   private TenantReport compared(String tenant, OldFabric old, Set<Finding.Kind> accepted) {
-    Policy policy = PolicyReader.whole(ClusterSession.itemsOf(session().policy(tenant, null, true)));
+    Policy policy =
+        PolicyReader.whole(ClusterSession.itemsOf(session().policy(tenant, null, true)));
     return TenantReport.judged(tenant, "can move", Comparison.of(old, policy), accepted);
   }
 
@@ -159,7 +190,8 @@ public final class AdoptCommand extends OperatorCommand {
   int move(
       @Mixin SwitchShell shell,
       @Mixin Accepted accepted,
-      @Parameters(paramLabel = "TENANT", arity = "1..*", description = TENANTS) List<String> names) {
+      @Parameters(paramLabel = "TENANT", arity = "1..*", description = TENANTS)
+          List<String> names) {
     return new TenantMover(this, shell, Stage.MOVED).run(new TenantNames(names), accepted.and());
   }
 
@@ -167,7 +199,8 @@ public final class AdoptCommand extends OperatorCommand {
   int finish(
       @Mixin SwitchShell shell,
       @Mixin Accepted accepted,
-      @Parameters(paramLabel = "TENANT", arity = "1..*", description = TENANTS) List<String> names) {
+      @Parameters(paramLabel = "TENANT", arity = "1..*", description = TENANTS)
+          List<String> names) {
     return new TenantMover(this, shell, Stage.FINISHED).run(new TenantNames(names), accepted.and());
   }
 
@@ -175,20 +208,38 @@ public final class AdoptCommand extends OperatorCommand {
   int back(
       @Mixin SwitchShell shell,
       @Mixin Accepted accepted,
-      @Option(names = "--switch", paramLabel = "ID", split = ",", description = "Only there. It then compares nothing, and needs no controller.") @Nullable List<String> ids,
-      @Option(names = "--now", description = "Also those that hosts still send to the MAC address of hitless, after finish.") boolean now,
-      @Parameters(paramLabel = "TENANT", arity = "1..*", description = TENANTS) List<String> names) {
+      @Option(
+              names = "--switch",
+              paramLabel = "ID",
+              split = ",",
+              description = "Only there. It then compares nothing, and needs no controller.")
+          @Nullable List<String> ids,
+      @Option(
+              names = "--now",
+              description =
+                  "Also those that hosts still send to the MAC address of hitless, after finish.")
+          boolean now,
+      @Parameters(paramLabel = "TENANT", arity = "1..*", description = TENANTS)
+          List<String> names) {
     var mover = new TenantMover(this, shell, now ? Stage.OLD : Stage.RETURNING);
     var tenants = new TenantNames(names);
-    return ids == null ? mover.run(tenants, accepted.and()) : mover.runUnchecked(tenants, named(ids));
+    return ids == null
+        ? mover.run(tenants, accepted.and())
+        : mover.runUnchecked(tenants, named(ids));
   }
 
-  @Command(description = "Say where tenants' packets go. Exits with 3 if some switch is not as it should be.")
+  @Command(
+      description =
+          "Say where tenants' packets go. Exits with 3 if some switch is not as it should be.")
   int status(
       @Mixin SwitchShell shell,
-      @Parameters(paramLabel = "TENANT", arity = "0..*", description = TENANTS) @Nullable List<String> names) {
+      @Parameters(paramLabel = "TENANT", arity = "0..*", description = TENANTS)
+          @Nullable List<String> names) {
     var status = new AdoptionStatus(this, shell.required(), allSwitches());
-    List<String> tenants = names == null ? TenantNames.startingWith(session(), "") : new TenantNames(names).resolve(session());
+    List<String> tenants =
+        names == null
+            ? TenantNames.startingWith(session(), "")
+            : new TenantNames(names).resolve(session());
     TenantReport.print(this, status.of(tenants), false);
     status.faults().forEach(fault -> err().println(Phrases.escaped(fault)));
     return (status.faults().isEmpty() ? Exit.OK : Exit.REFUSED).code();
@@ -209,7 +260,8 @@ public final class AdoptCommand extends OperatorCommand {
     var status = new AdoptionStatus(this, shell, allSwitches());
     var obstacles = new ArrayList<>(status.faults());
     for (TenantReport each : status.of(TenantNames.startingWith(session(), ""))) {
-      if (!each.state().equals(Stage.FINISHED.word()) && !each.state().equals(Stage.summary(List.of()))) {
+      if (!each.state().equals(Stage.FINISHED.word())
+          && !each.state().equals(Stage.summary(List.of()))) {
         obstacles.add(each.tenant() + " is not finished");
       }
     }
@@ -219,14 +271,24 @@ public final class AdoptCommand extends OperatorCommand {
     return tellAll(shell, allSwitches(), _ -> "complete true", "sending everything to hitless");
   }
 
-  private int tellAll(SwitchShell shell, List<SwitchId> switches, Function<SwitchId, String> request, String result) {
+  private int tellAll(
+      SwitchShell shell,
+      List<SwitchId> switches,
+      Function<SwitchId, String> request,
+      String result) {
     List<String> failures =
         new Batches(err(), "switches asked", switches.size())
-            .map(switches, id -> shell.tell(id, request.apply(id))).stream().flatMap(Optional::stream).toList();
+            .map(switches, id -> shell.tell(id, request.apply(id))).stream()
+                .flatMap(Optional::stream)
+                .toList();
     int done = switches.size() - failures.size();
     failures.forEach(each -> err().println(Phrases.escaped(each)));
     print(
-        Structs.of("done", Values.of(done), "failures", Values.of(failures.stream().map(Values::of).toList())),
+        Structs.of(
+            "done",
+            Values.of(done),
+            "failures",
+            Values.of(failures.stream().map(Values::of).toList())),
         () -> "%s %s.".formatted(done + " of " + Phrases.count(switches.size(), "switch"), result));
     return (failures.isEmpty() ? Exit.OK : Exit.PARTLY_DONE).code();
   }

@@ -1,17 +1,18 @@
 package dev.hitless.cli.adopt;
 
-import java.util.ArrayList;
-import dev.hitless.policy.Attachment;
+import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.session.ClusterSession;
-import java.util.concurrent.ConcurrentHashMap;
+import dev.hitless.cli.session.OperatorCommand;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.PolicyReader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import dev.hitless.cli.session.OperatorCommand;
 import java.util.Optional;
-import dev.hitless.cli.output.Phrases;
-import dev.hitless.policy.Policy;
-import dev.hitless.protocol.PolicyReader;
-import dev.hitless.policy.SwitchId;
+import java.util.concurrent.ConcurrentHashMap;
+
 /** Where each tenant's packets go, from what the switches say. */
 final class AdoptionStatus {
   private final OperatorCommand command;
@@ -38,7 +39,10 @@ final class AdoptionStatus {
     try {
       Steering said = shell.steering(id);
       steering.put(id, said);
-      String fault = said.isPrepared() ? Phrases.count(said.wrongFlows(), "steering flow") + " wrong" : "not prepared";
+      String fault =
+          said.isPrepared()
+              ? Phrases.count(said.wrongFlows(), "steering flow") + " wrong"
+              : "not prepared";
       return said.isPrepared() && said.wrongFlows() == 0
           ? Optional.empty()
           : Optional.of("%s: %s. Run: hitless adopt prepare".formatted(id, fault));
@@ -48,7 +52,8 @@ final class AdoptionStatus {
   }
 
   private TenantReport reportOn(String tenant) {
-    Policy policy = PolicyReader.whole(ClusterSession.itemsOf(command.session().policy(tenant, null, true)));
+    Policy policy =
+        PolicyReader.whole(ClusterSession.itemsOf(command.session().policy(tenant, null, true)));
     var stages = new ArrayList<Stage>();
     for (SwitchId edge : policy.edges()) {
       Steering there = steering.get(edge);

@@ -1,11 +1,12 @@
 package dev.hitless.cli.adopt;
 
+import java.io.PrintWriter;
 import java.util.Collection;
-import java.util.function.Function;
-import java.util.stream.Gatherers;
 import java.util.List;
 import java.util.Locale;
-import java.io.PrintWriter;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+
 /** Does one thing for many items at once, and says how far it has got. */
 final class Batches {
   private static final long REPORT_PERIOD_NANOS = 1_000_000_000;

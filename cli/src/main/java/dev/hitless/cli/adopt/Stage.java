@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.StringJoiner;
+
 /** Which of an attachment's packets go to hitless. {@code hitless-steer} has the flows of each. */
 enum Stage {
   /** None. */
@@ -35,7 +36,8 @@ enum Stage {
     var counts = new EnumMap<Stage, Integer>(Stage.class);
     stages.forEach(stage -> counts.merge(stage == MOVED_AGAIN ? MOVED : stage, 1, Integer::sum));
     var text = new StringJoiner(", ").setEmptyValue("unattached");
-    counts.forEach((stage, count) -> text.add((counts.size() == 1 ? "" : count + " ") + stage.word()));
+    counts.forEach(
+        (stage, count) -> text.add((counts.size() == 1 ? "" : count + " ") + stage.word()));
     return text.toString();
   }
 }

@@ -4,17 +4,20 @@ import dev.hitless.policy.Attachment;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.StringJoiner;
+
 /**
  * What a switch says that it sends to hitless.
  *
  * @param wrongFlows how many steering flows are missing, or left over
  */
-record Steering(boolean isPrepared, boolean isComplete, int wrongFlows, Map<Place, Steered> places) {
+record Steering(
+    boolean isPrepared, boolean isComplete, int wrongFlows, Map<Place, Steered> places) {
   private static final Pattern PLACE =
-      Pattern.compile("(?m)^at-(\\d{1,5})-(\\d{1,4}) ([a-z0-9-]+)\\.(moved|finished|returning|moved-again)$");
+      Pattern.compile(
+          "(?m)^at-(\\d{1,5})-(\\d{1,4}) ([a-z0-9-]+)\\.(moved|finished|returning|moved-again)$");
   private static final Pattern WRONG = Pattern.compile("(?m)^wrong (\\d{1,9})$");
 
   record Place(int port, int vlan) {
@@ -30,7 +33,9 @@ record Steering(boolean isPrepared, boolean isComplete, int wrongFlows, Map<Plac
     for (Matcher line = PLACE.matcher(report); line.find(); ) {
       places.put(
           new Place(Integer.parseInt(line.group(1)), Integer.parseInt(line.group(2))),
-          new Steered(line.group(3), Stage.valueOf(line.group(4).toUpperCase(Locale.ROOT).replace('-', '_'))));
+          new Steered(
+              line.group(3),
+              Stage.valueOf(line.group(4).toUpperCase(Locale.ROOT).replace('-', '_'))));
     }
     Matcher wrong = WRONG.matcher(report);
     boolean isPrepared = wrong.find();
@@ -43,7 +48,9 @@ record Steering(boolean isPrepared, boolean isComplete, int wrongFlows, Map<Plac
 
   static String request(Map<Place, Steered> changes) {
     var text = new StringJoiner("\n").add("steer");
-    changes.forEach((at, to) -> text.add(at.port() + " " + at.vlan() + " " + to.tenant() + " " + to.stage().word()));
+    changes.forEach(
+        (at, to) ->
+            text.add(at.port() + " " + at.vlan() + " " + to.tenant() + " " + to.stage().word()));
     return text.toString();
   }
 

@@ -1,16 +1,18 @@
 package dev.hitless.cli.adopt;
 
-import dev.hitless.cli.session.CommandFailure;
-import java.time.Duration;
-import dev.hitless.cli.session.Exit;
-import java.nio.file.Files;
-import dev.hitless.network.adopt.FlowDump;
-import java.io.IOException;
-import picocli.CommandLine.Option;
-import java.util.Optional;
-import java.nio.file.Path;
-import dev.hitless.policy.SwitchId;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.hitless.cli.session.CommandFailure;
+import dev.hitless.cli.session.Exit;
+import dev.hitless.network.adopt.FlowDump;
+import dev.hitless.policy.SwitchId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+
 /** Reaches {@code hitless-steer} on a switch, by the operator's shell command. */
 final class SwitchShell {
   static final String HELP =

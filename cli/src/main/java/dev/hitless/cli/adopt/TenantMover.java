@@ -1,36 +1,37 @@
 package dev.hitless.cli.adopt;
 
-import java.util.ArrayList;
+import dev.hitless.cli.adopt.Steering.Place;
+import dev.hitless.cli.adopt.Steering.Steered;
+import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.CommandFailure;
-import dev.hitless.network.adopt.Comparison;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import dev.hitless.cli.session.Exit;
-import dev.hitless.policy.Fabric;
+import dev.hitless.cli.session.OperatorCommand;
+import dev.hitless.network.adopt.Comparison;
 import dev.hitless.network.adopt.Finding;
-import java.util.concurrent.FutureTask;
-import java.util.stream.Gatherers;
+import dev.hitless.network.adopt.OldFabric;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.PolicyReader;
+import dev.hitless.wire.api.PortStatus;
+import dev.hitless.wire.api.TenantPolicy;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import dev.hitless.network.adopt.OldFabric;
-import dev.hitless.cli.session.OperatorCommand;
 import java.util.Optional;
-import dev.hitless.cli.output.Phrases;
-import dev.hitless.policy.Policy;
-import dev.hitless.protocol.PolicyReader;
-import dev.hitless.wire.api.PortStatus;
-import java.util.function.Predicate;
 import java.util.Set;
-import java.util.stream.Stream;
-import dev.hitless.policy.SwitchId;
-import dev.hitless.wire.api.TenantPolicy;
 import java.util.TreeMap;
-import dev.hitless.cli.adopt.Steering.Place;
-import dev.hitless.cli.adopt.Steering.Steered;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
 /**
  * Checks tenants, and steers their attachments to a stage. The attachments may change in any order,
  * since both networks deliver to all of them. So it keeps no record, and a run that was cut short
@@ -62,7 +63,12 @@ final class TenantMover {
     for (List<String> batch : tenants.stream().gather(Gatherers.windowFixed(BATCH)).toList()) {
       var old = new OldFabric(fabric, shell::dump);
       var links = new WorkingLinks(command.session(), fabric);
-      reports.addAll(write(progress.map(batch, tenant -> TenantReport.orFailure(tenant, () -> check(tenant, old, links, accepted)))));
+      reports.addAll(
+          write(
+              progress.map(
+                  batch,
+                  tenant ->
+                      TenantReport.orFailure(tenant, () -> check(tenant, old, links, accepted)))));
     }
     return TenantReport.print(command, reports, hasWritten);
   }
@@ -78,23 +84,29 @@ final class TenantMover {
             .filter(each -> isNamed.test(each.getValue().tenant()))
             .forEach(each -> plan(each.getValue().tenant(), id, each.getKey()));
       } catch (SwitchShell.SwitchFailure e) {
-        reports.add(TenantReport.failed(String.join(" ", names.words()), String.valueOf(e.getMessage())));
+        reports.add(
+            TenantReport.failed(String.join(" ", names.words()), String.valueOf(e.getMessage())));
       }
     }
     if (planned.isEmpty() && reports.isEmpty()) {
-      throw new CommandFailure(Exit.REFUSED, "not found: those switches steer no such tenant to hitless");
+      throw new CommandFailure(
+          Exit.REFUSED, "not found: those switches steer no such tenant to hitless");
     }
-    planned.keySet().stream().sorted().forEach(tenant -> reports.add(new TenantReport(tenant, true, "", List.of())));
+    planned.keySet().stream()
+        .sorted()
+        .forEach(tenant -> reports.add(new TenantReport(tenant, true, "", List.of())));
     List<TenantReport> outcomes = write(reports);
     return TenantReport.print(command, outcomes, hasWritten);
   }
 
-  private TenantReport check(String tenant, OldFabric old, WorkingLinks links, Set<Finding.Kind> accepted) {
+  private TenantReport check(
+      String tenant, OldFabric old, WorkingLinks links, Set<Finding.Kind> accepted) {
     boolean isToHitless = goal == Stage.MOVED || goal == Stage.FINISHED;
     TenantPolicy stored = command.session().policy(tenant, null, !isToHitless);
     Policy policy = PolicyReader.whole(ClusterSession.itemsOf(stored));
     policy.edges().forEach(this::steeringOf);
-    Optional<String> fault = isToHitless ? faultOf(stored).or(() -> links.faultFor(policy)) : Optional.empty();
+    Optional<String> fault =
+        isToHitless ? faultOf(stored).or(() -> links.faultFor(policy)) : Optional.empty();
     if (fault.isPresent()) {
       return TenantReport.failed(tenant, "hitless can't carry it yet: " + fault.get());
     }
@@ -106,7 +118,10 @@ final class TenantMover {
                 .toList();
     TenantReport report = TenantReport.judged(tenant, "", findings, accepted);
     if (report.isDone()) {
-      policy.edges().forEach(edge -> placesOf(tenant, policy, edge).forEach(place -> plan(tenant, edge, place)));
+      policy
+          .edges()
+          .forEach(
+              edge -> placesOf(tenant, policy, edge).forEach(place -> plan(tenant, edge, place)));
     }
     return report;
   }
@@ -122,7 +137,11 @@ final class TenantMover {
 
   private boolean changesNothing(Policy policy) {
     return policy.edges().stream()
-        .flatMap(edge -> policy.sliceOn(edge).attachments().stream().map(Place::of).map(steeringOf(edge)::stageOf))
+        .flatMap(
+            edge ->
+                policy.sliceOn(edge).attachments().stream()
+                    .map(Place::of)
+                    .map(steeringOf(edge)::stageOf))
         .allMatch(stage -> stage.towards(goal) == stage);
   }
 
@@ -144,14 +163,24 @@ final class TenantMover {
 
   private List<TenantReport> write(List<TenantReport> checked) {
     var bySwitch = new TreeMap<SwitchId, Map<Place, Steered>>();
-    planned.values().forEach(plan -> plan.forEach((id, places) -> bySwitch.computeIfAbsent(id, _ -> new HashMap<>()).putAll(places)));
+    planned
+        .values()
+        .forEach(
+            plan ->
+                plan.forEach(
+                    (id, places) ->
+                        bySwitch.computeIfAbsent(id, _ -> new HashMap<>()).putAll(places)));
     hasWritten |= !bySwitch.isEmpty();
     var failures = new ConcurrentHashMap<SwitchId, String>();
     new Batches(command.err(), "switches steered", bySwitch.size())
         .map(
             bySwitch.entrySet(),
-            each -> shell.tell(each.getKey(), Steering.request(each.getValue())).map(why -> failures.put(each.getKey(), why)));
-    List<TenantReport> reports = checked.stream().map(each -> each.isDone() ? outcome(each, failures) : each).toList();
+            each ->
+                shell
+                    .tell(each.getKey(), Steering.request(each.getValue()))
+                    .map(why -> failures.put(each.getKey(), why)));
+    List<TenantReport> reports =
+        checked.stream().map(each -> each.isDone() ? outcome(each, failures) : each).toList();
     planned.clear();
     before.clear();
     return reports;
@@ -161,12 +190,21 @@ final class TenantMover {
     Map<SwitchId, Map<Place, Steered>> plan = planned.getOrDefault(checked.tenant(), Map.of());
     List<String> own = plan.keySet().stream().map(failures::get).filter(Objects::nonNull).toList();
     return own.isEmpty()
-        ? checked.in(Stage.summary(plan.values().stream().flatMap(places -> places.values().stream()).map(Steered::stage).toList()))
-        : TenantReport.failed(checked.tenant(), "not steered everywhere, which is safe. Run this again after mending " + Phrases.some(own));
+        ? checked.in(
+            Stage.summary(
+                plan.values().stream()
+                    .flatMap(places -> places.values().stream())
+                    .map(Steered::stage)
+                    .toList()))
+        : TenantReport.failed(
+            checked.tenant(),
+            "not steered everywhere, which is safe. Run this again after mending "
+                + Phrases.some(own));
   }
 
   private FutureTask<Steering> readOnce(SwitchId id) {
-    FutureTask<Steering> reading = before.computeIfAbsent(id, _ -> new FutureTask<>(() -> shell.steering(id)));
+    FutureTask<Steering> reading =
+        before.computeIfAbsent(id, _ -> new FutureTask<>(() -> shell.steering(id)));
     reading.run();
     return reading;
   }
@@ -181,7 +219,8 @@ final class TenantMover {
     if (!steering.isPrepared()) {
       throw new SwitchShell.SwitchFailure(id, "it is not prepared. Run: hitless adopt prepare");
     } else if (steering.isComplete()) {
-      throw new SwitchShell.SwitchFailure(id, "all its packets go to hitless, until: hitless adopt complete --undo");
+      throw new SwitchShell.SwitchFailure(
+          id, "all its packets go to hitless, until: hitless adopt complete --undo");
     }
     return steering;
   }

@@ -1,24 +1,29 @@
 package dev.hitless.cli.adopt;
 
-import java.util.ArrayList;
+import static java.util.stream.Collectors.joining;
+
 import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
-import java.util.List;
 import dev.hitless.wire.api.ListTenantsRequest;
 import dev.hitless.wire.api.OperatorGrpc;
-import java.util.regex.Pattern;
-import java.util.function.Predicate;
-import java.util.Set;
-import java.util.stream.Stream;
 import dev.hitless.wire.api.TenantList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
-import static java.util.stream.Collectors.joining;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
 /** The tenants that a command line names, where a star stands for anything. */
 record TenantNames(List<String> words) {
   Predicate<String> matcher() {
     Set<String> plain = Set.copyOf(words);
-    return words.stream().filter(word -> word.contains("*")).map(TenantNames::pattern).reduce(plain::contains, Predicate::or);
+    return words.stream()
+        .filter(word -> word.contains("*"))
+        .map(TenantNames::pattern)
+        .reduce(plain::contains, Predicate::or);
   }
 
   /** Refuses a word that names none of the cluster's. */
@@ -27,10 +32,14 @@ record TenantNames(List<String> words) {
     for (String word : words) {
       List<String> found =
           word.contains("*")
-              ? startingWith(session, word.substring(0, word.indexOf('*'))).stream().filter(pattern(word)).toList()
-              : ClusterSession.ifFound(() -> session.summary(word, null).getTenant()).stream().toList();
+              ? startingWith(session, word.substring(0, word.indexOf('*'))).stream()
+                  .filter(pattern(word))
+                  .toList()
+              : ClusterSession.ifFound(() -> session.summary(word, null).getTenant()).stream()
+                  .toList();
       if (found.isEmpty()) {
-        throw new CommandFailure(Exit.REFUSED, "not found: there is no tenant " + word + ". Apply its policy first");
+        throw new CommandFailure(
+            Exit.REFUSED, "not found: there is no tenant " + word + ". Apply its policy first");
       }
       names.addAll(found);
     }
@@ -49,6 +58,8 @@ record TenantNames(List<String> words) {
   }
 
   private static Predicate<String> pattern(String word) {
-    return Pattern.compile(Stream.of(word.split("\\*+", -1)).map(Pattern::quote).collect(joining(".*"))).asMatchPredicate();
+    return Pattern.compile(
+            Stream.of(word.split("\\*+", -1)).map(Pattern::quote).collect(joining(".*")))
+        .asMatchPredicate();
   }
 }

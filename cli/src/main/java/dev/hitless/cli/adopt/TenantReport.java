@@ -1,19 +1,21 @@
 package dev.hitless.cli.adopt;
 
-import dev.hitless.cli.session.Exit;
-import dev.hitless.network.adopt.Finding;
-import dev.hitless.policy.InvalidPolicyException;
-import java.util.List;
-import java.util.Locale;
-import dev.hitless.cli.session.OperatorCommand;
-import java.util.Set;
-import java.util.function.Supplier;
-import dev.hitless.network.adopt.TooManyCasesException;
 import static java.util.stream.Collectors.joining;
+
 import com.google.protobuf.Struct;
 import com.google.protobuf.Value;
 import com.google.protobuf.util.Structs;
 import com.google.protobuf.util.Values;
+import dev.hitless.cli.session.Exit;
+import dev.hitless.cli.session.OperatorCommand;
+import dev.hitless.network.adopt.Finding;
+import dev.hitless.network.adopt.TooManyCasesException;
+import dev.hitless.policy.InvalidPolicyException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Supplier;
+
 /** What a command has made of one tenant, or found. */
 record TenantReport(String tenant, boolean isDone, String state, List<Finding> findings) {
   static TenantReport failed(String tenant, String why) {
@@ -21,7 +23,8 @@ record TenantReport(String tenant, boolean isDone, String state, List<Finding> f
   }
 
   /** It is done if all those findings are accepted. */
-  static TenantReport judged(String tenant, String ifDone, List<Finding> findings, Set<Finding.Kind> accepted) {
+  static TenantReport judged(
+      String tenant, String ifDone, List<Finding> findings, Set<Finding.Kind> accepted) {
     String open =
         findings.stream()
             .map(Finding::kind)
@@ -30,7 +33,12 @@ record TenantReport(String tenant, boolean isDone, String state, List<Finding> f
             .map(kind -> kind.name().toLowerCase(Locale.ROOT))
             .collect(joining(","));
     return new TenantReport(
-        tenant, open.isEmpty(), open.isEmpty() ? ifDone : "held back by the flows below. To go on regardless: --accept " + open, findings);
+        tenant,
+        open.isEmpty(),
+        open.isEmpty()
+            ? ifDone
+            : "held back by the flows below. To go on regardless: --accept " + open,
+        findings);
   }
 
   /** A tenant that can't be dealt with stops no other. */
@@ -48,7 +56,8 @@ record TenantReport(String tenant, boolean isDone, String state, List<Finding> f
 
   /** Returns the exit code. */
   static int print(OperatorCommand command, List<TenantReport> reports, boolean hasChangedAny) {
-    List<Value> values = command.wantsJson() ? reports.stream().map(TenantReport::toJson).toList() : List.of();
+    List<Value> values =
+        command.wantsJson() ? reports.stream().map(TenantReport::toJson).toList() : List.of();
     command.print(
         Structs.of("tenants", Values.of(values)),
         () -> reports.stream().map(TenantReport::toText).collect(joining()));
@@ -58,12 +67,18 @@ record TenantReport(String tenant, boolean isDone, String state, List<Finding> f
   }
 
   private String toText() {
-    return tenant + ": " + state + "\n" + findings.stream().map(each -> each.toString().indent(2)).collect(joining());
+    return tenant
+        + ": "
+        + state
+        + "\n"
+        + findings.stream().map(each -> each.toString().indent(2)).collect(joining());
   }
 
   private Value toJson() {
     return Values.of(
-        Structs.of("tenant", Values.of(tenant), "done", Values.of(isDone), "state", Values.of(state)).toBuilder()
+        Structs.of(
+                "tenant", Values.of(tenant), "done", Values.of(isDone), "state", Values.of(state))
+            .toBuilder()
             .putFields("findings", Values.of(findings.stream().map(TenantReport::toJson).toList()))
             .build());
   }

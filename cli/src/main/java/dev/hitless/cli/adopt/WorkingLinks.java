@@ -1,24 +1,25 @@
 package dev.hitless.cli.adopt;
 
-import dev.hitless.policy.Action;
-import java.util.ArrayDeque;
 import dev.hitless.cli.session.ClusterSession;
+import dev.hitless.policy.Action;
 import dev.hitless.policy.Fabric;
-import dev.hitless.protocol.FabricSpecs;
-import java.util.HashMap;
-import java.util.HashSet;
-import dev.hitless.wire.api.LinkStatus;
-import java.util.List;
-import dev.hitless.wire.api.ListLinksRequest;
-import java.util.Map;
-import java.util.Objects;
-import dev.hitless.wire.api.OperatorGrpc;
-import java.util.Optional;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Rule;
-import java.util.Set;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.wire.api.LinkStatus;
+import dev.hitless.wire.api.ListLinksRequest;
+import dev.hitless.wire.api.OperatorGrpc;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+
 /** The links that carry the packets of hitless, as their agents have proven. */
 final class WorkingLinks {
   private final Fabric fabric;
@@ -29,7 +30,10 @@ final class WorkingLinks {
 
   WorkingLinks(ClusterSession session, Fabric fabric) {
     this.fabric = fabric;
-    for (LinkStatus link : session.call(OperatorGrpc.getListLinksMethod(), ListLinksRequest.getDefaultInstance()).getLinksList()) {
+    for (LinkStatus link :
+        session
+            .call(OperatorGrpc.getListLinksMethod(), ListLinksRequest.getDefaultInstance())
+            .getLinksList()) {
       if (link.getState() == LinkStatus.State.UP) {
         ends.addAll(List.of(FabricSpecs.port(link.getA()), FabricSpecs.port(link.getB())));
       }
@@ -41,9 +45,12 @@ final class WorkingLinks {
   Optional<String> faultFor(Policy policy) {
     for (SwitchId at : policy.switches()) {
       for (Rule rule : policy.sliceOn(at).rules()) {
-        if (rule.action() instanceof Action.Towards to && !Objects.equals(parts.get(at), parts.get(to.target()))) {
+        if (rule.action() instanceof Action.Towards to
+            && !Objects.equals(parts.get(at), parts.get(to.target()))) {
           return Optional.of("no links that are up lead from %s to %s".formatted(at, to.target()));
-        } else if (rule.action() instanceof Action.Output to && !to.delivers() && !ends.contains(new Port(at, to.port()))) {
+        } else if (rule.action() instanceof Action.Output to
+            && !to.delivers()
+            && !ends.contains(new Port(at, to.port()))) {
           return Optional.of("the link at %s:%d is not up".formatted(at, to.port()));
         }
       }

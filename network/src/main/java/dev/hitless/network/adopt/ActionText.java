@@ -1,17 +1,19 @@
 package dev.hitless.network.adopt;
 
+import dev.hitless.network.adopt.OldAction.Part;
 import dev.hitless.policy.InvalidPolicyException;
 import java.util.List;
-import java.util.regex.Matcher;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import dev.hitless.network.adopt.OldAction.Part;
+
 /** Reads a flow's or a bucket's actions, from text in lower case. */
 final class ActionText {
   private static final Pattern ACTION = Pattern.compile("([a-z_0-9]+)(?:[:=](.*)|\\((.*)\\))?");
   private static final Pattern PART =
-      Pattern.compile("(?:nxm_of_|nxm_nx_|oxm_of_)?(\\w+)(?:\\[(?:(\\d{1,3})(?:\\.\\.(\\d{1,3}))?)?])?");
+      Pattern.compile(
+          "(?:nxm_of_|nxm_nx_|oxm_of_)?(\\w+)(?:\\[(?:(\\d{1,3})(?:\\.\\.(\\d{1,3}))?)?])?");
 
   private ActionText() {}
 
@@ -67,7 +69,8 @@ final class ActionText {
       case "push_vlan" ->
           argument.equals("0x8100") ? Optional.of(new OldAction.PushVlan()) : Optional.empty();
       case "strip_vlan", "pop_vlan" -> write(HeaderField.VLAN_TCI.is(0));
-      case "mod_vlan_vid", "set_vlan_vid" -> write(MatchText.taggedWith(ValueText.number(argument, 12)));
+      case "mod_vlan_vid", "set_vlan_vid" ->
+          write(MatchText.taggedWith(ValueText.number(argument, 12)));
       case "mod_dl_src" -> write(ValueText.bits(HeaderField.ETH_SRC, argument));
       case "mod_dl_dst" -> write(ValueText.bits(HeaderField.ETH_DST, argument));
       case "mod_nw_tos" -> write(HeaderField.DSCP.is(ValueText.number(argument, Byte.SIZE) >> 2));
@@ -120,7 +123,8 @@ final class ActionText {
               }
               int first = Integer.parseInt(parts.group(2));
               int last = parts.group(3) == null ? first : Integer.parseInt(parts.group(3));
-              InvalidPolicyException.requireRange("the last bit of " + text, last, first, field.bits() - 1);
+              InvalidPolicyException.requireRange(
+                  "the last bit of " + text, last, first, field.bits() - 1);
               return new Part(field, first, last - first + 1);
             });
   }

@@ -1,18 +1,20 @@
 package dev.hitless.network.adopt;
 
-import java.util.ArrayList;
+import dev.hitless.network.adopt.OldVerdicts.Walk;
+import dev.hitless.network.adopt.OldWalk.Branch;
 import dev.hitless.policy.Condition;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.MatchField;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import dev.hitless.policy.Match;
-import dev.hitless.policy.MatchField;
 import java.util.Optional;
-import dev.hitless.network.adopt.OldWalk.Branch;
-import dev.hitless.network.adopt.OldVerdicts.Walk;
+
 /** Says what the flows of one branch ask of a packet, in the terms of a rule. */
 final class BranchRules {
-  static final FieldBits OPENING = new FieldBits(HeaderField.TCP_FLAGS, HeaderField.SYN, HeaderField.SYN | HeaderField.ACK);
+  static final FieldBits OPENING =
+      new FieldBits(HeaderField.TCP_FLAGS, HeaderField.SYN, HeaderField.SYN | HeaderField.ACK);
 
   private static final List<HeaderField> OF_IP =
       List.of(HeaderField.IP_SRC, HeaderField.IP_DST, HeaderField.IP_PROTO, HeaderField.DSCP);
@@ -38,7 +40,13 @@ final class BranchRules {
   /** The flows that ask for bits which no rule can, by field. */
   Map<HeaderField, OldFlow> inexpressible() {
     var flows = new EnumMap<>(lastToAsk);
-    flows.keySet().removeIf(field -> field == HeaderField.LATER_FRAGMENT || field == HeaderField.ETH_DST || condition(field).isPresent());
+    flows
+        .keySet()
+        .removeIf(
+            field ->
+                field == HeaderField.LATER_FRAGMENT
+                    || field == HeaderField.ETH_DST
+                    || condition(field).isPresent());
     return flows;
   }
 
@@ -61,7 +69,8 @@ final class BranchRules {
     return matches;
   }
 
-  private static List<Condition> joined(List<Condition> ip, int fragment, List<Condition> transport) {
+  private static List<Condition> joined(
+      List<Condition> ip, int fragment, List<Condition> transport) {
     var all = new ArrayList<>(ip);
     all.add(Condition.of(MatchField.LATER_FRAGMENT, fragment));
     all.addAll(transport);
@@ -77,7 +86,8 @@ final class BranchRules {
   private Optional<Condition> condition(HeaderField field) {
     var bits = new FieldBits(field, asked.value(field), asked.known(field));
     if (field == HeaderField.TCP_FLAGS) {
-      return Optional.of(Condition.of(MatchField.OPENS_CONNECTION, 1)).filter(_ -> bits.equals(OPENING) && protocol() == Match.TCP);
+      return Optional.of(Condition.of(MatchField.OPENS_CONNECTION, 1))
+          .filter(_ -> bits.equals(OPENING) && protocol() == Match.TCP);
     }
     boolean isIcmp = protocol() == Match.ICMP;
     MatchField ours =
@@ -90,7 +100,8 @@ final class BranchRules {
           case DST_PORT -> isIcmp ? MatchField.ICMP_CODE : MatchField.DST_PORT;
           default -> throw new IllegalArgumentException("no rule matches " + field);
         };
-    boolean fits = ours.form() == MatchField.Form.NUMBER ? bits.mask() == field.fullMask() : bits.isPrefix();
+    boolean fits =
+        ours.form() == MatchField.Form.NUMBER ? bits.mask() == field.fullMask() : bits.isPrefix();
     boolean hasHeader = !OF_TRANSPORT.contains(field) || isIcmp || Match.hasPorts(protocol());
     return bits.mask() != 0 && fits && hasHeader
         ? Optional.of(new Condition(ours, bits.value(), bits.last()))
@@ -98,6 +109,8 @@ final class BranchRules {
   }
 
   private int protocol() {
-    return asked.knows(HeaderField.IP_PROTO, HeaderField.IP_PROTO.fullMask()) ? (int) asked.value(HeaderField.IP_PROTO) : Match.ANY;
+    return asked.knows(HeaderField.IP_PROTO, HeaderField.IP_PROTO.fullMask())
+        ? (int) asked.value(HeaderField.IP_PROTO)
+        : Match.ANY;
   }
 }

@@ -1,12 +1,13 @@
 package dev.hitless.network.adopt;
 
+import dev.hitless.network.adopt.OldVerdicts.Walk;
+import dev.hitless.network.adopt.OldWalk.Branch;
+import dev.hitless.policy.Policy;
 import java.util.List;
 import java.util.Map;
-import dev.hitless.policy.Policy;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
-import dev.hitless.network.adopt.OldWalk.Branch;
-import dev.hitless.network.adopt.OldVerdicts.Walk;
+
 /** Finds every flow that treats some packet of a tenant's hosts otherwise than its policy does. */
 public final class Comparison {
   private final PacketSets sets;
@@ -32,7 +33,8 @@ public final class Comparison {
     List<HostAddress> hosts = HostAddress.allOf(policy);
     var old = new OldVerdicts(fabric, sets, hosts);
     var findings = new Findings(sets);
-    var comparison = new Comparison(sets, old, new PolicyWalk(fabric.fabric(), policy, sets), findings);
+    var comparison =
+        new Comparison(sets, old, new PolicyWalk(fabric.fabric(), policy, sets), findings);
     hosts.forEach(source -> comparison.judge(old.sentBy(source), _ -> false));
     return findings.all();
   }
@@ -42,13 +44,16 @@ public final class Comparison {
     for (Walk walk : sent.toHosts().values()) {
       compare(walk, branch -> isReported.test(branch) ? PacketSets.NONE : betweenHosts(branch));
     }
-    compare(sent.elsewhere(), branch -> isReported.test(branch) ? PacketSets.NONE : otherwiseAddressed(branch));
+    compare(
+        sent.elsewhere(),
+        branch -> isReported.test(branch) ? PacketSets.NONE : otherwiseAddressed(branch));
     for (Branch branch : sent.other().branches()) {
       if (!branch.fate().equals(Fate.DROPPED)) {
         findings.add(
             Finding.Kind.UNCARRIED,
             branch,
-            () -> "broadcast, multicast or other protocols than IPv4 and ARP may pass here, and are not compared");
+            () ->
+                "broadcast, multicast or other protocols than IPv4 and ARP may pass here, and are not compared");
       }
     }
   }
@@ -74,14 +79,18 @@ public final class Comparison {
       if (packets == PacketSets.NONE) {
         continue;
       } else if (branch.fate() instanceof Fate.Unknown(String reason)) {
-        findings.add(Finding.Kind.UNKNOWN, branch, () -> reason + ". One such packet is " + findings.example(walk, packets));
+        findings.add(
+            Finding.Kind.UNKNOWN,
+            branch,
+            () -> reason + ". One such packet is " + findings.example(walk, packets));
         continue;
       } else if (fates.isEmpty()) {
         fates = rules.fatesOf(walk.source().port(), walk.header(), PacketSets.ALL);
       }
       fates.forEach(
           (fate, theirs) -> {
-            int differing = fate.equals(branch.fate()) ? PacketSets.NONE : sets.and(packets, theirs);
+            int differing =
+                fate.equals(branch.fate()) ? PacketSets.NONE : sets.and(packets, theirs);
             if (differing != PacketSets.NONE) {
               findings.add(
                   Finding.Kind.DIFFERENT,

@@ -3,6 +3,7 @@ package dev.hitless.network.adopt;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Port;
+
 /** What becomes of a packet. */
 sealed interface Fate {
   Fate DROPPED = new Dropped();

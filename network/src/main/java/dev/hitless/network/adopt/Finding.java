@@ -1,6 +1,7 @@
 package dev.hitless.network.adopt;
 
 import java.util.Locale;
+
 /**
  * A flow whose work a tenant's rules don't do, or may not.
  *
@@ -21,6 +22,10 @@ public record Finding(Kind kind, String place, String message, String flow) {
   @Override
   public String toString() {
     return "%s: %s: %s%s"
-        .formatted(kind.name().toLowerCase(Locale.ROOT), place, message, flow.isEmpty() ? "" : "\n    " + flow);
+        .formatted(
+            kind.name().toLowerCase(Locale.ROOT),
+            place,
+            message,
+            flow.isEmpty() ? "" : "\n    " + flow);
   }
 }

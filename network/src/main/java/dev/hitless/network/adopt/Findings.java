@@ -1,15 +1,16 @@
 package dev.hitless.network.adopt;
 
+import dev.hitless.network.adopt.OldVerdicts.Walk;
+import dev.hitless.network.adopt.OldWalk.Branch;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Prefix;
 import java.util.Comparator;
-import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import dev.hitless.policy.Match;
-import dev.hitless.policy.Prefix;
 import java.util.function.Supplier;
-import dev.hitless.network.adopt.OldWalk.Branch;
-import dev.hitless.network.adopt.OldVerdicts.Walk;
+import java.util.stream.IntStream;
+
 /** Gathers one finding of each kind for each flow, with the first packet that showed it. */
 final class Findings {
   private record Key(Finding.Kind kind, String place) {}
@@ -22,14 +23,16 @@ final class Findings {
   }
 
   void add(Finding.Kind kind, OldFlow flow, String message) {
-    found.putIfAbsent(new Key(kind, flow.place()), new Finding(kind, flow.place(), message, flow.text()));
+    found.putIfAbsent(
+        new Key(kind, flow.place()), new Finding(kind, flow.place(), message, flow.text()));
   }
 
   void add(Finding.Kind kind, Branch branch, Supplier<String> message) {
     OldFlow flow = branch.decider();
     String place = flow == null ? branch.file() : flow.place();
     found.computeIfAbsent(
-        new Key(kind, place), _ -> new Finding(kind, place, message.get(), flow == null ? "" : flow.text()));
+        new Key(kind, place),
+        _ -> new Finding(kind, place, message.get(), flow == null ? "" : flow.text()));
   }
 
   List<Finding> all() {
@@ -38,7 +41,12 @@ final class Findings {
 
   /** Describes one of those packets. */
   String example(Walk walk, int packets) {
-    Header usual = walk.header().with(HeaderField.IP_PROTO.is(Match.TCP), HeaderField.SRC_PORT.is(1), HeaderField.DST_PORT.is(1));
+    Header usual =
+        walk.header()
+            .with(
+                HeaderField.IP_PROTO.is(Match.TCP),
+                HeaderField.SRC_PORT.is(1),
+                HeaderField.DST_PORT.is(1));
     Header packet = sets.example(familiar(packets), usual);
     int protocol = (int) packet.value(HeaderField.IP_PROTO);
     long from = packet.value(HeaderField.SRC_PORT);

@@ -1,7 +1,7 @@
 package dev.hitless.network.adopt;
 
-import java.util.HashMap;
 import dev.hitless.policy.InvalidPolicyException;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -9,12 +9,24 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-/** One switch's flows and groups, as {@code ovs-ofctl dump-flows} and {@code dump-groups} print them. */
+
+/**
+ * One switch's flows and groups, as {@code ovs-ofctl dump-flows} and {@code dump-groups} print
+ * them.
+ */
 public final class FlowDump {
   private static final String ACTIONS = "actions=";
+
+  /** Marks the flows that {@code hitless-steer} has added. */
+  private static final String STEERING_COOKIE = "cookie=0x6869";
+
+  private static final Pattern STEERING = Pattern.compile(STEERING_COOKIE + "\\p{XDigit}{12}");
   private static final Pattern COLOUR = Pattern.compile("\u001b\\[[0-9;]*[mK]");
-  private static final Pattern HEADING = Pattern.compile("(nxst|ofpst)_(flow|group_desc) reply[^:]*:( flags=\\S*)?");
-  private static final Pattern PROMPT = Pattern.compile("ovs-ofctl .{0,200}dump-(flows|groups)|^\\[?[\\w.-]+@[\\w.-]+[: ]\\S*$|^\\$$");
+  private static final Pattern HEADING =
+      Pattern.compile("(nxst|ofpst)_(flow|group_desc) reply[^:]*:( flags=\\S*)?");
+  private static final Pattern PROMPT =
+      Pattern.compile(
+          "ovs-ofctl .{0,200}dump-(flows|groups)|^\\[?[\\w.-]+@[\\w.-]+[: ]\\S*$|^\\$$");
   private static final Pattern GROUP = Pattern.compile("group_id=(\\w+), ?type=(\\w+)");
 
   private final String file;
@@ -29,7 +41,8 @@ public final class FlowDump {
   /**
    * Passes over headings, comments, colours and the command that made the dump.
    *
-   * @throws InvalidPolicyException naming the first line that is none of those, and no flow or group
+   * @throws InvalidPolicyException naming the first line that is none of those, and no flow or
+   *     group
    */
   public static FlowDump read(String file, String text) {
     var dump = new FlowDump(file);
@@ -41,12 +54,15 @@ public final class FlowDump {
       String line = withoutDecoration(lines.next());
       String lower = line.toLowerCase(Locale.ROOT);
       try {
-        if (lower.startsWith("group_id=")) {
+        if (lower.contains(STEERING_COOKIE) && STEERING.matcher(lower).find()) {
+          continue;
+        } else if (lower.startsWith("group_id=")) {
           dump.addGroup(lower);
         } else if (lower.contains(ACTIONS)) {
           int at = lower.indexOf(ACTIONS);
           List<OldAction> actions =
-              sharedActions.computeIfAbsent(lower.substring(at + ACTIONS.length()), ActionText::read);
+              sharedActions.computeIfAbsent(
+                  lower.substring(at + ACTIONS.length()), ActionText::read);
           dump.add(new MatchText(lower.substring(0, at)).toFlow(file, number, line, actions));
         } else if (HEADING.matcher(lower).matches()) {
           lastHeading = lower;
@@ -96,7 +112,8 @@ public final class FlowDump {
       buckets = List.of(List.of(new OldAction.Unsupported("sends several copies by its group")));
     }
     groups.put(
-        ValueText.number(group.group(1), Integer.SIZE), buckets.isEmpty() ? List.of(List.of()) : buckets);
+        ValueText.number(group.group(1), Integer.SIZE),
+        buckets.isEmpty() ? List.of(List.of()) : buckets);
   }
 
   String file() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** The bits in which all packets of some set agree, as a switch now sees them. Immutable. */
 final class Header {
   static final Header UNKNOWN = new Header(new long[2 * HeaderField.ALL.size()]);

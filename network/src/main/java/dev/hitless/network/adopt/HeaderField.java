@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+
 /** What a flow or a rule can ask of a packet, with the names that Open vSwitch has for it. */
 enum HeaderField {
   ETH_TYPE(16, "dl_type", "eth_type"),
@@ -30,10 +31,22 @@ enum HeaderField {
   CONJUNCTION(32, "conj_id"),
   PACKET_MARK(32, "pkt_mark"),
   METADATA(64, "metadata"),
-  REG0(32, "reg0"), REG1(32, "reg1"), REG2(32, "reg2"), REG3(32, "reg3"),
-  REG4(32, "reg4"), REG5(32, "reg5"), REG6(32, "reg6"), REG7(32, "reg7"),
-  REG8(32, "reg8"), REG9(32, "reg9"), REG10(32, "reg10"), REG11(32, "reg11"),
-  REG12(32, "reg12"), REG13(32, "reg13"), REG14(32, "reg14"), REG15(32, "reg15");
+  REG0(32, "reg0"),
+  REG1(32, "reg1"),
+  REG2(32, "reg2"),
+  REG3(32, "reg3"),
+  REG4(32, "reg4"),
+  REG5(32, "reg5"),
+  REG6(32, "reg6"),
+  REG7(32, "reg7"),
+  REG8(32, "reg8"),
+  REG9(32, "reg9"),
+  REG10(32, "reg10"),
+  REG11(32, "reg11"),
+  REG12(32, "reg12"),
+  REG13(32, "reg13"),
+  REG14(32, "reg14"),
+  REG15(32, "reg15");
 
   static final List<HeaderField> ALL = List.of(values());
   static final int IPV4 = 0x0800;

@@ -1,14 +1,15 @@
 package dev.hitless.network.adopt;
 
-import java.util.ArrayList;
 import dev.hitless.policy.Attachment;
-import java.util.Comparator;
 import dev.hitless.policy.InvalidPolicyException;
-import java.util.List;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.SwitchId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
 /** One address or prefix of an attachment. */
 record HostAddress(Port port, Attachment attachment, Prefix prefix) {
   /** Inner prefixes come before those around them. */
@@ -35,7 +36,9 @@ record HostAddress(Port port, Attachment attachment, Prefix prefix) {
   }
 
   boolean receives(Fate fate) {
-    return fate instanceof Fate.Delivered to && to.port().equals(port) && to.vlan() == attachment.vlan();
+    return fate instanceof Fate.Delivered to
+        && to.port().equals(port)
+        && to.vlan() == attachment.vlan();
   }
 
   boolean surrounds(HostAddress other) {
@@ -43,6 +46,7 @@ record HostAddress(Port port, Attachment attachment, Prefix prefix) {
   }
 
   FieldBits as(HeaderField field) {
-    return new FieldBits(field, Integer.toUnsignedLong(prefix.address()), Integer.toUnsignedLong(prefix.mask()));
+    return new FieldBits(
+        field, Integer.toUnsignedLong(prefix.address()), Integer.toUnsignedLong(prefix.mask()));
   }
 }

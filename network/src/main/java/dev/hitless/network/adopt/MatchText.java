@@ -1,10 +1,11 @@
 package dev.hitless.network.adopt;
 
-import java.util.EnumMap;
 import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.Match;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import dev.hitless.policy.Match;
+
 /** What stands before a flow's actions. */
 final class MatchText {
   private static final int DEFAULT_PRIORITY = 32_768;
@@ -46,18 +47,37 @@ final class MatchText {
         read(word.substring(0, equals), word.substring(equals + 1));
       }
     }
-    require(HeaderField.ETH_TYPE, HeaderField.IP_SRC, HeaderField.IP_DST, HeaderField.IP_PROTO, HeaderField.DSCP);
-    require(HeaderField.IP_PROTO, HeaderField.SRC_PORT, HeaderField.DST_PORT, HeaderField.TCP_FLAGS);
+    require(
+        HeaderField.ETH_TYPE,
+        HeaderField.IP_SRC,
+        HeaderField.IP_DST,
+        HeaderField.IP_PROTO,
+        HeaderField.DSCP);
+    require(
+        HeaderField.IP_PROTO, HeaderField.SRC_PORT, HeaderField.DST_PORT, HeaderField.TCP_FLAGS);
   }
 
   OldFlow toFlow(String file, int line, String text, List<OldAction> actions) {
     return new OldFlow(
-        file, line, text, table, priority, List.copyOf(fields.values()), unreadField, expires, actions);
+        file,
+        line,
+        text,
+        table,
+        priority,
+        List.copyOf(fields.values()),
+        unreadField,
+        expires,
+        actions);
   }
 
   private void readKeyword(String word) {
     switch (word) {
-      case "send_flow_rem", "check_overlap", "reset_counts", "no_packet_counts", "no_byte_counts", "eth" -> {}
+      case "send_flow_rem",
+          "check_overlap",
+          "reset_counts",
+          "no_packet_counts",
+          "no_byte_counts",
+          "eth" -> {}
       default -> {
         List<Integer> numbers = PROTOCOLS.get(word);
         if (numbers == null) {
@@ -73,7 +93,15 @@ final class MatchText {
 
   private void read(String name, String value) {
     switch (name) {
-      case "cookie", "duration", "n_packets", "n_bytes", "n_offload_packets", "n_offload_bytes", "idle_age", "hard_age", "importance" -> {}
+      case "cookie",
+          "duration",
+          "n_packets",
+          "n_bytes",
+          "n_offload_packets",
+          "n_offload_bytes",
+          "idle_age",
+          "hard_age",
+          "importance" -> {}
       case "table", "table_id" -> table = ActionText.table(value);
       case "priority" -> priority = (int) ValueText.number(value, Short.SIZE);
       case "idle_timeout", "hard_timeout" -> expires |= ValueText.number(value, Short.SIZE) > 0;
@@ -96,7 +124,8 @@ final class MatchText {
       }
       default ->
           HeaderField.named(name)
-              .ifPresentOrElse(field -> add(ValueText.bits(field, value)), () -> unreadField = word(name));
+              .ifPresentOrElse(
+                  field -> add(ValueText.bits(field, value)), () -> unreadField = word(name));
     }
   }
 

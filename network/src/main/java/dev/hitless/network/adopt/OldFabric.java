@@ -1,12 +1,13 @@
 package dev.hitless.network.adopt;
 
-import java.util.concurrent.ConcurrentHashMap;
 import dev.hitless.policy.Fabric;
-import java.util.function.Function;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import dev.hitless.policy.SwitchId;
 import java.lang.ref.SoftReference;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The switches as the old controller has programmed them. A dump is read when a packet first gets
  * there, and again if memory ran short meanwhile. Thread-safe.

@@ -1,6 +1,7 @@
 package dev.hitless.network.adopt;
 
 import java.util.List;
+
 /**
  * One flow of another controller.
  *

@@ -3,10 +3,11 @@ package dev.hitless.network.adopt;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
 /** One table of a dump, indexed so that a tenant's packets don't meet all other tenants' flows. */
 final class OldTable {
   private static final Comparator<OldFlow> PRECEDENCE =

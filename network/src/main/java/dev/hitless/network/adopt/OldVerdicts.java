@@ -1,15 +1,16 @@
 package dev.hitless.network.adopt;
 
+import dev.hitless.network.adopt.OldWalk.Branch;
 import dev.hitless.policy.Attachment;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.LongFunction;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import dev.hitless.network.adopt.OldWalk.Branch;
+
 /**
  * What the old flows do with all that a tenant's hosts can send from their own addresses.
  *
@@ -27,7 +28,8 @@ final class OldVerdicts {
    * All that one address sends.
    *
    * @param toHosts the frames that are addressed as each receiver needs
-   * @param elsewhere all other unicast IPv4, but for frames with one host's MAC and another's address
+   * @param elsewhere all other unicast IPv4, but for frames with one host's MAC and another's
+   *     address
    * @param other what is neither unicast IPv4 nor ARP
    */
   record Sent(HostAddress source, Map<HostAddress, Walk> toHosts, Walk elsewhere, Walk other) {}
@@ -53,7 +55,8 @@ final class OldVerdicts {
             sets.or(sets.of(HeaderField.LATER_FRAGMENT.is(0)), withoutPorts),
             sets.of(HeaderField.IP_PROTO.is(0)));
     toHostsByAddress = anyOf(hosts.stream().map(host -> host.as(HeaderField.IP_DST)));
-    toHostsByMac = anyOf(hosts.stream().map(host -> HeaderField.ETH_DST.is(host.attachment().mac())));
+    toHostsByMac =
+        anyOf(hosts.stream().map(host -> HeaderField.ETH_DST.is(host.attachment().mac())));
   }
 
   Sent sentBy(HostAddress source) {
@@ -64,20 +67,27 @@ final class OldVerdicts {
             .with(
                 HeaderField.ETH_SRC.is(source.attachment().mac()),
                 HeaderField.TTL.is(USUAL_TTL),
-                HeaderField.VLAN_TCI.is(vlan == Attachment.UNTAGGED ? 0 : HeaderField.VLAN_PRESENT | vlan));
+                HeaderField.VLAN_TCI.is(
+                    vlan == Attachment.UNTAGGED ? 0 : HeaderField.VLAN_PRESENT | vlan));
     FieldBits ipv4 = HeaderField.ETH_TYPE.is(HeaderField.IPV4);
     Header packet = frame.with(ipv4, UNICAST, source.as(HeaderField.IP_SRC));
     int own = sets.minus(wellFormed, inside(source, HeaderField.IP_SRC));
-    Walk elsewhere = walk(source, packet, sets.minus(own, sets.and(toHostsByMac, toHostsByAddress)));
+    Walk elsewhere =
+        walk(source, packet, sets.minus(own, sets.and(toHostsByMac, toHostsByAddress)));
     List<Long> routers = routersIn(elsewhere);
     var toHosts = new LinkedHashMap<HostAddress, Walk>();
     for (HostAddress target : hosts) {
       if (!target.sharesAttachmentWith(source)) {
-        toHosts.put(target, walkTo(source, target, packet, sets.minus(own, inside(target)), routers));
+        toHosts.put(
+            target, walkTo(source, target, packet, sets.minus(own, inside(target)), routers));
       }
     }
-    int carried = sets.or(sets.and(sets.of(ipv4), sets.of(UNICAST)), sets.of(HeaderField.ETH_TYPE.is(HeaderField.ARP)));
-    return new Sent(source, toHosts, elsewhere, walk(source, frame, sets.minus(PacketSets.ALL, carried)));
+    int carried =
+        sets.or(
+            sets.and(sets.of(ipv4), sets.of(UNICAST)),
+            sets.of(HeaderField.ETH_TYPE.is(HeaderField.ARP)));
+    return new Sent(
+        source, toHosts, elsewhere, walk(source, frame, sets.minus(PacketSets.ALL, carried)));
   }
 
   /** The packets that are for a host at that place. Empty if the tenant has none there. */
@@ -88,10 +98,16 @@ final class OldVerdicts {
         .reduce(sets::or);
   }
 
-  private Walk walkTo(HostAddress source, HostAddress target, Header packet, int packets, List<Long> routers) {
+  private Walk walkTo(
+      HostAddress source, HostAddress target, Header packet, int packets, List<Long> routers) {
     LongFunction<Walk> byWayOf =
-        mac -> walk(source, packet.with(target.as(HeaderField.IP_DST), HeaderField.ETH_DST.is(mac)), packets);
-    Predicate<Walk> arrives = walk -> walk.branches().stream().anyMatch(branch -> target.receives(branch.fate()));
+        mac ->
+            walk(
+                source,
+                packet.with(target.as(HeaderField.IP_DST), HeaderField.ETH_DST.is(mac)),
+                packets);
+    Predicate<Walk> arrives =
+        walk -> walk.branches().stream().anyMatch(branch -> target.receives(branch.fate()));
     Walk direct = byWayOf.apply(target.attachment().mac());
     return routers.isEmpty() || arrives.test(direct)
         ? direct
@@ -109,7 +125,8 @@ final class OldVerdicts {
   }
 
   private Walk walk(HostAddress source, Header header, int packets) {
-    return new Walk(source, header, packets, OldWalk.of(old, sets, source.port().switchId(), header, packets));
+    return new Walk(
+        source, header, packets, OldWalk.of(old, sets, source.port().switchId(), header, packets));
   }
 
   private int inside(HostAddress target) {
@@ -119,7 +136,10 @@ final class OldVerdicts {
   /** Of the addresses in its prefix, those that are other hosts'. */
   private int inside(HostAddress outer, HeaderField field) {
     Header within = Header.UNKNOWN.with(outer.as(field));
-    return anyOf(hosts.stream().filter(outer::surrounds).map(inner -> within.unknownPartOf(inner.as(field))));
+    return anyOf(
+        hosts.stream()
+            .filter(outer::surrounds)
+            .map(inner -> within.unknownPartOf(inner.as(field))));
   }
 
   private int anyOf(Stream<FieldBits> choices) {

@@ -1,16 +1,19 @@
 package dev.hitless.network.adopt;
 
 import dev.hitless.policy.Action;
-import java.util.ArrayList;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.SwitchId;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.hitless.policy.Port;
 import java.util.Set;
-import dev.hitless.policy.SwitchId;
-/** Follows a set of packets through the old flows, from switch to switch, dividing it as they do. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows a set of packets through the old flows, from switch to switch, dividing it as they do.
+ */
 final class OldWalk {
   private static final int MAX_HOPS = 32;
   private static final int MAX_STEPS_OF_A_PACKET = 400;
@@ -23,7 +26,8 @@ final class OldWalk {
    * @param file the dump of the switch where the way ends
    * @param decider the flow that sealed their fate; null after a miss
    */
-  record Branch(int packets, Fate fate, String file, @Nullable OldFlow decider, @Nullable Hit last) {
+  record Branch(
+      int packets, Fate fate, String file, @Nullable OldFlow decider, @Nullable Hit last) {
     /** In the order in which they were met. */
     List<Hit> hits() {
       var hits = new ArrayList<Hit>();
@@ -93,7 +97,8 @@ final class OldWalk {
     this.sets = sets;
   }
 
-  static List<Branch> of(OldFabric old, PacketSets sets, SwitchId entry, Header header, int packets) {
+  static List<Branch> of(
+      OldFabric old, PacketSets sets, SwitchId entry, Header header, int packets) {
     var walk = new OldWalk(old, sets);
     walk.lookUp(new Position(entry, old.dumpOf(entry), header, packets), 0, null);
     return walk.branches;
@@ -122,7 +127,10 @@ final class OldWalk {
       }
       if (!flow.unreadField().isEmpty()) {
         // It may match none of them, so later flows get them too.
-        giveUp(from.hitting(flow, matching), flow, "matches " + flow.unreadField() + ", which no rule does");
+        giveUp(
+            from.hitting(flow, matching),
+            flow,
+            "matches " + flow.unreadField() + ", which no rule does");
         continue;
       }
       samePriority.add(flow);
@@ -155,7 +163,10 @@ final class OldWalk {
   private void reportRivals(Position from, OldFlow flow, int matching, List<OldFlow> rivals) {
     spend(rivals.size());
     for (OldFlow rival : rivals) {
-      int both = rival.actions().equals(flow.actions()) ? PacketSets.NONE : matching(rival, from.header, matching);
+      int both =
+          rival.actions().equals(flow.actions())
+              ? PacketSets.NONE
+              : matching(rival, from.header, matching);
       if (both != PacketSets.NONE) {
         giveUp(
             from.narrowedTo(both),
@@ -202,20 +213,24 @@ final class OldWalk {
         return take(here, new OldAction.Write(to.is(from.valueIn(here.header))), rest);
       }
       case OldAction.OutputTo(var from) when here.header.knows(from.field(), from.mask()) -> {
-        return take(here, ActionText.outputTo(Math.clamp(from.valueIn(here.header), 0, 0xffff)), rest);
+        return take(
+            here, ActionText.outputTo(Math.clamp(from.valueIn(here.header), 0, 0xffff)), rest);
       }
       case OldAction.PushVlan() when vlanOf(here.header) == Attachment.UNTAGGED -> {
         return take(here, new OldAction.Write(MatchText.taggedWith(0)), rest);
       }
-      case OldAction.Copy _, OldAction.OutputTo _ -> giveUp(here, flow, "copies from a header, which no rule does");
+      case OldAction.Copy _, OldAction.OutputTo _ ->
+          giveUp(here, flow, "copies from a header, which no rule does");
       case OldAction.PushVlan() -> giveUp(here, flow, "adds a second VLAN tag, which no rule does");
       case OldAction.Unsupported(String reason) -> giveUp(here, flow, reason);
       case OldAction.LookUp(int table) -> lookUp(here, table, rest);
-      case OldAction.Group _ when hasActions(rest) -> giveUp(here, flow, "goes on after a group, which no rule does");
+      case OldAction.Group _ when hasActions(rest) ->
+          giveUp(here, flow, "goes on after a group, which no rule does");
       case OldAction.Group(long id) ->
           here.dump
               .buckets(id)
-              .forEach(bucket -> run(here.narrowedTo(here.packets), new Todo(flow, bucket, 0, null)));
+              .forEach(
+                  bucket -> run(here.narrowedTo(here.packets), new Todo(flow, bucket, 0, null)));
     }
     return false;
   }
@@ -242,7 +257,9 @@ final class OldWalk {
       boolean isOpen = here.missed && here.dump.mayAskControllerOnAMiss();
       end(
           here,
-          isOpen ? new Fate.Unknown("no flow matches, and the old controller may add one on demand") : Fate.DROPPED,
+          isOpen
+              ? new Fate.Unknown("no flow matches, and the old controller may add one on demand")
+              : Fate.DROPPED,
           here.missed || here.last == null ? null : here.last.flow());
       return;
     }
@@ -260,7 +277,8 @@ final class OldWalk {
   /** Ways that a choice has parted are followed as one where they meet again. */
   private void cross(Position from, Sent sent, Port peer) {
     Header header = sent.header().arrivingAt(peer.number());
-    if (arrivals.add(new Arrival(peer.switchId(), header, from.packets, sent.setDscp(), from.hops))) {
+    if (arrivals.add(
+        new Arrival(peer.switchId(), header, from.packets, sent.setDscp(), from.hops))) {
       var next = new Position(peer.switchId(), old.dumpOf(peer.switchId()), header, from.packets);
       next.setDscp = sent.setDscp();
       next.hops = from.hops + 1;
@@ -272,7 +290,9 @@ final class OldWalk {
 
   private static int vlanOf(Header header) {
     long tag = header.value(HeaderField.VLAN_TCI);
-    return (tag & HeaderField.VLAN_PRESENT) == 0 ? Attachment.UNTAGGED : (int) tag & HeaderField.VLAN_ID;
+    return (tag & HeaderField.VLAN_PRESENT) == 0
+        ? Attachment.UNTAGGED
+        : (int) tag & HeaderField.VLAN_ID;
   }
 
   private void giveUp(Position here, OldFlow flow, String reason) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+
 /**
  * Sets of packets, as a binary decision diagram over the bits of their fields. A set is a number,
  * and equal sets have equal numbers. So verdicts are compared for all packets, and not for samples.

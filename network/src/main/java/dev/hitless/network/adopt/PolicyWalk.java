@@ -1,19 +1,20 @@
 package dev.hitless.network.adopt;
 
 import dev.hitless.policy.Action;
-import java.util.Comparator;
 import dev.hitless.policy.Condition;
-import java.util.function.Consumer;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Groups;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
 /** Follows a set of packets through a policy, dividing it as the rules do. */
 final class PolicyWalk {
   private static final int MAX_HOPS = 32;
@@ -22,7 +23,8 @@ final class PolicyWalk {
   private record Unpacked(List<Condition> conditions, Action action) {}
 
   /** All but the packet that decides which rule applies. */
-  private record Visit(SwitchId at, int inPort, int setDscp, int hops, int stage, Groups src, Groups dst) {
+  private record Visit(
+      SwitchId at, int inPort, int setDscp, int hops, int stage, Groups src, Groups dst) {
     Visit(SwitchId at, int inPort, int setDscp, int hops) {
       this(at, inPort, setDscp, hops, 0, Groups.NONE, Groups.NONE);
     }
@@ -46,7 +48,11 @@ final class PolicyWalk {
   /** The packets that have each fate. */
   Map<Fate, Integer> fatesOf(Port entry, Header header, int packets) {
     var fates = new LinkedHashMap<Fate, Integer>();
-    lookUp(new Visit(entry.switchId(), entry.number(), Action.Output.KEEP_DSCP, 0), header, packets, fates);
+    lookUp(
+        new Visit(entry.switchId(), entry.number(), Action.Output.KEEP_DSCP, 0),
+        header,
+        packets,
+        fates);
     return fates;
   }
 
@@ -68,28 +74,42 @@ final class PolicyWalk {
     fates.merge(Fate.DROPPED, left, sets::or);
   }
 
-  private void take(Action action, Visit visit, Header header, int packets, Map<Fate, Integer> fates) {
+  private void take(
+      Action action, Visit visit, Header header, int packets, Map<Fate, Integer> fates) {
     Fabric.LinkEnd link =
-        action instanceof Action.Output to ? fabric.require(visit.at()).links().get(to.port()) : null;
+        action instanceof Action.Output to
+            ? fabric.require(visit.at()).links().get(to.port())
+            : null;
     Consumer<Visit> goOn = next -> lookUp(next, header, packets, fates);
     switch (action) {
       case Action.NextStage(int stage, Groups src, Groups dst) ->
           goOn.accept(
               new Visit(
-                  visit.at(), visit.inPort(), visit.setDscp(), visit.hops(), stage,
+                  visit.at(),
+                  visit.inPort(),
+                  visit.setDscp(),
+                  visit.hops(),
+                  stage,
                   src.isEmpty() ? visit.src() : src,
                   dst.isEmpty() ? visit.dst() : dst));
       case Action.Towards to ->
-          goOn.accept(new Visit(to.target(), CARRIED, visit.dscpAfter(to.setDscp()), visit.hops() + 1));
+          goOn.accept(
+              new Visit(to.target(), CARRIED, visit.dscpAfter(to.setDscp()), visit.hops() + 1));
       case Action.Output to when to.delivers() ->
           fates.merge(
-              new Fate.Delivered(new Port(visit.at(), to.port()), to.vlan(), visit.dscpAfter(to.setDscp())),
+              new Fate.Delivered(
+                  new Port(visit.at(), to.port()), to.vlan(), visit.dscpAfter(to.setDscp())),
               packets,
               sets::or);
       case Action.Output to when link != null ->
           goOn.accept(
-              new Visit(link.peer().switchId(), link.peer().number(), visit.dscpAfter(to.setDscp()), visit.hops() + 1));
-      case Action.Output _, Action.Drop _, Action.ToLabel _ -> fates.merge(Fate.DROPPED, packets, sets::or);
+              new Visit(
+                  link.peer().switchId(),
+                  link.peer().number(),
+                  visit.dscpAfter(to.setDscp()),
+                  visit.hops() + 1));
+      case Action.Output _, Action.Drop _, Action.ToLabel _ ->
+          fates.merge(Fate.DROPPED, packets, sets::or);
     }
   }
 
@@ -110,8 +130,10 @@ final class PolicyWalk {
           visit.setDscp() == Action.Output.KEEP_DSCP
               ? inRange(asked, HeaderField.DSCP, header)
               : allIf(asked.admits(visit.setDscp()));
-      case REPLY -> visit.hops() == 0 ? inRange(asked, HeaderField.REPLY, header) : allIf(asked.admits(0));
-      case RELATED -> visit.hops() == 0 ? inRange(asked, HeaderField.RELATED, header) : allIf(asked.admits(0));
+      case REPLY ->
+          visit.hops() == 0 ? inRange(asked, HeaderField.REPLY, header) : allIf(asked.admits(0));
+      case RELATED ->
+          visit.hops() == 0 ? inRange(asked, HeaderField.RELATED, header) : allIf(asked.admits(0));
     };
   }
 

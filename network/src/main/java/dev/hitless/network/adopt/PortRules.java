@@ -1,13 +1,16 @@
 package dev.hitless.network.adopt;
 
 import dev.hitless.policy.Action;
-import java.util.ArrayList;
 import dev.hitless.policy.Condition;
-import java.util.List;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Rule;
-/** Gives priorities to the rules for what enters at one port, of which the first to match decides. */
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Gives priorities to the rules for what enters at one port, of which the first to match decides.
+ */
 final class PortRules {
   /** Above the rules that deliver what other switches send. */
   private static final int DENY_THE_REST = 100;
@@ -16,7 +19,8 @@ final class PortRules {
     boolean overlaps(Clause other) {
       for (Condition mine : conditions) {
         for (Condition theirs : other.conditions) {
-          if (mine.field() == theirs.field() && (mine.last() < theirs.first() || theirs.last() < mine.first())) {
+          if (mine.field() == theirs.field()
+              && (mine.last() < theirs.first() || theirs.last() < mine.first())) {
             return false;
           }
         }
@@ -39,14 +43,18 @@ final class PortRules {
   /** A clause that drops what would be dropped anyway is left out. */
   List<Rule> rules(int port) {
     Condition entering = Condition.of(MatchField.IN_PORT, port);
-    var rules = new ArrayList<>(List.of(new Rule(DENY_THE_REST, Match.of(List.of(entering)), Action.DROP)));
+    var rules =
+        new ArrayList<>(List.of(new Rule(DENY_THE_REST, Match.of(List.of(entering)), Action.DROP)));
     var later = new ArrayList<Ranked>();
     for (Pair pair : pairs.reversed()) {
       int before = later.size();
       for (Clause clause : pair.clauses().reversed()) {
         int below = DENY_THE_REST;
         for (Ranked other : later) {
-          below = other.priority() > below && other.clause().overlaps(clause) ? other.priority() : below;
+          below =
+              other.priority() > below && other.clause().overlaps(clause)
+                  ? other.priority()
+                  : below;
         }
         if (below > DENY_THE_REST || !clause.action().equals(Action.DROP)) {
           later.add(new Ranked(clause, below + 1));

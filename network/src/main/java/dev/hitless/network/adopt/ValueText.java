@@ -1,17 +1,19 @@
 package dev.hitless.network.adopt;
 
-import java.util.ArrayList;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.Prefix;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import dev.hitless.policy.Prefix;
+
 /** Values as ovs-ofctl writes and reads them. Bad ones throw {@link InvalidPolicyException}. */
 final class ValueText {
   private static final Pattern FLAG = Pattern.compile("([-+|]?)([a-z]+|\\[?\\w+]?)");
   private static final List<String> TCP_FLAGS =
-      List.of("fin", "syn", "rst", "psh", "ack", "urg", "ece", "cwr", "ns", "[200]", "[400]", "[800]");
+      List.of(
+          "fin", "syn", "rst", "psh", "ack", "urg", "ece", "cwr", "ns", "[200]", "[400]", "[800]");
   private static final List<String> CT_FLAGS =
       List.of("new", "est", "rel", "rpl", "inv", "trk", "snat", "dnat");
 
@@ -90,7 +92,8 @@ final class ValueText {
       case ETH_SRC, ETH_DST ->
           Attachment.parseMac(text)
               .orElseThrow(
-                  () -> new InvalidPolicyException("\"%.40s\" is not a MAC address".formatted(text)));
+                  () ->
+                      new InvalidPolicyException("\"%.40s\" is not a MAC address".formatted(text)));
       default -> number(text, field.bits());
     };
   }

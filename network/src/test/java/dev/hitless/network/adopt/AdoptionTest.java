@@ -1,29 +1,33 @@
 package dev.hitless.network.adopt;
 
-import dev.hitless.policy.Change;
-import dev.hitless.network.compile.Compiler;
-import org.junit.jupiter.params.provider.CsvSource;
-import com.code_intelligence.jazzer.junit.FuzzTest;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
-import dev.hitless.policy.InvalidPolicyException;
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import dev.hitless.network.compile.Compiler;
 import dev.hitless.network.source.NetworkReader;
-import org.junit.jupiter.params.ParameterizedTest;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Rule;
-import java.util.stream.Stream;
 import dev.hitless.policy.SwitchId;
-import org.junit.jupiter.api.Test;
 import dev.hitless.policy.Validation;
 import dev.hitless.policy.Version;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.hitless.policy.Fabric;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class AdoptionTest {
   private static final SwitchId A = new SwitchId("a");
   private static final SwitchId B = new SwitchId("b");
   private static final Fabric FABRIC =
-      new Fabric.Builder().add(A, 9_000, false).add(B, 9_000, false)
+      new Fabric.Builder()
+          .add(A, 9_000, false)
+          .add(B, 9_000, false)
           .link(new Port(A, 49), new Port(B, 49), false)
           .link(new Port(A, 50), new Port(B, 50), false)
           .build();
@@ -86,13 +90,14 @@ class AdoptionTest {
   void aFlowThatNoRuleCanSayIsNamed(String flow, String why) {
     assertThat(importOf(ON_A + flow).findings())
         .filteredOn(each -> !each.flow().isEmpty())
-.allMatch(each -> each.place().equals("a:5") && each.flow().equals(flow))
+        .allMatch(each -> each.place().equals("a:5") && each.flow().equals(flow))
         .anySatisfy(each -> assertThat(each.message()).contains(why));
   }
 
   @Test
   void oddFlowsThatItsPacketsNeverMeetAreNoFindings() {
-    String others = "dl_vlan=11 actions=NORMAL\ntable=1,priority=1,tcp,tp_dst=5432 actions=learn(table=3)";
+    String others =
+        "dl_vlan=11 actions=NORMAL\ntable=1,priority=1,tcp,tp_dst=5432 actions=learn(table=3)";
 
     assertThat(importOf(ON_A + others)).isEqualTo(importOf(ON_A));
   }
@@ -105,13 +110,17 @@ class AdoptionTest {
 
     assertThat(importOf(spread + "output:50")).isEqualTo(importOf(ON_A));
     assertThat(importOf(spread + "mod_vlan_vid:11,output:50").findings())
-        .singleElement().asString().contains("dropped by the old flows, and delivered at b:1 untagged by the rules");
+        .singleElement()
+        .asString()
+        .contains("dropped by the old flows, and delivered at b:1 untagged by the rules");
   }
 
   @Test
   void theAddressOfARouterIsFound() {
     String routed =
-        ON_A.replace("5432 actions=", "5432,dl_dst=0e:00:00:00:00:01,nw_dst=10.0.0.2 actions=dec_ttl,mod_dl_dst:52:54:00:00:00:02,");
+        ON_A.replace(
+            "5432 actions=",
+            "5432,dl_dst=0e:00:00:00:00:01,nw_dst=10.0.0.2 actions=dec_ttl,mod_dl_dst:52:54:00:00:00:02,");
 
     assertThat(importOf(routed)).isEqualTo(importOf(ON_A));
   }
@@ -123,16 +132,20 @@ class AdoptionTest {
 
     assertThat(Comparison.of(old(ON_A), policy)).isEmpty();
     assertThat(Comparison.of(old(ON_A + hole), policy))
-        .singleElement().asString()
-        .startsWith("different: a:5: TCP from port 31337 to port 5432, sent by 10.0.0.1 at a:1 to 10.0.0.2, is dropped");
+        .singleElement()
+        .asString()
+        .startsWith(
+            "different: a:5: TCP from port 31337 to port 5432, sent by 10.0.0.1 at a:1 to 10.0.0.2, is dropped");
   }
 
   @Test
   void aFileThatTracksConnectionsDiffersFromFlowsThatDoNot() {
-    Policy tracked = compiled(ENDPOINTS + "rules: [allow: {from: web, to: db, protocol: tcp, ports: 5432}]");
+    Policy tracked =
+        compiled(ENDPOINTS + "rules: [allow: {from: web, to: db, protocol: tcp, ports: 5432}]");
 
     assertThat(Comparison.of(old(ON_A), tracked))
-        .anySatisfy(each -> assertThat(each.message()).contains("from port 5432", "dropped by the rules"));
+        .anySatisfy(
+            each -> assertThat(each.message()).contains("from port 5432", "dropped by the rules"));
   }
 
   @Test
@@ -164,7 +177,9 @@ class AdoptionTest {
           NXST_FLOW reply (xid=0x4): flags=[more]  | before its last part
           """)
   void aBadLineIsRefusedByItsNumber(String line, String why) {
-    assertThatThrownBy(() -> FlowDump.read("a.flows", ON_A + line)).hasMessageStartingWith("a.flows:5: ").hasMessageContaining(why);
+    assertThatThrownBy(() -> FlowDump.read("a.flows", ON_A + line))
+        .hasMessageStartingWith("a.flows:5: ")
+        .hasMessageContaining(why);
   }
 
   @FuzzTest
