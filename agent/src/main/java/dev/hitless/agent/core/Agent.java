@@ -36,6 +36,7 @@ public final class Agent {
   private final Streams streams = new Streams(outbox, suspicion, cache);
   private final ProgressCheck progress = new ProgressCheck(outbox, streams, cache);
   private final BridgeSafety bridge = new BridgeSafety(outbox, streams, suspicion);
+  private final FragmentBans fragmentBans = new FragmentBans(outbox, tables);
   private final Identification identification;
   private final CablingChecks proofs;
   private final DriftRepair upkeep;
@@ -141,6 +142,7 @@ public final class Agent {
       case Event.Checked(boolean switchWasHeard) -> {
         progress.check(switchWasHeard);
         proofs.onCheck();
+        upkeep.macs().onCheck();
       }
       case Event.Woke _ -> proofs.awaitSurvey();
       case Event.PassesFrames(long secret) -> proofs.enable(secret);
@@ -149,6 +151,7 @@ public final class Agent {
       case Event.FlowCacheRevised revised -> cache.onRevised(revised);
       case Event.FrameArrived(PortFrame frame) when tables.edgePorts().contains(frame.port()) ->
           DhcpServer.answer(tables, frame)
+              .or(() -> upkeep.macs().hear(frame))
               .ifPresent(answer -> upkeep.ports().send(frame.port(), answer));
       case Event.FrameArrived(PortFrame frame) -> proofs.onFrame(frame);
       case Event.CarrierChanged(int port, boolean hasCarrier) -> {
@@ -158,6 +161,7 @@ public final class Agent {
       case Event.BfdChanged(int port, boolean isDown) -> proofs.onBfd(port, isDown);
       case Event.InterfacesChanged _ -> upkeep.ports().onInterfacesChanged();
       case Event.BridgeJudged judged -> bridge.judge(judged.flaws());
+      case Event.FragmentsBanned banned -> fragmentBans.set(banned.zones());
       case Event.PortsShut _ -> portsShut = true;
       case Event.Demoted _ -> outbox.stopAsReplaced();
       case Event.Reply reply -> outbox.resume(reply);
@@ -202,7 +206,7 @@ public final class Agent {
       return;
     }
     proofs.speak();
-    if (upkeep.routes().takeStale()) {
+    if (upkeep.routes().takeStale() || upkeep.macs().takeStale()) {
       upkeep.rewriteFixtures();
       return;
     }
@@ -213,7 +217,7 @@ public final class Agent {
       upkeep.mendNext();
     } else if (streams.holdsReports()) {
       outbox.confirmMaster(streams::release);
-    } else {
+    } else if (!fragmentBans.takeTurn()) {
       work(fence);
     }
   }

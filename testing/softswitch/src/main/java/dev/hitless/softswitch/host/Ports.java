@@ -93,6 +93,7 @@ final class Ports {
       var dropped = new Frame(id, arrived.port(), verdict.frame(), journey);
       process.feeds.ended(dropped, verdict.drop(), verdict.lastTable());
     }
+    verdict.copiesForMaster().forEach(copy -> datapath.handToMaster(verdict.lastTable(), copy));
     for (Verdict.Departure departure : verdict.departures()) {
       if (departure.port() == FlowAction.Output.CONTROLLER) {
         datapath.handToMaster(
