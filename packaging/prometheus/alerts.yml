@@ -142,6 +142,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} has under 1 GiB left, or will be full within a day."
           runbook: docs/runbook.md#hitlessdisknearlyfull
+      - alert: HitlessBackupOld
+        expr: time() - max(max_over_time(hitless_backup_fetched_timestamp_seconds[1d])) > 86400
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "No backup has been fetched from any controller for over a day."
+          runbook: docs/runbook.md#hitlessbackupold
       - alert: HitlessVersionsPinned
         expr: max(hitless_pins) > 0
         for: 30m

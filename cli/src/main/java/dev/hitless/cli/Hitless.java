@@ -12,6 +12,7 @@ import dev.hitless.cli.admin.TokenCommand;
 import dev.hitless.cli.change.ApplyCommand;
 import dev.hitless.cli.change.CancelCommand;
 import dev.hitless.cli.change.ConfirmCommand;
+import dev.hitless.cli.change.DeleteCommand;
 import dev.hitless.cli.change.PlanCommand;
 import dev.hitless.cli.change.RollbackCommand;
 import dev.hitless.cli.fabric.FabricCommand;
@@ -23,7 +24,9 @@ import dev.hitless.cli.inspect.HistoryCommand;
 import dev.hitless.cli.inspect.QueueCommand;
 import dev.hitless.cli.inspect.StatusCommand;
 import dev.hitless.cli.inspect.WatchCommand;
+import dev.hitless.cli.output.Json;
 import dev.hitless.cli.packet.TraceCommand;
+import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.FailureHandler;
 import dev.hitless.cli.session.OperatorCommand;
@@ -35,6 +38,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -58,6 +62,9 @@ public final class Hitless {
   /** What the JVM makes of an argument's bytes that the locale has no character for. */
   private static final String UNDECODABLE = Character.toString(0xFFFD);
 
+  private static final Pattern ASKS_FOR_JSON =
+      Pattern.compile("\0(-o|--output)[\0=]?(?i:json)(\0|\\z)");
+
   /** In the order of the help. */
   static final List<Map.Entry<String, Class<?>>> COMMANDS =
       withTestRig(
@@ -66,6 +73,7 @@ public final class Hitless {
               entry("apply", ApplyCommand.class),
               entry("confirm", ConfirmCommand.class),
               entry("rollback", RollbackCommand.class),
+              entry("delete", DeleteCommand.class),
               entry("queue", QueueCommand.class),
               entry("cancel", CancelCommand.class),
               entry("get", GetCommand.class),
@@ -160,6 +168,14 @@ public final class Hitless {
       return Exit.USAGE.code();
     }
     err.println("error: " + mistake.getMessage());
+    // Parsing stops at the mistake, which may come before the format.
+    if (ASKS_FOR_JSON.matcher(String.join("\0", args)).find()) {
+      command
+          .getOut()
+          .println(
+              Json.pretty(
+                  new CommandFailure(Exit.USAGE, String.valueOf(mistake.getMessage())).problem()));
+    }
     if (!UnmatchedArgumentException.printSuggestions(mistake, err)
         && !command.getSubcommands().isEmpty()) {
       command.usage(err);

@@ -286,7 +286,7 @@ class OperatorIT {
     assertThat(lab.run(add + "more").exitedWith(3)).contains("in the fabric already");
     assertThat(lab.run("fabric get").succeeded()).containsPattern("spare-1 +20");
     assertThat(
-            lab.json("fabric apply -f " + ExampleLab.EXAMPLES.resolve("fabric.json"))
+            lab.json("fabric apply --yes -f " + ExampleLab.EXAMPLES.resolve("fabric.json"))
                 .get("switchCount")
                 .asInt())
         .isEqualTo(8);

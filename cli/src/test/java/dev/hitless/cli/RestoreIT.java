@@ -84,12 +84,14 @@ class RestoreIT {
     route(MOVED, 1);
     route(SAME, 1);
     Path backup = backUp();
+    Path fetched = scratch.resolve("fetched.zip");
+    lab.run("backup --to " + fetched).succeeded();
     route(MOVED, 2);
     int lostNumber = route(LOST, 1).getTenantNumber();
 
     var done = new AtomicBoolean();
     var journeys = CompletableFuture.supplyAsync(() -> probeUntil(done));
-    restoreFrom(backup, "-");
+    restoreFrom(fetched, "-");
     assertThat(lab.run("restore --confirm").succeeded())
         .contains("Tokens and certificates", "resumed")
         .containsPattern("Agents outside the fabric +spine-3");

@@ -73,6 +73,9 @@ public enum Feature {
   /** Controllers compile network files. */
   COMPILED_NETWORKS(FormatLevel.THIRD_RELEASE),
 
+  /** A commit can delete its tenant. */
+  DELETED_TENANTS(FormatLevel.THIRD_RELEASE),
+
   /** A large write travels to its agent in pieces. */
   ORDER_PIECES(FormatLevel.SECOND_RELEASE),
 

@@ -102,6 +102,7 @@ public final class Fingerprints {
       terms.setNetwork(COMMENT_LINE.matcher(request.getNetwork()).replaceAll("").stripTrailing());
     }
     terms.setOverwrite(request.getOverwrite()).setRecompile(request.getRecompile());
+    terms.setDeleteTenant(request.getDeleteTenant());
     if (!request.getBaseTag().isEmpty()) {
       terms.setBaseTag(request.getBaseTag());
     }

@@ -1,26 +1,133 @@
 package dev.hitless.cli.admin;
 
+import dev.hitless.cli.output.ProgressLine;
 import dev.hitless.cli.session.AdminCommand;
+import dev.hitless.cli.session.CommandFailure;
+import dev.hitless.client.HitlessClient;
+import dev.hitless.ledger.raft.BackupFile;
 import dev.hitless.wire.api.BackUpRequest;
 import dev.hitless.wire.api.Backup;
 import dev.hitless.wire.api.OperatorGrpc;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "backup",
     description = {
       "Copy the ledger while commits go on.",
-      "The copy is on the disk of the controller that answers. Move it somewhere safe."
+      "Without --to, the copy stays on the disk of the controller that answers."
     },
-    footer = "  hitless backup --controller https://c2.example.net:7100")
+    footer = {
+      "  hitless backup --to ledger.zip",
+      "  hitless backup --to /var/backups/hitless --keep 48",
+      "  hitless backup --verify ledger.zip"
+    })
 public final class BackupCommand extends AdminCommand implements Runnable {
   private static final Duration PATIENCE = Duration.ofMinutes(10);
+  private static final Pattern IN_FOLDER = Pattern.compile("hitless-\\d{8}T\\d{6}\\.\\d{3}Z\\.zip");
+
+  @Option(
+      names = "--to",
+      paramLabel = "PATH",
+      description = "Fetch it into this new file, or into this folder, and verify it.")
+  private @Nullable Path target;
+
+  @Option(
+      names = "--keep",
+      paramLabel = "N",
+      description = "Then delete all but the newest N backups in that folder.")
+  private @Nullable Integer keep;
+
+  @Option(
+      names = "--verify",
+      paramLabel = "FILE",
+      description = "Only check that this backup would restore. It needs no cluster.")
+  private @Nullable Path verified;
 
   @Override
   public void run() {
-    Backup backup =
-        change(OperatorGrpc.getBackUpMethod(), BackUpRequest.getDefaultInstance(), PATIENCE);
-    print(backup, () -> "Backed up to " + backup.getDirectory() + " on " + backup.getController());
+    if (keep != null && (keep < 1 || target == null || !Files.isDirectory(target))) {
+      throw CommandFailure.notSent(
+          "--keep takes 1 or more, and needs --to with a folder that exists");
+    } else if (target != null && (verified != null || hasRequestId())) {
+      throw CommandFailure.notSent(
+          "--to goes with neither --verify nor --request-id. It is safe to repeat");
+    }
+    try {
+      if (verified != null) {
+        verify(verified);
+      } else if (target != null) {
+        fetch(target);
+      } else {
+        Backup backup =
+            change(OperatorGrpc.getBackUpMethod(), BackUpRequest.getDefaultInstance(), PATIENCE);
+        print(
+            backup,
+            () -> "Backed up to " + backup.getDirectory() + " on " + backup.getController());
+      }
+    } catch (IOException e) {
+      throw CommandFailure.notSent(
+          e instanceof FileSystemException ? e.toString() : String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void verify(Path file) throws IOException {
+    if (!Files.isRegularFile(file)) {
+      throw CommandFailure.notSent("there is no file " + file);
+    }
+    BackupFile.verify(file, Path.of(System.getenv().getOrDefault("TMPDIR", "/var/tmp")));
+    print(Backup.newBuilder().setFile(file.toString()), () -> file + " is whole.");
+  }
+
+  private void fetch(Path to) throws IOException {
+    boolean isFolder = Files.isDirectory(to);
+    Path folder = isFolder ? to : to.toAbsolutePath().resolveSibling("");
+    if (!isFolder && Files.exists(to)) {
+      throw CommandFailure.notSent(to + " exists. Give a new name, or a folder");
+    } else if (!Files.isWritable(folder)) {
+      throw CommandFailure.notSent(folder + " is no folder that you can write to");
+    }
+    try (HitlessClient controller = session().connectToOne()) {
+      var request = BackUpRequest.newBuilder().setForFetching(true).build();
+      Backup backup = controller.call(OperatorGrpc.getBackUpMethod(), request, PATIENCE).join();
+      String name = String.valueOf(Path.of(backup.getDirectory()).getFileName());
+      Path file =
+          isFolder
+              ? to.resolve("hitless-" + name.substring(0, name.indexOf('Z') + 1) + ".zip")
+              : to;
+      new BackupFetch(controller, name, new ProgressLine(err())).saveAs(file);
+      if (keep != null) {
+        deleteOlder(folder, file, keep);
+      }
+      print(
+          backup.toBuilder().clearDirectory().setFile(file.toString()),
+          () -> "Backed up from %s to %s, and verified.".formatted(backup.getController(), file));
+    }
+  }
+
+  /** The new one stays even if its controller's clock is behind. */
+  private static void deleteOlder(Path folder, Path newest, int kept) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      for (Path old :
+          files
+              .filter(
+                  each ->
+                      IN_FOLDER.matcher(String.valueOf(each.getFileName())).matches()
+                          && !each.equals(newest))
+              .sorted(Comparator.reverseOrder())
+              .skip(kept - 1L)
+              .toList()) {
+        Files.delete(old);
+      }
+    }
   }
 }

@@ -1,24 +1,28 @@
 package dev.hitless.cli.change;
 
+import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.session.ClusterSession;
-import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.network.apply.CopyMark;
 import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.CommitStatus;
+import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 @Command(
     name = "apply",
     description = {
-      "Commit a network, a change or a saved plan.",
-      "It takes effect on all switches or on none. Exits with 0 if committed, 3 if refused and 4 if"
-          + " the outcome is unknown."
+      "Commit networks, changes or saved plans. A network that is in force already makes no version.",
+      "Each takes effect on all switches or on none. Exits with 0 if committed, 3 if refused, 4 if"
+          + " an outcome is unknown and 6 if only some of several were committed."
     },
     footer = {
       "  hitless apply -f shop.yaml -m 'open port 443'",
       "  hitless apply -f shop.yaml --confirm-within 10m",
+      "  hitless apply -f tenants/",
       "  hitless apply -f change.json --request-id deploy-17 -o json"
     })
 public final class ApplyCommand extends OperatorCommand implements Runnable {
@@ -27,11 +31,37 @@ public final class ApplyCommand extends OperatorCommand implements Runnable {
 
   @Override
   public void run() {
-    CommitRequest.Builder request = file.read(this, this::asSentBefore);
-    if (request.getValidateOnly()) {
-      throw CommandFailure.notSent("the file says validateOnly. Use hitless plan for that");
+    List<ChangeFile.Item> items = file.read(this, this::asSentBefore);
+    if (file.isSingle(items)) {
+      applyOne(items.getFirst().request().get());
+    } else {
+      applyAll(items);
     }
-    Submission.commit(this, options, request, _ -> Optional.empty());
+  }
+
+  /** Whoever gives a request id or a confirm window will ask for that commit, so it is made. */
+  private void applyOne(CommitRequest.Builder request) {
+    CommitRequest.Builder whole = options.complete(request.clone()).toBuilder();
+    boolean isNamed = options.givenRequestId().isPresent() || !request.getRequestId().isEmpty();
+    Optional<CommitStatus> unchanged =
+        !isNamed && whole.getConfirmWithinMs() == 0
+            ? Drift.unchangedFile(session(), whole)
+            : Optional.empty();
+    unchanged.ifPresentOrElse(
+        status -> {
+          ChangeFile.warn(this, status.getWarningsList());
+          print(status, () -> Phrases.standing(status) + " It is unchanged.");
+        },
+        () -> Submission.commit(this, options, request, _ -> Optional.empty()));
+  }
+
+  private void applyAll(List<ChangeFile.Item> items) {
+    String requestId = options.givenRequestId().orElseGet(() -> UUID.randomUUID().toString());
+    String advice =
+        "Each tenant changes everywhere or nowhere. To settle them, run the same command with --request-id "
+            + requestId;
+    var batch = new Batch(this, items);
+    advisingIfInterrupted(advice, () -> batch.apply(options, requestId)).print(this, advice);
   }
 
   /** The same network compiles to other rules once the fabric has changed, or its tenant. */

@@ -1,34 +1,36 @@
 package dev.hitless.cli.change;
 
+import com.google.common.base.Suppliers;
 import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.cli.session.TextFiles;
-import dev.hitless.network.apply.FileCommit;
-import dev.hitless.network.apply.OverwriteException;
-import dev.hitless.network.apply.StoredFile;
-import dev.hitless.network.apply.TenantState;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.source.NetworkReader;
-import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.PolicyReader;
-import dev.hitless.protocol.PolicyWriter;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.TenantPolicy;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
-/** The file that plan and apply take. */
+/** The files that plan and apply take. */
 public final class ChangeFile {
+  private static final int MISTAKES_SHOWN = 20;
   private static final Pattern ESCAPED_LINE_BREAK = Pattern.compile("\\\\u00(0d|85)");
   private static final Pattern QUOTED = Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"");
   private static final Pattern ENDPOINTS_KEY = Pattern.compile("endpoints\\s*:");
@@ -36,15 +38,24 @@ public final class ChangeFile {
   @Option(
       names = {"-f", "--file"},
       required = true,
-      paramLabel = "FILE",
-      description = "A network in YAML, or a change or saved plan in JSON; - for standard input.")
-  private Path file;
+      paramLabel = "PATH",
+      description =
+          "Networks in YAML, a change or saved plan in JSON, or a folder of those; - for standard input. It can be repeated.")
+  private List<Path> paths;
 
   @Option(
       names = "--overwrite",
       description =
           "Make a network the whole policy, though that lifts blocks or undoes other changes.")
   private boolean overwrite;
+
+  /** Only a whole file can be one. */
+  private static boolean isChange(Document document) {
+    String name = document.file().toString().toLowerCase(Locale.ROOT);
+    boolean isMeantAsChange = name.endsWith(".json") && !document.text().contains("endpoints");
+    return document.linesBefore() == 0
+        && (isMeantAsChange || (!name.matches(".*\\.ya?ml") && isChange(document.text())));
+  }
 
   /** A network can be written in braces too, but no change has endpoints. */
   private static boolean isChange(String text) {
@@ -59,8 +70,14 @@ public final class ChangeFile {
 
   /** Whether applying this text could do more than compile a network for that tenant. */
   public static boolean reachesBeyond(String tenant, String text) {
+    return isChange(text)
+        || new Document(Path.of("-"), 0, text)
+            .split().stream().anyMatch(each -> isForAnother(tenant, each.text()));
+  }
+
+  private static boolean isForAnother(String tenant, String text) {
     try {
-      return isChange(text) || !NetworkReader.tenantOf(tenant, text).value().equals(tenant);
+      return !NetworkReader.tenantOf(tenant, text).value().equals(tenant);
     } catch (NetworkException _) {
       return false;
     }
@@ -71,72 +88,100 @@ public final class ChangeFile {
     Optional<CommitRequest.Builder> of(String tenant, String text);
   }
 
-  /** Mistakes that show without the fabric are reported without a cluster. */
-  CommitRequest.Builder read(OperatorCommand command, Repeat repeat) {
-    String text = TextFiles.read(file);
-    boolean isMeantAsChange = file.toString().endsWith(".json") && !text.contains("endpoints");
-    if (isMeantAsChange || (!file.toString().matches(".*\\.ya?ml") && isChange(text))) {
-      CommitRequest.Builder change = TextFiles.parseJson(file, text, CommitRequest.newBuilder());
-      if (change.getTenant().isEmpty()) {
-        throw CommandFailure.notSent(file + " names no tenant. Add \"tenant\": \"NAME\"");
+  /** What one document asks of its tenant. Making the request may take calls to the cluster. */
+  record Item(Document document, String tenant, Supplier<CommitRequest.Builder> request) {}
+
+  /** A folder counts as several even if it holds one, so that a script gets one form of answer. */
+  boolean isSingle(List<Item> items) {
+    return items.size() == 1 && !Files.isDirectory(paths.getFirst());
+  }
+
+  /** Mistakes that show without the fabric are reported without a cluster, and together. */
+  List<Item> read(OperatorCommand command, Repeat repeat) {
+    Supplier<Optional<LocalCompiler>> compiler =
+        Suppliers.memoize(
+            () ->
+                command.session().has(Feature.COMPILED_NETWORKS)
+                    ? Optional.empty()
+                    : Optional.of(
+                        new LocalCompiler(command, command.session().fabric(), overwrite)));
+    var items = new LinkedHashMap<String, Item>();
+    var mistakes = new ArrayList<String>();
+    for (Document each : documents()) {
+      try {
+        Item item = isChange(each) ? change(each) : network(each, compiler, repeat);
+        Item first = items.putIfAbsent(item.tenant(), item);
+        if (first != null) {
+          throw CommandFailure.notSent(
+              "%s and %s are both for tenant %s. Keep one"
+                  .formatted(first.document(), each, item.tenant()));
+        }
+      } catch (CommandFailure mistake) {
+        mistakes.add(String.valueOf(mistake.getMessage()));
+      } catch (NetworkException mistake) {
+        mistakes.add(each.locate("error: " + mistake.getMessage()));
       }
-      return change;
     }
+    if (!mistakes.isEmpty()) {
+      throw new CommandFailure(Exit.NOT_SENT, firstOf(mistakes));
+    }
+    return List.copyOf(items.values());
+  }
+
+  private static String firstOf(List<String> mistakes) {
+    return mistakes.size() <= MISTAKES_SHOWN
+        ? String.join("\n", mistakes)
+        : "%s\nand %d more"
+            .formatted(
+                firstOf(mistakes.subList(0, MISTAKES_SHOWN)), mistakes.size() - MISTAKES_SHOWN);
+  }
+
+  private List<Document> documents() {
+    return paths.stream()
+        .flatMap(path -> Document.filesAt(path).stream())
+        .map(file -> new Document(file, 0, TextFiles.read(file)))
+        .flatMap(whole -> isChange(whole) ? Stream.of(whole) : whole.split().stream())
+        .toList();
+  }
+
+  private static Item change(Document document) {
+    CommitRequest.Builder change =
+        TextFiles.parseJson(document.file(), document.text(), CommitRequest.newBuilder());
+    if (change.getTenant().isEmpty()) {
+      throw CommandFailure.notSent(document + " names no tenant. Add \"tenant\": \"NAME\"");
+    }
+    return new Item(document, change.getTenant(), change::clone);
+  }
+
+  private Item network(
+      Document document, Supplier<Optional<LocalCompiler>> compiler, Repeat repeat) {
+    String text = document.text();
     if (ESCAPED_LINE_BREAK.matcher(text).find()) {
       throw CommandFailure.notSent(
-          file
+          document
               + " has an odd line break that was printed as an escape, which can hide a rule in a comment. Put a line break in the place of each \\u000d and \\u0085");
     }
-    Network network = NetworkReader.read(file.toString(), text);
-    if (command.session().has(Feature.COMPILED_NETWORKS)) {
-      return CommitRequest.newBuilder()
-          .setTenant(network.tenant().value())
-          .setNetwork(text)
-          .setNetworkName(file.toString())
-          .setOverwrite(overwrite);
-    }
-    return repeat
-        .of(network.tenant().value(), text)
-        .orElseGet(() -> compile(command, text, network.belowLevel6()));
-  }
-
-  /** Until the level is raised, a controller may be of the release that can't. */
-  private CommitRequest.Builder compile(OperatorCommand command, String text, Network network) {
-    Fabric fabric = command.session().fabric();
-    TenantState tenant = stateOf(command.session(), network.tenant().value());
-    FileCommit commit;
-    try {
-      commit =
-          overwrite
-              ? FileCommit.overwriting(text, network, fabric, tenant)
-              : FileCommit.of(text, network, fabric, tenant);
-    } catch (OverwriteException e) {
-      throw new CommandFailure(
-          Exit.REFUSED,
-          "refused: " + e.getMessage() + "\nTo apply the file all the same, add --overwrite");
-    }
-    warn(command, commit.warnings());
-    return CommitRequest.newBuilder()
-        .setTenant(network.tenant().value())
-        .setPut(PolicyWriter.difference(commit.policy()).getPut())
-        .setReplace(true)
-        .setBaseVersion(commit.base().value())
-        .setSource(commit.source());
-  }
-
-  private static TenantState stateOf(ClusterSession session, String tenant) {
-    return ClusterSession.ifFound(() -> session.policy(tenant, null, true))
-        .map(
-            latest -> {
-              StoredFile file = VersionHistory.fileOf(session, latest);
-              Policy policy = policyOf(latest);
-              Policy compiled =
-                  file.version() == latest.getVersion()
-                      ? policy
-                      : policyOf(session.policy(tenant, file.version(), true));
-              return new TenantState(policy, file.text(), compiled, latest.hasConfirmBy());
-            })
-        .orElse(TenantState.NEW);
+    Network network = NetworkReader.read(document.file().toString(), text);
+    String tenant = network.tenant().value();
+    CommitRequest asText =
+        CommitRequest.newBuilder()
+            .setTenant(tenant)
+            .setNetwork(text)
+            .setNetworkName(document.file().toString())
+            .setOverwrite(overwrite)
+            .build();
+    return new Item(
+        document,
+        tenant,
+        () ->
+            compiler
+                .get()
+                .map(
+                    local ->
+                        repeat
+                            .of(tenant, text)
+                            .orElseGet(() -> local.compile(text, network.belowLevel6())))
+                .orElseGet(asText::toBuilder));
   }
 
   static Policy policyOf(TenantPolicy stored) {

@@ -1,5 +1,6 @@
 package dev.hitless.cli.change;
 
+import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Milliseconds;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitState;
@@ -68,6 +69,9 @@ final class CommitOptions {
   }
 
   CommitRequest complete(CommitRequest.Builder request) {
+    if (request.getValidateOnly()) {
+      throw CommandFailure.notSent("the file says validateOnly. Use hitless plan for that");
+    }
     Optional.ofNullable(comment).ifPresent(request::setComment);
     Optional.ofNullable(confirmWithinMs).ifPresent(request::setConfirmWithinMs);
     Optional.ofNullable(wait).ifPresent(chosen -> request.setWait(chosen.state));

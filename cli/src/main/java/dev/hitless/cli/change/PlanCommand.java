@@ -4,16 +4,21 @@ import dev.hitless.cli.output.DifferenceText;
 import dev.hitless.cli.output.Json;
 import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.output.Table;
+import dev.hitless.cli.session.CommandFailure;
+import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.cli.session.TextFiles;
 import dev.hitless.protocol.Feature;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitStatus;
 import dev.hitless.wire.api.Difference;
+import dev.hitless.wire.api.Items;
 import dev.hitless.wire.api.LinkList;
 import dev.hitless.wire.api.ListLinksRequest;
 import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.Plan;
 import dev.hitless.wire.api.TableUse;
+import dev.hitless.wire.api.TenantResult;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
@@ -26,13 +31,15 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "plan",
-    description = "Show what applying a file would change, and change nothing.",
+    description = "Show what applying files would change, and change nothing.",
     footer = {
       "  hitless plan -f shop.yaml",
+      "  hitless plan -f tenants/ --exit-code",
       "  hitless plan -f shop.yaml --save shop.plan && hitless apply -f shop.plan"
     })
 public final class PlanCommand extends OperatorCommand implements Runnable {
   private static final int FULLEST_SHOWN = 5;
+  private static final int MOST_LISTED = 1_000;
 
   @Mixin private ChangeFile file;
 
@@ -42,11 +49,33 @@ public final class PlanCommand extends OperatorCommand implements Runnable {
       description = "Save the plan for apply, which refuses it if the tenant has changed since.")
   private @Nullable Path saved;
 
+  @Option(names = "--exit-code", description = "Exit with 8 if a tenant differs from its file.")
+  private boolean exitCode;
+
+  @Option(names = "--all", description = "List the rules even if over 1,000 change.")
+  private boolean all;
+
   @Override
   public void run() {
-    CommitRequest.Builder request = file.read(this, (_, _) -> Optional.empty());
-    CommitStatus checked =
-        session().call(OperatorGrpc.getCommitMethod(), request.setValidateOnly(true).build());
+    List<ChangeFile.Item> items = file.read(this, (_, _) -> Optional.empty());
+    boolean differs =
+        file.isSingle(items) ? planOne(items.getFirst().request().get()) : planAll(items);
+    if (exitCode && differs) {
+      throw new CommandFailure(Exit.DIFFERS, "Applying this would make a change.");
+    }
+  }
+
+  private boolean planAll(List<ChangeFile.Item> items) {
+    if (saved != null) {
+      throw CommandFailure.notSent("--save takes the plan of one tenant. Give its file alone");
+    }
+    BatchReport report = new Batch(this, items).plan();
+    report.print(this, "Try again");
+    return report.count(TenantResult.Result.DIFFERS) > 0;
+  }
+
+  private boolean planOne(CommitRequest.Builder request) {
+    CommitStatus checked = Drift.dryRun(session(), request);
     ChangeFile.warn(this, checked.getWarningsList());
     print(checked, () -> describe(checked));
     if (session().has(Feature.LINKS_START_CLOSED)) {
@@ -59,13 +88,15 @@ public final class PlanCommand extends OperatorCommand implements Runnable {
           .forEach(err()::println);
     }
     if (saved != null) {
-      CommitRequest.Builder plan = exactly(request, checked).setBaseVersion(checked.getVersion());
+      CommitRequest.Builder plan =
+          exactly(request.clone(), checked).setBaseVersion(checked.getVersion());
       if (checked.hasVersionTag()) {
         plan.setBaseTag(checked.getVersionTag());
       }
       TextFiles.write(saved, Json.pretty(plan));
       err().println("To make exactly this change: hitless apply -f " + saved);
     }
+    return exitCode && Drift.ifNone(session(), request, checked).isEmpty();
   }
 
   /** A network would be compiled again, over a fabric that may have changed. */
@@ -84,15 +115,28 @@ public final class PlanCommand extends OperatorCommand implements Runnable {
         : request.clearValidateOnly();
   }
 
-  private static String describe(CommitStatus checked) {
+  private String describe(CommitStatus checked) {
     String against =
         checked.getVersion() == 0 ? "a new tenant" : "against version " + checked.getVersion();
     return "Plan for %s, %s:%n%n%s%s"
         .formatted(
             checked.getTenant(),
             against,
-            DifferenceText.of(checked.getPlan().getDifference()),
+            rules(checked.getPlan()),
             peaks(checked.getPlan().getSwitchesList()));
+  }
+
+  private String rules(Plan plan) {
+    int put = size(plan.getDifference().getPut());
+    int deleted = size(plan.getDifference().getDelete());
+    return all || put + deleted <= MOST_LISTED
+        ? DifferenceText.of(plan.getDifference())
+        : "%,d to put and %,d to delete, on %s. To list them, add --all.%n"
+            .formatted(put, deleted, Phrases.count(plan.getSwitchesCount(), "switch"));
+  }
+
+  private static int size(Items items) {
+    return items.getAttachmentsCount() + items.getRulesCount();
   }
 
   private static String peaks(List<TableUse> touched) {

@@ -2,11 +2,10 @@ package dev.hitless.cli.change;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.hitless.cli.output.Json;
 import dev.hitless.cli.output.Phrases;
+import dev.hitless.cli.output.ProgressLine;
 import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.CommandFailure;
-import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.client.CallFailure;
 import dev.hitless.client.HitlessClient;
@@ -27,22 +26,20 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Help.Ansi;
 
 /** Sends one commit, shows how far it has got while it takes, and reports the outcome. */
 final class Submission {
   private static final int PROGRESS_PERIOD_MS = 250;
   private static final Duration READ_PATIENCE = Duration.ofSeconds(3);
-  private static final String ERASE_LINE = "\r\033[K";
 
   private final OperatorCommand command;
   private final CommitRequest request;
-  private final boolean terminal = Ansi.AUTO.enabled();
-  private String shown = "";
+  private final ProgressLine progressLine;
 
   private Submission(OperatorCommand command, CommitRequest request) {
     this.command = command;
     this.request = request;
+    progressLine = new ProgressLine(command.err());
   }
 
   /** What the same command would have sent when it made that version, if it can have made it. */
@@ -63,15 +60,16 @@ final class Submission {
     CommitRequest request = options.complete(wanted);
     var submission = new Submission(command, request);
     HitlessClient client = command.session().client();
-    var onInterrupt = new Thread(() -> command.err().println("\n" + submission.howToFindOut()));
-    Runtime.getRuntime().addShutdownHook(onInterrupt);
-    Outcome outcome = submission.await(client);
-    if (outcome instanceof Outcome.Refused(Problem problem)
-        && problem.getReason() == Problem.Reason.REQUEST_ID_REUSED) {
-      outcome = submission.joinFirst(client, options, earlier).orElse(outcome);
-    }
-    Runtime.getRuntime().removeShutdownHook(onInterrupt);
-    submission.report(outcome);
+    submission.report(
+        command.advisingIfInterrupted(
+            submission.howToFindOut(),
+            () -> {
+              Outcome outcome = submission.await(client);
+              return outcome instanceof Outcome.Refused(Problem problem)
+                      && problem.getReason() == Problem.Reason.REQUEST_ID_REUSED
+                  ? submission.joinFirst(client, options, earlier).orElse(outcome)
+                  : outcome;
+            }));
   }
 
   /** Waits for a commit that is under way. Empty if the id is unused, or was refused. */
@@ -111,10 +109,10 @@ final class Submission {
       CompletableFuture<String> progress =
           client.progress(request.getTenant(), request.getRequestId()).handle(Submission::describe);
       if (CompletableFuture.anyOf(outcome, progress).join() instanceof String line) {
-        show(line);
+        progressLine.show(line);
       }
     }
-    show("");
+    progressLine.show("");
     return outcome.join();
   }
 
@@ -133,18 +131,6 @@ final class Submission {
         : "in force, collecting the older rules";
   }
 
-  private void show(String line) {
-    if (line.equals(shown)) {
-      return;
-    }
-    shown = line;
-    if (terminal) {
-      command.err().append(ERASE_LINE).append(line).flush();
-    } else if (!line.isEmpty()) {
-      command.err().println(line);
-    }
-  }
-
   private void report(Outcome outcome) {
     switch (outcome) {
       case Outcome.Committed(CommitStatus status) -> {
@@ -156,14 +142,11 @@ final class Submission {
         }
       }
       case Outcome.Refused(Problem problem) -> {
-        printForScripts(problem);
         showTime(problem.getTimeSpent());
         throw CommandFailure.of(problem);
       }
       case Outcome.Unknown(Problem problem) -> {
-        printForScripts(problem);
-        throw new CommandFailure(
-            Exit.UNKNOWN, "unknown: " + problem.getMessage() + "\n" + howToFindOut());
+        throw CommandFailure.of(problem).followedBy(howToFindOut());
       }
     }
   }
@@ -199,12 +182,6 @@ final class Submission {
             .err()
             .printf("%,8d ms  %s%n", each.getMs(), Phases.describe(each.getPhase(), spent));
       }
-    }
-  }
-
-  private void printForScripts(Problem problem) {
-    if (command.wantsJson()) {
-      command.out().println(Json.pretty(problem));
     }
   }
 

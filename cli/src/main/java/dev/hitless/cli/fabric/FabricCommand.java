@@ -1,5 +1,6 @@
 package dev.hitless.cli.fabric;
 
+import com.google.protobuf.ListValue;
 import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.session.AdminCommand;
@@ -8,15 +9,19 @@ import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.Milliseconds;
 import dev.hitless.cli.session.TextFiles;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.protocol.Feature;
 import dev.hitless.wire.api.EditFabricRequest;
 import dev.hitless.wire.api.FabricDescription;
 import dev.hitless.wire.api.FabricRevision;
+import dev.hitless.wire.api.FabricSpec;
 import dev.hitless.wire.api.GetDrainRequest;
 import dev.hitless.wire.api.LinkSpec;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.PortSpec;
+import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.PutFabricRequest;
 import dev.hitless.wire.api.SwitchSpec;
 import java.nio.file.Path;
@@ -25,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -36,6 +42,7 @@ import picocli.CommandLine.Parameters;
     },
     footer = {
       "  hitless fabric get -o json > fabric.json",
+      "  hitless fabric plan -f fabric.json",
       "  hitless fabric apply -f fabric.json",
       "  hitless fabric add spine-3 leaf-1:51=spine-3:1 --capacity 20000",
       "  hitless fabric drain spine-1 leaf-2:50",
@@ -45,6 +52,19 @@ import picocli.CommandLine.Parameters;
     })
 public final class FabricCommand extends AdminCommand {
   private static final String ITEM = "SWITCH[:PORT]";
+
+  static final class FabricFile {
+    @Option(
+        names = {"-f", "--file"},
+        required = true,
+        paramLabel = "FILE",
+        description = "The fabric, in JSON.")
+    private Path path;
+
+    PutFabricRequest read() {
+      return TextFiles.parseJson(path, TextFiles.read(path), PutFabricRequest.newBuilder()).build();
+    }
+  }
 
   @Command(description = "Show the fabric. With -o json it is a file that apply takes.")
   void get() {
@@ -73,16 +93,50 @@ public final class FabricCommand extends AdminCommand {
                                 Phrases.draining(each.getDraining())))));
   }
 
-  @Command(description = "Replace the whole fabric. Removing what a policy uses is refused.")
+  @Command(description = "Show what applying a fabric would add, change and remove.")
+  void plan(@Mixin FabricFile file) {
+    List<String> lines = planFor(file.read()).lines();
+    var json = ListValue.newBuilder();
+    lines.forEach(line -> json.addValuesBuilder().setStringValue(line));
+    print(json, () -> lines.isEmpty() ? "No differences." : String.join("\n", lines));
+  }
+
+  @Command(
+      description = {
+        "Replace the whole fabric. Removing what a policy uses is refused.",
+        "If that removes anything or ends a drain, it shows the plan first."
+      })
   void apply(
-      @Option(
-              names = {"-f", "--file"},
-              required = true,
-              paramLabel = "FILE",
-              description = "The fabric, in JSON.")
-          Path file) {
-    var fabric = TextFiles.parseJson(file, TextFiles.read(file), PutFabricRequest.newBuilder());
-    report(change(OperatorGrpc.getPutFabricMethod(), fabric.build()));
+      @Mixin FabricFile file,
+      @Option(names = "--yes", description = "Go on, whatever the plan removes.") boolean yes) {
+    PutFabricRequest fabric = file.read();
+    FabricPlan plan = planFor(fabric);
+    if (plan.undoesSomething()) {
+      plan.lines().forEach(err()::println);
+      // A file with a revision is refused unless it is an edit of the present fabric.
+      if (!yes && !fabric.hasRevision()) {
+        throw new CommandFailure(
+            Exit.REFUSED,
+            "refused: this would remove switches or links, or end a drain. If that is meant, add --yes");
+      }
+    }
+    report(change(OperatorGrpc.getPutFabricMethod(), fabric));
+  }
+
+  private FabricPlan planFor(PutFabricRequest file) {
+    Fabric present = session().fabric();
+    try {
+      return FabricPlan.between(
+          present,
+          FabricSpecs.read(
+              FabricSpec.newBuilder()
+                  .addAllSwitches(file.getSwitchesList())
+                  .addAllLinks(file.getLinksList())
+                  .build()));
+    } catch (InvalidPolicyException e) {
+      throw CommandFailure.of(
+          Problem.newBuilder().setReason(Problem.Reason.INVALID).setMessage(e.reason()).build());
+    }
   }
 
   @Command(description = "Add switches and links.")
@@ -245,7 +299,7 @@ public final class FabricCommand extends AdminCommand {
                     Phrases.count(fabric.getLinkCount(), "link")));
   }
 
-  private static String name(PortSpec port) {
+  static String name(PortSpec port) {
     return port.getSwitch() + ":" + port.getPort();
   }
 }

@@ -120,6 +120,9 @@ public final class GetCommand extends OperatorCommand implements Runnable {
   }
 
   private static String describe(TenantPolicy policy) {
+    if (policy.getDeleted()) {
+      return "%s is deleted. To bring it back: hitless rollback %<s".formatted(policy.getTenant());
+    }
     List<RuleSpec> rules =
         policy.getRulesList().stream()
             .sorted(

@@ -53,7 +53,7 @@ public final class StatusCommand extends OperatorCommand implements Runnable {
   private String describe(TenantPolicy policy) {
     var table =
         new Table()
-            .row("Tenant", policy.getTenant())
+            .row("Tenant", policy.getTenant() + (policy.getDeleted() ? ", deleted" : ""))
             .row("Committed", "version " + policy.getVersion())
             .row("In force", "version " + policy.getInForceVersion());
     if (policy.getInForceVersion() < policy.getVersion()) {

@@ -44,10 +44,10 @@ public abstract class AdminCommand extends OperatorCommand {
     } catch (CompletionException e) {
       if (e.getCause() instanceof CallFailure failure
           && failure.problem().getReason() == Problem.Reason.UNKNOWN) {
-        throw new CommandFailure(
-            Exit.UNKNOWN,
-            "unknown: %s%nIt may have been done, or may yet be. From format level 5 on, it is safe to run the command again with --request-id %s"
-                .formatted(failure.getMessage(), id));
+        throw CommandFailure.of(failure.problem().toBuilder().setRequestId(id).build())
+            .followedBy(
+                "It may have been done, or may yet be. From format level 5 on, it is safe to run the command again with --request-id "
+                    + id);
       }
       throw e;
     }

@@ -24,7 +24,9 @@ import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.SwitchList;
 import dev.hitless.wire.api.TenantPolicy;
 import io.grpc.MethodDescriptor;
+import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -32,9 +34,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Blocking calls to a cluster, for the length of one command. */
 public final class ClusterSession {
+  private final ClientSettings settings;
   private final HitlessClient client;
 
-  private ClusterSession(HitlessClient client) {
+  private ClusterSession(ClientSettings settings, HitlessClient client) {
+    this.settings = settings;
     this.client = client;
   }
 
@@ -43,13 +47,32 @@ public final class ClusterSession {
     var client = HitlessClient.connect(settings);
     try {
       client.ready().orTimeout(patience.toMillis(), MILLISECONDS).join();
-      return new ClusterSession(client);
+      return new ClusterSession(settings, client);
     } catch (CompletionException _) {
       String controllers = client.describeControllers().join();
       client.close();
       throw CommandFailure.notSent(
-          "no controller answers. Check the addresses and the CA:" + controllers);
+              "no controller answers. Check the addresses and the CA:" + controllers)
+          .because(Problem.Reason.UNKNOWN);
     }
+  }
+
+  /** A further client, of one controller that is ready, for calls that must all reach the same. */
+  public HitlessClient connectToOne() {
+    for (URI address : settings.controllers()) {
+      var one =
+          HitlessClient.connect(
+              new ClientSettings(List.of(address), settings.authority(), settings.token()));
+      if (one.call(
+              OperatorGrpc.getPingMethod(), PingRequest.getDefaultInstance(), Duration.ofSeconds(5))
+          .handle((pong, failure) -> failure == null && pong.getReady())
+          .join()) {
+        return one;
+      }
+      one.close();
+    }
+    throw CommandFailure.notSent("no controller is ready. See: hitless cluster status")
+        .because(Problem.Reason.UNKNOWN);
   }
 
   public HitlessClient client() {

@@ -9,8 +9,10 @@ public enum Exit {
   UNKNOWN(4, "The outcome is unknown. Ask again with the same --request-id."),
   DROPPED(5, "The packet of a trace or probe was not delivered."),
   PARTLY_DONE(
-      6, "Partly done: only some commits were cancelled, or an upgrade or a drain has stopped."),
-  NOT_PRINTED(7, "Done, but the output could not be written in full.");
+      6,
+      "Partly done: only some commits were made or cancelled, or an upgrade or a drain has stopped."),
+  NOT_PRINTED(7, "Done, but the output could not be written in full."),
+  DIFFERS(8, "With plan --exit-code: a tenant differs from its file.");
 
   private final int code;
   private final String meaning;

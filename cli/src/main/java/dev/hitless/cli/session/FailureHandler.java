@@ -1,9 +1,7 @@
 package dev.hitless.cli.session;
 
+import dev.hitless.cli.output.Json;
 import dev.hitless.cli.output.Phrases;
-import dev.hitless.client.CallFailure;
-import dev.hitless.network.source.NetworkException;
-import dev.hitless.policy.InvalidPolicyException;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import picocli.CommandLine;
@@ -25,15 +23,16 @@ public record FailureHandler(Predicate<Throwable> isExpected)
             ? thrown.getCause()
             : thrown;
     CommandFailure failure =
-        switch (cause) {
-          case CommandFailure own -> own;
-          case CallFailure call -> CommandFailure.of(call.problem());
-          case NetworkException _, InvalidPolicyException _ ->
-              CommandFailure.notSent(String.valueOf(cause.getMessage()));
-          case Throwable other when isExpected.test(other) ->
-              CommandFailure.notSent(String.valueOf(cause.getMessage()));
-          default -> throw thrown;
-        };
+        isExpected.test(cause)
+            ? CommandFailure.notSent(String.valueOf(cause.getMessage()))
+            : CommandFailure.from(cause).orElseThrow(() -> thrown);
+    for (CommandLine each : parsed.asCommandLineList()) {
+      if (each.getCommand() instanceof OperatorCommand own
+          && own.wantsJson()
+          && !own.hasAnswered()) {
+        own.out().println(Json.pretty(failure.problem()));
+      }
+    }
     command.getErr().println(Phrases.escaped(String.valueOf(failure.getMessage())));
     return failure.exit().code();
   }

@@ -51,6 +51,7 @@ public abstract class OperatorCommand {
   boolean help;
 
   private @Nullable ClusterSession session;
+  private boolean answered;
 
   public final ClusterSession session() {
     return session(CONTACT_PATIENCE);
@@ -89,7 +90,22 @@ public abstract class OperatorCommand {
   }
 
   public final PrintWriter out() {
+    answered = true;
     return spec.commandLine().getOut();
+  }
+
+  /** Whether it has begun its output. */
+  final boolean hasAnswered() {
+    return answered;
+  }
+
+  /** Does the work, and prints the advice if the process is ended meanwhile. */
+  public final <T> T advisingIfInterrupted(String advice, Supplier<T> work) {
+    var onInterrupt = new Thread(() -> err().println("\n" + advice));
+    Runtime.getRuntime().addShutdownHook(onInterrupt);
+    T result = work.get();
+    Runtime.getRuntime().removeShutdownHook(onInterrupt);
+    return result;
   }
 
   /** For progress and advice, which scripts don't parse. */

@@ -98,7 +98,7 @@ final class Backups {
     if (!Folders.list(directory).isEmpty()) {
       throw new IOException(directory + " is not empty: a backup starts a new cluster only");
     }
-    if (!Files.exists(backup.resolve("CURRENT"))) {
+    if (!Files.isRegularFile(backup) && !Files.exists(backup.resolve("CURRENT"))) {
       throw new IOException(backup + " is not a backup of the ledger");
     }
     var shelf = new SnapshotStore(PrivateFiles.createFolder(directory));
@@ -123,12 +123,17 @@ final class Backups {
   }
 
   private static RocksStore openCopy(Path backup, Path copy) throws IOException {
-    Folders.copyStore(backup, copy);
+    if (Files.isDirectory(backup)) {
+      Folders.copyStore(backup, copy);
+    } else {
+      BackupFile.unpack(backup, copy);
+      Folders.syncAll(copy);
+    }
     verify(copy, backup);
     return RocksStore.open(copy);
   }
 
-  private static void verify(Path copy, Path backup) throws IOException {
+  static void verify(Path copy, Path backup) throws IOException {
     try (var store = RocksStore.inspect(copy)) {
       store.verify();
       store.verifyManifest();

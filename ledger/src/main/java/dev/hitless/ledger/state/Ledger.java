@@ -567,6 +567,11 @@ public final class Ledger {
     return tenants.all();
   }
 
+  /** Without the deleted ones. */
+  public int tenantCount() {
+    return tenants.countWithoutDeleted();
+  }
+
   /** In the order of their names. It reads no policy. */
   public List<TenantSummary> tenantsAfter(Optional<TenantId> id, int most) {
     return tenants.stored.summariesAfter(id, most);

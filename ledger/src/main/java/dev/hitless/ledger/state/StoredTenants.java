@@ -142,6 +142,9 @@ record StoredTenants(Store store, Archive archive, Supplier<Fabric> fabric) {
             .setRuleCount(policy.ruleCount())
             .setAttachmentCount(attachments)
             .setSwitchCount(policy.switches().size());
+    if (tenant.isDeleted()) {
+      summary.setDeleted(true);
+    }
     store.put(Keys.summary(tenant.id()), summary.build().toByteArray());
   }
 

@@ -54,6 +54,7 @@ public final class Tenant {
   private boolean inForceExact;
   private Version collected = Version.NONE;
   private String chargedTo = "";
+  private boolean deleted;
   private @Nullable Rollback rollback;
   private SortedMap<SwitchId, Slice> reserved = Collections.emptySortedMap();
 
@@ -173,6 +174,11 @@ public final class Tenant {
   /** The name of the first operator's token that began a change of it; empty if none has. */
   public String chargedTo() {
     return chargedTo;
+  }
+
+  /** It keeps its number, its history and its request ids, and comes back with its next change. */
+  public boolean isDeleted() {
+    return deleted;
   }
 
   /** Whether its owner has anything left to do. */
@@ -365,9 +371,16 @@ public final class Tenant {
                     ? null
                     : new Rollback(made, before, windows.apply(step.getConfirmWithinMs()));
             before = made;
+            next.deleted = step.getProvenance().getDeletes() || (next.deleted && isIdle(step));
           }
           next.reserved = next.reservedAfter(wave.steps().getLast(), fabric);
         });
+  }
+
+  /** As a confirmation is. */
+  private static boolean isIdle(Step step) {
+    return step.getDifference().getEditsCount() == 0
+        && step.getProvenance().getSourceBytes().isEmpty();
   }
 
   /** As it was before it was stored, given the step that made its version. */
@@ -464,6 +477,7 @@ public final class Tenant {
             .setNumber(number.value())
             .setRevision(revision)
             .setChargedTo(chargedTo)
+            .setDeleted(deleted)
             .setInForce(inForce.value())
             .setAnnounced(inForce.isBefore(announced) ? announced.value() : 0)
             .setInForceExact(inForceExact)
@@ -497,6 +511,7 @@ public final class Tenant {
     var tenant = new Tenant(id, new TenantNumber(stored.getNumber()));
     tenant.revision = stored.getRevision();
     tenant.chargedTo = stored.getChargedTo();
+    tenant.deleted = stored.getDeleted();
     tenant.live = List.copyOf(live);
     tenant.open =
         stored.hasOpen()
@@ -553,6 +568,7 @@ public final class Tenant {
     next.inForceExact = inForceExact;
     next.collected = collected;
     next.chargedTo = chargedTo;
+    next.deleted = deleted;
     next.rollback = rollback;
     next.reserved = reserved;
     change.accept(next);

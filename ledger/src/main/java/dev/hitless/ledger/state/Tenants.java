@@ -40,6 +40,7 @@ final class Tenants {
   private static final int HIGHEST_VERSION = 0;
   private static final int HIGHEST_COUNTED_NUMBER = 1;
   private static final int COUNT = 2;
+  private static final int DELETED = 3;
 
   final StoredTenants stored;
   final StoredSums sums;
@@ -224,6 +225,10 @@ final class Tenants {
     }
   }
 
+  int countWithoutDeleted() {
+    return (int) (overall().get(COUNT) - overall().get(DELETED));
+  }
+
   Version highestVersion() {
     return new Version((int) overall().get(HIGHEST_VERSION));
   }
@@ -260,6 +265,9 @@ final class Tenants {
     if (isNew || !before.version().equals(tenant.version())) {
       stored.saveSummary(tenant);
       raise(HIGHEST_VERSION, tenant.version().value());
+    }
+    if (before.isDeleted() != tenant.isDeleted()) {
+      overall().add(DELETED, tenant.isDeleted() ? 1 : -1);
     }
     if (!tenant.chargedTo().isEmpty()) {
       useOf(tenant.chargedTo()).recount(before, tenant);

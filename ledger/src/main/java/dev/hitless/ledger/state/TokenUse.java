@@ -43,7 +43,9 @@ final class TokenUse {
     var switches = new HashSet<SwitchId>();
     if (before.chargedTo().isEmpty()) {
       switches.addAll(after.committed().switches());
-      overall.add(TENANTS, 1);
+    }
+    if (counts(before) != counts(after)) {
+      overall.add(TENANTS, counts(after) ? 1 : -1);
     }
     for (Tenant each : List.of(before, after)) {
       switches.addAll(each.untidy());
@@ -53,6 +55,10 @@ final class TokenUse {
       TableCounts sum = roomOn(on).add(partOf(before, on), -1).add(partOf(after, on), 1);
       TableCounts.write(storedRoomOn(on), sum.held, sum.least);
     }
+  }
+
+  private static boolean counts(Tenant tenant) {
+    return !tenant.chargedTo().isEmpty() && !tenant.isDeleted();
   }
 
   void setBytes(TenantNumber tenant, long now) {
@@ -74,9 +80,8 @@ final class TokenUse {
   }
 
   Optional<Blocker> obstacleToCreating(Tenant tenant, Retention limits) {
-    return tenant.chargedTo().isEmpty()
-            && tenant.version().equals(Version.NONE)
-            && overall.get(TENANTS) >= limits.getTokenTenants()
+    boolean isNew = tenant.chargedTo().isEmpty() && tenant.version().equals(Version.NONE);
+    return (isNew || tenant.isDeleted()) && overall.get(TENANTS) >= limits.getTokenTenants()
         ? exceeded(
             "token %s has %d tenants, and may create no more. Use one of those, or have --max-token-tenants raised"
                 .formatted(token, overall.get(TENANTS)))

@@ -2,6 +2,7 @@ package dev.hitless.controller.server.api;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
@@ -38,6 +39,7 @@ final class JsonWriter {
       case String text -> out.writeString(text);
       case Integer number -> out.writeNumber(Integer.toUnsignedLong(number));
       case Double number -> out.writeNumber(number);
+      case ByteString bytes -> out.writeBinary(bytes.toByteArray());
       case Boolean truth -> out.writeBoolean(truth);
       case EnumValueDescriptor constant -> out.writeString(constant.getName());
       case Timestamp time -> out.writeString(Timestamps.toString(time));

@@ -107,6 +107,7 @@ final class OpenApi {
     switch (field.getType()) {
       case MESSAGE -> refer(field.getMessageType(), schema);
       case STRING -> schema.put("type", "string");
+      case BYTES -> schema.put("type", "string").put("format", "byte");
       case BOOL -> schema.put("type", "boolean");
       case DOUBLE -> schema.put("type", "number");
       case UINT32 -> schema.put("type", "integer").put("format", "int64").put("minimum", 0);

@@ -137,7 +137,7 @@ public final class CoreMeters {
             core.counters().snapshot(),
             ledger.ownership().epoch().value(),
             Collections.frequency(ledger.ownership().owners(), self),
-            ledger.tenants().size(),
+            ledger.tenantCount(),
             List.copyOf(ledger.unfinishedTenants()),
             switches.size(),
             ledger.evicted().size(),

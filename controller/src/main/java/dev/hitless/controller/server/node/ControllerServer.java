@@ -14,6 +14,7 @@ import dev.hitless.controller.server.metrics.HealthMeters;
 import dev.hitless.controller.server.metrics.MetricsPage;
 import dev.hitless.controller.server.service.AgentCertificates;
 import dev.hitless.controller.server.service.AuditReplication;
+import dev.hitless.controller.server.service.BackupFolder;
 import dev.hitless.controller.server.service.FirstAdminWatch;
 import dev.hitless.controller.server.service.LocalQueries;
 import dev.hitless.controller.server.service.OperatorApi;
@@ -139,6 +140,10 @@ public final class ControllerServer implements AutoCloseable {
         "Agents whose switch is not the one they name",
         turnedAway::alarmingCount);
     new PortStatuses(agents).addMeters(scrapes.meters());
+    scrapes.gauge(
+        "backup.fetched.timestamp.seconds",
+        "When a backup last left this controller, and was verified",
+        new BackupFolder(backups)::lastFetchedSeconds);
     scrapes.watchDisk(settings.dataDirectory());
     parts =
         new ServiceContext(

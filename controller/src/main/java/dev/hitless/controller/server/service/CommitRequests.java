@@ -84,6 +84,8 @@ final class CommitRequests {
   static Optional<String> needsHigherLevel(CommitRequest request, int level) {
     if (NetworkRequests.isOne(request) && !Feature.COMPILED_NETWORKS.isOnAt(level)) {
       return Optional.of("a network needs format level " + Feature.COMPILED_NETWORKS.since());
+    } else if (request.getDeleteTenant() && !Feature.DELETED_TENANTS.isOnAt(level)) {
+      return Optional.of("deleteTenant needs format level " + Feature.DELETED_TENANTS.since());
     }
     return PolicyReader.fieldAbove(level, request.getPut())
         .or(() -> PolicyReader.fieldAbove(level, request.getDelete()));
@@ -136,7 +138,9 @@ final class CommitRequests {
         "source may have " + LONGEST_SOURCE + " characters at most");
     require(request.getBaseVersion() >= 0, "baseVersion is beyond any version");
     require(request.getRollbackTo() >= 0, "rollbackTo is beyond any version");
-    if (request.hasRollbackTo()) {
+    if (request.getDeleteTenant()) {
+      describeDeletion(call, request);
+    } else if (request.hasRollbackTo()) {
       require(
           !request.hasPut() && !request.hasDelete() && !request.getReplace(),
           "rollbackTo stands in place of put, delete and replace. Leave those out");
@@ -159,6 +163,19 @@ final class CommitRequests {
         .setComment(request.getComment())
         .setSource(request.getSource());
     NetworkRequests.describe(call, request);
+  }
+
+  /** Version 0 is the tenant before it existed. */
+  private static void describeDeletion(Call.Builder call, CommitRequest request) {
+    require(
+        !(request.hasPut()
+                || request.hasDelete()
+                || request.getReplace()
+                || request.hasRollbackTo())
+            && request.getSource().isEmpty()
+            && !NetworkRequests.isOne(request),
+        "deleteTenant stands in place of a change, a network, a source and rollbackTo. Leave those out");
+    call.setRollbackTo(0).getProvenanceBuilder().setRollbackTo(0).setDeletes(true);
   }
 
   static Stage stage(CommitState wait) {

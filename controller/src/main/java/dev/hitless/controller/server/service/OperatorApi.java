@@ -97,6 +97,7 @@ public final class OperatorApi {
   private void addCluster() {
     var cluster = new ClusterHandler(parts);
     var restoration = new RestoreHandler(parts);
+    var backups = new BackupHandler(parts);
     var overview = new OverviewHandler(parts);
     add(OperatorGrpc.getPingMethod(), NONE, (_, _) -> pong());
     add(OperatorGrpc.getGetClusterMethod(), READ, (caller, _) -> cluster.status(caller));
@@ -109,7 +110,12 @@ public final class OperatorApi {
         OperatorGrpc.getRaiseLevelMethod(),
         ADMINISTER,
         (_, request) -> cluster.raiseLevel(request));
-    addChange(OperatorGrpc.getBackUpMethod(), ADMINISTER, (call, _) -> restoration.backUp(call));
+    addChange(OperatorGrpc.getBackUpMethod(), ADMINISTER, backups::backUp);
+    add(OperatorGrpc.getReadBackupMethod(), INSPECT, (_, request) -> backups.read(request));
+    add(
+        OperatorGrpc.getDiscardBackupMethod(),
+        ADMINISTER,
+        (_, request) -> backups.discard(request));
     addChange(OperatorGrpc.getFinishRestoreMethod(), ADMINISTER, restoration::finish);
     endpoints.add(
         new ApiMethod<>(

@@ -67,6 +67,9 @@ final class PolicyHandler {
     if (version == tenant.version().value() && !view.tag().isEmpty()) {
       answer.setVersionTag(view.tag());
     }
+    if (version == tenant.version().value() && tenant.isDeleted()) {
+      answer.setDeleted(true);
+    }
     if (!request.getPolicyOnly()) {
       answer.addAllTroubledPorts(ports.troubling(policy));
     }
@@ -123,7 +126,7 @@ final class PolicyHandler {
     desk.catchUp();
     List<TenantSummary> found =
         Paging.tenantsAfter(desk, after)
-            .filter(tenant -> tenant.getVersion() != 0)
+            .filter(tenant -> tenant.getVersion() != 0 && !tenant.getDeleted())
             .filter(tenant -> tenant.getTenant().startsWith(request.getPrefix()))
             .filter(tenant -> caller.sees(tenant.getTenant()))
             .limit(size + 1L)

@@ -7,16 +7,13 @@ import dev.hitless.controller.server.access.Tokens;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.controller.server.stream.AgentConnection;
-import dev.hitless.ledger.raft.BackupRefused;
 import dev.hitless.ledger.raft.ReplicatedLog;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.trust.PrivateFiles;
 import dev.hitless.wire.agent.Echoed;
-import dev.hitless.wire.api.Backup;
 import dev.hitless.wire.api.FinishRestoreRequest;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.RestorePlan;
@@ -27,14 +24,8 @@ import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Quarantine;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,7 +33,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -59,11 +49,7 @@ public final class RestoreHandler {
   private static final Duration DOUBT_TIMEOUT = Duration.ofSeconds(8);
   private static final Duration DOUBT_POLL = Duration.ofMillis(20);
 
-  private static final int MAX_ATTEMPTS_TO_RECORD = 5;
   private static final int MAX_KEPT_PLAN_BYTES = 4 << 20;
-  private static final Duration BACKUP_PATIENCE = Duration.ofMinutes(10);
-  private static final DateTimeFormatter BACKUP_NAME =
-      DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
 
   private final ServiceContext parts;
 
@@ -132,60 +118,6 @@ public final class RestoreHandler {
             .setReadRevision(ledger.adminRevision())
             .setHold(Hold.Cause.RESTORED);
     ledger.apply(LedgerRecord.newBuilder().setAdmin(hold).build());
-  }
-
-  /** Two controllers may each write a copy for one request id. Only the first to finish stays. */
-  Backup backUp(AdminCall call) {
-    var own = new ArrayList<Backup>();
-    Supplier<Backup> attempt =
-        () -> {
-          if (own.isEmpty()) {
-            own.add(backUp());
-          }
-          return own.getFirst();
-        };
-    for (int left = MAX_ATTEMPTS_TO_RECORD; left > 0; left--) {
-      try {
-        Backup first = call.once(Backup.parser(), attempt);
-        own.remove(first);
-        own.forEach(RestoreHandler::discard);
-        return first;
-      } catch (ProblemException e) {
-        if (own.isEmpty() || e.problem().getReason() != Problem.Reason.UNKNOWN) {
-          own.forEach(RestoreHandler::discard);
-          throw e;
-        }
-      }
-    }
-    // The copy is good, and a repeat would only fill the disk with more.
-    return own.getFirst();
-  }
-
-  private static void discard(Backup backup) {
-    try (Stream<Path> files = Files.walk(Path.of(backup.getDirectory()))) {
-      for (Path file : files.toList().reversed()) {
-        Files.delete(file);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private Backup backUp() {
-    Path directory = parts.backups().resolve(BACKUP_NAME.format(Instant.now())).toAbsolutePath();
-    try {
-      PrivateFiles.createFolder(parts.backups());
-      CoreQueries.await(parts.log().backUp(directory), BACKUP_PATIENCE);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    } catch (BackupRefused e) {
-      throw new ProblemException(
-          Problem.Reason.QUOTA, "on " + parts.self() + ", " + e.getMessage());
-    }
-    return Backup.newBuilder()
-        .setController(parts.self().value())
-        .setDirectory(directory.toString())
-        .build();
   }
 
   RestorePlan finish(AdminCall call, FinishRestoreRequest request) {

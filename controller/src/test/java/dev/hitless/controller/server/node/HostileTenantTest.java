@@ -110,6 +110,15 @@ class HostileTenantTest {
     eve.commit("eve-0", empty).ok();
     admin.commit("eve-100", empty).ok();
     eve.commit("eve-100", empty).ok();
+
+    String delete = "{'deleteTenant': true, 'wait': 'COMMITTED'}";
+    eve.commit("eve-0", delete).ok();
+    eve.commit("eve-1", delete).ok();
+    assertThat(eve.get("/v1/tenants").ok().get("tenants")).hasSize(99);
+    eve.commit("eve-101", empty).ok();
+    eve.commit("eve-102", empty).problem(422, "QUOTA");
+    eve.commit("eve-0", "{'put': " + host(4000) + "}").problem(422, "QUOTA");
+    eve.commit("eve-2", "{'deleteTenant': true, 'replace': true}").problem(400, "INVALID");
   }
 
   /** On leaf-2, which has room for five. */

@@ -1,0 +1,69 @@
+package dev.hitless.cli.fabric;
+
+import dev.hitless.policy.Fabric;
+import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.wire.api.FabricSpec;
+import dev.hitless.wire.api.LinkSpec;
+import dev.hitless.wire.api.SwitchSpec;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What replacing one fabric with another would add, change and remove. */
+record FabricPlan(Map<String, String> before, Map<String, String> after) {
+  private static final String DRAINING = ", draining";
+
+  static FabricPlan between(Fabric before, Fabric after) {
+    return new FabricPlan(parts(before), parts(after));
+  }
+
+  /** The settings of each switch and link, by its name. */
+  private static Map<String, String> parts(Fabric fabric) {
+    FabricSpec spec = FabricSpecs.write(fabric);
+    var parts = new LinkedHashMap<String, String>();
+    for (SwitchSpec each : spec.getSwitchesList()) {
+      parts.put(
+          "switch " + each.getId(),
+          ", capacity "
+              + each.getCapacity()
+              + (each.hasDatapathId() ? ", datapath " + each.getDatapathId() : "")
+              + (each.getDraining() ? DRAINING : ""));
+    }
+    for (LinkSpec each : spec.getLinksList()) {
+      parts.put(
+          "link " + FabricCommand.name(each.getA()) + "=" + FabricCommand.name(each.getB()),
+          each.getDraining() ? DRAINING : "");
+    }
+    return parts;
+  }
+
+  /** Whether it removes something or ends a drain, as a file that is merely out of date would. */
+  boolean undoesSomething() {
+    return before.entrySet().stream()
+        .anyMatch(
+            old -> {
+              String now = after.get(old.getKey());
+              return now == null || (old.getValue().endsWith(DRAINING) && !now.endsWith(DRAINING));
+            });
+  }
+
+  List<String> lines() {
+    var lines = new ArrayList<String>();
+    after.forEach(
+        (name, now) -> {
+          String old = before.get(name);
+          if (old == null) {
+            lines.add("+ " + name + now);
+          } else if (!old.equals(now)) {
+            lines.add(
+                "~ %s%s (was %s)"
+                    .formatted(name, now, old.isEmpty() ? "not draining" : old.substring(2)));
+          }
+        });
+    before.keySet().stream()
+        .filter(name -> !after.containsKey(name))
+        .forEach(name -> lines.add("- " + name));
+    return lines;
+  }
+}
