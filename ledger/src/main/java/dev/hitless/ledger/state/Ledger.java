@@ -567,6 +567,11 @@ public final class Ledger {
     return tenants.all();
   }
 
+  /** Without the deleted ones. */
+  public int tenantCount() {
+    return tenants.countWithoutDeleted();
+  }
+
   /** In the order of their names. It reads no policy. */
   public List<TenantSummary> tenantsAfter(Optional<TenantId> id, int most) {
     return tenants.stored.summariesAfter(id, most);
@@ -655,10 +660,24 @@ public final class Ledger {
 
   /** The switches at which that edit would now be refused for what tenants have there. */
   public List<SwitchId> switchesAgainst(PutFabric edit) {
+    return changeBy(edit).map(FabricChange::obstructed).orElse(List.of());
+  }
+
+  /** Present if that edit would now be refused for leaving a rule with {@code towards} no path. */
+  public Optional<Blocker> lastPathTakenBy(PutFabric edit) {
+    return !edit.hasPatch()
+            || edit.getBaseRevision() != fabricRevision()
+            || fabric().labels().isEmpty()
+            || quarantines().mayHaveLostRecords()
+        ? Optional.empty()
+        : changeBy(edit).flatMap(FabricChange::obstacleOfLastPaths);
+  }
+
+  private Optional<FabricChange> changeBy(PutFabric edit) {
     try {
-      return FabricChange.of(fabric(), FabricChange.patchOf(fabric(), edit), tenants).obstructed();
-    } catch (InvalidPolicyException refusedWhateverTheyHave) {
-      return List.of();
+      return Optional.of(FabricChange.of(fabric(), FabricChange.patchOf(fabric(), edit), tenants));
+    } catch (InvalidPolicyException refusedWhateverTenantsHave) {
+      return Optional.empty();
     }
   }
 

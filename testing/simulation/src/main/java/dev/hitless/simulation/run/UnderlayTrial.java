@@ -3,6 +3,7 @@ package dev.hitless.simulation.run;
 import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 import static dev.hitless.simulation.engine.Engine.SECOND;
 
+import dev.hitless.openflow.flow.FlowAction;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Match;
@@ -16,6 +17,8 @@ import dev.hitless.simulation.check.RouteWalks;
 import dev.hitless.simulation.check.TenantHistory;
 import dev.hitless.simulation.cluster.Cluster;
 import dev.hitless.simulation.cluster.ControllerNode;
+import dev.hitless.simulation.cluster.Costs;
+import dev.hitless.simulation.cluster.SwitchNode;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Dice;
 import dev.hitless.simulation.engine.Engine;
@@ -65,17 +68,46 @@ record UnderlayTrial(
     require(walks().walk(from, to).isPresent(), "a rule was committed before its route worked");
     operators.submit(tenant, Amendment.replacingWith(List.of()), Stage.COLLECTED);
     settling.await("after the first use of the underlay");
+    raceForTheLastPath(tenant, new Item(from, rule), to);
   }
 
-  void playChanges() {
+  /** Of a commit and an edit that takes its only path, at most one is made. */
+  private void raceForTheLastPath(TenantHistory tenant, Item rule, SwitchId to) {
+    Conversation commit =
+        operators.submit(tenant, Amendment.putting(List.of(rule)), Stage.COMMITTED);
+    engine().runFor(dice().between(0, 8) * MILLISECOND);
+    administrator.unlink(to);
+    engine().runUntil(() -> commit.answer().isPresent(), SECOND);
+    // An edit may wait 2 s for old versions.
+    engine().runFor(3 * SECOND);
+    require(
+        commit.answer().filter(answer -> answer.hasCommitted()).isEmpty()
+            || !referee.ledger().fabric().require(to).links().isEmpty(),
+        "a rule was committed, and its last path was removed");
+    administrator.putWholeFabric();
+    operators.submit(tenant, Amendment.replacingWith(List.of()), Stage.COLLECTED);
+    settling.await("after the race for a last path");
+  }
+
+  void awaitAllPaths() {
     require(
         runUntil(() -> allPaths().allMatch(Optional::isPresent), 20 * SECOND),
         "some switch has no way to another after the storm");
+  }
+
+  void playChanges(Finale finale) {
+    awaitAllPaths();
     engine().runFor(5 * SECOND);
+    // After a storm, routes may yet return to a link that has flapped.
+    if (cluster.scenario().isCalm()) {
+      replaceEveryProcess();
+    }
     drainLinksWhoseEndsHearFirst();
-    switch (dice().between(0, 3)) {
+    switch (dice().between(0, 6)) {
       case 0 -> cutALink();
       case 1 -> flapALink();
+      case 2 -> returnBlank(dice().oneOf(cluster.sites()));
+      case 3, 4 -> new CarriedVersions(finale, cluster).play();
       default -> drainInTurn();
     }
     settling.await("after the underlay's trial");
@@ -93,6 +125,20 @@ record UnderlayTrial(
       requireNoLossFor(1_500 * MILLISECOND);
     }
     administrator.putWholeFabric();
+  }
+
+  /** New agents read the routes back, and a new owner of shard 0 finds them right. */
+  private void replaceEveryProcess() {
+    cluster.costs().take();
+    cluster.sites().forEach(SwitchNode::startAgent);
+    engine().runFor(2 * SECOND);
+    ControllerNode keeper = cluster.controller(referee.ledger().ownership().owners().getFirst());
+    keeper.crash();
+    keeper.start();
+    engine().runFor(5 * SECOND);
+    settling.await("after all agents and a controller were replaced");
+    long written = cluster.costs().take().getOrDefault(Costs.Kind.FLOW_MODS, 0L);
+    require(written == 0, "new agents and a takeover wrote " + written + " entries");
   }
 
   /**
@@ -121,6 +167,45 @@ record UnderlayTrial(
       engine().runFor(15 * MILLISECOND);
     }
     settling.await("after a drain");
+  }
+
+  /** Its BFD sessions come up at once, and no controller is there to turn the routes away. */
+  private void returnBlank(SwitchNode site) {
+    List<Port> entrances =
+        cabling().require(site.id()).links().values().stream()
+            .map(Fabric.LinkEnd::peer)
+            .filter(
+                end ->
+                    cabling().require(end.switchId()).links().values().stream()
+                        .anyMatch(link -> !link.peer().switchId().equals(site.id())))
+            .filter(this::isChosen)
+            .toList();
+    cluster.members().forEach(ControllerNode::crash);
+    site.loseDisk().reboot();
+    for (boolean isDown : List.of(true, false)) {
+      site.tellNeighboursOfBfd(isDown);
+      engine().runFor(SECOND / 4);
+    }
+    if (dice().percent(50)) {
+      cluster.sites().forEach(SwitchNode::killAgents);
+    }
+    engine().runFor(SECOND);
+    require(
+        entrances.stream().noneMatch(this::isChosen), site + " has no routes, and is sent frames");
+    cluster.members().forEach(ControllerNode::start);
+    settling.await("after " + site + " came back blank");
+    require(
+        runUntil(() -> entrances.stream().allMatch(this::isChosen), LONGEST_HOLD_MICROS),
+        site + " has its routes, and is still avoided");
+  }
+
+  private boolean isChosen(Port end) {
+    return cluster.site(end.switchId()).flows().stream()
+        .flatMap(flow -> flow.actions().stream())
+        .anyMatch(
+            action ->
+                action instanceof FlowAction.ChooseLive(List<Integer> ports, _)
+                    && ports.contains(end.number()));
   }
 
   private void restartSomething() {

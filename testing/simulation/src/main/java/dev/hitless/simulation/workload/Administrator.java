@@ -90,6 +90,10 @@ public final class Administrator {
     put(without(id), true);
   }
 
+  public void unlink(SwitchId id) {
+    put(without(id).toBuilder().clearSwitches().addAllSwitches(cabling.getSwitchesList()).build());
+  }
+
   public void removeThoughItMayHavePower(SwitchId id) {
     put(without(id), false);
   }
