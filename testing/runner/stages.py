@@ -25,7 +25,7 @@ SIMULATIONS = {
     "everyCheckHoldsAndEveryRarePathIsReached": [],
     "everyPlantedBugIsCaught": ["-XX:TieredStopAtLevel=1"],
 }
-SIMULATION_CORES = 8
+SIMULATION_CORES = 12
 
 # A rebooted switch must be refilled in 5 s, even while all controllers start. Beside other labs it isn't.
 ALONE = {"ChaosIT"}

@@ -53,6 +53,9 @@ final class Amendments {
     INVALID
   }
 
+  private static final Condition LOWER_RANGE = new Condition(MatchField.DST_PORT, 441, 443);
+  private static final Condition UPPER_RANGE = new Condition(MatchField.DST_PORT, 442, 444);
+
   private final Dice dice;
   private final int vlans;
   private final Fabric fabric;
@@ -202,7 +205,7 @@ final class Amendments {
    */
   private List<Item> inStages(Item filter) {
     if (history.size() % 3 != 0) {
-      return List.of(filter);
+      return withTwin(filter);
     }
     Rule rule = ruleOf(filter);
     var grouping =
@@ -225,6 +228,19 @@ final class Amendments {
         new Item(filter.on(), new Rule(220, grouped, Action.DROP)));
   }
 
+  /** A filter of the lower range comes with one that differs from it only in its range. */
+  private static List<Item> withTwin(Item filter) {
+    var conditions = ruleOf(filter).match().conditions();
+    if (!conditions.remove(LOWER_RANGE)) {
+      return List.of(filter);
+    }
+    conditions.add(UPPER_RANGE);
+    return List.of(
+        filter,
+        new Item(
+            filter.on(), new Rule(ruleOf(filter).priority(), Match.of(conditions), Action.DROP)));
+  }
+
   /** In some versions a filter of a port names more. The two ranges share a block. */
   private Match varied(Match filter) {
     if (filter.dstPort() != SERVICE_PORT) {
@@ -235,8 +251,8 @@ final class Amendments {
         it -> it.field() == MatchField.DST_PORT || it.field() == MatchField.IP_PROTO);
     Condition tcp = Condition.of(MatchField.IP_PROTO, Match.TCP);
     switch (history.size() % 8) {
-      case 1 -> conditions.addAll(List.of(tcp, new Condition(MatchField.DST_PORT, 441, 443)));
-      case 3 -> conditions.addAll(List.of(tcp, new Condition(MatchField.DST_PORT, 442, 444)));
+      case 1 -> conditions.addAll(List.of(tcp, LOWER_RANGE));
+      case 3 -> conditions.addAll(List.of(tcp, UPPER_RANGE));
       case 5 -> conditions.addAll(List.of(tcp, Condition.of(MatchField.OPENS_CONNECTION, 1)));
       case 7 ->
           conditions.addAll(
