@@ -21,7 +21,7 @@ import time
 import traceback
 from pathlib import Path
 
-from . import commands, compound, drills, forgeries, judge, members, model, observe, procedures, upgrade
+from . import commands, compound, connections, drills, forgeries, judge, members, model, observe, procedures, upgrade
 from .clients import Clients
 from .drill_judge import DrillJudge
 from .faults import LANES, ROOT, Faults, until
@@ -38,6 +38,8 @@ async def drive(options, folder, note):
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
     observers = [spawn.Process(target=observe.probe, args=(lab, options.leaves, options.probe_rate, folder / "probes.txt", sending, stop)),
                  spawn.Process(target=observe.dumps, args=(lab, folder / "dumps.jsonl", stop))]
+    if options.network_files:
+        observers.append(spawn.Process(target=connections.hosts, args=(lab, options.seed, folder / "connections.jsonl", sending, stop)))
     try:
         [observer.start() for observer in observers]
         run = {"k": "run", "dataplane": options.dataplane, "leaves": options.leaves, "seed": options.seed, "drills": options.drills}
@@ -73,6 +75,8 @@ async def break_things(options, faults, intruders, sending, run):
     for work in (clients.operators(options.rate), clients.watcher(), clients.pager(), clients.administrator(), clients.stopwatch(), *map(clients.reader, clients.ports),
                  operator.operator(), *map(intruders.haunt, clients.ports)):
         clients.spawn(work)
+    for tenant in model.FILED * options.network_files:
+        clients.spawn(connections.operator(clients, tenant, options.seed))
 
     async def lane(index, act, gap):
         rng, at, under_way = random.Random(f"{index} {options.seed}"), 0, []
@@ -116,6 +120,7 @@ async def settle(clients, faults, lab, note):
     for at in clients.ports:
         await clients.insist("cluster", "GET", "/v1/cluster", at=at, final=True)
     await asyncio.gather(*(clients.send(clients.draft(t, change={}), 20_000, "COLLECTED", last=True) for t in model.NAMES))
+    await connections.leave(clients, lab)
     for tenant in sorted({tenant for tenant, _ in clients.ids}):
         page = ""
         while page is not None:
@@ -156,6 +161,7 @@ def main():
     add("--rate", type=int, default=50, help="commits a second (50)")
     add("--probe-rate", type=int, help="probes a second (2,000, and 600 on Open vSwitch)")
     add("--leaves", type=int, default=4, help="4 or more. Above 16, one tenant has edges that IN_FORCE doesn't wait for")
+    add("--network-files", action="store_true", help="three more tenants commit network files, and their hosts open and answer connections over the underlay")
     add("--bulk", type=int, default=0, metavar="MB", help="commit this much first. From about 200 on, an empty disk is filled from a snapshot")
     add("--quick-compiler", action="store_true", help="for few cores: controllers that restart often then spend less of them on compiling")
     add("--lab-option", action="append", default=[], help="for `lab up`, such as --lab-option=--controller-option=--grace-ms=200")
@@ -175,6 +181,8 @@ def main():
     options.faults = [name for name in every if (name in words or "all" in words) and "-" + name not in words]
     if unknown := set(options.drills) - set(drills.DRILLS):
         parser.error(f"no such drill: {unknown}")
+    if options.network_files and options.drills:
+        parser.error("the drills have no tenants with network files")
     if "retention" in options.drills and len(options.drills) > 1:
         parser.error("the drill retention has the cluster forget request ids early, so it needs a lab of its own")
     if "full-disk" in options.drills and not os.environ.get("IN_OWN_MOUNTS"):

@@ -190,7 +190,7 @@ class Clients:
         timeout = rng.choice((10_000,) * 7 + (2000, 500, rng.randint(1, 100)))
         path, roll = f"/v1/tenants/{tenant}/commits", rng.random()
         again = lambda one, **more: self.send(one, timeout, rng.choice(("COMMITTED", "IN_FORCE", "IN_FORCE", "COLLECTED")), **facts, **more)
-        if roll < .05:
+        if roll < .05 and tenant not in model.FILED:
             return await self.call("plan", "POST", path, draft["body"] | {"validateOnly": True}, tenant=tenant, n=draft["n"], **facts)
         self.ids.append((tenant, draft["id"]))
         self.open[tenant] += 1

@@ -57,7 +57,15 @@ def turn_away(j, beside_a_fault=False):
         j.record[0].append({"k": "span", "kind": "controller", "do": "forged", "who": ["c2" if c["at"] == "c1" else "c1"], "t0": c["t0"], "t1": c["t1"]})
 
 
+def last_reply(j):
+    """The arrival of a reply that was sent at once, when the faults and the commits were over."""
+    sent, end = {e["number"]: e for e in j.of["sent"]}, min(d["t0"] for d in j.of["dump"] if d.get("final")) - 1
+    return next(e for e in reversed(j.of["arrived"]) if e["t0"] < end and (asked := sent[e["number"]]["answers"]) and e["t0"] < sent[asked]["t0"] + .2)
+
+
 FORGERIES = {
+    "network-file": lambda j: last_reply(j).update(vlan=1999),
+    "dropped-connection": lambda j: last_reply(j).update(k="forged"),
     "mix": lambda j: arrive(p := probe(j), 4, p[2][1][4] ^ 9),
     "leak": lambda j: arrive(probe(j), 3, model.mac("warm", 2)),
     "stale-packet": lambda j: as_under(j, 1),

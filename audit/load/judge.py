@@ -11,6 +11,7 @@ import traceback
 
 from . import model, unanswered
 from .alarms import Alarm
+from .connection_judge import ConnectionJudge
 
 FINDINGS = {  # name: the promises of journal/runs/verdicts.md that it breaks
     "mix": "P1 P4 P40", "leak": "P38 P39", "refused-took-effect": "P6 P15 P26", "stale-packet": "P22 P23", "packet-order": "P5", "early-packet": "P1",
@@ -19,7 +20,7 @@ FINDINGS = {  # name: the promises of journal/runs/verdicts.md that it breaks
     "lost-commit": "P2 P12 P13 P52", "two-outcomes": "P14 P15 P26", "reused-id": "P16", "version-order": "P17", "base-version": "P19",
     "wrongly-accepted": "P25 P30", "committed-late": "P20", "timed-out-early": "P20", "answered-late": "P21", "bad-rollback": "P27",
     "wrong-refusal": "P28", "waited-for-unchanged": "P28 P29", "wrong-reason": "P30 P42", "overload": "P44", "stale-read": "P12 P33 P34 P35",
-    "needless-503": "P28 P33", "no-outcome": "P28 P29",
+    "needless-503": "P28 P33", "no-outcome": "P28 P29", "dropped-connection": "P8 P70",
     "wrong-read": "P18 P25 P36", "watch": "P37", "shared-attachment": "P39", "token": "P63 P64 P81", "odd-answer": "P11",
     "crash": "P56", "alarm": "P56", "no-exit": "P48 P54", "never-ready": "P53", "never-serves": "P50", "never-settles": "P3 P46",
     "undone": "P69 P13", "exit-code": "P68 P85", "members": "P60", "certificate": "P65 P81", "member-certificate": "P65 P81", "protocol-zero": "P71",
@@ -38,7 +39,7 @@ NEVER = float("inf")
 
 
 def load(folder):
-    events = [json.loads(line) for name in ("record.jsonl", "dumps.jsonl") for line in open(folder / name)]
+    events = [json.loads(line) for name in ("record.jsonl", "dumps.jsonl", *folder.glob("connections.jsonl")) for line in open(folder / name)]
     probes, zeros = [], set()
     for line in open(folder / "probes.txt"):
         kind, *w = line.split()
@@ -96,7 +97,7 @@ class Judge:
 
     def checks(self):
         return (self.replay, self.outcomes, self.reads, self.refusals, self.unknowns, self.deadlines, self.tokens, self.packets, self.tables, self.epochs,
-                self.commands, self.members, self.intruders, self.zeros)
+                self.commands, self.members, self.intruders, self.zeros, self.connections)
 
     def find(self, name, t, text):
         self.found[name].append((t - self.run["t0"], text))
@@ -311,6 +312,8 @@ class Judge:
 
     def touched(self, tenant, change):
         """The switches that it may change."""
+        if tenant in model.FILED:
+            return {*model.leaves(4), *model.SPINES}
         named = {key[0] for part in ("put", "delete") for key in model.items(change.get(part))}
         if change.get("replace") or "rollbackTo" in change:
             return named | set(model.ring(tenant, self.run["leaves"]) or ["leaf-1"]) | set(model.SPINES)
@@ -319,6 +322,15 @@ class Judge:
     def unknowns(self):
         unanswered.judge_reads(self, ENOUGH)
         unanswered.judge_commits(self, ENOUGH)
+
+    def connections(self):
+        ConnectionJudge(self).check()
+
+    @functools.cache
+    def room_for_files(self, switch):
+        """The judge doesn't know how many rules a network file takes, so it allows each tenant twice the most that a dump has shown."""
+        return 2 * sum(max(sum(flow[0] == "r" for flow in d["flows"].get(number, ())) for d in self.of["dump"] if d["switch"] == switch)
+                       for number, tenant in self.numbers.items() if tenant in model.FILED)
 
     def refusals(self):
         for (tenant, id), c in self.refused.items():
@@ -352,7 +364,7 @@ class Judge:
                 for a in self.calls["commit"]:
                     if sent - 11 < a["t0"] < c["t1"] and (a["t1"] > sent or a["status"] in (0, 503)):
                         use.setdefault(a["tenant"], set()).update(self.wish(a["n"], named[0]))
-                most = sum(flow[0] == "r" for flows in use.values() for flow in flows)
+                most = sum(flow[0] == "r" for flows in use.values() for flow in flows) + self.room_for_files(named[0])
                 self.counts["TABLE_FULL judged"] += 1
                 most <= model.CAPACITY and self.find("wrong-reason", c["t1"], f"{most} rules at most were wanted there: {self.describe(c)}")
             elif (reason == "INVALID" and not request["bad"] or reason == "QUOTA" or reason == "CONFLICT" and f"vlan {model.SHARED_VLAN}" not in message
@@ -451,19 +463,21 @@ class Judge:
         for before, least, since in lost:
             self.loss(tenant, entry, before, since, least, NEVER, forward)
 
+    def held_until(self, switches, t, end):
+        """Until when frozen switches, of those or of all, may have held a packet that was sent at `t`."""
+        while later := [s["t1"] + 1 for s in self.during("frozen", t, end, switches) if s["t1"] + 1 > end]:
+            end = max(later)
+        return end
+
     def loss(self, tenant, entry, t, since, least, most, forward):
         """The last probe of this stream that had arrived was sent at `since`."""
-        def held_until(switches, end):
-            while later := [s["t1"] + 1 for s in self.during("frozen", t, end, switches) if s["t1"] + 1 > end]:
-                end = max(later)
-            return end
         if least >= len(self.policy[tenant]) or not forward(least)[1]:
             return
-        ways = [forward(v) for v in range(least, max(least, min(most, self.newest(tenant, held_until([entry[0]], t + 1)))) + 1)]
+        ways = [forward(v) for v in range(least, max(least, min(most, self.newest(tenant, self.held_until([entry[0]], t, t + 1)))) + 1)]
         if not all(out for _, out in ways):
             return  # A version that it may have had drops it.
         switches, links = {s for path, _ in ways for s in path}, {" ".join(sorted(pair)) for path, _ in ways for pair in itertools.pairwise(path)}
-        end, ovs = held_until(switches, t + 1), self.run["dataplane"] == "ovs"
+        end, ovs = self.held_until(switches, t, t + 1), self.run["dataplane"] == "ovs"
         reboots = [(switch, *r) for switch in switches for r in self.rebuilds[switch] if r[0] <= end and t <= r[2]]
         stalls = self.during("frozen", t, end, switches)
         damage = self.mending("damage", t, end, switches) or self.mending("evicted", t, end, [entry[0]])
@@ -528,6 +542,8 @@ class Judge:
             d["rules"] > model.CAPACITY and self.find("overflow", t0, f"{switch} held {d['rules']} rules")
             for number, flows in d["flows"].items():
                 tenant = self.numbers.get(number)
+                if tenant in model.FILED:
+                    continue
                 flows = sorted(flow for flow in flows if flow[0] != "t")
                 if d.get("final") and (not tenant or not flows or flows != sorted(self.slice(tenant, self.newest(tenant, t0), switch))):
                     self.find("tables-not-exact", t0, f"{switch} has {len(flows)} flows of {tenant or number}: {flows[:3]}")

@@ -1,0 +1,96 @@
+"""Holds what became of each packet of connections.py against the files that its tenant may have had in force."""
+
+import collections
+import functools
+from typing import TYPE_CHECKING, Any
+
+from . import model
+from .security_groups import Delivery, Meaning, Packet, Place
+
+if TYPE_CHECKING:
+    from .judge import Judge
+
+Event = dict[str, Any]
+REROUTE = 2  # Seconds from the call that cuts a link until the underlay must have gone around it.
+
+
+class ConnectionJudge:
+    def __init__(self, j: "Judge") -> None:
+        self.j, self.is_ovs = j, j.run["dataplane"] == "ovs"
+        self.sent = {sent["number"]: sent | {"entry": Place(*sent["entry"]), "packet": Packet(*sent["packet"])} for sent in j.of["sent"]}
+        self.arrivals = collections.defaultdict(list)
+        for seen in j.of["arrived"]:
+            self.arrivals[seen["number"]].append((seen["t0"], (Place(seen["switch"], seen["vlan"]), seen["mac"])))
+        self.meaning = functools.cache(lambda tenant, version: Meaning(j.policy[tenant][version].get(model.FILE, "{}")))
+
+    def check(self) -> None:
+        for number, arrivals in self.arrivals.items():
+            if number not in self.sent:
+                self.j.find("leak", arrivals[0][0], f"a frame that no host had sent came out as {arrivals[0][1]}")
+            elif len(arrivals) > 1:
+                self.j.find("network-file", arrivals[0][0], f"{self.describe(self.sent[number])} came out twice: {arrivals}")
+        for number, sent in self.sent.items():
+            kind = "replies" if sent["answers"] else "requests"
+            self.j.counts[f"{kind} of hosts"] += 1
+            if arrivals := self.arrivals.get(number, []):
+                self.j.counts[f"{kind} of hosts arrived"] += 1
+                self.check_arrival(sent, *arrivals[0])
+            else:
+                self.check_loss(sent)
+        for dump in self.j.of["dump"]:
+            for number, flows in dump["flows"].items() if dump.get("emptied") else ():
+                if self.j.numbers.get(number) in model.FILED:
+                    self.j.find("tables-not-exact", dump["t0"], f"{dump['switch']} has {len(flows)} flows of {self.j.numbers[number]}, which is empty: {flows[:3]}")
+
+    def describe(self, sent: Event) -> str:
+        answers = f", which answers a request of {self.j.rel(self.sent[sent['answers']]['t0'])}," if sent["answers"] else ""
+        return f"{sent['tenant']}'s packet {sent['number']} {tuple(sent['packet'])} into {tuple(sent['entry'])}{answers}"
+
+    def versions(self, sent: Event, end: float) -> range:
+        return range(self.j.in_force[sent["tenant"]](sent["t0"]), self.j.newest(sent["tenant"], end) + 1)
+
+    def outcome(self, sent: Event, version: int, is_tracked: bool) -> Delivery | None:
+        meaning = self.meaning(sent["tenant"], version)
+        if is_tracked:
+            return meaning.answer(sent["entry"], sent["packet"], self.sent[sent["answers"]]["packet"])
+        return meaning.forward(sent["entry"], sent["packet"])
+
+    def check_arrival(self, sent: Event, at: float, out: Delivery) -> None:
+        versions, is_reply = self.versions(sent, at), bool(sent["answers"])
+        if not any(self.outcome(sent, version, is_reply) == out for version in versions):
+            fits = [version for version in range(len(self.j.policy[sent["tenant"]])) if self.outcome(sent, version, is_reply) == out]
+            self.j.find("stale-packet" if fits and fits[0] < versions.start else "network-file", sent["t0"],
+                        f"{self.describe(sent)} came out as {out}, as in versions {fits[-5:]}, and can have had {versions.start} to {versions.stop - 1}")
+        elif is_reply and not any(self.outcome(sent, version, False) for version in versions):
+            self.j.counts["replies that only tracking let in"] += 1
+
+    def check_loss(self, sent: Event) -> None:
+        j, t, request = self.j, sent["t0"], self.sent.get(sent["answers"])
+        end = j.held_until(None, t, t + 1)
+        is_tracked = request is not None and not self.rebooted({sent["entry"].switch}, request["t0"], end) \
+            and all(self.meaning(sent["tenant"], version).tracks(request["packet"]) and self.outcome(sent, version, True) for version in self.versions(request, end))
+        versions = self.versions(sent, end)
+        outs = [self.outcome(sent, version, is_tracked) for version in versions]
+        if not outs or not all(outs):
+            return  # A version that it may have had drops it.
+        edges = {sent["entry"].switch} | {out[0].switch for out in outs if out}
+        takes_underlay = all(self.meaning(sent["tenant"], version).takes_underlay() for version in versions)
+        if self.is_excused(sent["entry"].switch, edges, takes_underlay, t, end):
+            j.counts["packets of hosts excused"] += 1
+        else:
+            j.find("dropped-connection", t, f"{self.describe(sent)} under versions {versions.start} to {versions.stop - 1}, between {sorted(edges)}"
+                   + " on the underlay" * takes_underlay)
+
+    def rebooted(self, switches: set[str], t0: float, t1: float) -> bool:
+        return any(off <= t1 and t0 <= due + 8 * self.is_ovs for switch in switches for off, due, _ in self.j.rebuilds[switch])
+
+    def is_excused(self, entry: str, edges: set[str], takes_underlay: bool, t: float, end: float) -> bool:
+        """As for any probe, but either spine may be on its way, and on the underlay a cut link excuses little unless something else fails too."""
+        j = self.j
+        switches = edges if takes_underlay and len(edges) == 1 else edges | set(model.SPINES)
+        links = {f"{leaf} {spine}" for leaf in edges for spine in switches - edges}
+        if self.rebooted(switches, t, end) or j.mending("evicted", t, end, [entry]) or self.is_ovs and j.during("frozen", t - 1, end, switches):
+            return True
+        cuts = j.during("link", t - 8 * self.is_ovs, end, links)
+        is_only_failure = len(j.during("link frozen", t - 10, end)) == 1 and not self.rebooted(set(j.rebuilds), t, end)
+        return any(not (takes_underlay and is_only_failure) or t < cut["t0"] + REROUTE for cut in cuts)
