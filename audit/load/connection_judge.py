@@ -91,6 +91,8 @@ class ConnectionJudge:
         links = {f"{leaf} {spine}" for leaf in edges for spine in switches - edges}
         if self.rebooted(switches, t, end) or j.mending("evicted", t, end, [entry]) or self.is_ovs and j.during("frozen", t - 1, end, switches):
             return True
+        if any(j.unanswered(link, t, end) for link in links):
+            return True
         cuts = j.during("link", t - 8 * self.is_ovs, end, links)
         is_only_failure = len(j.during("link frozen", t - 10, end)) == 1 and not self.rebooted(set(j.rebuilds), t, end)
         return any(not (takes_underlay and is_only_failure) or t < cut["t0"] + REROUTE for cut in cuts)

@@ -486,6 +486,8 @@ class Judge:
                 or links and any(since < off and t <= due and self.cut_off(switch, off) for switch, off, due, _ in reboots) \
                 or self.during("link", t - 8 * ovs, end, links) or ovs and self.during("frozen", t - 1, end, switches):
             self.counts["probes excused"] += 1
+        elif any(self.unanswered(link, t, end) for link in links):
+            self.counts["probes excused by a link that could not answer"] += 1
         elif stalls and (not reboots or self.served(reboots, t)):
             what = "; ".join(f"{s['who'][0]} ({s['do']}) from {self.rel(s['t0'])} for {s['t1'] - s['t0']:.1f} s" for s in stalls)
             self.find("dropped-after-stall", t, f"{tenant}'s probe into {entry}, whose way was held up by {what}")
@@ -493,6 +495,11 @@ class Judge:
             self.find("dropped-after-reboot", t, f"{tenant}'s probe into {entry}, {t - reboots[-1][2] + REBUILD:.1f} s after {reboots[-1][0]} was started with a cluster in reach")
         else:
             self.find("dropped", t, f"{tenant}'s probe into {entry}, under versions {least} to {least + len(ways) - 1}, by way of {sorted(switches)}")
+
+    def unanswered(self, link, t, end):
+        """Whether one end of the link has rebooted, and the other has been frozen since before that was whole. A link stays cut until it has answered."""
+        return any(off <= end and t <= s["t1"] + 1 for near, far in itertools.permutations(link.split()) for off, due, _ in self.rebuilds[near]
+                   for s in self.during("frozen", off, min(due, self.first_whole(near, off)), [far]))
 
     @functools.cache
     def cut_off(self, switch, off):
