@@ -73,6 +73,8 @@ class ConnectionJudge:
         outs = [self.outcome(sent, version, is_tracked) for version in versions]
         if not outs or not all(outs):
             return  # A version that it may have had drops it.
+        if any(self.meaning(sent["tenant"], version).stays_at_its_endpoint(sent["packet"]) for version in versions):
+            return  # The manual promises nothing for it.
         edges = {sent["entry"].switch} | {out[0].switch for out in outs if out}
         takes_underlay = all(self.meaning(sent["tenant"], version).takes_underlay() for version in versions)
         if self.is_excused(sent["entry"].switch, edges, takes_underlay, t, end):
@@ -91,7 +93,7 @@ class ConnectionJudge:
         links = {f"{leaf} {spine}" for leaf in edges for spine in switches - edges}
         if self.rebooted(switches, t, end) or j.mending("evicted", t, end, [entry]) or self.is_ovs and j.during("frozen", t - 1, end, switches):
             return True
-        if any(j.unanswered(link, t, end) for link in links):
+        if links and any((all if takes_underlay else any)(j.unanswered(f"{leaf} {spine}", t, end) for spine in model.SPINES) for leaf in edges):
             return True
         cuts = j.during("link", t - 8 * self.is_ovs, end, links)
         is_only_failure = len(j.during("link frozen", t - 10, end)) == 1 and not self.rebooted(set(j.rebuilds), t, end)

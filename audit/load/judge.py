@@ -497,9 +497,11 @@ class Judge:
             self.find("dropped", t, f"{tenant}'s probe into {entry}, under versions {least} to {least + len(ways) - 1}, by way of {sorted(switches)}")
 
     def unanswered(self, link, t, end):
-        """Whether one end of the link has rebooted, and the other has been frozen since before that was whole. A link stays cut until it has answered."""
+        """Whether one end of the link has rebooted, and the other, or its agent, has stood still since before that was whole.
+
+        By the fault model a link stays cut until it has answered, which takes a running agent at each end that closed it."""
         return any(off <= end and t <= s["t1"] + 1 for near, far in itertools.permutations(link.split()) for off, due, _ in self.rebuilds[near]
-                   for s in self.during("frozen", off, min(due, self.first_whole(near, off)), [far]))
+                   for s in self.during("frozen mute", off, min(due, self.first_whole(near, off)), [far]) if s["do"] not in ("cutControl", "slowControl"))
 
     @functools.cache
     def cut_off(self, switch, off):

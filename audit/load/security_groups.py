@@ -19,9 +19,9 @@ PROTOCOLS = {"icmp": ICMP, "tcp": TCP, "udp": UDP, "sctp": SCTP}
 ECHO_REPLY, ECHO, TIMESTAMP = 0, 8, 13
 # The addresses nest. The floating one goes from endpoint to endpoint.
 ADDRESSES = {"web-1": ["10.20.1.1"], "web-2": ["10.20.1.2"], "web-3": ["10.20.1.3", "10.20.2.3"], "db-1": ["10.20.1.9"],
-             "db-2": ["10.20.1.8/30"], "office": ["10.20.0.0/16"], "gateway": ["0.0.0.0/0"]}
+             "db-2": ["10.20.1.12/30"], "office": ["10.20.0.0/16"], "gateway": ["0.0.0.0/0"]}
 FLOATING = "10.20.3.1"
-HOSTS = {"10.20.1.1": "web-1", "10.20.1.2": "web-2", "10.20.1.3": "web-3", "10.20.2.3": "web-3", "10.20.1.9": "db-1", "10.20.1.10": "db-2",
+HOSTS = {"10.20.1.1": "web-1", "10.20.1.2": "web-2", "10.20.1.3": "web-3", "10.20.2.3": "web-3", "10.20.1.9": "db-1", "10.20.1.13": "db-2",
          "10.20.1.200": "office", "198.51.100.9": "gateway", "192.0.2.9": "gateway", FLOATING: "web-1"}
 PREFIXES = ["10.20.1.0/29", "10.20.1.2/31", "10.20.1.9", "10.20.1.128/25", "10.0.0.0/8", "198.51.100.0/25"]
 RULE_PORTS, PACKET_PORTS = [22, 53, 443, "20-53", "54-1000", "1000-65535"], [19, 20, 22, 53, 54, 443, 1000, 1001, 65535]
@@ -48,9 +48,13 @@ class Packet(NamedTuple):
 
 
 def places(tenant: str, endpoint: str) -> list[Place]:
-    """Where the endpoint usually is, and where it may move to. One endpoint of the first tenant is untagged."""
+    """Where the endpoint usually is, and where it may move to. One endpoint of the first tenant is untagged.
+
+    Addresses may not nest on one port, so the office and the gateway each have a leaf to themselves.
+    """
     t, e = model.FILED.index(tenant), list(ADDRESSES).index(endpoint)
-    return [Place(f"leaf-{(t + e + away) % 4 + 1}", 2000 + 10 * t + e if t or e else None) for away in (0, 1)]
+    leaves = {"office": (2, 2), "gateway": (3, 3)}.get(endpoint, (e % 2, 1 - e % 2))
+    return [Place(f"leaf-{(t + leaf) % 4 + 1}", 2000 + 10 * t + e if t or e else None) for leaf in leaves]
 
 
 class Files:
@@ -130,6 +134,9 @@ class Meaning:
     def takes_underlay(self) -> bool:
         return "paths" not in self.file
 
+    def stays_at_its_endpoint(self, packet: Packet) -> bool:
+        return self.owners[packet.source] == self.owners[packet.target]
+
     def forward(self, entry: Place, packet: Packet) -> Delivery | None:
         """How a packet that is part of no connection comes out."""
         return self._deliver(entry, packet) if self._allowed_by(packet) else None
@@ -150,7 +157,7 @@ class Meaning:
         return max(holders, default=(0, ""))[1]
 
     def _allowed_by(self, packet: Packet) -> dict[str, Any]:
-        for rule in self.file["rules"] if self.owners[packet.source] != self.owners[packet.target] else []:
+        for rule in self.file.get("rules", []):
             if self._covers(rule.get("allow") or rule["deny"], packet):
                 return rule.get("allow", {})
         return {}
