@@ -29,6 +29,7 @@ import dev.hitless.wire.ledger.TenantRecord;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.Collections;
 
 /**
  * The CPU time that the costliest records take of the thread that applies them, in a fabric of full
@@ -41,9 +42,10 @@ public final class ApplyBenchmark {
   private static final int REWIRED = 48;
 
   private final RocksStore store;
-  private final Ledger ledger;
+  final Ledger ledger;
+  private long sequence;
 
-  private ApplyBenchmark(RocksStore store) {
+  ApplyBenchmark(RocksStore store) {
     this.store = store;
     ledger = new Ledger(store);
   }
@@ -59,7 +61,7 @@ public final class ApplyBenchmark {
     }
   }
 
-  private void load(int tenants) throws IOException {
+  void found(int level, int shards) throws IOException {
     var map =
         OwnershipRecord.newBuilder()
             .setEpoch(1)
@@ -67,9 +69,13 @@ public final class ApplyBenchmark {
                 Founding.newBuilder()
                     .setClusterId(1)
                     .setDigestKey(DigestKeys.write(new DigestKey(1, 2))))
-            .addMembers(Member.newBuilder().setName("c1").setLevel(1))
-            .addOwners("c1");
+            .addMembers(Member.newBuilder().setName("c1").setLevel(level))
+            .addAllOwners(Collections.nCopies(shards, "c1"));
     apply(LedgerRecord.newBuilder().setOwnership(map));
+  }
+
+  private void load(int tenants) throws IOException {
+    found(1, 1);
     apply(fabric(0));
     for (int each = 0; each < tenants; each++) {
       var tenant = new TenantId("t" + each);
@@ -95,13 +101,17 @@ public final class ApplyBenchmark {
             new Port(leaf(leaf), port), new Port(spine((leaf + up) % SPINES), 1 + leaf), false);
       }
     }
+    return changeTo(fabric.build());
+  }
+
+  LedgerRecord.Builder changeTo(Fabric fabric) {
     return LedgerRecord.newBuilder()
         .setAdmin(
             AdminRecord.newBuilder()
                 .setReadRevision(ledger.adminRevision())
                 .setPutFabric(
                     PutFabric.newBuilder()
-                        .setPatch(FabricPatches.between(ledger.fabric(), fabric.build()))));
+                        .setPatch(FabricPatches.between(ledger.fabric(), fabric))));
   }
 
   private void commitLarge(int round, int rules) throws IOException {
@@ -126,7 +136,7 @@ public final class ApplyBenchmark {
         apply(about(tenant, collect)));
   }
 
-  private LedgerRecord.Builder begin(TenantId tenant, Change difference) {
+  LedgerRecord.Builder begin(TenantId tenant, Change difference) {
     var step =
         Step.newBuilder()
             .setRequestId("r" + ledger.tenantOrUnborn(tenant).revision())
@@ -135,15 +145,15 @@ public final class ApplyBenchmark {
     return about(tenant, TenantRecord.newBuilder().setBegin(begin));
   }
 
-  private LedgerRecord.Builder about(TenantId tenant, TenantRecord.Builder record) {
+  LedgerRecord.Builder about(TenantId tenant, TenantRecord.Builder record) {
     record
         .setTenant(tenant.value())
         .setEpoch(1)
         .setReadRevision(ledger.tenantOrUnborn(tenant).revision());
-    return LedgerRecord.newBuilder().setAuthor("c1").setTenant(record);
+    return LedgerRecord.newBuilder().setAuthor("c1").setSequence(++sequence).setTenant(record);
   }
 
-  private long apply(LedgerRecord.Builder record) throws IOException {
+  long apply(LedgerRecord.Builder record) throws IOException {
     byte[] bytes = record.build().toByteArray();
     long began = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     Applied applied = ledger.apply(LedgerRecord.parseFrom(bytes));
@@ -156,11 +166,11 @@ public final class ApplyBenchmark {
     return nanos / 1_000_000;
   }
 
-  private static SwitchId leaf(int number) {
+  static SwitchId leaf(int number) {
     return new SwitchId("leaf-" + number);
   }
 
-  private static SwitchId spine(int number) {
+  static SwitchId spine(int number) {
     return new SwitchId("spine-" + number);
   }
 }

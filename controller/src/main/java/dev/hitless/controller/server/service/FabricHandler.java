@@ -19,7 +19,7 @@ import java.util.function.UnaryOperator;
 /** Reads and changes the fabric. */
 final class FabricHandler {
   private static final int MAX_ATTEMPTS = 10;
-  private static final int MAX_BYTES = 16 << 20;
+  private static final int MAX_BYTES = 48 << 20;
 
   private record Snapshot(Fabric fabric, int revision) {}
 

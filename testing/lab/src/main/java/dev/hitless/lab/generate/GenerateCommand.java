@@ -34,6 +34,12 @@ public final class GenerateCommand implements Runnable {
       description = "1 is 2,400 switches. Default: ${DEFAULT-VALUE}.")
   private double scale;
 
+  @Option(
+      names = "--tenant-share",
+      defaultValue = "1",
+      description = "Only this share of the usual tenants, in smaller tables. Default: 1.")
+  private double tenantShare;
+
   @Option(names = "--seed", defaultValue = "1", description = "Default: ${DEFAULT-VALUE}.")
   private long seed;
 
@@ -59,7 +65,8 @@ public final class GenerateCommand implements Runnable {
 
   @Override
   public void run() {
-    Recipe recipe = Recipe.of(named(Scenario.values(), name), scale, seed);
+    Recipe recipe =
+        Recipe.of(named(Scenario.values(), name), scale, seed).withTenantShare(tenantShare);
     if (seconds != null) {
       recipe = recipe.lasting(seconds);
     }

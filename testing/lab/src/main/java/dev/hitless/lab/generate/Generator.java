@@ -23,7 +23,6 @@ import java.util.stream.Stream;
 
 /** Writes a workload's folder. Scenarios of one seed and scale have the same tenants. */
 public final class Generator {
-  private static final int SWITCHES = 2_400;
   private static final int TENANTS_PER_FILE = 500;
   private static final int MAX_TENANT_FILES = 64;
 
@@ -53,7 +52,7 @@ public final class Generator {
   private Generator(Recipe recipe, Path folder) {
     this.folder = folder;
     random = new SplittableRandom(recipe.seed());
-    clos = new Clos(recipe.scaled(SWITCHES, Clos.FEWEST_SWITCHES));
+    clos = new Clos(recipe.scaled(Clos.FULL_SIZE, Clos.FEWEST_SWITCHES));
     population = new Population(recipe, clos, random);
     tenants.addAll(population.wide());
     tenants.addAll(population.ordinary());

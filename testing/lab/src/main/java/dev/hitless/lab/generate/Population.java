@@ -33,12 +33,12 @@ final class Population {
     this.clos = clos;
     this.random = random;
     int width = Math.min(WideTenant.SWITCHES, clos.switches().size());
-    int rulesLeft = recipe.scaled(RULES, 0);
-    for (int number = 1; number <= recipe.scaled(WIDE_TENANTS, 4); number++) {
+    int rulesLeft = recipe.ofTenants(RULES, 0);
+    for (int number = 1; number <= recipe.ofTenants(WIDE_TENANTS, 4); number++) {
       wide.add(drawWide("wide-" + number, width));
       rulesLeft -= wide.getLast().size();
     }
-    for (int size : drawSizes(recipe.scaled(TENANTS, 12) - wide.size(), rulesLeft)) {
+    for (int size : drawSizes(recipe.ofTenants(TENANTS, 12) - wide.size(), rulesLeft)) {
       ordinary.add(draw("tenant-" + (ordinary.size() + 1), size, Draw.one(clos.leaves(), random)));
     }
   }
@@ -58,7 +58,7 @@ final class Population {
     // Tenants gather in pods, which gives three-hop routes beside the five-hop ones.
     int nearby = random.nextInt(3) == 0 ? 2 : 1;
     for (int tries = 0; leaves.size() <= siteCount; tries++) {
-      Node leaf = Draw.one(clos.leaves(), random);
+      Node leaf = Draw.one(clos.leavesInHallOf(firstLeaf), random);
       if (leaves.size() >= nearby || leaf.group() == firstLeaf.group() || tries > 200) {
         leaves.add(leaf);
       }
@@ -66,9 +66,9 @@ final class Population {
     List<TenantSite> sites = sitesOn(List.copyOf(leaves));
     List<Clos.Lane> lanes =
         IntStream.range(0, Math.min(MAX_LANES, 1 + size / 400))
-            .mapToObj(_ -> clos.anyLane(random))
+            .mapToObj(_ -> clos.anyLane(firstLeaf, random))
             .toList();
-    Clos.Lane detour = clos.laneIn(lanes.getFirst().plane() + 1, random);
+    Clos.Lane detour = clos.laneIn(firstLeaf, lanes.getFirst().plane() + 1, random);
     return new OrdinaryTenant(
         name,
         random.nextLong(),

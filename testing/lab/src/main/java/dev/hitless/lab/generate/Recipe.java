@@ -8,6 +8,7 @@ import java.util.Set;
 public record Recipe(
     Scenario scenario,
     double scale,
+    double tenantShare,
     long seed,
     double seconds,
     double commitsPerSecond,
@@ -18,6 +19,9 @@ public record Recipe(
     if (!(scale > 0 && scale <= MAX_SCALE)) {
       throw new LabException("the scale must be above 0 and at most %d".formatted(MAX_SCALE));
     }
+    if (!(tenantShare > 0 && tenantShare <= 1)) {
+      throw new LabException("the share of tenants must be above 0 and at most 1");
+    }
     if (!(seconds > 0 && commitsPerSecond >= 0) || classes.isEmpty()) {
       throw new LabException("a workload needs a length above 0, a rate of 0 or more and a class");
     }
@@ -26,19 +30,29 @@ public record Recipe(
 
   public static Recipe of(Scenario scenario, double scale, long seed) {
     var classes = EnumSet.allOf(CommitClass.class);
-    return new Recipe(scenario, scale, seed, scenario.seconds, scenario.commitsPerSecond, classes);
+    return new Recipe(
+        scenario, scale, 1, seed, scenario.seconds, scenario.commitsPerSecond, classes);
   }
 
   public Recipe lasting(double otherSeconds) {
-    return new Recipe(scenario, scale, seed, otherSeconds, commitsPerSecond, classes);
+    return new Recipe(scenario, scale, tenantShare, seed, otherSeconds, commitsPerSecond, classes);
   }
 
   public Recipe atRate(double otherRate) {
-    return new Recipe(scenario, scale, seed, seconds, otherRate, classes);
+    return new Recipe(scenario, scale, tenantShare, seed, seconds, otherRate, classes);
   }
 
   public Recipe only(Set<CommitClass> otherClasses) {
-    return new Recipe(scenario, scale, seed, seconds, commitsPerSecond, otherClasses);
+    return new Recipe(scenario, scale, tenantShare, seed, seconds, commitsPerSecond, otherClasses);
+  }
+
+  public Recipe withTenantShare(double share) {
+    return new Recipe(scenario, scale, share, seed, seconds, commitsPerSecond, classes);
+  }
+
+  /** As {@link #scaled}, for what shrinks with the share of tenants too. */
+  int ofTenants(int atFullSize, int atLeast) {
+    return Math.max(atLeast, (int) Math.round(atFullSize * scale * tenantShare));
   }
 
   long lengthMs() {

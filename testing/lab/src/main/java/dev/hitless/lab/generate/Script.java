@@ -108,7 +108,8 @@ final class Script {
     applyFiles();
     for (int turn = 1; turn < 10; turn++) {
       Clos.Node from = Draw.one(clos.leaves(), random);
-      List<Clos.Node> path = clos.path(from, Draw.one(clos.leaves(), random), clos.anyLane(random));
+      List<Clos.Node> path =
+          clos.path(from, Draw.one(clos.leavesInHallOf(from), random), clos.anyLane(from, random));
       int hop = random.nextInt(path.size() - 1);
       if (turn % 3 == 0) {
         faults.add(

@@ -23,7 +23,8 @@ final class Tree {
     root = Draw.one(clos.leaves(), random);
     nextHops.put(root, root);
     // Leaves first, so that traffic has somewhere to enter; the rest only in a small fabric.
-    var candidates = new ArrayList<>(Draw.some(clos.leaves(), Integer.MAX_VALUE, random));
+    var candidates =
+        new ArrayList<>(Draw.some(clos.leavesInHallOf(root), Integer.MAX_VALUE, random));
     candidates.addAll(clos.switches());
     candidates.forEach(node -> grow(node, switches, random));
   }
@@ -54,9 +55,9 @@ final class Tree {
     }
     Node next =
         switch (node.tier()) {
-          case LEAF -> clos.spine(node.group(), clos.anyLane(random).plane());
+          case LEAF -> clos.spine(node.group(), clos.anyLane(node, random).plane());
           case SPINE ->
-              node.group() == root.group() ? root : clos.laneIn(node.place(), random).core();
+              node.group() == root.group() ? root : clos.laneIn(node, node.place(), random).core();
           case CORE -> clos.spine(root.group(), node.group());
         };
     grow(next, limit, random);
