@@ -214,6 +214,9 @@ class Drills(corners.Corners):
         member = self.rng.choice([name for name in self.everyone if name != leader])
         with self.away("forced-start"):
             await self.kill(member, number=signal.SIGTERM)
+            # On the very folder that it left, it would start without force.
+            left = self.faults.disk(member).rename(self.faults.dir / f"left{next(self.numbers)}")
+            shutil.copytree(left, self.faults.disk(member))
             told = (self.faults.dir / "logs" / f"{member}.log").read_text().rpartition("the next start needs only [")[2][:2]
             witness = told if told in self.everyone else leader
             third = next(name for name in self.everyone if name not in (member, witness))

@@ -7,6 +7,7 @@ import dev.hitless.controller.server.node.ControllerServer;
 import dev.hitless.controller.server.node.ControllerSettings;
 import dev.hitless.controller.server.stream.ControllerAddresses;
 import dev.hitless.controller.server.warmup.InProcessCluster;
+import dev.hitless.lab.process.Folders;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -118,6 +119,9 @@ class ForceStartTest {
         await().atMost(PATIENCE).until(survivor::isReady);
       }
 
+      // On the very folder that it left, it would need no force.
+      Path disk = founders.get(1).dataDirectory();
+      Folders.copy(Files.move(disk, folder.resolve("left")), disk);
       // It votes and never joins, like one that takes long to load its ledger.
       try (var _ = new ControllerServer(founders.get(1), failures::add)) {
         await().atMost(PATIENCE).until(() -> forceStart(founders.get(1), true).code() == 0);

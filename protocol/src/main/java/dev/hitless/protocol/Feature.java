@@ -94,6 +94,9 @@ public enum Feature {
   /** An edge that may still stamp an old version leaves the fabric only once it is powered off. */
   REMOVAL_NEEDS_POWER_OFF(FormatLevel.THIRD_RELEASE),
 
+  /** A controller that restarts on the same machine can show that its disk is current. */
+  UNAIDED_RESTARTS(FormatLevel.THIRD_RELEASE),
+
   /** Answers give a version's tag, which a commit can name beside its base version. */
   VERSION_TAGS(FormatLevel.THIRD_RELEASE),
 

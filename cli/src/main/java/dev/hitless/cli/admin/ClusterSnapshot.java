@@ -26,6 +26,16 @@ record ClusterSnapshot(ClusterStatus cluster, List<SwitchStatus> switches) {
         .toList();
   }
 
+  /** Those that are unreachable, if every other voter can restart without them. */
+  List<String> dispensableControllers() {
+    List<ControllerStatus> all = cluster.getControllersList();
+    return all.stream()
+            .filter(each -> each.getVoter() && each.getReachable())
+            .allMatch(ControllerStatus::getRestartsUnaided)
+        ? all.stream().filter(each -> !each.getReachable()).map(ControllerStatus::getName).toList()
+        : List.of();
+  }
+
   /** An evicted switch that is down is not waited for. */
   List<Node> agents() {
     return switches.stream()

@@ -24,10 +24,13 @@ import java.util.function.Function;
  * Restarts the controllers one by one, and then the agents in growing batches. Before and after
  * each step the whole cluster must be well. It stores nothing: what is left to do is whatever
  * doesn't run the release yet, so after a stop it can simply be run again.
+ *
+ * <p>A controller whose machine is lost is left out, if the others can restart without it.
  */
 final class RollingUpgrade {
   private static final long ASKING_PERIOD_MS = 250;
   private static final long PROGRESS_PERIOD_MS = 10_000;
+  private static final long RETURN_PATIENCE_MS = 10_000;
   private static final int SHOWN_TROUBLES = 5;
 
   /** The cluster, the operator's commands, the terminal and the clock. */
@@ -51,6 +54,7 @@ final class RollingUpgrade {
     final String command;
     final Map<String, Node> atStart;
     final Set<String> restarted = new HashSet<>();
+    final Set<String> lost = new HashSet<>();
     final List<String> due;
 
     Group(Function<ClusterSnapshot, List<Node>> in, String command) {
@@ -67,6 +71,7 @@ final class RollingUpgrade {
 
     List<String> troubles(ClusterSnapshot now) {
       return in.apply(now).stream()
+          .filter(node -> !lost.contains(node.name()) || !node.release().isEmpty())
           .flatMap(node -> trouble(node).map(why -> node.name() + " " + why).stream())
           .toList();
     }
@@ -124,7 +129,9 @@ final class RollingUpgrade {
     }
     ClusterSnapshot now = awaitWell();
     for (String name : controllers.due) {
-      now = restart(controllers, List.of(name), "Controllers");
+      if (!controllers.restarted.contains(name) && !controllers.lost.contains(name)) {
+        now = restart(controllers, List.of(name), "Controllers");
+      }
     }
     int count = agents.due.size();
     for (int size = 1;
@@ -139,6 +146,9 @@ final class RollingUpgrade {
 
   private List<String> reasonsNotToBegin() {
     ClusterStatus cluster = start.cluster();
+    if (options.dryRun) {
+      controllers.lost.addAll(start.dispensableControllers());
+    }
     List<String> reasons = options.dryRun ? troubles(start) : new ArrayList<>();
     List<String> down =
         start.agents().stream().filter(each -> each.trouble().isPresent()).map(Node::name).toList();
@@ -170,7 +180,11 @@ final class RollingUpgrade {
     group.restarted.addAll(names);
     outside.say(
         "%s, %d of %d: restarting %s"
-            .formatted(heading, group.restarted.size(), group.due.size(), Phrases.some(names)));
+            .formatted(
+                heading,
+                group.due.stream().filter(group.restarted::contains).count(),
+                group.due.size(),
+                Phrases.some(names)));
     stopFor(outside.run(group.command, names));
     ClusterSnapshot well = awaitWell();
     outside.say(
@@ -179,7 +193,8 @@ final class RollingUpgrade {
   }
 
   private ClusterSnapshot awaitWell() throws InterruptedException {
-    long deadlineMs = outside.nowMs() + options.timeoutMs;
+    long beganMs = outside.nowMs();
+    long deadlineMs = beganMs + options.timeoutMs;
     long saidMs = outside.nowMs();
     while (true) {
       // Listing the switches asks every agent, so that waits until the controllers are well.
@@ -191,6 +206,11 @@ final class RollingUpgrade {
       if (troubles.isEmpty()) {
         return now.orElseThrow();
       }
+      if (now.isPresent()
+          && outside.nowMs() - beganMs >= RETURN_PATIENCE_MS
+          && triesAbsent(now.get())) {
+        return awaitWell();
+      }
       if (outside.nowMs() >= deadlineMs) {
         stopFor(troubles);
       }
@@ -200,6 +220,28 @@ final class RollingUpgrade {
       }
       outside.sleep(ASKING_PERIOD_MS);
     }
+  }
+
+  /**
+   * Only a command that fails shows a lost machine. If it succeeds, the controller has to return,
+   * since it may be the new release that keeps it down. Returns whether there was one to try.
+   */
+  private boolean triesAbsent(ClusterSnapshot now) {
+    var absent = new ArrayList<>(now.dispensableControllers());
+    absent.removeAll(controllers.restarted);
+    absent.removeAll(controllers.lost);
+    for (String name : absent) {
+      outside.say(name + " stays unreachable");
+      if (!controllers.command.isBlank()
+          && outside.run(controllers.command, List.of(name)).isEmpty()) {
+        controllers.restarted.add(name);
+        outside.say("  restarted it");
+      } else {
+        controllers.lost.add(name);
+        outside.say("  it can't be restarted, so the upgrade goes on without it");
+      }
+    }
+    return !absent.isEmpty();
   }
 
   private List<String> troubles(ClusterSnapshot now) {

@@ -108,6 +108,27 @@ class RollingUpgradeTest implements RollingUpgrade.Outside {
   }
 
   @Test
+  void aLostMachineIsLeftOutIfTheOthersRestartUnaided() throws InterruptedException {
+    cluster.getControllersBuilderList().forEach(each -> each.setRestartsUnaided(true));
+    mishaps.put("c2", () -> down(controller("c3")));
+    failingCommand = "c3";
+
+    upgrade();
+
+    assertThat(batches).startsWith("c2", "c1", "s1");
+    assertThat(lastSaid).endsWith("or unreachable: c3.");
+  }
+
+  @Test
+  void aControllerThatTheReleaseKeepsDownStopsASecondRunToo() {
+    cluster.getControllersBuilderList().forEach(each -> each.setRestartsUnaided(true));
+    down(controller("c2"));
+    mishaps.put("c2", () -> down(controller("c2")));
+
+    assertStops(Exit.PARTLY_DONE, "c2 is unreachable", "c2");
+  }
+
+  @Test
   void neitherOfTwoVotersIsRestarted() {
     controller("c3").setVoter(false);
     assertStops(Exit.REFUSED, "takes the majority");

@@ -6,6 +6,7 @@ package dev.hitless.ledger.gate;
  * @param term the highest term that it knows of
  * @param leads it believes that it is the leader of that term
  * @param overridden an operator has told it to start without the missing voters
+ * @param intact see {@link StartGate#intact}
  */
 public record MemberReport(
     String member,
@@ -14,4 +15,10 @@ public record MemberReport(
     boolean leads,
     LogPosition log,
     Voters voters,
-    boolean overridden) {}
+    boolean overridden,
+    boolean intact) {
+  /** Whether it is known to remember all that it has promised. */
+  boolean isTrusted() {
+    return intact || phase == StartPhase.OPEN;
+  }
+}

@@ -15,13 +15,15 @@ import java.util.stream.Stream;
 /**
  * Keeps a member that has just started from breaking promises that its disk may have forgotten.
  *
- * <p>A member can't tell an old or empty disk from a good one, so every start is gated. Having
- * forgotten a term, it could follow a deposed leader; having forgotten entries, it could elect a
- * leader that lacks them. The gate learns both from the others, by roll calls, which the caller
- * repeats until the gate is open. This is safe while a majority of the disks is intact.
+ * <p>An old or empty disk looks like a good one, so every start is gated. Having forgotten a term,
+ * it could follow a deposed leader; having forgotten entries, it could elect a leader that lacks
+ * them. The gate learns both from the others, by roll calls, which the caller repeats until the
+ * gate is open. This is safe while a majority of the disks is intact.
  *
  * @param termFloor no lower than any term in which this member followed or voted before it started
  * @param bestLog in a cold start, the best log among the voters, or a listener's if they have none
+ * @param intact its disk holds all the {@link Promises} that its last process left in the machine's
+ *     memory, so that to Raft this start is no more than the end of a pause
  * @param waitingFor a sentence for the operator; empty once open
  */
 public record StartGate(
@@ -30,6 +32,7 @@ public record StartGate(
     long termFloor,
     LogPosition bestLog,
     boolean overridden,
+    boolean intact,
     String waitingFor) {
 
   private static final String A_VOTER_WITH_A_LEDGER =
@@ -38,13 +41,24 @@ public record StartGate(
           + " start them all";
 
   public static StartGate shut(String self) {
-    return new StartGate(self, StartPhase.SHUT, 0, LogPosition.EMPTY, false, "the first roll call");
+    return new StartGate(
+        self, StartPhase.SHUT, 0, LogPosition.EMPTY, false, false, "the first roll call");
+  }
+
+  /** Before the first roll call. */
+  public StartGate onIntactDisk() {
+    return new StartGate(self, phase, termFloor, bestLog, overridden, true, waitingFor);
+  }
+
+  /** Whether it remembers all that it has promised, and so may vouch for its next start. */
+  public boolean isTrusted() {
+    return intact || phase == StartPhase.OPEN;
   }
 
   /** What this member answers in a roll call, given what its disk says. */
   public MemberReport answer(long storedTerm, boolean leads, LogPosition log, Voters voters) {
     long term = Math.max(Math.max(storedTerm, log.term()), termFloor);
-    return new MemberReport(self, phase, term, leads, log, voters, overridden);
+    return new MemberReport(self, phase, term, leads, log, voters, overridden, intact);
   }
 
   /**
@@ -73,11 +87,13 @@ public record StartGate(
     missing.removeAll(present);
     boolean excused = overridden || others.stream().anyMatch(MemberReport::overridden);
     boolean allPresent = missing.isEmpty() || (excused && voters.isMajority(present));
+    boolean resumes = intact && voters.isMajority(names(answers, MemberReport::isTrusted));
+    boolean mayElect = allPresent || resumes;
     boolean othersRun =
         voters.isMajority(names(others, other -> other.phase() == StartPhase.OPEN))
             && (electionsOver || missing.isEmpty());
     // Others that run but have no leader may be cut off from each other, and need this vote.
-    if (othersRun && (haveLeader(answers) || !allPresent)) {
+    if (othersRun && (haveLeader(answers) || !mayElect)) {
       boolean votes = voters.all().contains(self);
       return admit(
           StartPhase.CATCHING_UP,
@@ -85,7 +101,7 @@ public record StartGate(
           bestLog,
           "the leader's log" + (votes ? "" : ", which is sent only to those added as members"));
     }
-    if (allPresent) {
+    if (mayElect) {
       MemberReport best =
           answers.stream()
               .filter(answer -> voters.all().contains(answer.member()))
@@ -100,7 +116,8 @@ public record StartGate(
               .max(naturalOrder())
               .orElseThrow();
       if (best.log().equals(LogPosition.EMPTY) && !heard.equals(LogPosition.EMPTY)) {
-        return new StartGate(self, phase, termFloor, heard, overridden, A_VOTER_WITH_A_LEDGER);
+        return new StartGate(
+            self, phase, termFloor, heard, overridden, intact, A_VOTER_WITH_A_LEDGER);
       }
       return admit(
           StartPhase.COLD_START,
@@ -110,7 +127,10 @@ public record StartGate(
     }
     String absent = String.join(", ", missing);
     return waiting(
-        absent + ": without a running majority of the other voters, all must be present");
+        absent
+            + (intact
+                ? ": too few of the others run, or can show that their disks are current"
+                : ": without a running majority of the other voters, all must be present"));
   }
 
   /**
@@ -152,12 +172,13 @@ public record StartGate(
 
   /** An entry that this member proposed after it started is committed, and in its own log. */
   public StartGate onCaughtUp() {
-    return new StartGate(self, StartPhase.OPEN, termFloor, bestLog, false, "");
+    return new StartGate(self, StartPhase.OPEN, termFloor, bestLog, false, intact, "");
   }
 
   /** Lets a cold start go ahead with a bare majority, here and at every member that hears of it. */
   public StartGate override() {
-    return new StartGate(self, phase, termFloor, bestLog, phase != StartPhase.OPEN, waitingFor);
+    return new StartGate(
+        self, phase, termFloor, bestLog, phase != StartPhase.OPEN, intact, waitingFor);
   }
 
   public StartGate waiting(String awaited) {
@@ -165,12 +186,13 @@ public record StartGate(
         phase == StartPhase.COLD_START && waitingFor.equals(A_VOTER_WITH_A_LEDGER);
     return phase == StartPhase.OPEN || remembersAListener
         ? this
-        : new StartGate(self, phase, termFloor, bestLog, overridden, awaited);
+        : new StartGate(self, phase, termFloor, bestLog, overridden, intact, awaited);
   }
 
   /** From now on it follows no leader of an earlier term, and backs only later ones. */
   public StartGate skippingTo(long term) {
-    return new StartGate(self, phase, Math.max(termFloor, term), bestLog, overridden, waitingFor);
+    return new StartGate(
+        self, phase, Math.max(termFloor, term), bestLog, overridden, intact, waitingFor);
   }
 
   public boolean mayFollow(long leaderTerm) {
@@ -193,7 +215,7 @@ public record StartGate(
       StartPhase next, List<MemberReport> answers, LogPosition best, String awaited) {
     // Fixed once: later terms were seen by this process, and Raft remembers those.
     long floor = phase == StartPhase.SHUT ? highestTerm(answers) : termFloor;
-    return new StartGate(self, next, floor, best, overridden, awaited);
+    return new StartGate(self, next, floor, best, overridden, intact, awaited);
   }
 
   private static long highestTerm(List<MemberReport> answers) {

@@ -30,6 +30,7 @@ final class LocalMemberState {
   private volatile long asideUntilNanos = System.nanoTime();
   private volatile long heardNanos = System.nanoTime();
   private volatile long toleratedNanos;
+  private volatile boolean recordsPromises;
   private boolean startedByForce;
   private volatile boolean startedCold;
   private long committedSequence;
@@ -113,6 +114,15 @@ final class LocalMemberState {
 
   boolean wasStartedCold() {
     return startedCold;
+  }
+
+  void startRecordingPromises() {
+    recordsPromises = true;
+  }
+
+  /** Once it does, it must go on: a note that lags would vouch for an old disk. */
+  boolean recordsPromises() {
+    return recordsPromises;
   }
 
   void setRestored(boolean stateIsLoaded) {

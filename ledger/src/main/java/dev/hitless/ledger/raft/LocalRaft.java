@@ -179,6 +179,21 @@ final class LocalRaft {
         && log.getFlushIndex() >= place.getIndex();
   }
 
+  /** Whether that entry is in the log, or a snapshot has taken the place of the log up to there. */
+  boolean stores(LogPosition entry) {
+    SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+    return division.getRaftLog().contains(TermIndex.valueOf(entry.term(), entry.index()))
+        || (snapshot != null && snapshot.getIndex() >= entry.index());
+  }
+
+  /** The last entry that is synced, or a later one while the log is being cut or replaced. */
+  LogPosition lastOnDisk() {
+    RaftLog log = division.getRaftLog();
+    long flushed = log.getFlushIndex();
+    TermIndex entry = flushed > received.index() ? log.getTermIndex(flushed) : null;
+    return entry == null ? lastPosition() : position(entry);
+  }
+
   /** Appends are refused meanwhile, so the limit should be short. */
   CompletableFuture<RaftClientReply> transferTo(String successor, Duration limit) {
     var request =

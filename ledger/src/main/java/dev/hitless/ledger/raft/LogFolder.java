@@ -26,12 +26,18 @@ final class LogFolder {
   private final LongSupplier commitIndex;
   private final BooleanSupplier votesAlone;
   private final SyncedIndexFile acknowledged;
+  private final Runnable beforePromise;
   private final FatalErrorHandler alarm;
   private final AtomicLong syncedCommitIndex = new AtomicLong(-1);
   private volatile Set<String> syncedNames = Set.of();
 
   LogFolder(
-      Path path, LongSupplier commitIndex, BooleanSupplier votesAlone, FatalErrorHandler alarm) {
+      Path path,
+      LongSupplier commitIndex,
+      BooleanSupplier votesAlone,
+      Runnable beforePromise,
+      FatalErrorHandler alarm) {
+    this.beforePromise = beforePromise;
     this.votesAlone = votesAlone;
     acknowledged = new SyncedIndexFile(path);
     this.path = path;
@@ -48,6 +54,7 @@ final class LogFolder {
 
   void syncWithParents() throws IOException {
     Folders.syncWithParents(path);
+    beforePromise.run();
   }
 
   /** For a new term or vote, and for entries that replace others: the names may look the same. */
@@ -63,6 +70,7 @@ final class LogFolder {
       throw e;
     }
     syncedNames = names;
+    beforePromise.run();
   }
 
   /** Replaces the list of members that Ratis starts with, unless its log has a later one. */
@@ -79,6 +87,7 @@ final class LogFolder {
     if (!names().equals(syncedNames)) {
       sync();
     }
+    beforePromise.run();
   }
 
   /** Completes when a committed entry may be spoken of, which is nearly always at once. */
@@ -87,6 +96,7 @@ final class LogFolder {
       return CompletableFuture.completedFuture(null);
     }
     long covered = commitIndex.getAsLong();
+    beforePromise.run();
     boolean alone = votesAlone.getAsBoolean();
     CompletableFuture<Void> synced =
         !alone && names().equals(syncedNames)

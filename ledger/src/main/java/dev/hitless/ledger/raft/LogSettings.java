@@ -38,4 +38,8 @@ public record LogSettings(
       throw new IllegalArgumentException(name + " can't join without knowing another member");
     }
   }
+
+  Member self() {
+    return members.stream().filter(each -> each.name().equals(name)).findAny().orElseThrow();
+  }
 }

@@ -10,6 +10,7 @@ import java.util.Optional;
  * @param lastIndex where its log ends; -1 if it is empty or unreachable
  * @param sinceContact the time since it last answered the asking member, if it ever has
  * @param release empty if it is unreachable
+ * @param restartsUnaided after a restart on the same machine and disk it would vote at once
  */
 public record MemberStatus(
     Member member,
@@ -18,4 +19,5 @@ public record MemberStatus(
     boolean caughtUp,
     long lastIndex,
     Optional<Duration> sinceContact,
-    String release) {}
+    String release,
+    boolean restartsUnaided) {}

@@ -83,6 +83,8 @@ final class MemberStatusPoll {
         .addAllOutgoingVoters(outgoing)
         .addAllListeners(raft.listeners().stream().map(Member::toWire).toList())
         .setOverridden(answer.overridden())
+        .setIntact(answer.intact())
+        .setRecordsPromises(standing.recordsPromises())
         .setFitToLead(standing.isFitToLead())
         .setMissesLeader(!raft.leads() && standing.missesLeader())
         .setServing(standing.isServing())
@@ -98,7 +100,8 @@ final class MemberStatusPoll {
         wire.getLeads(),
         new LogPosition(wire.getLastTerm(), wire.getLastIndex()),
         new Voters(names(wire.getVotersList()), names(wire.getOutgoingVotersList())),
-        wire.getOverridden());
+        wire.getOverridden(),
+        wire.getIntact());
   }
 
   static List<RollCallAnswer> withoutLoneBackups(List<RollCallAnswer> answers) {
@@ -201,7 +204,8 @@ final class MemberStatusPoll {
         answer.map(RollCallAnswer::getServing).orElse(false),
         answer.map(RollCallAnswer::getLastIndex).orElse(-1L),
         answer.map(_ -> Duration.ZERO).or(() -> transport.sinceReply(member.name())),
-        answer.map(RollCallAnswer::getRelease).orElse(""));
+        answer.map(RollCallAnswer::getRelease).orElse(""),
+        answer.map(RollCallAnswer::getRecordsPromises).orElse(false));
   }
 
   private static Set<String> names(List<MemberAddress> members) {

@@ -44,6 +44,7 @@ final class RaftAssembly {
 
   private final LogSettings settings;
 
+  private final PromiseRecorder promises;
   private final RatisStateMachine applier;
   private final List<Thread> threads = new ArrayList<>();
 
@@ -61,7 +62,11 @@ final class RaftAssembly {
     standing = new LocalMemberState(name, settings.tuning().heartbeat(), state::canLead);
     folder =
         new LogFolder(
-            RatisSettings.logFolder(settings), this::commitIndex, this::votesAlone, alarm);
+            RatisSettings.logFolder(settings),
+            this::commitIndex,
+            this::votesAlone,
+            this::recordPromises,
+            alarm);
     shelf = new SnapshotStore(settings.directory());
     snapshotter = new Snapshotter(name, shelf, settings.tuning(), alarm);
     examiner = new StoreExaminer(shelf, state, alarm);
@@ -88,6 +93,7 @@ final class RaftAssembly {
                 .setStateMachine(applier)
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build());
+    promises = new PromiseRecorder(raft, standing, state);
     rollCall = new MemberStatusPoll(raft, standing, transport, label, settings.tls());
     candidacy = new ElectionGuard(raft, rollCall, standing, alarm, settings.tuning());
     doorkeeper = new InboundRaftFilter(raft, folder, standing, candidacy, receiver, alarm);
@@ -118,6 +124,7 @@ final class RaftAssembly {
     }
     refuseOutgrownDisk();
     refuseJoiningBackup();
+    promises.open(settings);
     var proposer = new Proposer(packer, standing, raft, transport);
     doorkeeper.serveOn(transport);
     try {
@@ -128,7 +135,7 @@ final class RaftAssembly {
     spawn("proposer", proposer);
     spawn("gate", new StartGateDriver(settings, rollCall, standing, raft, transport));
     spawn("candidacy", candidacy);
-    spawn("watchdog", new Watchdog(settings, raft, driver, snapshotter, alarm));
+    spawn("watchdog", new Watchdog(settings, raft, driver, snapshotter, promises, alarm));
     spawn("sync-timer", syncTimer);
     spawn("examiner", examiner);
     spawn("succession", new DeadLeaderElection(raft, rollCall, standing, settings.tuning()));
@@ -137,6 +144,10 @@ final class RaftAssembly {
 
   private long commitIndex() {
     return raft.commitIndex();
+  }
+
+  private void recordPromises() {
+    promises.record();
   }
 
   private boolean votesAlone() {

@@ -54,7 +54,7 @@ final class RatisSettings {
     return storage(directory).resolve(GROUP.getUuid().toString()).resolve("current");
   }
 
-  private static Path storage(Path directory) {
+  static Path storage(Path directory) {
     return directory.resolve("log");
   }
 

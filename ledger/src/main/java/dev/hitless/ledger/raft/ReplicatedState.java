@@ -41,6 +41,14 @@ public interface ReplicatedState {
     return true;
   }
 
+  /**
+   * False while this member may go back to a release that would leave its {@link PromiseMemory} out
+   * of date. Asked on any thread, and must not block.
+   */
+  default boolean mayRecordPromises() {
+    return true;
+  }
+
   /** Checks a copy of the store, which it may change. It comes rarely, on a thread of its own. */
   default void examine(Store copy) {}
 

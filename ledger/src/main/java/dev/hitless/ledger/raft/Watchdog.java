@@ -12,6 +12,7 @@ final class Watchdog implements Runnable {
   private final LocalRaft raft;
   private final StateDriver driver;
   private final Snapshotter snapshotter;
+  private final PromiseRecorder promises;
   private final FatalErrorHandler alarm;
 
   Watchdog(
@@ -19,7 +20,9 @@ final class Watchdog implements Runnable {
       LocalRaft raft,
       StateDriver driver,
       Snapshotter snapshotter,
+      PromiseRecorder promises,
       FatalErrorHandler alarm) {
+    this.promises = promises;
     this.settings = settings;
     this.raft = raft;
     this.driver = driver;
@@ -57,6 +60,8 @@ final class Watchdog implements Runnable {
         driver.setLeader(raft.leader());
       }
     }
+    // Or the note of an idle member would expire.
+    promises.record();
     snapshotter.snapshotIfDue(division);
   }
 

@@ -19,15 +19,15 @@ class StartGateTest {
   }
 
   private static MemberReport leader(String name, Voters voters) {
-    return new MemberReport(name, StartPhase.OPEN, 7, true, BEST, voters, false);
+    return new MemberReport(name, StartPhase.OPEN, 7, true, BEST, voters, false, false);
   }
 
   private static MemberReport follower(String name, Voters voters) {
-    return new MemberReport(name, StartPhase.OPEN, 7, false, BEST, voters, false);
+    return new MemberReport(name, StartPhase.OPEN, 7, false, BEST, voters, false, false);
   }
 
   private static MemberReport restarted(String name, LogPosition log) {
-    return new MemberReport(name, StartPhase.SHUT, log.term(), false, log, THREE, false);
+    return new MemberReport(name, StartPhase.SHUT, log.term(), false, log, THREE, false, false);
   }
 
   @Test
@@ -122,7 +122,7 @@ class StartGateTest {
 
   @Test
   void membersThatAreGatedThemselvesMakeNoMajority() {
-    var gated = new MemberReport("d", StartPhase.CATCHING_UP, 7, false, OLD, FIVE, false);
+    var gated = new MemberReport("d", StartPhase.CATCHING_UP, 7, false, OLD, FIVE, false, false);
 
     assertThat(afterRollCall(FIVE, leader("b", FIVE), follower("c", FIVE), gated).phase())
         .isEqualTo(StartPhase.SHUT);
@@ -139,7 +139,7 @@ class StartGateTest {
 
   @Test
   void runningMembersWithoutALeaderGetTheVoteWhenAllArePresent() {
-    var deposed = new MemberReport("c", StartPhase.OPEN, 3, true, OLD, THREE, false);
+    var deposed = new MemberReport("c", StartPhase.OPEN, 3, true, OLD, THREE, false, false);
 
     StartGate gate = afterRollCall(THREE, follower("b", THREE), deposed);
 

@@ -172,6 +172,32 @@ final class Cluster implements AutoCloseable {
     copyTree(root.resolve(name + "-old"), disk(name));
   }
 
+  /** As a snapshot of the volume would, which leaves the folders their identity. */
+  void rollBackVolume(String name) throws IOException {
+    Path folder = RatisSettings.storage(disk(name));
+    Path aside = Files.move(folder, root.resolve("aside"));
+    rollBackDisk(name);
+    for (Path entry : Folders.list(folder)) {
+      Folders.delete(aside.resolve(entry.getFileName()));
+      Files.move(entry, aside.resolve(entry.getFileName()));
+    }
+    Files.delete(folder);
+    Files.move(aside, folder);
+  }
+
+  /** Its disk is whole, but the next start can't show that. */
+  void reboot(String name) throws IOException {
+    memoryOf(name, name).clear();
+  }
+
+  PromiseMemory memoryOf(String name, String diskName) throws IOException {
+    return PromiseMemory.open(
+        PromiseMemory.SHARED_MEMORY,
+        newcomer(name),
+        RatisSettings.storage(disk(diskName)),
+        System.currentTimeMillis());
+  }
+
   void emptyDisk(String name) throws IOException {
     Folders.delete(disk(name));
   }

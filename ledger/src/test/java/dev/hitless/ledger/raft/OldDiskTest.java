@@ -170,11 +170,12 @@ class OldDiskTest {
   }
 
   @Test
-  void aRestartWhileAnotherMemberIsSilentRecoversOnceAllAreBack() throws Exception {
+  void aRebootWhileAnotherMemberIsSilentRecoversOnceAllAreBack() throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
       cluster.node("a").commit("before");
       cluster.isolate("b");
       cluster.crash("c");
+      cluster.reboot("c");
       Node restarted = cluster.start("c");
       cluster.node("a").append("meanwhile");
       staysTrue("it waits", () -> restarted.phase() == StartPhase.SHUT);

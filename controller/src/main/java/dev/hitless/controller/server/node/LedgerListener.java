@@ -41,7 +41,7 @@ final class LedgerListener implements ReplicatedState {
   private volatile ClusterId cluster = ClusterId.NONE;
   private boolean isCaughtUp;
   private long adminRevision;
-  private int level;
+  private volatile int level;
 
   LedgerListener(
       CoreLoop decider,
@@ -166,6 +166,11 @@ final class LedgerListener implements ReplicatedState {
   @Override
   public ClusterId cluster() {
     return cluster;
+  }
+
+  @Override
+  public boolean mayRecordPromises() {
+    return Feature.UNAIDED_RESTARTS.isOnAt(level);
   }
 
   @Override

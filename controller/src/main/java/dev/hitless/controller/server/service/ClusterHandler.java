@@ -94,6 +94,7 @@ final class ClusterHandler {
         .setLedgerAddress(addresses.ledger())
         .setPeerAddress(addresses.peer())
         .setRelease(member.release())
+        .setRestartsUnaided(member.restartsUnaided())
         .setStartId(
             Optional.ofNullable(map.members().get(id))
                 .map(joined -> Long.hashCode(joined.getIncarnation()))

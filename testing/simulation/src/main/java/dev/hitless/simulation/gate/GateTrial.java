@@ -3,6 +3,7 @@ package dev.hitless.simulation.gate;
 import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 import static dev.hitless.simulation.engine.Engine.SECOND;
 
+import dev.hitless.ledger.gate.Promises;
 import dev.hitless.ledger.gate.Voters;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Dice;
@@ -32,6 +33,7 @@ public final class GateTrial {
   private final Map<String, RaftDisk> backups = new HashMap<>();
   private final Map<List<String>, Trouble> cuts = new HashMap<>();
   private final Set<String> forgetful = new HashSet<>();
+  private final Map<String, Promises> memories = new HashMap<>();
   private final Engine engine;
   private final Dice dice;
   private final List<String> names;
@@ -40,6 +42,7 @@ public final class GateTrial {
   private List<RaftDisk.Entry> committed = List.of();
   private int lastId;
   private boolean stormy = true;
+  private boolean machinesStayUp;
 
   public GateTrial(Engine engine) {
     this.engine = engine;
@@ -79,6 +82,56 @@ public final class GateTrial {
     settle();
   }
 
+  /**
+   * Only processes restart, so each finds what the last one promised. In the end a minority of the
+   * machines is lost for good, and restarts of the others must need nobody's help.
+   */
+  public void playRestartsInPlace() {
+    engine.note("scenario", () -> "restarts in place, with " + names);
+    machinesStayUp = true;
+    names.forEach(name -> start(name, RaftDisk.EMPTY));
+    engine.repeat(() -> 200 * MILLISECOND, () -> stormy, this::write);
+    for (int round = 0; round < SIDE_CHANGES; round++) {
+      String name = dice.oneOf(names);
+      engine.runUntil(this::allAreOpen, STORM_MICROS);
+      backUpAll();
+      engine.after(dice.between(0, 4_000) * MILLISECOND, this::backUpAll);
+      changeSides(name);
+      for (int start = dice.between(1, 2); start > 0; start--) {
+        restart(name);
+        dice.someOf(names, 30).forEach(this::restart);
+        engine.runFor(2 * SECOND);
+      }
+      cuts.clear();
+    }
+    settle();
+    loseMachines();
+  }
+
+  private void loseMachines() {
+    List<String> order = dice.shuffled(names);
+    List<String> living = order.subList(0, names.size() / 2 + 1);
+    for (String name : order) {
+      engine.after(
+          dice.spread(MILLISECOND, SECOND),
+          () -> {
+            if (!living.contains(name)) {
+              running.remove(name);
+            } else if (dice.percent(60) && running.remove(name) instanceof Voter stopped) {
+              engine.after(dice.spread(MILLISECOND, SECOND), () -> start(name, stopped.disk()));
+            }
+          });
+    }
+    engine.runFor(2 * SECOND);
+    Check.SETTLES.require(
+        engine.runUntil(() -> openCount() == living.size(), 60 * SECOND),
+        () -> "a start gate stays shut, though a majority runs on intact disks");
+  }
+
+  private void backUpAll() {
+    running.forEach((each, voter) -> backups.put(each, voter.disk()));
+  }
+
   /** The member helps to commit without some others, and then finds itself among only them. */
   private void changeSides(String name) {
     var side = new ArrayList<>(dice.someOf(names, 40));
@@ -96,7 +149,11 @@ public final class GateTrial {
   }
 
   private boolean allAreOpen() {
-    return running.values().stream().filter(Voter::isOpen).count() == names.size();
+    return openCount() == names.size();
+  }
+
+  private long openCount() {
+    return running.values().stream().filter(Voter::isOpen).count();
   }
 
   private void settle() {
@@ -119,7 +176,7 @@ public final class GateTrial {
       case 3 -> cutBothWays(name, dice.oneOf(names), micros);
       case 4 -> cut(name, dice.oneOf(names)).lastFor(micros);
       case 5, 6 -> split(dice.someOf(names, 50), micros);
-      default -> running.forEach((each, voter) -> backups.put(each, voter.disk()));
+      default -> backUpAll();
     }
   }
 
@@ -161,6 +218,16 @@ public final class GateTrial {
     var voter = new Voter(this, name, ++lastId, disk);
     running.put(name, voter);
     voter.run();
+  }
+
+  void remember(String name, Promises promises) {
+    if (machinesStayUp) {
+      memories.put(name, promises);
+    }
+  }
+
+  Optional<Promises> takeMemory(String name) {
+    return Optional.ofNullable(memories.remove(name));
   }
 
   /** The worst case: it forgets a vote that has just left, and then meets all but the candidate. */

@@ -21,6 +21,11 @@ record RaftDisk(long term, String votedFor, List<Entry> log) {
         : new LogPosition(log.getLast().term(), log.size() - 1);
   }
 
+  boolean has(LogPosition entry) {
+    return entry.index() < log.size()
+        && (entry.index() < 0 || log.get((int) entry.index()).term() == entry.term());
+  }
+
   RaftDisk voting(long inTerm, String candidate) {
     return new RaftDisk(inTerm, candidate, log);
   }

@@ -4,6 +4,7 @@ import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 
 import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.MemberReport;
+import dev.hitless.ledger.gate.Promises;
 import dev.hitless.ledger.gate.StartGate;
 import dev.hitless.ledger.gate.StartPhase;
 import dev.hitless.simulation.engine.Engine;
@@ -42,6 +43,17 @@ final class Voter {
     this.disk = disk;
     startedMicros = engine.nowMicros();
     gate = StartGate.shut(name);
+    if (trial.takeMemory(name).filter(left -> left.areKeptBy(disk.term(), disk::has)).isPresent()) {
+      gate = gate.onIntactDisk();
+    }
+    store(disk);
+  }
+
+  private void store(RaftDisk next) {
+    disk = next;
+    if (gate.isTrusted()) {
+      trial.remember(name, new Promises(disk.term(), disk.position()));
+    }
   }
 
   String name() {
@@ -108,13 +120,14 @@ final class Voter {
       }
     }
     gate = next;
+    store(disk);
   }
 
   /** A start learns that it has caught up when an entry of its own is committed. */
   void take(int proposer) {
     var entry = new RaftDisk.Entry(disk.term(), proposer);
     if (leads && !disk.log().contains(entry)) {
-      disk = disk.appending(proposer);
+      store(disk.appending(proposer));
     }
   }
 
@@ -125,7 +138,7 @@ final class Voter {
     if (!gate.mayBack(term, log)) {
       return;
     }
-    disk = disk.voting(term, name);
+    store(disk.voting(term, name));
     engine.note(name, () -> "stands in term " + term);
     var votes = new HashSet<>(List.of(name));
     for (String peer : trial.peersOf(this)) {
@@ -160,7 +173,7 @@ final class Voter {
     boolean agreed =
         term == disk.term() && disk.votedFor().isEmpty() && log.isAtLeast(disk.position());
     if (agreed) {
-      disk = disk.voting(term, candidate);
+      store(disk.voting(term, candidate));
       engine.note(name, () -> "votes for " + candidate + " in term " + term);
       postponeElection();
       trial.promised(this, candidate);
@@ -211,7 +224,7 @@ final class Voter {
     learn(leader.term());
     boolean agreed = leader.term() == disk.term();
     if (agreed) {
-      disk = disk.following(leader.log());
+      store(disk.following(leader.log()));
       postponeElection();
       noteCommitted(committed);
     }
@@ -233,7 +246,7 @@ final class Voter {
 
   private void learn(long term) {
     if (term > disk.term()) {
-      disk = disk.voting(term, "");
+      store(disk.voting(term, ""));
       leads = false;
     }
   }

@@ -80,6 +80,7 @@ public final class Simulation {
       var sidesEngine = new Engine(seed, timeline);
       new GateTrial(sidesEngine).playChangesOfSides();
       engine.coverage().addAll(sidesEngine.coverage());
+      new GateTrial(new Engine(seed, timeline)).playRestartsInPlace();
       new InterfaceTrial(new Engine(seed, timeline)).play();
       new ConnectionTrial(new Engine(seed, timeline)).play();
       if (seed % UNDERLAY_TRIAL_EVERY == 1) {

@@ -1,0 +1,137 @@
+package dev.hitless.ledger.raft;
+
+import static dev.hitless.ledger.raft.Cluster.staysTrue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.ledger.gate.LogPosition;
+import dev.hitless.ledger.gate.Promises;
+import dev.hitless.ledger.gate.StartPhase;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restarts on a machine that stays up, while one member of three is gone. */
+class IntactDiskTest {
+  private Cluster cluster;
+  private String leader;
+  private String second;
+  private String third;
+
+  @BeforeEach
+  void start(@TempDir Path root) throws LogFailure {
+    cluster = new Cluster(root, "a", "b", "c");
+    cluster.tuning = Cluster.FORGETFUL;
+    leader = cluster.startAll().leader().name;
+    List<Node> others = cluster.others(cluster.node(leader));
+    second = others.get(0).name;
+    third = others.get(1).name;
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void theTwoThatAreLeftRestartInTurnOrTogetherHoweverTheyEnded() throws Exception {
+    cluster.crash(third);
+    cluster.node(leader).commit("first");
+    cluster.stop(second);
+    cluster.start(second).commit("second");
+    cluster.crash(leader);
+    cluster.start(leader).commit("third");
+    cluster.crash(leader);
+    cluster.stop(second);
+    cluster.start(second);
+    // A start that gets nowhere doesn't use up the proof.
+    cluster.crash(second);
+    cluster.start(second);
+
+    assertThat(cluster.start(leader).read()).containsExactly("first", "second", "third");
+    assertThat(cluster.nodes()).noneMatch(node -> node.log.wasStartedByForce());
+    assertThat(cluster.start(third).read()).hasSize(3);
+  }
+
+  @Test
+  void aMemberThatWasRefilledByASnapshotRestartsUnaidedToo() throws Exception {
+    cluster.crash(second);
+    cluster.emptyDisk(second);
+    Cluster.outrunTheLog(cluster.nodes());
+    cluster.start(second).awaitCaughtUp().commit("last");
+    cluster.crash(second);
+    cluster.crash(third);
+
+    assertThat(cluster.start(second).read()).endsWith("last");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVolumeThatLacksOneCommitWaitsHoweverOftenItStarts(boolean led) throws Exception {
+    cluster.node(third).read();
+    cluster.crash(third);
+    cluster.node(leader).commit("early");
+    cluster.stop(second);
+    cluster.copyDisk(second);
+    cluster.start(second).awaitCaughtUp();
+    if (cluster.leader().name.equals(second) != led) {
+      cluster.leader().log.handOverLeadership().join();
+    }
+    cluster.leader().commit("acknowledged");
+    cluster.crash(second);
+    cluster.crash(leader);
+    cluster.rollBackVolume(second);
+    cluster.start(third);
+
+    for (int start = 0; start < 2; start++) {
+      Node old = cluster.start(second);
+      staysTrue("it waits", () -> old.phase() == StartPhase.SHUT);
+      cluster.stop(second);
+    }
+
+    assertThat(cluster.start(leader).read()).containsExactly("early", "acknowledged");
+  }
+
+  @Test
+  void aCommitIsInTheMemoryOfBothBeforeAnybodyLearnsOfIt() throws Exception {
+    cluster.crash(third);
+    List<PromiseMemory> memories = List.of(memoryOf(leader), memoryOf(second));
+    Node reader = cluster.node(leader);
+    for (int round = 0; round < 50; round++) {
+      long before = reader.log.status().commitIndex();
+      reader.read();
+
+      for (PromiseMemory memory : memories) {
+        assertThat(memory.read(System.currentTimeMillis()).orElseThrow().entry().index())
+            .isGreaterThan(before);
+      }
+    }
+  }
+
+  @Test
+  void aProofExpiresAndEndsWhenItsMemberOrItsFolderIsUsedWithAnother() throws Exception {
+    cluster.crash(second);
+    cluster.crash(third);
+    var promises = new Promises(3, new LogPosition(2, 7));
+    long nowMs = System.currentTimeMillis();
+
+    memoryOf(second).write(promises, nowMs);
+    assertThat(memoryOf(second).read(nowMs)).contains(promises);
+    assertThat(memoryOf(second).read(nowMs + PromiseMemory.LIFETIME.toMillis())).isEmpty();
+    cluster.memoryOf(second, third);
+    assertThat(memoryOf(second).read(nowMs)).isEmpty();
+
+    memoryOf(second).write(promises, nowMs);
+    cluster.memoryOf(third, second);
+    assertThat(memoryOf(second).read(nowMs)).isEmpty();
+  }
+
+  private PromiseMemory memoryOf(String name) throws IOException {
+    return cluster.memoryOf(name, name);
+  }
+}
