@@ -1,12 +1,17 @@
 package dev.hitless.ledger.raft;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.hitless.wire.replication.RollCallAnswer;
 import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * Replaces a leader as soon as its host refuses the connection, or it has answered nothing for one
@@ -14,6 +19,9 @@ import java.util.Optional;
  * an ordinary one, so a wrong guess costs a term and nothing more.
  */
 final class DeadLeaderElection implements Runnable {
+  /** What it takes beyond the time-out. Ratis's own timer waits as much, or votes would split. */
+  static final int ROUND_TRIPS = 5;
+
   private static final Comparator<RollCallAnswer> BEST_LOG =
       Comparator.comparingLong(RollCallAnswer::getLastTerm)
           .thenComparingLong(RollCallAnswer::getLastIndex)
@@ -55,12 +63,44 @@ final class DeadLeaderElection implements Runnable {
   /** A deadline that is noticed late shows only that this process has stood still. */
   private boolean isGone(String leader) {
     long askedNanos = System.nanoTime();
-    Status.Code outcome = rollCall.probe(leader, patience).join();
+    Duration deadline = patience.plus(standing.roundTrips(1));
+    Status.Code outcome = rollCall.probe(leader, deadline).join();
     return outcome == Status.Code.UNAVAILABLE
         || (outcome == Status.Code.DEADLINE_EXCEEDED
-            && System.nanoTime() - askedNanos < patience.plus(interval).toNanos()
+            && System.nanoTime() - askedNanos < deadline.plus(interval).toNanos()
             && !standing.hearsLeader()
             && !standing.toleratesLeadersSilence());
+  }
+
+  /**
+   * Others may have gone with the leader's site. So once every answer is overdue, a majority is
+   * enough.
+   */
+  private List<RollCallAnswer> thoseWhoMiss(String leader, List<String> voters) {
+    var bereft = new CopyOnWriteArrayList<RollCallAnswer>();
+    var majority = new CompletableFuture<Boolean>();
+    var calls = new ArrayList<CompletableFuture<?>>();
+    for (String voter : voters) {
+      if (!voter.equals(leader)) {
+        calls.add(
+            rollCall
+                .ask(voter)
+                .thenAccept(
+                    answer -> {
+                      answer.filter(RollCallAnswer::getMissesLeader).ifPresent(bereft::add);
+                      if (2 * bereft.size() > voters.size()) {
+                        majority.complete(true);
+                      }
+                    }));
+      }
+    }
+    long dueNanos = interval.multipliedBy(2).plus(standing.roundTrips(1)).toNanos();
+    var overdue = new CompletableFuture<Boolean>().completeOnTimeout(true, dueNanos, NANOSECONDS);
+    CompletableFuture.anyOf(
+            CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new)),
+            CompletableFuture.allOf(majority, overdue))
+        .join();
+    return List.copyOf(bereft);
   }
 
   /** Every voter sees the same answers, so just one stands, and it is one that can win. */
@@ -69,14 +109,7 @@ final class DeadLeaderElection implements Runnable {
       return;
     }
     List<String> voters = MemberList.names(raft.voters());
-    List<RollCallAnswer> bereft =
-        rollCall
-            .askAll(voters.stream().filter(each -> !each.equals(leader)).toList())
-            .join()
-            .values()
-            .stream()
-            .filter(RollCallAnswer::getMissesLeader)
-            .toList();
+    List<RollCallAnswer> bereft = thoseWhoMiss(leader, voters);
     if (2 * bereft.size() > voters.size()
         && bereft.stream().max(BEST_LOG).orElseThrow().getName().equals(raft.name())
         && standing.missesLeader()) {

@@ -90,6 +90,9 @@ final class ElectionGuard implements Runnable {
     boolean mayBeRemoved;
     synchronized (raft.division()) {
       holdOrRelease();
+      if (standing.heardLeaderWithin(standing.roundTrips(DeadLeaderElection.ROUND_TRIPS))) {
+        ratis.restartElectionTimer();
+      }
       if (ratis.isHeldCandidate()) {
         // The gate's term, as a candidate that asks it learns from a refusal.
         ratis.follow(Math.max(raft.term(), standing.gate().termFloor()));

@@ -51,7 +51,7 @@ final class LeadershipTransfer {
         Optional<String> successor = firstFitVoter().get();
         if (successor.isPresent()) {
           standing.standAside(STAND_ASIDE);
-          raft.transferTo(successor.get(), tuning.electionTimeout()).get();
+          raft.transferTo(successor.get(), transferLimit()).get();
           continue;
         }
       } catch (ExecutionException e) {
@@ -84,18 +84,21 @@ final class LeadershipTransfer {
       if (successor.isEmpty() || standing.isFitToLead()) {
         return;
       } else if (raft.division().getInfo().isLeaderReady()) {
-        raft.transferTo(successor.get(), tuning.electionTimeout()).get();
+        raft.transferTo(successor.get(), transferLimit()).get();
       } else {
         // Ratis neither appends nor hands over until this member has applied its whole log.
         var request = raft.requestToStand(raft.name(), successor.get());
-        transport
-            .call(successor.get(), RaftRpcs.TAKE_OVER, request, tuning.electionTimeout())
-            .get();
+        transport.call(successor.get(), RaftRpcs.TAKE_OVER, request, transferLimit()).get();
       }
     } catch (ExecutionException _) {
       // Each attempt holds up appends, so the next waits.
       Thread.sleep(tuning.electionTimeout());
     }
+  }
+
+  /** The successor catches up, is asked to stand, and gathers its votes. */
+  private Duration transferLimit() {
+    return tuning.electionTimeout().plus(standing.roundTrips(3));
   }
 
   /** The first to answer, so that a paused voter delays nothing. */

@@ -30,6 +30,7 @@ final class LocalMemberState {
   private volatile long asideUntilNanos = System.nanoTime();
   private volatile long heardNanos = System.nanoTime();
   private volatile long toleratedNanos;
+  private volatile Duration roundTrip = Duration.ZERO;
   private volatile boolean recordsPromises;
   private boolean startedByForce;
   private volatile boolean startedCold;
@@ -141,6 +142,19 @@ final class LocalMemberState {
     heardNanos = System.nanoTime();
   }
 
+  void setRoundTrip(Duration measured) {
+    roundTrip = measured;
+  }
+
+  /** What so many exchanges with the farthest voter add to a time-out. */
+  Duration roundTrips(int count) {
+    return roundTrip.multipliedBy(count);
+  }
+
+  boolean heardLeaderWithin(Duration time) {
+    return System.nanoTime() - heardNanos < time.toNanos();
+  }
+
   void tolerateSilence(Duration silence) {
     toleratedNanos = silence.toNanos();
   }
@@ -155,12 +169,12 @@ final class LocalMemberState {
 
   /** Within the shortest election time-out, which is eight heartbeats. */
   boolean hearsLeader() {
-    return System.nanoTime() - heardNanos < 8 * heartbeat.toNanos();
+    return heardLeaderWithin(heartbeat.multipliedBy(8).plus(roundTrip));
   }
 
   boolean missesLeader() {
     return gate.phase() == StartPhase.OPEN
-        && System.nanoTime() - heardNanos > 2 * heartbeat.toNanos();
+        && !heardLeaderWithin(heartbeat.multipliedBy(2).plus(roundTrip));
   }
 
   /** Keeps a member that is about to stop from becoming the leader. */

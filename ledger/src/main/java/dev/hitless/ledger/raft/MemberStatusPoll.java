@@ -33,6 +33,7 @@ final class MemberStatusPoll {
   private static final int MAX_TERMS_NAMED = 32;
 
   final PeerAuthorizer callers;
+  private final RoundTrips roundTrips = new RoundTrips();
   private final LocalRaft raft;
   private final LocalMemberState standing;
   private final Transport transport;
@@ -159,7 +160,21 @@ final class MemberStatusPoll {
   }
 
   private CompletableFuture<RollCallAnswer> call(String member, RollCallRequest asked) {
-    return transport.call(member, RaftRpcs.ROLL_CALL, asked, DEADLINE);
+    long askedNanos = System.nanoTime();
+    return transport
+        .call(member, RaftRpcs.ROLL_CALL, asked, DEADLINE)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                roundTrips.onAnswer(member, Duration.ofNanos(System.nanoTime() - askedNanos));
+              } else {
+                roundTrips.onSilence(member);
+              }
+            });
+  }
+
+  Duration longestRoundTripToAVoter() {
+    return roundTrips.longestTo(MemberList.names(raft.voters()));
   }
 
   /** The answers by name. */

@@ -51,7 +51,7 @@ final class OutboundRaftFilter implements RaftServerRpc {
     // Until every voter has replied or timed out, Ratis holds up a rival's votes and appends too.
     Duration deadline =
         request.getPreVote()
-            ? settings.tuning().electionTimeout().dividedBy(2)
+            ? settings.tuning().electionTimeout().dividedBy(2).plus(standing.roundTrips(1))
             : settings.tuning().longestElectionTimeout();
     long term = request.getCandidateTerm();
     if (!request.getPreVote()) {

@@ -14,6 +14,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.util.JvmPauseMonitor;
 import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.Timestamp;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,20 @@ final class RatisInternals {
    */
   void ignorePauses() {
     ((JvmPauseMonitor) field(division.getRaftServer(), "pauseMonitor")).stop();
+  }
+
+  /** As a heartbeat would. */
+  void restartElectionTimer() {
+    Object timer = ((AtomicReference<?>) field(field(division, "role"), "followerState")).get();
+    if (timer != null) {
+      try {
+        Field heard = timer.getClass().getDeclaredField("lastRpcTime");
+        heard.setAccessible(true);
+        heard.set(timer, Timestamp.currentTime());
+      } catch (ReflectiveOperationException e) {
+        throw new IllegalStateException("this release of Ratis has no lastRpcTime", e);
+      }
+    }
   }
 
   boolean isHeldCandidate() {

@@ -56,6 +56,7 @@ final class StartGateDriver implements Runnable {
           break;
         }
         callRoll();
+        standing.setRoundTrip(rollCall.longestRoundTripToAVoter());
         StartGate gate = standing.gate();
         if (System.nanoTime() - complainedNanos > COMPLAINT_INTERVAL.toNanos()) {
           complainedNanos = System.nanoTime();
@@ -67,6 +68,7 @@ final class StartGateDriver implements Runnable {
       // Followers don't otherwise talk to each other, and an election shouldn't have to connect.
       while (true) {
         rollCall.askAll(MemberList.names(raft.voters())).get();
+        standing.setRoundTrip(rollCall.longestRoundTripToAVoter());
         Thread.sleep(OPEN_PAUSE);
       }
     } catch (ExecutionException e) {

@@ -72,6 +72,7 @@ final class RunCommand extends LabStep {
   private @Nullable Path root;
 
   @Mixin private ShapeOptions shape;
+  @Mixin private SiteOptions sites;
 
   @Option(
       names = "--probe-rate",
@@ -115,6 +116,12 @@ final class RunCommand extends LabStep {
       description = "With --attach: the faults that are injected from outside.")
   private @Nullable Path declaredFaults;
 
+  @Option(
+      names = "--countdown-s",
+      paramLabel = "S",
+      description = "Say this long ahead when the clock starts, for scripts/lab-host follow.")
+  private int countdownSeconds;
+
   @Option(names = "--stay-up", description = "Leave the lab running afterwards, as lab up does.")
   private boolean stayUp;
 
@@ -144,7 +151,8 @@ final class RunCommand extends LabStep {
     Workload workload = traffic.workload();
     List<Workload.Scheduled> schedule = workload.faults();
 
-    Layout layout = shape.shape(workload).onThisMachine(dir, workload.fabric());
+    Layout layout =
+        shape.shape(workload).onThisMachine(dir, workload.fabric()).spreadOver(sites.geography());
     Preparation.prepare(dir, layout, workload);
     Site site =
         jvm.site(dir, layout, workload.fabric(), stayUp ? Lifetime.DETACHED : Lifetime.BOUND);
@@ -190,7 +198,16 @@ final class RunCommand extends LabStep {
     Duration warmUp = Duration.ofSeconds(warmUpSeconds);
     var setup =
         new Run.Setup(
-            lab, dir, own, traffic, faults, rate, warmUp, mostUnanswered, jvm.remembered());
+            lab,
+            dir,
+            own,
+            traffic,
+            faults,
+            rate,
+            warmUp,
+            Duration.ofSeconds(countdownSeconds),
+            mostUnanswered,
+            jvm.remembered());
     return new Driven(lab, Run.drive(setup));
   }
 

@@ -31,6 +31,7 @@ final class UpCommand extends LabStep {
   private Path workloadDir;
 
   @Mixin private ShapeOptions shape;
+  @Mixin private SiteOptions sites;
 
   // Off by default. It lets 'lab fault' cut and slow any connection, and cut a disk's power. It is
   // off because relays put two more hops and the lab's own pauses into every commit; by how much
@@ -48,7 +49,9 @@ final class UpCommand extends LabStep {
   boolean perform() {
     Workload workload = Workload.in(workloadDir);
     var dir = new LabDir(root);
-    Layout layout = shape.shape(workload).onThisMachine(dir, workload.fabric());
+    Layout layout =
+        shape.shape(workload).onThisMachine(dir, workload.fabric()).spreadOver(sites.geography());
+    relays |= layout.geography().sites() > 1;
     Preparation.prepare(dir, layout, workload);
     Site site = jvm.site(dir, layout, workload.fabric(), Lifetime.DETACHED);
     var planned = workload.faults().stream().map(Workload.Scheduled::fault).toList();

@@ -50,6 +50,7 @@ import java.util.stream.Stream;
 public final class Run {
   /**
    * @param supervisor of the processes that this command started, if any
+   * @param countdown time for other hosts to be told when the clock starts
    * @param mostUnanswered with so many commits unanswered, the rest are not sent
    * @param remembered how long the controllers must know a request id
    */
@@ -61,6 +62,7 @@ public final class Run {
       Faults faults,
       int probeRate,
       Duration warmUp,
+      Duration countdown,
       int mostUnanswered,
       Duration remembered) {}
 
@@ -118,6 +120,7 @@ public final class Run {
       Report.Load load = new Loader(cluster, this::onLoaded).load(setup.traffic().workload());
       prepare(observer);
       ClusterStatus before = cluster.status();
+      countDown();
       long startNanos = System.nanoTime() + LEAD_IN.toNanos();
       long startWallNanos = WallClock.nanos() + LEAD_IN.toNanos();
       var commits =
@@ -155,6 +158,14 @@ public final class Run {
           troubles,
           coverage.clocks(),
           blindSpots(span, coverage, witnesses));
+    }
+  }
+
+  private void countDown() {
+    if (setup.countdown().isPositive()) {
+      long startMs = System.currentTimeMillis() + setup.countdown().plus(LEAD_IN).toMillis();
+      Progress.say("The clock starts at " + startMs + " ms of Unix time");
+      Waiting.pause(setup.countdown());
     }
   }
 

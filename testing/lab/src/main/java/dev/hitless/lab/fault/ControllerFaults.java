@@ -8,6 +8,7 @@ import dev.hitless.lab.deploy.Controllers;
 import dev.hitless.lab.deploy.Lab;
 import dev.hitless.lab.fault.FaultLog.Absence;
 import dev.hitless.lab.fault.FaultLog.Occurrence;
+import dev.hitless.lab.layout.Layout;
 import dev.hitless.lab.process.Jvm;
 import dev.hitless.lab.process.Pid;
 import dev.hitless.lab.process.Supervisor;
@@ -31,6 +32,7 @@ final class ControllerFaults {
 
   private final Controllers controllers;
   private final Supervisor supervisor;
+  private final Layout layout;
   private final Network network;
   private final FaultLog log;
   private final Supplier<String> leader;
@@ -47,6 +49,7 @@ final class ControllerFaults {
     this.controllers = lab.controllers();
     this.supervisor = lab.site().supervisor();
     this.firstBuild = lab.site().jvm();
+    this.layout = lab.site().layout();
     this.network = network;
     this.log = log;
     this.leader = leader;
@@ -145,6 +148,7 @@ final class ControllerFaults {
         switch (fault.target()) {
           case ALL -> allBut(other);
           case LEADER -> List.of(leading);
+          case LEADER_SITE, FOLLOWER_SITE -> throw new IllegalStateException(fault.toString());
           case FOLLOWER -> follower(Stream.concat(Stream.of(leading), other.stream()).toList());
         };
     if (other.isEmpty() || targets.isEmpty()) {
@@ -259,7 +263,16 @@ final class ControllerFaults {
       case ALL -> controllers.names();
       case LEADER -> List.of(leader.get());
       case FOLLOWER -> follower(List.of(leader.get()));
+      case LEADER_SITE -> atSiteOf(leader.get());
+      case FOLLOWER_SITE ->
+          follower(atSiteOf(leader.get())).stream().flatMap(one -> atSiteOf(one).stream()).toList();
     };
+  }
+
+  private List<String> atSiteOf(String controller) {
+    return controllers.names().stream()
+        .filter(name -> layout.siteOf(name) == layout.siteOf(controller))
+        .toList();
   }
 
   private List<String> allBut(List<String> excluded) {

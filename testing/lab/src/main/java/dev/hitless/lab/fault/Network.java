@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.hitless.lab.dataplane.Cables;
 import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.deploy.Routes;
+import dev.hitless.lab.layout.Geography;
 import dev.hitless.lab.layout.Layout;
 import dev.hitless.lab.layout.Layout.ControllerSite;
 import dev.hitless.lab.layout.Site;
@@ -26,8 +27,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
- * Puts relays on just those paths that a workload's faults will cut or slow. Every other connection
- * is direct, so a run without such faults pays nothing.
+ * Puts relays on just those paths that join two sites, or that a workload's faults will cut or
+ * slow. Every other connection is direct, so a run without such faults pays nothing.
  */
 public final class Network implements Routes, AutoCloseable {
   /**
@@ -35,6 +36,8 @@ public final class Network implements Routes, AutoCloseable {
    * the one wire, and then over its controller's.
    */
   private record Detour(Wire wire, Map<String, Wire> toController, List<String> addresses) {}
+
+  private record Place(int site, List<Fault> faults) {}
 
   private final Site site;
   private final List<Relay> relays = new ArrayList<>();
@@ -58,10 +61,19 @@ public final class Network implements Routes, AutoCloseable {
         }
       }
     }
-    Map<List<Fault>, Detour> shared = new HashMap<>();
-    faultsBySwitch.forEach(
-        (id, own) -> detours.put(id, shared.computeIfAbsent(own, _ -> detour())));
-    if (faults.stream().anyMatch(Network::partsControllers)) {
+    Geography geography = site.layout().geography();
+    Map<Place, Detour> shared = new HashMap<>();
+    for (Layout.SwitchGroup group : site.layout().groups()) {
+      for (String id : group.switches()) {
+        var place =
+            new Place(
+                geography.siteOf(group.number() - 1), faultsBySwitch.getOrDefault(id, List.of()));
+        if (geography.sites() > 1 || !place.faults().isEmpty()) {
+          detours.put(id, shared.computeIfAbsent(place, _ -> detour(place.site())));
+        }
+      }
+    }
+    if (geography.sites() > 1 || faults.stream().anyMatch(Network::partsControllers)) {
       site.layout().controllers().forEach(one -> controllerWires.put(one.name(), new Wire()));
       for (ControllerSite one : site.layout().controllers()) {
         relayAmongControllers(one.name(), one.ledgerPort());
@@ -133,15 +145,22 @@ public final class Network implements Routes, AutoCloseable {
 
   /** Carries all that these two controllers exchange. */
   public Wire wireBetween(String one, String other) {
-    return pairWires.computeIfAbsent(Set.of(one, other), _ -> new Wire());
+    return pairWires.computeIfAbsent(
+        Set.of(one, other), _ -> wireTo(other, site.layout().siteOf(one)));
   }
 
-  private Detour detour() {
+  private Wire wireTo(String controller, int fromSite) {
+    var wire = new Wire();
+    wire.slow(site.layout().geography().delayBetween(fromSite, site.layout().siteOf(controller)));
+    return wire;
+  }
+
+  private Detour detour(int fromSite) {
     var wire = new Wire();
     Map<String, Wire> toController = new HashMap<>();
     List<String> addresses = new ArrayList<>();
     for (ControllerSite one : site.layout().controllers()) {
-      var last = new Wire();
+      var last = wireTo(one.name(), fromSite);
       toController.put(one.name(), last);
       var relay = new Relay(local(one.agentPort()), (_, _) -> List.of(wire, last));
       relays.add(relay);

@@ -7,6 +7,8 @@ public enum Scenario {
   /** A run too short for its faults is made longer. */
   PEAK(300, 500),
   GRAY(300, 100),
+  /** For five controllers on three sites, which fall silent in turn. */
+  SITES(300, 20),
   /** A release day, with a quarter as many commits again that are network files. */
   GROUPS(300, 20),
   /** Tenants with network files, and so on the underlay, while links and spines fail. */

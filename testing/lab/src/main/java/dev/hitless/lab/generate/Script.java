@@ -51,6 +51,7 @@ final class Script {
       case RELEASE -> release();
       case PEAK -> peak();
       case GRAY -> gray();
+      case SITES -> sites();
       case GROUPS -> groups();
       case PATHS -> paths();
       case BURST -> burst();
@@ -101,6 +102,17 @@ final class Script {
     faults.add(around(0.35), "upgradeAgents", Map.of("batch", batch));
     faults.add(around(0.70), "killController", Map.of("target", "leader", "forMs", 3_000));
     faults.add(around(0.90), "pauseController", Map.of("target", "leader", "forMs", 10_000));
+  }
+
+  /** The last loss comes while a controller is down for its upgrade. */
+  private void sites() {
+    everyday();
+    long turnMs = recipe.lengthMs() / 8;
+    for (int turn = 1; turn <= 5; turn++) {
+      String target = turn == 2 ? "follower_site" : "leader_site";
+      faults.add(turn * turnMs, "pauseController", Map.of("target", target, "forMs", turnMs / 2));
+    }
+    faults.add(Math.max(0, 5 * turnMs - 2_000), "upgradeControllers", Map.of());
   }
 
   /** Only the files are committed, since they need no spine. Two cuts, then a spine freezes. */

@@ -13,7 +13,8 @@ public record Layout(
     List<SwitchGroup> groups,
     String dataplane,
     int switchesPerProcess,
-    Map<String, List<Integer>> edgePorts) {
+    Map<String, List<Integer>> edgePorts,
+    Geography geography) {
 
   public static final String LOOPBACK = "127.0.0.1";
 
@@ -35,6 +36,15 @@ public record Layout(
    * @param port 0 for unix sockets; otherwise the process's own, with one after it for each switch
    */
   public record SwitchGroup(int number, String host, int port, List<String> switches) {}
+
+  public Layout spreadOver(Geography other) {
+    return new Layout(controllers, groups, dataplane, switchesPerProcess, edgePorts, other);
+  }
+
+  public int siteOf(String controller) {
+    return geography.siteOf(
+        controllers.stream().map(ControllerSite::name).toList().indexOf(controller));
+  }
 
   public List<Integer> edgePortsOf(String switchId) {
     return edgePorts.getOrDefault(switchId, List.of());

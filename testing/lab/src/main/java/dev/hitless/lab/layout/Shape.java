@@ -60,7 +60,13 @@ public record Shape(
       groups.add(new SwitchGroup(groups.size() + 1, Layout.LOOPBACK, 0, ids));
     }
     List<String> hosts = Stream.generate(() -> Layout.LOOPBACK).limit(controllers).toList();
-    return new Layout(sites(hosts, _ -> ports.next()), groups, dataplane, perProcess, edgePorts);
+    return new Layout(
+        sites(hosts, _ -> ports.next()),
+        groups,
+        dataplane,
+        perProcess,
+        edgePorts,
+        Geography.ONE_SITE);
   }
 
   /** The hosts decide the number of controllers. */
@@ -78,7 +84,7 @@ public record Shape(
       used.merge(host, 1 + ids.size(), Integer::sum);
       groups.add(new SwitchGroup(groups.size() + 1, host, port, ids));
     }
-    return new Layout(sites, groups, dataplane, perProcess, edgePorts);
+    return new Layout(sites, groups, dataplane, perProcess, edgePorts, Geography.ONE_SITE);
   }
 
   private int perProcess(int switches) {

@@ -11,6 +11,10 @@ public sealed interface Fault {
   enum Target {
     LEADER,
     FOLLOWER,
+    /** All controllers of the site that has the leader. */
+    LEADER_SITE,
+    /** All controllers of another site. */
+    FOLLOWER_SITE,
     ALL
   }
 
@@ -51,7 +55,10 @@ public sealed interface Fault {
 
   record CutBetween(Target target, Target other, Duration length) implements Partial {
     public CutBetween {
-      if (other == Target.ALL || (other == Target.LEADER && target == Target.LEADER)) {
+      if (target == Target.LEADER_SITE || target == Target.FOLLOWER_SITE) {
+        throw new IllegalArgumentException("to cut off a site, use isolateController");
+      }
+      if (other != Target.FOLLOWER && (other != Target.LEADER || target == Target.LEADER)) {
         throw new IllegalArgumentException("other must be one controller that isn't the target");
       }
     }

@@ -231,7 +231,10 @@ public final class GateTrial {
   }
 
   /** The worst case: it forgets a vote that has just left, and then meets all but the candidate. */
-  void promised(Voter voter, String candidate) {
+  void promised(Voter voter, String candidate, RaftDisk before) {
+    if (machinesStayUp) {
+      backups.put(voter.name(), before);
+    }
     if (stormy && dice.percent(30)) {
       engine.after(
           1,

@@ -7,6 +7,7 @@ import dev.hitless.ledger.gate.MemberReport;
 import dev.hitless.ledger.gate.Promises;
 import dev.hitless.ledger.gate.StartGate;
 import dev.hitless.ledger.gate.StartPhase;
+import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.RarePath;
 import java.util.ArrayList;
@@ -169,6 +170,7 @@ final class Voter {
       engine.reach(RarePath.GATE_REFUSED_A_VOTE);
       return Optional.of(new Reply(gate.termFloor(), false));
     }
+    RaftDisk before = disk;
     learn(term);
     boolean agreed =
         term == disk.term() && disk.votedFor().isEmpty() && log.isAtLeast(disk.position());
@@ -176,7 +178,7 @@ final class Voter {
       store(disk.voting(term, candidate));
       engine.note(name, () -> "votes for " + candidate + " in term " + term);
       postponeElection();
-      trial.promised(this, candidate);
+      trial.promised(this, candidate, before);
     }
     return Optional.of(new Reply(disk.term(), agreed));
   }
@@ -224,6 +226,8 @@ final class Voter {
     learn(leader.term());
     boolean agreed = leader.term() == disk.term();
     if (agreed) {
+      Check.ACKNOWLEDGED_COMMIT_SURVIVES.require(
+          !leads, () -> "term " + disk.term() + " has two leaders");
       store(disk.following(leader.log()));
       postponeElection();
       noteCommitted(committed);

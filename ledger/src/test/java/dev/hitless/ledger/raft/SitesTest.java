@@ -1,0 +1,46 @@
+package dev.hitless.ledger.raft;
+
+import static dev.hitless.ledger.raft.Cluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Members that are far apart. */
+class SitesTest {
+  @TempDir Path root;
+
+  /** A pre-vote is otherwise given up after 125 ms. */
+  @Test
+  void votersElectAndReplaceALeaderOverARoundTripOf130Ms() throws Exception {
+    List<String> names = List.of("a", "b", "c");
+    try (var cluster = new Cluster(root, names.toArray(String[]::new))) {
+      names.forEach(from -> names.forEach(to -> cluster.relay(from, to).setDelayMs(65)));
+      Node leader = cluster.startAll().leader();
+      Node other = cluster.others(leader).getFirst();
+      leader.commit("before");
+      eventually("it has measured", () -> other.log.parts.standing.roundTrips(1).toMillis() >= 130);
+
+      cluster.isolate(leader.name);
+
+      assertThat(other.read()).containsExactly("before");
+    }
+  }
+
+  @Test
+  void onlyDistanceCountsAndOnlyWhileTheMemberAnswers() {
+    var trips = new RoundTrips();
+    List<String> voters = List.of("near", "far");
+    List.of(400, 1, 90).forEach(ms -> trips.onAnswer("near", Duration.ofMillis(ms)));
+    List.of(20, 300).forEach(ms -> trips.onAnswer("far", Duration.ofMillis(ms)));
+    trips.onAnswer("listener", Duration.ofMillis(200));
+    trips.onSilence("far");
+    assertThat(trips.longestTo(voters)).hasMillis(20);
+
+    trips.onSilence("far");
+    assertThat(trips.longestTo(voters)).hasMillis(1);
+  }
+}
