@@ -32,16 +32,19 @@ public final class SliceReader {
   /** Whether the entry takes only packets of the tenant that its cookie names. */
   public static boolean belongsToTenant(Flow flow) {
     var tenant = new TenantNumber(PipelineLayout.tenantOf(flow.cookie()));
-    if (tenant.value() <= 0 || !PipelineLayout.TENANT_TABLES.contains(flow.table())) {
+    if (tenant.value() <= 0) {
       return false;
     }
-    if (flow.table() != PipelineLayout.ATTACHMENTS) {
-      return PipelineLayout.packetsOf(tenant).includes(flow.match());
+    if (!AttachmentFlows.goesByPlace(flow.table(), flow.match())) {
+      return PipelineLayout.TENANT_TABLES.contains(flow.table())
+          && PipelineLayout.packetsOf(tenant).includes(flow.match());
     }
     try {
       Flow untracked = TrackerFlows.untracked(flow);
       return AttachmentFlows.isPlainIngress(tenant, untracked)
-          || HostFlows.isOneOf(tenant, AttachmentFlows.readIngress(flow), untracked)
+          || HostFlows.isOneOf(
+              tenant, AttachmentFlows.readIngress(flow), MacLearningFlows.withoutCopy(untracked))
+          || MacLearningFlows.ownEntries(tenant, AttachmentFlows.readIngress(flow)).contains(flow)
           || IngressMark.isMarked(tenant, flow);
     } catch (InvalidPolicyException noSuchPlace) {
       return false;
@@ -68,7 +71,7 @@ public final class SliceReader {
     } catch (InvalidPolicyException unreadable) {
       return Optional.empty();
     }
-    return reader.placement(TrackerFlows.zoneAmong(flows));
+    return reader.placement(TrackerFlows.zoneAmong(flows), flows);
   }
 
   /** Keeps no second copy, since a slice can have hundreds of thousands of flows. */
@@ -113,7 +116,7 @@ public final class SliceReader {
         PipelineLayout.labelIn(flow.cookie()));
   }
 
-  private Optional<PlacedSlice> placement(int zone) {
+  private Optional<PlacedSlice> placement(int zone, List<Flow> flows) {
     if (rows.isEmpty() || rows.size() > LiveSlice.MAX_ROWS) {
       return Optional.empty();
     }
@@ -129,7 +132,9 @@ public final class SliceReader {
       liveRows.add(new LiveSlice.Row(row.version(), slice, row.series()));
     }
     var live = new LiveSlice(List.copyOf(liveRows), rows.getLast().open(), stamp);
-    return Optional.of(new PlacedSlice(live, List.copyOf(generations.values()), zone));
+    boolean drops =
+        zone != TrackerFlows.NO_ZONE && flows.stream().anyMatch(TrackerFlows::missesFragments);
+    return Optional.of(new PlacedSlice(live, List.copyOf(generations.values()), zone, drops));
   }
 
   private Generation generationOf(Row row) {

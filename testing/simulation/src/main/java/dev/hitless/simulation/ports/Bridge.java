@@ -50,7 +50,11 @@ final class Bridge {
   }
 
   List<Verdict.Departure> forward(int inPort, byte[] frame) {
-    return Pipeline.process(tables, inPort, frame).departures();
+    return process(inPort, frame).departures();
+  }
+
+  Verdict process(int inPort, byte[] frame) {
+    return Pipeline.process(tables, inPort, frame);
   }
 
   /** The interfaces by which the frame leaves. */
