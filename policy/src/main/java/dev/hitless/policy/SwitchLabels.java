@@ -51,6 +51,10 @@ public final class SwitchLabels {
     return names;
   }
 
+  public SwitchId nameOf(int label) {
+    return names.get(label - 1);
+  }
+
   public boolean isEmpty() {
     return names.isEmpty();
   }
