@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.core.hosts.LearnedMacs;
 import dev.hitless.agent.core.pipeline.BaseFlows;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
 import dev.hitless.agent.core.pipeline.CacheKeyEntry;
@@ -9,7 +10,6 @@ import dev.hitless.agent.core.pipeline.MarkEntry;
 import dev.hitless.agent.core.pipeline.PerTenantSplitter;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.PriorityOrderSplitter;
-import dev.hitless.agent.core.pipeline.RouteEntries;
 import dev.hitless.agent.core.pipeline.RowsOutSplitter;
 import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
 import dev.hitless.agent.core.pipeline.TrackerFlows;
@@ -65,6 +65,7 @@ final class DriftRepair {
   private final CablingChecks proofs;
   private final EdgePorts ports;
   private final InstalledRoutes routes;
+  private final LearnedMacs macs;
   private final BitSet due = new BitSet();
 
   /** The parts that the switch has refused to have mended, since it last took any mending. */
@@ -103,7 +104,8 @@ final class DriftRepair {
       Identification identification,
       CablingChecks proofs) {
     this.proofs = proofs;
-    routes = new InstalledRoutes(outbox, proofs);
+    routes = new InstalledRoutes(outbox, proofs, suspicion);
+    macs = new LearnedMacs(tables);
     ports = new EdgePorts(outbox, streams, tables);
     this.identification = identification;
     this.outbox = outbox;
@@ -138,6 +140,10 @@ final class DriftRepair {
     return routes;
   }
 
+  LearnedMacs macs() {
+    return macs;
+  }
+
   int ruleLimit() {
     return ruleLimit;
   }
@@ -169,8 +175,9 @@ final class DriftRepair {
   void keep(List<Flow> fixtures) {
     keptFixtures = SavedFlowsGuard.opened(fixtures);
     proofs.recall(fixtures);
-    routes.set(RouteEntries.read(fixtures));
+    routes.recall(fixtures);
     ports.recall(fixtures);
+    macs.recall(fixtures);
     ports.follow(fixtures(), level);
   }
 
@@ -208,6 +215,7 @@ final class DriftRepair {
       fixtures = CacheKeyEntry.addTo(fixtures);
     }
     fixtures = TrackerFlows.addTo(fixtures, tables.zones().anyInUse());
+    fixtures = macs.addTo(fixtures);
     return identification.addTo(
         MarkEntry.addTo(routes.addTo(proofs.addTo(ports.addTo(fixtures))), tables.mark()));
   }

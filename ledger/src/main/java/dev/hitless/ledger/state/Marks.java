@@ -21,7 +21,7 @@ public final class Marks {
   static final int MAX_EPOCHS = 1 << 16;
 
   /** Raise it when the index changes. Each replica then makes its own afresh, once. */
-  private static final byte INDEX_FORMAT = 1;
+  private static final byte INDEX_FORMAT = 2;
 
   private final Store store;
   private final int maxRecords;

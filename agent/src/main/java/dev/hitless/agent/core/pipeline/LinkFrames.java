@@ -19,7 +19,7 @@ import java.util.Optional;
  */
 public final class LinkFrames {
   /** IEEE 802's first type for local use. */
-  static final int ETH_TYPE = 0x88b5;
+  public static final int ETH_TYPE = 0x88b5;
 
   /** No port has this address, since none has the number 0. */
   static final long ASKER = 0x0200_0000_0000L;
@@ -54,6 +54,30 @@ public final class LinkFrames {
 
     public boolean isOf(long instance) {
       return destination == addressOf(instance);
+    }
+  }
+
+  /** What two agents say to each other of routes. No port has such a source, so it is no answer. */
+  public enum OfRoutes {
+    QUESTION(ASKER | 1L << Short.SIZE),
+    HAS_THEM(ASKER | 2L << Short.SIZE);
+
+    private final long source;
+
+    OfRoutes(long source) {
+      this.source = source;
+    }
+
+    public byte[] frame() {
+      byte[] frame = question(0, Errand.NONE);
+      Headers.write(frame, ADDRESS_BYTES, ADDRESS_BYTES, source);
+      return frame;
+    }
+
+    public boolean isIn(byte[] frame) {
+      return frame.length >= FRAME_BYTES
+          && Headers.read(frame, ADDRESS_BYTES, ADDRESS_BYTES) == source
+          && Headers.read(frame, Headers.TYPE_AT, Short.BYTES) == ETH_TYPE;
     }
   }
 

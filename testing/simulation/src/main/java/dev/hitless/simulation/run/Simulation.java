@@ -20,6 +20,7 @@ import dev.hitless.simulation.fault.Nemesis;
 import dev.hitless.simulation.gate.GateTrial;
 import dev.hitless.simulation.ports.ConnectionTrial;
 import dev.hitless.simulation.ports.InterfaceTrial;
+import dev.hitless.simulation.ports.MacTrial;
 import dev.hitless.simulation.scenario.Scenario;
 import dev.hitless.simulation.workload.Administrator;
 import dev.hitless.simulation.workload.Operators;
@@ -80,8 +81,10 @@ public final class Simulation {
       var sidesEngine = new Engine(seed, timeline);
       new GateTrial(sidesEngine).playChangesOfSides();
       engine.coverage().addAll(sidesEngine.coverage());
+      new GateTrial(new Engine(seed, timeline)).playRestartsInPlace();
       new InterfaceTrial(new Engine(seed, timeline)).play();
       new ConnectionTrial(new Engine(seed, timeline)).play();
+      new MacTrial(new Engine(seed, timeline)).play();
       if (seed % UNDERLAY_TRIAL_EVERY == 1) {
         var underlayEngine = new Engine(-seed, timeline);
         new Simulation(underlayEngine, false).playOverUnderlay();
@@ -137,13 +140,23 @@ public final class Simulation {
     administrator.putWholeFabric();
     trial.playFirstUse();
     new Traffic(cluster, referee).start();
-    storm();
+    RestoreWatch.Backup backup = storm();
     settling.await("after the faults stopped");
     administrator.putWholeFabric();
     operators.lookUpEveryCommit();
     settling.await("after every switch was put back in the fabric");
     operators.beginNothingUnasked();
-    trial.playChanges();
+    var finale = new Finale(cluster, referee, operators, administrator, settling, backup);
+    if (engine.dice().percent(20)) {
+      finale.play(Optional.of(Finale.Kind.RESTORE_BACKUP));
+      trial.awaitAllPaths();
+    } else if (engine.dice().percent(15)) {
+      finale.play(
+          Optional.of(
+              engine.dice().oneOf(List.of(Finale.Kind.OLD_DISKS, Finale.Kind.FORCED_START))));
+    } else {
+      trial.playChanges(finale);
+    }
     cluster.controllers().forEach(ControllerNode::crash);
   }
 

@@ -7,6 +7,7 @@ import dev.hitless.openflow.flow.FlowAction;
 import dev.hitless.openflow.flow.FragmentMode;
 import dev.hitless.openflow.frame.FrameFate;
 import dev.hitless.openflow.frame.Headers;
+import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.softswitch.pipeline.Verdict.Departure;
 import dev.hitless.softswitch.table.FlowTables;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -28,6 +29,7 @@ public final class Pipeline {
   private final IntPredicate isLive;
   private final List<Flow> hits = new ArrayList<>();
   private final List<Departure> departures = new ArrayList<>(1);
+  private final List<PortFrame> copiesForMaster = new ArrayList<>(0);
   private int inPort;
   private int resubmits;
   private int trackedZone;
@@ -49,7 +51,7 @@ public final class Pipeline {
   /** The same, on a switch of which only some ports work. */
   public static Verdict process(FlowTables tables, IntPredicate isLive, int inPort, byte[] frame) {
     if (frame.length < Headers.ETHERNET_BYTES) {
-      return new Verdict(List.of(), List.of(), FrameFate.MALFORMED, 0, frame);
+      return new Verdict(List.of(), List.of(), FrameFate.MALFORMED, 0, frame, List.of());
     }
     return new Pipeline(tables, isLive, inPort, new Packet(inPort, frame)).runFrom(0);
   }
@@ -57,7 +59,7 @@ public final class Pipeline {
   private Verdict runFrom(int first) {
     if (packet.lacksSctpPorts()
         || (packet.isFragment() && tables.fragmentMode() == FragmentMode.DROP)) {
-      return new Verdict(hits, departures, FrameFate.DROPPED, 0, packet.copyOfFrame());
+      return new Verdict(hits, departures, FrameFate.DROPPED, 0, packet.copyOfFrame(), List.of());
     }
     if (packet.isFragment() && tables.fragmentMode() == FragmentMode.NORMAL) {
       packet.hidePorts();
@@ -74,7 +76,7 @@ public final class Pipeline {
       next = execute(flow.actions());
     }
     FrameFate drop = departures.isEmpty() ? ifNoDeparture : null;
-    return new Verdict(hits, departures, drop, table, packet.copyOfFrame());
+    return new Verdict(hits, departures, drop, table, packet.copyOfFrame(), copiesForMaster);
   }
 
   /** What the copy hits is left out of the verdict, which follows the frame itself. */
@@ -84,7 +86,14 @@ public final class Pipeline {
       copy.packet.set(Field.REG2, Integer.toUnsignedLong(reg2));
       copy.trackedZone = trackedZone;
       copy.resubmits = resubmits;
-      departures.addAll(copy.runFrom(table).departures());
+      for (Departure each : copy.runFrom(table).departures()) {
+        if (each.port() == FlowAction.Output.CONTROLLER) {
+          copiesForMaster.add(new PortFrame(copy.inPort, each.frame()));
+        } else {
+          departures.add(each);
+        }
+      }
+      copiesForMaster.addAll(copy.copiesForMaster);
       resubmits = copy.resubmits;
     }
   }
@@ -99,6 +108,8 @@ public final class Pipeline {
             departures.add(
                 new Departure(
                     port == FlowAction.Output.IN_PORT ? inPort : port, packet.copyOfFrame()));
+        case FlowAction.ToController _ ->
+            departures.add(new Departure(FlowAction.Output.CONTROLLER, packet.copyOfFrame()));
         case FlowAction.PushVlan _ -> packet.pushVlan();
         case FlowAction.PopVlan _ -> packet.popVlan();
         case FlowAction.SetField(Field field, long value) -> packet.set(field, value);
