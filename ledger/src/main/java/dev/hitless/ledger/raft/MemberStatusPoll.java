@@ -33,6 +33,7 @@ final class MemberStatusPoll {
   private static final int MAX_TERMS_NAMED = 32;
 
   final PeerAuthorizer callers;
+  private final RoundTrips roundTrips = new RoundTrips();
   private final LocalRaft raft;
   private final LocalMemberState standing;
   private final Transport transport;
@@ -83,6 +84,8 @@ final class MemberStatusPoll {
         .addAllOutgoingVoters(outgoing)
         .addAllListeners(raft.listeners().stream().map(Member::toWire).toList())
         .setOverridden(answer.overridden())
+        .setIntact(answer.intact())
+        .setRecordsPromises(standing.recordsPromises())
         .setFitToLead(standing.isFitToLead())
         .setMissesLeader(!raft.leads() && standing.missesLeader())
         .setServing(standing.isServing())
@@ -98,7 +101,8 @@ final class MemberStatusPoll {
         wire.getLeads(),
         new LogPosition(wire.getLastTerm(), wire.getLastIndex()),
         new Voters(names(wire.getVotersList()), names(wire.getOutgoingVotersList())),
-        wire.getOverridden());
+        wire.getOverridden(),
+        wire.getIntact());
   }
 
   static List<RollCallAnswer> withoutLoneBackups(List<RollCallAnswer> answers) {
@@ -156,7 +160,21 @@ final class MemberStatusPoll {
   }
 
   private CompletableFuture<RollCallAnswer> call(String member, RollCallRequest asked) {
-    return transport.call(member, RaftRpcs.ROLL_CALL, asked, DEADLINE);
+    long askedNanos = System.nanoTime();
+    return transport
+        .call(member, RaftRpcs.ROLL_CALL, asked, DEADLINE)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                roundTrips.onAnswer(member, Duration.ofNanos(System.nanoTime() - askedNanos));
+              } else {
+                roundTrips.onSilence(member);
+              }
+            });
+  }
+
+  Duration longestRoundTripToAVoter() {
+    return roundTrips.longestTo(MemberList.names(raft.voters()));
   }
 
   /** The answers by name. */
@@ -201,7 +219,8 @@ final class MemberStatusPoll {
         answer.map(RollCallAnswer::getServing).orElse(false),
         answer.map(RollCallAnswer::getLastIndex).orElse(-1L),
         answer.map(_ -> Duration.ZERO).or(() -> transport.sinceReply(member.name())),
-        answer.map(RollCallAnswer::getRelease).orElse(""));
+        answer.map(RollCallAnswer::getRelease).orElse(""),
+        answer.map(RollCallAnswer::getRecordsPromises).orElse(false));
   }
 
   private static Set<String> names(List<MemberAddress> members) {

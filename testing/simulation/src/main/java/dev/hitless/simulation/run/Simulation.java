@@ -81,6 +81,7 @@ public final class Simulation {
       var sidesEngine = new Engine(seed, timeline);
       new GateTrial(sidesEngine).playChangesOfSides();
       engine.coverage().addAll(sidesEngine.coverage());
+      new GateTrial(new Engine(seed, timeline)).playRestartsInPlace();
       new InterfaceTrial(new Engine(seed, timeline)).play();
       new ConnectionTrial(new Engine(seed, timeline)).play();
       new MacTrial(new Engine(seed, timeline)).play();
