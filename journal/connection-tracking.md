@@ -57,3 +57,17 @@ whose replies are all TCP's keeps its rules. The test that UDP replies are refus
 - The built-in switch has no time-outs and no reassembly, so no later fragment is a reply there.
 - In user space, all zones share room for 1,000 held fragments, which one tenant could fill until [the agent began to watch it](fragment-floods.md). Datagrams in fragments of under 1,200 bytes were lost altogether, so the agent lowers that bound to its least, 400.
 - Eight tenants at their limits fill Linux's default table.
+
+## SCTP opened every port
+
+An audit under load saw 349 SCTP packets arrive that no rule allowed. The user-space tracker of Open vSwitch 3.1 knows an association by its addresses alone, so one packet from a to b made
+every SCTP packet from b to a a reply. Every test of ours on the real tracker had used UDP, and `ofproto/trace` is told the state.
+
+| option | verdict |
+|---|---|
+| The compiler leaves SCTP out of replies | It would miss the files that are applied already, and rules in JSON |
+| No SCTP reply on any switch | Uniform, but the kernel datapath tracks it rightly, and is what operators run |
+| Keep the ports in the connection's mark | One association for each pair of addresses, and OpenFlow can't compare two fields |
+| **A fixture that clears the state of such a packet, on a switch whose tracker ignores the ports** | Chosen. The packet is then judged as a request |
+
+A kernel is believed only if it has SCTP's time-outs in `/proc`. No user-space datapath is, since we have no later one to try. `trace --reply` doesn't know the datapath, so a file that tracks SCTP gets a warning.

@@ -146,6 +146,7 @@ public final class Agent {
       }
       case Event.Woke _ -> proofs.awaitSurvey();
       case Event.PassesFrames(long secret) -> proofs.enable(secret);
+      case Event.IgnoresSctpPorts _ -> upkeep.distrustSctpReplies();
       case Event.NeedsGuards _ -> upkeep.guard();
       case Event.CachesFlows _ -> cache.enable();
       case Event.FlowCacheRevised revised -> cache.onRevised(revised);

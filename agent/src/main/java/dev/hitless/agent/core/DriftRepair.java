@@ -81,6 +81,7 @@ final class DriftRepair {
   private int ruleLimit;
   private boolean limitsInDoubt;
   private int nextInCycle;
+  private boolean ignoresSctpPorts;
   private boolean maySweep = true;
   private boolean needsGuards;
 
@@ -214,10 +215,22 @@ final class DriftRepair {
     if (needsGuards && Feature.CACHE_KEY.isOnAt(level)) {
       fixtures = CacheKeyEntry.addTo(fixtures);
     }
-    fixtures = TrackerFlows.addTo(fixtures, tables.zones().anyInUse());
+    fixtures =
+        Stream.concat(
+                fixtures.stream().filter(flow -> !TrackerFlows.isFixture(flow)),
+                trackerFixtures().stream())
+            .toList();
     fixtures = macs.addTo(fixtures);
     return identification.addTo(
         MarkEntry.addTo(routes.addTo(proofs.addTo(ports.addTo(fixtures))), tables.mark()));
+  }
+
+  List<Flow> trackerFixtures() {
+    return tables.zones().anyInUse() ? TrackerFlows.fixtures(ignoresSctpPorts) : List.of();
+  }
+
+  void distrustSctpReplies() {
+    ignoresSctpPorts = true;
   }
 
   boolean isNews(SwitchSettings offered) {

@@ -10,6 +10,7 @@ import dev.hitless.agent.core.pipeline.TrackerFlows;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.agent.core.tables.TablePartition;
+import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Epoch;
@@ -228,12 +229,10 @@ final class OrderBatch {
       }
     }
     tally.accept(diff, held instanceof InstalledSlice.Damaged);
-    boolean tracked = tables.zones().anyInUse();
+    List<Flow> tracking = held.zone() == next.zone() ? List.of() : upkeep.trackerFixtures();
     replace(tenant, held, next, settings, write.getBackground());
     if (held.zone() != next.zone()) {
-      FlowDiff.between(
-              TrackerFlows.fixtures(tracked), TrackerFlows.fixtures(tables.zones().anyInUse()))
-          .addTo(bundle);
+      FlowDiff.between(tracking, upkeep.trackerFixtures()).addTo(bundle);
       if (next.zone() != TrackerFlows.NO_ZONE) {
         newZones.add(next.zone());
       }

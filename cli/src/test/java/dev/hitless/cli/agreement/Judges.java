@@ -148,7 +148,7 @@ final class Judges {
     flows.addAll(
         RouteEntries.of(routesOf(on), new TreeSet<>(on.links().keySet()), Set.of(), Set.of()));
     boolean tracks = slice.generations().stream().anyMatch(Slice::tracksConnections);
-    flows.addAll(TrackerFlows.fixtures(tracks));
+    flows.addAll(tracks ? TrackerFlows.fixtures(false) : List.of());
     flows.addAll(
         SliceFlows.of(
             TENANT,

@@ -3,6 +3,7 @@ package dev.hitless.network.source;
 import dev.hitless.network.source.Network.Clause;
 import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.network.source.Network.NamedSwitch;
+import dev.hitless.policy.Match;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.SwitchId;
@@ -49,7 +50,11 @@ public final class NetworkReader {
                 .flatMap(value -> value.find("explicit"))
                 .filter(NetworkReader::isTrue)
                 .isPresent(),
-            Stream.concat(reader.warnings(endpoints).stream(), routerWithoutMac(endpoints).stream())
+            Stream.of(
+                    reader.warnings(endpoints).stream(),
+                    routerWithoutMac(endpoints).stream(),
+                    trackedSctp(clauses).stream())
+                .flatMap(some -> some)
                 .toList(),
             root.line(),
             reader
@@ -69,6 +74,16 @@ public final class NetworkReader {
             each ->
                 "%s: %s has no mac. If it is a router, give it one: without, it passes on only TCP, and only once its switch has heard from it"
                     .formatted(each.line(), each.name()));
+  }
+
+  private static Optional<String> trackedSctp(List<Clause> clauses) {
+    return clauses.stream()
+        .filter(each -> each.tracked() && each.service().protocol() == Match.SCTP)
+        .findFirst()
+        .map(
+            each ->
+                each.line()
+                    + ": on Open vSwitch, SCTP gets its replies only on the kernel datapath. Elsewhere write replies: stateless");
   }
 
   private static Optional<SourceLocation> secondPlace(List<Endpoint> endpoints) {

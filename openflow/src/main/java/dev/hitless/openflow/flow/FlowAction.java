@@ -218,6 +218,14 @@ public sealed interface FlowAction {
     }
   }
 
+  /** Open vSwitch's extension: clears {@link Field#CT_STATE}. */
+  record ClearState() implements FlowAction {
+    @Override
+    public String toString() {
+      return "ct_clear";
+    }
+  }
+
   /** As {@link SetInPort}, with the last two bytes of the Ethernet source. */
   record SetInPortFromSource() implements FlowAction {
     @Override

@@ -88,6 +88,10 @@ final class HostActionCodec {
           out.writeByte(NO_TABLE);
         };
     extension(out, CLONE, () -> extension(out.writeZero(6), CONNTRACK, conntrack));
+    writeClearState(out);
+  }
+
+  static void writeClearState(ByteBuf out) {
     extension(out, CLEAR_CONNTRACK, () -> {});
   }
 
@@ -138,6 +142,7 @@ final class HostActionCodec {
           run.readableBytes() > MOVED_FIELD_AT && run.getInt(MOVED_FIELD_AT + 4) == NXM_IN_PORT
               ? new FlowAction.SetInPortFromSource()
               : null;
+      case CLEAR_CONNTRACK -> new FlowAction.ClearState();
       case CONNTRACK ->
           run.readableBytes() > ZONE_AT
               ? new FlowAction.Track(

@@ -26,6 +26,7 @@ public final class TrackerFlows {
   // Above all else in their table.
   private static final int COMMITTING = 20;
   private static final int RETURNING = 21;
+  private static final int DISBELIEVING = 22;
 
   private static final FlowMatch IPV4 = FlowMatch.ANY.with(Field.ETH_TYPE, Field.ETH_TYPE_IPV4);
 
@@ -50,17 +51,34 @@ public final class TrackerFlows {
                   new CommitConnection(CommitConnection.SAME_ZONE),
                   new FlowAction.Resubmit(PipelineLayout.EGRESS))));
 
+  /** It takes a packet just as that returns from the tracker. */
+  private static final Flow NO_SCTP_REPLIES =
+      new Flow(
+          PipelineLayout.EGRESS,
+          DISBELIEVING,
+          0,
+          IPV4.with(Field.IP_PROTO, Field.IP_PROTO_SCTP)
+              .with(Field.CT_STATE, Field.CT_REPLY, Field.CT_REPLY),
+          List.of(new FlowAction.ClearState(), new FlowAction.Resubmit(PipelineLayout.EGRESS)));
+
   private TrackerFlows() {}
 
-  /** A switch has them only while some tenant there has a zone. */
-  public static List<Flow> fixtures(boolean needed) {
-    return needed ? FIXTURES : List.of();
+  /**
+   * A switch has them only while some tenant there has a zone.
+   *
+   * @param ignoresSctpPorts whether its tracker would take SCTP to any port for a reply
+   */
+  public static List<Flow> fixtures(boolean ignoresSctpPorts) {
+    return ignoresSctpPorts
+        ? Stream.concat(FIXTURES.stream(), Stream.of(NO_SCTP_REPLIES)).toList()
+        : FIXTURES;
   }
 
-  public static List<Flow> addTo(List<Flow> others, boolean needed) {
-    return Stream.concat(
-            others.stream().filter(flow -> !FIXTURES.contains(flow)), fixtures(needed).stream())
-        .toList();
+  /** Whether the entry is in a place that only those take. */
+  public static boolean isFixture(Flow flow) {
+    return flow.table() == PipelineLayout.EGRESS
+        && flow.priority() >= COMMITTING
+        && flow.priority() <= DISBELIEVING;
   }
 
   /** Passes on a tenant's entries, as they are in that placement's zone. */

@@ -158,6 +158,10 @@ public final class Device implements AutoCloseable {
     return vendor.sync(request, client);
   }
 
+  public boolean tracksSctpPorts() {
+    return vendor.tracksSctpPorts();
+  }
+
   public DatapathId datapath() {
     return datapath;
   }

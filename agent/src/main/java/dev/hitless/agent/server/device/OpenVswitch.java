@@ -123,6 +123,17 @@ final class OpenVswitch implements Vendor {
     return new BridgeInterfaces(bridge.database(), bridge.name(), id).sync(request, client);
   }
 
+  /** Only a kernel that was built to do so has that setting. */
+  @Override
+  public boolean tracksSctpPorts() {
+    return isInKernel()
+        && Files.exists(Path.of("/proc/sys/net/netfilter/nf_conntrack_sctp_timeout_established"));
+  }
+
+  private boolean isInKernel() {
+    return bridge.datapath().startsWith("system@");
+  }
+
   @Override
   public void runBfd(Set<Integer> ports) {
     bfd.runOn(ports);

@@ -22,6 +22,10 @@ interface Vendor extends AutoCloseable {
   /** Sets a table's limit if it can, and yields the limit that then holds. */
   CompletableFuture<Integer> limit(int table, int current, int wanted);
 
+  default boolean tracksSctpPorts() {
+    return true;
+  }
+
   /** Bounds the connections that are tracked in each of those zones. */
   default CompletableFuture<Void> limitConnections(List<Integer> zones) {
     return CompletableFuture.completedFuture(null);

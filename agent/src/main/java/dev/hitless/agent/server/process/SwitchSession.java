@@ -176,6 +176,9 @@ final class SwitchSession {
   CompletableFuture<Void> takeOver() {
     lookAtPorts();
     device.watchSettings(event -> loop.execute(() -> handle(event)));
+    if (!device.tracksSctpPorts()) {
+      handle(new Event.IgnoresSctpPorts());
+    }
     if (device.savesFlows()) {
       handle(new Event.NeedsGuards());
       handle(new Event.InterfacesChanged());

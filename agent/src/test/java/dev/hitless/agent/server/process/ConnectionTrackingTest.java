@@ -88,6 +88,21 @@ class ConnectionTrackingTest {
   }
 
   @Test
+  void anAssociationOfSctpOpensNoOtherPortOfItsClient() throws IOException {
+    client.send(sctp(1, 2, 5000, 3868));
+    server.receive();
+
+    assertThat(serverSends(7, sctp(2, 1, 3868, 22))).isFalse();
+    assertThat(serverSends(7, sctp(2, 1, 3868, SERVICE)))
+        .as("what a rule allows by itself")
+        .isTrue();
+  }
+
+  private static byte[] sctp(int from, int to, int srcPort, int dstPort) {
+    return new Probe(1, 0, 7, address(from), address(to), Match.SCTP, srcPort, dstPort).toFrame();
+  }
+
+  @Test
   void aConnectionOutlastsItsAgentAndOtherCommitsButNotItsRule() throws Exception {
     request(7, 1000);
     agent.stop(Site.ID);
@@ -277,6 +292,10 @@ class ConnectionTrackingTest {
             fromServer.and(List.of(udp, Condition.of(MatchField.DST_PORT, LAST_PORT))),
             toClient));
     if (allowsReplies) {
+      Match sctp = fromServer.and(List.of(Condition.of(MatchField.IP_PROTO, Match.SCTP)));
+      entries.add(new Rule(1, sctp.and(List.of(Condition.of(MatchField.REPLY, 1))), toClient));
+      entries.add(
+          new Rule(1, sctp.and(List.of(Condition.of(MatchField.DST_PORT, SERVICE))), toClient));
       entries.add(
           new Rule(1, fromServer.and(List.of(udp, Condition.of(MatchField.REPLY, 1))), toClient));
       entries.add(

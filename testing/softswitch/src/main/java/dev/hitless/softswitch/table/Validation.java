@@ -75,7 +75,9 @@ public final class Validation {
             OpenFlowError.BAD_SET_VALUE.unless(port <= FlowAction.Output.MAX_PORT);
         case FlowAction.Resubmit(int next) ->
             OpenFlowError.BAD_ACTION.unless(last && FlowTables.exists(next));
-        case FlowAction.SetInPortFromSource _, FlowAction.ToController _ -> {}
+        case FlowAction.SetInPortFromSource _,
+            FlowAction.ClearState _,
+            FlowAction.ToController _ -> {}
         case FlowAction.CommitConnection _ ->
             OpenFlowError.MATCH_INCONSISTENT.unless(match.guarantees(Field.IP_PROTO));
         case FlowAction.Track(_, int next) -> {
