@@ -4,8 +4,10 @@ import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 
 import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.MemberReport;
+import dev.hitless.ledger.gate.Promises;
 import dev.hitless.ledger.gate.StartGate;
 import dev.hitless.ledger.gate.StartPhase;
+import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.RarePath;
 import java.util.ArrayList;
@@ -42,6 +44,17 @@ final class Voter {
     this.disk = disk;
     startedMicros = engine.nowMicros();
     gate = StartGate.shut(name);
+    if (trial.takeMemory(name).filter(left -> left.areKeptBy(disk.term(), disk::has)).isPresent()) {
+      gate = gate.onIntactDisk();
+    }
+    store(disk);
+  }
+
+  private void store(RaftDisk next) {
+    disk = next;
+    if (gate.isTrusted()) {
+      trial.remember(name, new Promises(disk.term(), disk.position()));
+    }
   }
 
   String name() {
@@ -108,13 +121,14 @@ final class Voter {
       }
     }
     gate = next;
+    store(disk);
   }
 
   /** A start learns that it has caught up when an entry of its own is committed. */
   void take(int proposer) {
     var entry = new RaftDisk.Entry(disk.term(), proposer);
     if (leads && !disk.log().contains(entry)) {
-      disk = disk.appending(proposer);
+      store(disk.appending(proposer));
     }
   }
 
@@ -125,7 +139,7 @@ final class Voter {
     if (!gate.mayBack(term, log)) {
       return;
     }
-    disk = disk.voting(term, name);
+    store(disk.voting(term, name));
     engine.note(name, () -> "stands in term " + term);
     var votes = new HashSet<>(List.of(name));
     for (String peer : trial.peersOf(this)) {
@@ -156,14 +170,15 @@ final class Voter {
       engine.reach(RarePath.GATE_REFUSED_A_VOTE);
       return Optional.of(new Reply(gate.termFloor(), false));
     }
+    RaftDisk before = disk;
     learn(term);
     boolean agreed =
         term == disk.term() && disk.votedFor().isEmpty() && log.isAtLeast(disk.position());
     if (agreed) {
-      disk = disk.voting(term, candidate);
+      store(disk.voting(term, candidate));
       engine.note(name, () -> "votes for " + candidate + " in term " + term);
       postponeElection();
-      trial.promised(this, candidate);
+      trial.promised(this, candidate, before);
     }
     return Optional.of(new Reply(disk.term(), agreed));
   }
@@ -211,7 +226,9 @@ final class Voter {
     learn(leader.term());
     boolean agreed = leader.term() == disk.term();
     if (agreed) {
-      disk = disk.following(leader.log());
+      Check.ACKNOWLEDGED_COMMIT_SURVIVES.require(
+          !leads, () -> "term " + disk.term() + " has two leaders");
+      store(disk.following(leader.log()));
       postponeElection();
       noteCommitted(committed);
     }
@@ -233,7 +250,7 @@ final class Voter {
 
   private void learn(long term) {
     if (term > disk.term()) {
-      disk = disk.voting(term, "");
+      store(disk.voting(term, ""));
       leads = false;
     }
   }
