@@ -107,7 +107,8 @@ public final class Hitless {
   }
 
   public static void main(String[] args) {
-    var preloader = Preloader.start(named(args).stream().map(Map.Entry::getValue).anyMatch(Hitless::usesTls));
+    var preloader =
+        Preloader.start(named(args).stream().map(Map.Entry::getValue).anyMatch(Hitless::usesTls));
     // Picocli's own writer can't tell that the standard output has failed.
     var out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
     CommandLine root = commandLine(args).setOut(out);
@@ -120,7 +121,9 @@ public final class Hitless {
   }
 
   private static List<Map.Entry<String, Class<?>>> named(String... args) {
-    return COMMANDS.stream().filter(each -> args.length > 0 && each.getKey().equals(args[0])).toList();
+    return COMMANDS.stream()
+        .filter(each -> args.length > 0 && each.getKey().equals(args[0]))
+        .toList();
   }
 
   private static boolean usesTls(Class<?> command) {

@@ -20,7 +20,9 @@ final class Preloader {
 
   private Preloader(List<Callable<?>> jobs) {
     threads =
-        jobs.stream().map(job -> Thread.ofPlatform().name("preload").daemon().start(() -> run(job))).toList();
+        jobs.stream()
+            .map(job -> Thread.ofPlatform().name("preload").daemon().start(() -> run(job)))
+            .toList();
   }
 
   /** With one core it would gain nothing. */

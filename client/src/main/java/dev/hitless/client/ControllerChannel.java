@@ -1,12 +1,7 @@
 package dev.hitless.client;
 
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.Timestamp;
 import dev.hitless.protocol.DeadlineHeader;
@@ -24,6 +19,11 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.NettyChannelBuilder;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -55,7 +55,8 @@ final class ControllerChannel {
   private final Executor dispatcher;
   // gRPC's own threads would outlive the client, and a JVM that exits waits 0.3 s for them.
   private final EventLoopGroup loops =
-      new MultiThreadIoEventLoopGroup(2, new DefaultThreadFactory("hitless-link", true), NioIoHandler.newFactory());
+      new MultiThreadIoEventLoopGroup(
+          2, new DefaultThreadFactory("hitless-link", true), NioIoHandler.newFactory());
   private final ManagedChannel main;
   // Large requests travel apart, so that neither pings nor small commits queue behind them.
   private final ManagedChannel bulk;

@@ -1,8 +1,8 @@
 package dev.hitless.agent.core;
 
-import dev.hitless.agent.core.tables.TableCopy;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
 import dev.hitless.agent.core.ports.BridgeInterface;
+import dev.hitless.agent.core.tables.TableCopy;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.ForeignFlow;

@@ -1,9 +1,8 @@
 package dev.hitless.agent.core;
 
-import dev.hitless.agent.core.tables.TableCopy;
-import java.util.Optional;
 import dev.hitless.agent.core.ports.BridgeInterface;
 import dev.hitless.agent.core.ports.PortBindings;
+import dev.hitless.agent.core.tables.TableCopy;
 import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.flow.RoleState;
@@ -15,6 +14,7 @@ import dev.hitless.wire.agent.BridgeFlaw;
 import dev.hitless.wire.agent.Order;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** What an {@link Agent} is told. */
@@ -91,7 +91,10 @@ public sealed interface Event {
   /** Another agent seems to serve the switch. If so, this comes before {@link Agent#start}. */
   record HasPredecessor() implements Event {}
 
-  /** A new agent, whose flow monitor already runs, wants the tables. No other asks until it has its answer. */
+  /**
+   * A new agent, whose flow monitor already runs, wants the tables. No other asks until it has its
+   * answer.
+   */
   record SuccessorAsked() implements Event {}
 
   record FrameArrived(PortFrame frame) implements Event {}

@@ -4,9 +4,7 @@ import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.agent.core.tables.TableCopy;
 import dev.hitless.agent.core.tables.TablePartition;
 import dev.hitless.openflow.flow.Role;
-import dev.hitless.policy.DatapathId;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /**
  * Passes what an agent knows of the tenants' entries to its successor, which so needn't read them.
@@ -23,7 +21,11 @@ final class Handover {
   private boolean hasPredecessor;
   private boolean isAsked;
 
-  Handover(Outbox outbox, InstalledTables tables, DirtyPartitions suspicion, Identification identification) {
+  Handover(
+      Outbox outbox,
+      InstalledTables tables,
+      DirtyPartitions suspicion,
+      Identification identification) {
     this.outbox = outbox;
     this.tables = tables;
     this.suspicion = suspicion;
@@ -52,7 +54,8 @@ final class Handover {
 
   /** It may be of another switch, or of this one before a restart. */
   private boolean isFromTheMaster(TableCopy copy, Event.RoleKnown role) {
-    return copy.datapath().equals(identification.datapath()) && copy.generation() == role.state().generation();
+    return copy.datapath().equals(identification.datapath())
+        && copy.generation() == role.state().generation();
   }
 
   private void take(Optional<TableCopy> copy, Runnable then) {
@@ -81,6 +84,8 @@ final class Handover {
   }
 
   private Optional<TableCopy> copy(long generation) {
-    return suspicion.exists() ? Optional.empty() : Optional.of(tables.copy(identification.datapath(), generation));
+    return suspicion.exists()
+        ? Optional.empty()
+        : Optional.of(tables.copy(identification.datapath(), generation));
   }
 }

@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * Takes a switch over from whichever agent has it.
  *
  * <p>Nobody serves the switch from the moment that the other agent is demoted until this one says
- * hello. So the tables are read or {@linkplain Handover handed over} beforehand, while the other may still write, and then again and
- * again those parts that the flow monitor has named meanwhile. Little is left to read as master.
+ * hello. So the tables are read or {@linkplain Handover handed over} beforehand, while the other
+ * may still write, and then again and again those parts that the flow monitor has named meanwhile.
+ * Little is left to read as master.
  */
 final class Takeover {
   private final Outbox outbox;

@@ -137,12 +137,15 @@ class HandoverTest {
     agent.settle();
     return agent.seen.stream()
         .skip(before)
-        .flatMap(each -> each instanceof Effect.TellSuccessor told ? told.copy().stream() : Stream.empty())
+        .flatMap(
+            each ->
+                each instanceof Effect.TellSuccessor told ? told.copy().stream() : Stream.empty())
         .findFirst();
   }
 
   private void deleteARow() {
-    rig.writeAsAStranger(List.of(FlowMod.deleteStrict(rig.flowsIn(PipelineLayout.VERSIONS).getFirst())));
+    rig.writeAsAStranger(
+        List.of(FlowMod.deleteStrict(rig.flowsIn(PipelineLayout.VERSIONS).getFirst())));
   }
 
   private static int rulesReadBy(Rig.Running agent) {
@@ -163,7 +166,10 @@ class HandoverTest {
       if (!placed.live().isAbsent()) {
         tables.put(
             new TenantNumber(tenant),
-            InstalledSlice.of(random.nextBoolean() ? placed : placed.inZone(40_000 + tenant).droppingFragments(random.nextBoolean())));
+            InstalledSlice.of(
+                random.nextBoolean()
+                    ? placed
+                    : placed.inZone(40_000 + tenant).droppingFragments(random.nextBoolean())));
       }
     }
     return tables.copy(new DatapathId(1), 1);

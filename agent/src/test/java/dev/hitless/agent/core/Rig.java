@@ -1,9 +1,8 @@
 package dev.hitless.agent.core;
 
-import java.util.function.Supplier;
-import dev.hitless.agent.core.tables.TableCopy;
 import dev.hitless.agent.Examples;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
+import dev.hitless.agent.core.tables.TableCopy;
 import dev.hitless.agent.core.tables.TablePartition;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowFilter;
@@ -32,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One switch and one disk, and agents on them whose requests a test carries out one by one. */
@@ -63,7 +63,6 @@ final class Rig {
 
   /** What a new agent gets if it asks for the tables. Without it, none asks. */
   @Nullable Supplier<Optional<TableCopy>> predecessor;
-
 
   /** Its agents take it for an Open vSwitch. */
   static Rig needingGuards() {
@@ -286,7 +285,8 @@ final class Rig {
           flowMods += apply.bundle().size();
           yield new Event.Applied();
         }
-        case Effect.AskPredecessor _ -> new Event.TablesCopied(Objects.requireNonNull(predecessor).get());
+        case Effect.AskPredecessor _ ->
+            new Event.TablesCopied(Objects.requireNonNull(predecessor).get());
         case Effect.OpenPorts _ -> new Event.Applied();
         case Effect.SyncInterfaces _ -> throw new AssertionError("it names no interfaces");
         case Effect.SetLimits _ -> new Event.LimitsSet(tables.limit(PipelineLayout.RULES));

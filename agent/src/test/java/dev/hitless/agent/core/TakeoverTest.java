@@ -39,7 +39,8 @@ class TakeoverTest {
   }
 
   @Property(tries = 300, seed = "1")
-  void aSuccessorMissesNoWriteThatRacesWithItAndRewritesNothing(@ForAll long seed, @ForAll boolean isHandedOver) {
+  void aSuccessorMissesNoWriteThatRacesWithItAndRewritesNothing(
+      @ForAll long seed, @ForAll boolean isHandedOver) {
     var random = new Random(seed);
     Rig.Running old = rig.serving();
     rig.predecessor = isHandedOver ? () -> HandoverTest.copyFrom(old) : null;

@@ -35,6 +35,19 @@ class ArrivalTest {
   }
 
   @Test
+  void aControllerArrivesOnlyWithItsWholeShare() {
+    commit();
+    Controller restarted = restartUnfound();
+
+    bench.connect(LEAF);
+    bench.runUntil(restarted::hasArrived);
+
+    assertThat(bench.ledger().ownership().owners())
+        .filteredOn(bench.controllers.lastKey()::equals)
+        .hasSize(20);
+  }
+
+  @Test
   void afterAColdStartNoCommitsTimeRunsUntilTheAgentsAreBack() {
     List.copyOf(bench.controllers.keySet()).forEach(bench::restart);
     bench.run(2_000);

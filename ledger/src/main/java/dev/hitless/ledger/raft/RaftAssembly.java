@@ -219,13 +219,21 @@ final class RaftAssembly {
             .start(() -> alarm.guard("running its " + job, body::run)));
   }
 
-  void stop() {
+  /** A last snapshot spares the next start its replay. */
+  void withdraw() {
     boolean healthy = alarm.silence();
     threads.forEach(Thread::interrupt);
     transport.close();
-    IOUtils.cleanup(LOG, raft.server());
     driver.awaitQuiet();
-    snapshotter.close(healthy);
+    if (healthy) {
+      snapshotter.snapshotNow();
+    }
+  }
+
+  void stop() {
+    withdraw();
+    IOUtils.cleanup(LOG, raft.server());
+    snapshotter.close();
     applier.closeStores();
   }
 }

@@ -202,6 +202,14 @@ public final class ReplicatedLog implements AutoCloseable {
     return parts.standing.wasStartedCold();
   }
 
+  /**
+   * All of {@link #close} that a process needs before it exits. The folder stays locked, since
+   * Ratis takes up to a second to close.
+   */
+  public void withdraw() {
+    parts.withdraw();
+  }
+
   /** No call reaches the state after this returns. Not to be called on the deciding thread. */
   @Override
   public void close() {

@@ -28,6 +28,13 @@ final class Snapshotter {
   /** Ratis keeps an index of every entry on the heap, however small the entry is. */
   private static final long MAX_RETAINED_ENTRIES = 200_000;
 
+  /**
+   * Under a light load snapshots are cheap, and spare a new JVM seconds of replay after a crash.
+   */
+  private static final Duration OLD = Duration.ofSeconds(10);
+
+  private static final int SOONER_WHEN_OLD = 16;
+
   private static final Pattern CLOSED_SEGMENT = Pattern.compile("log_\\d+-(\\d+)");
 
   private final SnapshotStore shelf;
@@ -36,6 +43,7 @@ final class Snapshotter {
   private final ExecutorService thread;
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
   private final AtomicBoolean busy = new AtomicBoolean();
+  private volatile long takenNanos = System.nanoTime();
   private volatile long lentUntilNanos = System.nanoTime();
 
   /** Confined to the thread. */
@@ -68,7 +76,9 @@ final class Snapshotter {
   }
 
   void snapshotIfDue(RaftServer.Division division) {
-    if (bytesSinceSnapshot.get() >= tuning.snapshotBytes() && busy.compareAndSet(false, true)) {
+    boolean isOld = System.nanoTime() - takenNanos > OLD.toNanos();
+    long dueBytes = tuning.snapshotBytes() / (isOld ? SOONER_WHEN_OLD : 1);
+    if (bytesSinceSnapshot.get() >= dueBytes && busy.compareAndSet(false, true)) {
       run(
           () -> {
             if (System.nanoTime() - lentUntilNanos >= 0) {
@@ -119,19 +129,18 @@ final class Snapshotter {
     return done;
   }
 
-  /** A last snapshot spares the next start its replay. */
-  void close(boolean withSnapshot) {
+  /** Returns when that is done, or has failed. */
+  void snapshotNow() {
+    run(this::snapshot);
+    CompletableFuture.runAsync(() -> {}, thread).join();
+  }
+
+  void close() {
     run(
         () -> {
-          try {
-            if (withSnapshot) {
-              snapshot();
-            }
-          } finally {
-            if (live != null) {
-              live.close();
-              Folders.delete(live.directory());
-            }
+          if (live != null) {
+            live.close();
+            Folders.delete(live.directory());
           }
         });
     thread.close();
@@ -142,6 +151,7 @@ final class Snapshotter {
       return;
     }
     bytesSinceSnapshot.set(0);
+    takenNanos = System.nanoTime();
     Path checkpoint = shelf.freshDraft();
     live.checkpoint(checkpoint);
     LogPosition position;

@@ -1,14 +1,11 @@
 package dev.hitless.agent.core.tables;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.OptionalLong;
-import dev.hitless.policy.DatapathId;
-import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.agent.core.pipeline.AttachmentFlows;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.openflow.flow.FlowMatch;
+import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.LiveSlice;
@@ -20,13 +17,16 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -233,7 +233,9 @@ public final class InstalledTables {
       int tenant = each.getIntKey();
       if (each.getValue() instanceof InstalledSlice.Intact whole) {
         OptionalLong fingerprint =
-            fingerprints.containsKey(tenant) ? OptionalLong.of(fingerprints.get(tenant)) : OptionalLong.empty();
+            fingerprints.containsKey(tenant)
+                ? OptionalLong.of(fingerprints.get(tenant))
+                : OptionalLong.empty();
         slices.add(new TableCopy.Held(new TenantNumber(tenant), whole, fingerprint));
       } else {
         unvouched.set(TablePartition.of(tenant).index());
@@ -245,7 +247,8 @@ public final class InstalledTables {
         slices,
         unvouched.stream().mapToObj(TablePartition::new).toList(),
         fingerprintKey,
-        Optional.ofNullable(summedUnder).map(key -> new TableCopy.Summing(shardDigests.length, key)));
+        Optional.ofNullable(summedUnder)
+            .map(key -> new TableCopy.Summing(shardDigests.length, key)));
   }
 
   /** For tables that are empty. The sums are made now, so that the first survey needn't wait. */

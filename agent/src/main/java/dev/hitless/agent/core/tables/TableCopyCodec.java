@@ -1,7 +1,11 @@
 package dev.hitless.agent.core.tables;
 
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.hitless.agent.core.pipeline.PlacedSlice;
 import dev.hitless.openflow.wire.FlowDump;
@@ -17,10 +21,6 @@ import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.CopiedSlice;
 import dev.hitless.wire.agent.TableCopyHead;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.ExtensionRegistryLite;
-import com.google.protobuf.Parser;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -44,11 +44,14 @@ public final class TableCopyCodec {
             .setLevel(FormatLevel.SUPPORTED)
             .setDatapathId(copy.datapath().value())
             .setGeneration(copy.generation())
-            .setUnvouchedParts(copy.unvouched().stream().mapToLong(part -> 1L << part.index()).sum())
+            .setUnvouchedParts(
+                copy.unvouched().stream().mapToLong(part -> 1L << part.index()).sum())
             .setFingerprintKey(DigestKeys.write(new DigestKey(key.high(), key.low())))
             .setSliceCount(copy.slices().size());
     copy.summing()
-        .ifPresent(sums -> head.setShardCount(sums.shardCount()).setDigestKey(DigestKeys.write(sums.key())));
+        .ifPresent(
+            sums ->
+                head.setShardCount(sums.shardCount()).setDigestKey(DigestKeys.write(sums.key())));
     var out = CodedOutputStream.newInstance(stream, BUFFER_BYTES);
     out.writeMessageNoTag(head.build());
     for (TableCopy.Held held : copy.slices()) {
@@ -118,7 +121,10 @@ public final class TableCopyCodec {
   }
 
   private static TableCopy.Held heldOf(CopiedSlice slice) throws IOException {
-    require(slice.getTenant() > 0 && slice.getRowsCount() > 0 && slice.getRowsCount() <= LiveSlice.MAX_ROWS);
+    require(
+        slice.getTenant() > 0
+            && slice.getRowsCount() > 0
+            && slice.getRowsCount() <= LiveSlice.MAX_ROWS);
     var generations = new ArrayList<PlacedSlice.Generation>();
     for (CopiedSlice.Generation each : slice.getGenerationsList()) {
       Slice content = Slice.fromBytes(known(each).getSlice().asReadOnlyByteBuffer());
@@ -127,17 +133,22 @@ public final class TableCopyCodec {
     var rows = new ArrayList<LiveSlice.Row>();
     for (CopiedSlice.Row row : slice.getRowsList()) {
       Slice content = generations.get(known(row).getGeneration()).slice();
-      rows.add(new LiveSlice.Row(new Version(row.getVersion()), content, new Version(row.getSeries())));
+      rows.add(
+          new LiveSlice.Row(new Version(row.getVersion()), content, new Version(row.getSeries())));
     }
-    var stamp = new Stamp(new Version(slice.getStampVersion()), new Version(slice.getStampSeries()));
+    var stamp =
+        new Stamp(new Version(slice.getStampVersion()), new Version(slice.getStampSeries()));
     var live = new LiveSlice(List.copyOf(rows), slice.getOpenEnded(), stamp);
     return new TableCopy.Held(
         new TenantNumber(slice.getTenant()),
-        InstalledSlice.of(new PlacedSlice(live, List.copyOf(generations), slice.getZone(), slice.getDropsFragments())),
+        InstalledSlice.of(
+            new PlacedSlice(
+                live, List.copyOf(generations), slice.getZone(), slice.getDropsFragments())),
         slice.hasFingerprint() ? OptionalLong.of(slice.getFingerprint()) : OptionalLong.empty());
   }
 
-  private static <M extends Message> M next(CodedInputStream in, Parser<M> parser) throws IOException {
+  private static <M extends Message> M next(CodedInputStream in, Parser<M> parser)
+      throws IOException {
     in.resetSizeCounter();
     return known(in.readMessage(parser, ExtensionRegistryLite.getEmptyRegistry()));
   }

@@ -51,7 +51,10 @@ public record HandoverSocket(Path path, ScheduledExecutorService timer) {
           } catch (ClosedByInterruptException | InterruptedException _) {
             // The agent no longer serves.
           } catch (IOException e) {
-            log.info("A successor will read the switch, since {} can't be served: {}", path, e.toString());
+            log.info(
+                "A successor will read the switch, since {} can't be served: {}",
+                path,
+                e.toString());
           }
         });
   }
@@ -99,6 +102,7 @@ public record HandoverSocket(Path path, ScheduledExecutorService timer) {
   }
 
   private Future<?> interruptAfter(Duration time) {
-    return timer.schedule(Thread.currentThread()::interrupt, time.toMillis(), TimeUnit.MILLISECONDS);
+    return timer.schedule(
+        Thread.currentThread()::interrupt, time.toMillis(), TimeUnit.MILLISECONDS);
   }
 }

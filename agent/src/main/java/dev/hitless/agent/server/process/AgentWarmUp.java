@@ -1,6 +1,5 @@
 package dev.hitless.agent.server.process;
 
-import java.util.Optional;
 import dev.hitless.agent.core.Agent;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
@@ -37,6 +36,7 @@ import io.netty.buffer.Unpooled;
 import java.io.ByteArrayInputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Takes an imaginary switch over and writes to it. A fresh JVM needs 100 ms to load that code, and

@@ -1,15 +1,14 @@
 package dev.hitless.agent.server.process;
 
-import java.util.Optional;
-import dev.hitless.agent.core.tables.TableCopy;
-import dev.hitless.agent.server.disk.HandoverSocket;
 import dev.hitless.agent.core.Agent;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.pipeline.LinkFrames;
+import dev.hitless.agent.core.tables.TableCopy;
 import dev.hitless.agent.core.tables.TablePartition;
 import dev.hitless.agent.server.device.Device;
 import dev.hitless.agent.server.disk.FenceFile;
+import dev.hitless.agent.server.disk.HandoverSocket;
 import dev.hitless.agent.server.metrics.Sample;
 import dev.hitless.agent.server.metrics.SessionMeters;
 import dev.hitless.agent.server.stream.ConnectionContext;
@@ -28,6 +27,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

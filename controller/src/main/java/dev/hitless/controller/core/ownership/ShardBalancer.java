@@ -147,16 +147,22 @@ public final class ShardBalancer {
     }
   }
 
-  /** Whether, since it started, the agents have found this controller, so that another may stop. */
+  /** Whether, since it started, this controller has taken up its work, so that another may stop. */
   public boolean hasArrived() {
     return arrived;
   }
 
   private boolean countsAsThere(long nowMs) {
     return joinedMs.isPresent()
-        && (verdict().of(self).warm()
-            || !replica.ownedShards().isEmpty()
-            || nowMs - joinedMs.getAsLong() > LONGEST_ARRIVAL_MS);
+        && (hasItsShare() || nowMs - joinedMs.getAsLong() > LONGEST_ARRIVAL_MS);
+  }
+
+  /**
+   * If another stopped earlier, this one would go from a few shards to half of them in one step.
+   */
+  private boolean hasItsShare() {
+    return replica.ownedShards().size()
+        >= replica.ledger().ownership().shardCount() / Math.max(1, members.size());
   }
 
   private ClusterHealth verdict() {

@@ -2,6 +2,7 @@ package dev.hitless.controller.server.node;
 
 import dev.hitless.controller.server.service.RestoreHandler;
 import dev.hitless.controller.server.warmup.ApiWarmUp;
+import dev.hitless.controller.server.warmup.CoreWarmUp;
 import dev.hitless.ledger.raft.LogFailure;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
@@ -103,6 +104,9 @@ public final class ControllerCommand implements Callable<Integer> {
     var node = new ControllerServer(settings, ControllerCommand::halt, warmUp::join);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(node), "shutdown"));
     node.joinWhenCaughtUp();
+    // The agents take seconds to connect. Any earlier, it would hold up this controller's vote.
+    node.whenCaughtUp().join();
+    CoreWarmUp.run(() -> !node.isReady());
     Thread.currentThread().join();
   }
 

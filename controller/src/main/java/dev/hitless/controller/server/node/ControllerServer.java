@@ -243,6 +243,10 @@ public final class ControllerServer implements AutoCloseable {
     when(follower.whenCaughtUp(), "join", this::join);
   }
 
+  CompletableFuture<?> whenCaughtUp() {
+    return follower.whenCaughtUp();
+  }
+
   private void when(CompletableFuture<?> moment, String thread, Chore chore) {
     moment.thenRun(() -> Thread.ofPlatform().name(thread).daemon().start(guarded(chore)));
   }
@@ -317,7 +321,10 @@ public final class ControllerServer implements AutoCloseable {
     return health.isReady();
   }
 
-  /** Hands over shards and leadership while it still serves, so that no commit need notice. */
+  /**
+   * Hands over shards and leadership while it still serves, so that no commit need notice. A
+   * process that goes on must then close it.
+   */
   public synchronized void leave() throws InterruptedException {
     health.leave();
     if (joined && !closed && !parts.peers().others().isEmpty()) {
@@ -331,13 +338,20 @@ public final class ControllerServer implements AutoCloseable {
     gateway.drain(DRAIN_PATIENCE);
     parts.desk().abandonAll();
     gateway.drain(Duration.ofMillis(500));
-    close();
+    withdraw();
     logger.info("stopped");
   }
 
   /** Stops at once. To the others it is a crash. */
   @Override
   public synchronized void close() {
+    withdraw();
+    parts.log().close();
+    decider.close();
+    scrapes.close();
+  }
+
+  private void withdraw() {
     if (closed) {
       return;
     }
@@ -358,10 +372,8 @@ public final class ControllerServer implements AutoCloseable {
       sideBySide.execute(parts.agents()::close);
       parts.peers().close();
       audit.stopFollowing();
-      parts.log().close();
+      parts.log().withdraw();
     }
-    decider.close();
     audit.close();
-    scrapes.close();
   }
 }

@@ -1,15 +1,12 @@
 package dev.hitless.simulation.cluster;
 
-import java.util.Objects;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import dev.hitless.agent.core.tables.TableCopy;
 import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 
 import dev.hitless.agent.core.Agent;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.RelayChoice;
+import dev.hitless.agent.core.tables.TableCopy;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.policy.SwitchId;
@@ -23,8 +20,11 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One start of an agent. It may die or freeze between any two of its core's effects. */
 public final class AgentProcess {

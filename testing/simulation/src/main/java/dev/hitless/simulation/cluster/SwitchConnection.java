@@ -1,16 +1,10 @@
 package dev.hitless.simulation.cluster;
 
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import dev.hitless.agent.core.tables.TableCopy;
-import dev.hitless.agent.core.tables.TableCopyCodec;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
+import dev.hitless.agent.core.tables.TableCopy;
+import dev.hitless.agent.core.tables.TableCopyCodec;
 import dev.hitless.openflow.flow.FlowAction;
 import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.openflow.flow.OpenFlowException;
@@ -27,9 +21,15 @@ import dev.hitless.simulation.engine.RarePath;
 import dev.hitless.simulation.engine.Trouble;
 import dev.hitless.softswitch.control.Roles;
 import dev.hitless.softswitch.pipeline.Verdict.Departure;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One agent's way to its switch and its disk. A request that has left takes effect even if the
@@ -209,8 +209,14 @@ final class SwitchConnection {
     long transferMicros = engine.dice().spread(1_000, HANDOVER_TIMEOUT_MICROS);
     var first = new CompletableFuture<Optional<TableCopy>>();
     first.thenAccept(
-        copy -> toAgent.send(() -> agent.deliver(new Event.TablesCopied(copy), engine.nowMicros())));
-    site.listening().ifPresent(old -> old.askForTables(copy -> engine.after(transferMicros, () -> first.complete(copy.map(this::carry)))));
+        copy ->
+            toAgent.send(() -> agent.deliver(new Event.TablesCopied(copy), engine.nowMicros())));
+    site.listening()
+        .ifPresent(
+            old ->
+                old.askForTables(
+                    copy ->
+                        engine.after(transferMicros, () -> first.complete(copy.map(this::carry)))));
     engine.after(HANDOVER_TIMEOUT_MICROS, () -> first.complete(Optional.empty()));
   }
 

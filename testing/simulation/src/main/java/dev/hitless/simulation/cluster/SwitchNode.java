@@ -1,6 +1,5 @@
 package dev.hitless.simulation.cluster;
 
-import java.util.Optional;
 import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 
 import dev.hitless.agent.core.Event;
@@ -33,6 +32,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

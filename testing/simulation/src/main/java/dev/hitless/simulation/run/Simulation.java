@@ -1,6 +1,5 @@
 package dev.hitless.simulation.run;
 
-import dev.hitless.simulation.cluster.SwitchNode;
 import static dev.hitless.simulation.engine.Engine.SECOND;
 
 import dev.hitless.controller.core.event.CoreCounters;
@@ -9,6 +8,7 @@ import dev.hitless.simulation.check.Referee;
 import dev.hitless.simulation.check.RestoreWatch;
 import dev.hitless.simulation.cluster.Cluster;
 import dev.hitless.simulation.cluster.ControllerNode;
+import dev.hitless.simulation.cluster.SwitchNode;
 import dev.hitless.simulation.cluster.Tripwire;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Coverage;
