@@ -17,7 +17,10 @@
 A tenant is unchanged only if its rules and its stored file are the same, its version is in force, and it awaits no confirmation. In every other case the commit is made as before, so exit code 0 still means the same.
 For a single file the text is compared first, which spares the second compilation. A request id or a confirm window makes the commit all the same, since its sender will ask for it.
 
-The dry runs also let one invalid file stop all. A conflict or a full table stops nothing, because another commit of the same run may make way.
+That was not enough. An independent check let a bad file wait for a silent switch, and applied the good one again to undo it. The answer was "unchanged", and then the bad one committed. We had thought of this, and dismissed it because
+a commit that is held back can be passed. One that has begun can't. So the queue is now listed first, and a tenant that is in it, or any tenant while a controller doesn't answer, gets its commit.
+
+The dry runs also let one invalid file stop all. A conflict or a full table stops nothing, because another commit of the same run may make way. Such files go last.
 
 ## Figures
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -130,6 +131,45 @@ class ManyTenantsIT {
 
     assertThat(apply(both).exitedWith(PARTLY_DONE)).contains("1 committed, 1 refused", "CONFLICT");
     browse("other").succeeded();
+
+    apply(lab.write("over.yaml", network("rival", 211) + "---\n" + network("first", 213)))
+        .succeeded();
+    browse("rival").succeeded();
+  }
+
+  @Test
+  void theFileInForceIsCommittedAgainIfAnotherWaits(@TempDir Path folder) throws IOException {
+    Path good = Files.writeString(folder.resolve("good.yaml"), network("revert", 241));
+    Path bad = lab.write("bad.yaml", network("revert", 241).replace("leaf-2", "leaf-3"));
+    apply(good).succeeded();
+    lab.signalAgent("STOP", "leaf-3");
+    var waiting = CompletableFuture.supplyAsync(() -> apply(bad, "--request-id=bad"));
+    List<CompletableFuture<Finished>> reverts;
+    try {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> lab.run("queue revert").out().contains("bad"));
+      reverts =
+          Stream.of(good, folder)
+              .map(
+                  each ->
+                      CompletableFuture.supplyAsync(
+                          () -> apply(each), task -> Thread.ofVirtual().start(task)))
+              .toList();
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () ->
+                  reverts.stream().filter(CompletableFuture::isDone).count()
+                          + lab.json("queue revert").get("commits").size()
+                      == 3);
+    } finally {
+      lab.signalAgent("CONT", "leaf-3");
+    }
+
+    waiting.join().succeeded();
+    assertThat(reverts)
+        .allSatisfy(each -> assertThat(each.join().succeeded()).doesNotContain("unchanged"));
   }
 
   @Test

@@ -39,7 +39,7 @@ public final class BackupCommand extends AdminCommand implements Runnable {
       names = "--to",
       paramLabel = "PATH",
       description = "Fetch it into this new file, or into this folder, and verify it.")
-  private @Nullable Path target;
+  private @Nullable String target;
 
   @Option(
       names = "--keep",
@@ -55,9 +55,11 @@ public final class BackupCommand extends AdminCommand implements Runnable {
 
   @Override
   public void run() {
-    if (keep != null && (keep < 1 || target == null || !Files.isDirectory(target))) {
-      throw CommandFailure.notSent(
-          "--keep takes 1 or more, and needs --to with a folder that exists");
+    if (keep != null
+        && (keep < 1
+            || target == null
+            || (!Files.isDirectory(Path.of(target)) && !target.endsWith("/")))) {
+      throw CommandFailure.notSent("--keep takes 1 or more, and needs --to with a folder");
     } else if (target != null && (verified != null || hasRequestId())) {
       throw CommandFailure.notSent(
           "--to goes with neither --verify nor --request-id. It is safe to repeat");
@@ -66,7 +68,7 @@ public final class BackupCommand extends AdminCommand implements Runnable {
       if (verified != null) {
         verify(verified);
       } else if (target != null) {
-        fetch(target);
+        fetch(target.endsWith("/") ? Files.createDirectories(Path.of(target)) : Path.of(target));
       } else {
         Backup backup =
             change(OperatorGrpc.getBackUpMethod(), BackUpRequest.getDefaultInstance(), PATIENCE);

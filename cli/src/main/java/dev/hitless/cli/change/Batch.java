@@ -10,6 +10,7 @@ import dev.hitless.client.Outcome;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitStatus;
 import dev.hitless.wire.api.Problem;
+import dev.hitless.wire.api.QueueRequest;
 import dev.hitless.wire.api.TenantResult;
 import dev.hitless.wire.api.TenantResult.Result;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * Plans or applies the files of many tenants side by side. Each tenant's is a commit of its own.
@@ -68,6 +70,8 @@ final class Batch {
    * ids.
    */
   BatchReport apply(CommitOptions options, String requestId) {
+    Predicate<String> isBusy = Drift.busyTenants(session, QueueRequest.getDefaultInstance());
+    Set<String> blocked = ConcurrentHashMap.newKeySet();
     var requests = new ConcurrentHashMap<String, CommitRequest>();
     forEachThatDiffers(
         "checked",
@@ -81,19 +85,27 @@ final class Batch {
           requests.put(item.tenant(), request.build());
           try {
             Drift.unchanged(session, request, check(request, result))
+                .filter(_ -> !isBusy.test(item.tenant()))
                 .ifPresent(status -> result.setResult(Result.UNCHANGED).setStatus(status));
           } catch (CompletionException e) {
-            // Another of these commits may yet make way, and a repeat must get its first answer.
+            // It goes last, since another of these commits may make way.
             if (!(e.getCause() instanceof CallFailure failure
                 && MAY_PASS.contains(failure.problem().getReason()))) {
               throw e;
             }
+            blocked.add(item.tenant());
           }
         });
     if (!report().hasInvalidFile()) {
-      forEachThatDiffers(
-          "applied",
-          (item, result) -> commit(Objects.requireNonNull(requests.get(item.tenant())), result));
+      for (boolean wasBlocked : List.of(false, true)) {
+        forEachThatDiffers(
+            "applied",
+            (item, result) -> {
+              if (blocked.contains(item.tenant()) == wasBlocked) {
+                commit(Objects.requireNonNull(requests.get(item.tenant())), result);
+              }
+            });
+      }
     }
     return report();
   }

@@ -7,16 +7,33 @@ import dev.hitless.wire.api.CommitState;
 import dev.hitless.wire.api.CommitStatus;
 import dev.hitless.wire.api.GetTenantRequest;
 import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.QueuePage;
+import dev.hitless.wire.api.QueueRequest;
+import dev.hitless.wire.api.QueuedCommit;
 import dev.hitless.wire.api.TenantPolicy;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Tells whether a tenant differs from what a request asks for. */
 final class Drift {
   private static final Duration GLANCE_PATIENCE = Duration.ofSeconds(3);
 
   private Drift() {}
+
+  /**
+   * Tells the tenants that may have a commit waiting. Applying the file that is in force must undo
+   * that commit, and so get in line behind it. Ask this before the dry run.
+   */
+  static Predicate<String> busyTenants(ClusterSession session, QueueRequest filter) {
+    QueuePage queue = session.client().queue(filter).join();
+    Set<String> busy =
+        queue.getCommitsList().stream().map(QueuedCommit::getTenant).collect(Collectors.toSet());
+    return queue.getUnreachableControllersCount() > 0 ? _ -> true : busy::contains;
+  }
 
   static CommitStatus dryRun(ClusterSession session, CommitRequest.Builder request) {
     return session.call(
@@ -73,6 +90,9 @@ final class Drift {
                   session,
                   session.call(OperatorGrpc.getGetTenantMethod(), glance.build(), GLANCE_PATIENCE),
                   request)
+              && !busyTenants(
+                      session, QueueRequest.newBuilder().setTenant(request.getTenant()).build())
+                  .test(request.getTenant())
           ? unchanged(session, request, dryRun(session, request))
           : Optional.empty();
     } catch (CompletionException _) {

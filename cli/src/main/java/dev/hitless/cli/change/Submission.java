@@ -135,7 +135,11 @@ final class Submission {
     switch (outcome) {
       case Outcome.Committed(CommitStatus status) -> {
         ChangeFile.warn(command, status.getWarningsList());
-        command.print(status, () -> Phrases.standing(status));
+        command.print(
+            status,
+            () ->
+                Phrases.standing(status)
+                    + (request.getDeleteTenant() ? " It deletes the tenant." : ""));
         showTime(status.getTimeSpent());
         if (request.getConfirmWithinMs() > 0) {
           command.err().println(whatFollows(status.getVersion()));
