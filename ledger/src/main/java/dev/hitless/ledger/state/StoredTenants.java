@@ -119,7 +119,7 @@ record StoredTenants(Store store, Archive archive, Supplier<Fabric> fabric) {
   }
 
   void saveHeader(Tenant tenant) {
-    store.put(Keys.tenant(tenant.id()), tenant.stored().toByteArray());
+    store.putLazily(Keys.tenant(tenant.id()), () -> tenant.stored().toByteArray());
   }
 
   void saveName(Tenant tenant) {
@@ -152,14 +152,14 @@ record StoredTenants(Store store, Archive archive, Supplier<Fabric> fabric) {
       if (slice.isEmpty()) {
         store.delete(Keys.slice(tenant, each));
       } else {
-        byte[] entries = slice.toBytes();
-        store.put(
-            Keys.slice(tenant, each),
-            ByteBuffer.allocate(Integer.BYTES + entries.length)
-                .putInt(policy.changedAt(each).value())
-                .put(entries)
-                .array());
+        Version since = policy.changedAt(each);
+        store.putLazily(Keys.slice(tenant, each), () -> encode(slice, since));
       }
     }
+  }
+
+  private static byte[] encode(Slice slice, Version since) {
+    byte[] entries = slice.toBytes();
+    return ByteBuffer.allocate(Integer.BYTES + entries.length).putInt(since.value()).put(entries).array();
   }
 }

@@ -1,4 +1,11 @@
 package dev.hitless.ledger.store;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.time.Duration;
 
 import java.io.File;
 import java.io.IOException;
@@ -27,13 +34,18 @@ import org.rocksdb.WriteOptions;
 /**
  * A store in RocksDB, without a write-ahead log. Only a {@link #checkpoint} is durable.
  *
- * <p>Writes gather in memory, where readers see them, until {@link #endBatch} hands them to RocksDB
- * at once. So a checkpoint, taken by another thread at any moment, holds whole batches only.
+ * <p>Writes gather in memory, where readers see them. Another thread hands the ended batches to RocksDB,
+ * several at once. So a checkpoint, taken by any thread at any moment, holds whole batches only.
  */
 public final class RocksStore implements Store, AutoCloseable {
-  /** Compared by identity. */
-  private static final byte[] DELETED = new byte[0];
+  /** They wait a little, so that a key which several records write is encoded and stored once. */
+  private static final Executor WRITERS =
+      CompletableFuture.delayedExecutor(
+          50,
+          TimeUnit.MILLISECONDS,
+          Executors.newCachedThreadPool(Thread.ofPlatform().name("store-writer").daemon().factory()));
 
+  private static final Duration MAX_WRITE_DELAY = Duration.ofSeconds(1);
   private static final int MAX_UNFLUSHED_TABLES = 3;
   private static final int MAX_UNCOMPACTED_FILES = 40;
 
@@ -44,7 +56,9 @@ public final class RocksStore implements Store, AutoCloseable {
   private final ReadWriteLock closing = new ReentrantReadWriteLock();
 
   private boolean closed;
-  private volatile NavigableMap<byte[], byte[]> batch = emptyBatch();
+  private final UnwrittenValues unwritten = new UnwrittenValues();
+  private final AtomicBoolean isWriteDue = new AtomicBoolean();
+  private volatile @Nullable Throwable failure;
 
   private RocksStore(Path directory, RocksDB database) {
     this.directory = directory;
@@ -84,21 +98,23 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    byte[] recent = batch.get(key);
-    if (recent != null) {
-      return recent == DELETED ? null : recent;
-    }
-    return query("read", () -> database.get(key));
+    UnwrittenValues.Write recent = unwritten.find(key);
+    return recent != null ? recent.value() : query("read", () -> database.get(key));
   }
 
   @Override
   public void put(byte[] key, byte[] value) {
-    batch.put(key, value);
+    unwritten.add(key, () -> value);
+  }
+
+  @Override
+  public void putLazily(byte[] key, Supplier<byte[]> value) {
+    unwritten.add(key, value);
   }
 
   @Override
   public void delete(byte[] key) {
-    batch.put(key, DELETED);
+    unwritten.add(key, null);
   }
 
   @Override
@@ -106,8 +122,8 @@ public final class RocksStore implements Store, AutoCloseable {
     if (Arrays.compareUnsigned(from, until) >= 0) {
       return;
     }
-    // The batch is taken first: if it ends meanwhile, its writes are seen twice rather than never.
-    var recent = batch.subMap(from, until).entrySet().iterator();
+    // These are taken first: if they are written meanwhile, they are seen twice rather than never.
+    var recent = unwritten.between(from, until).iterator();
     use(
         "read",
         () -> {
@@ -121,18 +137,18 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   private static void merge(
-      Iterator<Map.Entry<byte[], byte[]>> recent,
+      Iterator<UnwrittenValues.Write> recent,
       RocksIterator stored,
       BiPredicate<byte[], byte[]> visitor)
       throws RocksDBException {
     var write = recent.hasNext() ? recent.next() : null;
     byte[] key = keyAt(stored);
     while (write != null || key != null) {
-      if (write != null && (key == null || Arrays.compareUnsigned(write.getKey(), key) <= 0)) {
-        if (write.getValue() != DELETED && !visitor.test(write.getKey(), write.getValue())) {
+      if (write != null && (key == null || Arrays.compareUnsigned(write.key, key) <= 0)) {
+        if (write.value() instanceof byte[] value && !visitor.test(write.key, value)) {
           return;
         }
-        boolean hidesStored = Arrays.equals(write.getKey(), key);
+        boolean hidesStored = Arrays.equals(write.key, key);
         write = recent.hasNext() ? recent.next() : null;
         if (!hidesStored) {
           continue;
@@ -154,29 +170,48 @@ public final class RocksStore implements Store, AutoCloseable {
     return null;
   }
 
-  /** Hands the writes since the last call to RocksDB, atomically. Never waits for the disk. */
+  /** The writes since the last call will reach RocksDB together. It never waits. */
   public void endBatch() {
-    use(
-        "write to",
-        () -> {
-          try (var writes = new WriteBatch();
-              var options = new WriteOptions().setDisableWAL(true)) {
-            for (var write : batch.entrySet()) {
-              if (write.getValue() == DELETED) {
-                writes.delete(write.getKey());
-              } else {
-                writes.put(write.getKey(), write.getValue());
-              }
-            }
-            database.write(options, writes);
-          }
-        });
-    batch = emptyBatch();
+    if (failure instanceof Throwable cause) {
+      throw new StoreFailure("write to", directory, cause);
+    }
+    if (unwritten.endBatch() && isWriteDue.compareAndSet(false, true)) {
+      WRITERS.execute(this::writeInBackground);
+    }
+  }
+
+  private void writeInBackground() {
+    isWriteDue.set(false);
+    try {
+      writeEndedBatches();
+    } catch (RuntimeException | Error e) {
+      failure = e;
+    }
+  }
+
+  private void writeEndedBatches() {
+    unwritten.writeEnded(
+        values ->
+            use(
+                "write to",
+                () -> {
+                  try (var writes = new WriteBatch();
+                      var options = new WriteOptions().setDisableWAL(true)) {
+                    for (UnwrittenValues.Write write : values) {
+                      if (write.value() instanceof byte[] value) {
+                        writes.put(write.key, value);
+                      } else {
+                        writes.delete(write.key);
+                      }
+                    }
+                    database.write(options, writes);
+                  }
+                }));
   }
 
   /** Whether the disk has fallen behind, so that more writes should wait. */
   public boolean isCongested() {
-    return query(
+    return unwritten.hasWaited(MAX_WRITE_DELAY) || query(
         "inspect",
         () -> {
           long unflushed = database.getLongProperty("rocksdb.num-immutable-mem-table");
@@ -187,6 +222,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
   /** Writes every ended batch, durably, to a new folder that opens as a store. Any thread. */
   public void checkpoint(Path target) {
+    writeEndedBatches();
     use(
         "take a checkpoint of",
         () -> {
@@ -258,7 +294,4 @@ public final class RocksStore implements Store, AutoCloseable {
     }
   }
 
-  private static NavigableMap<byte[], byte[]> emptyBatch() {
-    return new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
-  }
 }

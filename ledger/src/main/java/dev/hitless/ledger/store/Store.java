@@ -1,4 +1,5 @@
 package dev.hitless.ledger.store;
+import java.util.function.Supplier;
 
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,11 @@ public interface Store {
   byte @Nullable [] get(byte[] key);
 
   void put(byte[] key, byte[] value);
+
+  /** For a value that takes time to encode. Any thread may ask for it, any number of times. */
+  default void putLazily(byte[] key, Supplier<byte[]> value) {
+    put(key, value.get());
+  }
 
   void delete(byte[] key);
 

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 public final class StoreFailure extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  StoreFailure(String doing, Path directory, Exception cause) {
+  StoreFailure(String doing, Path directory, Throwable cause) {
     super("can't " + doing + " the store in " + directory + ": " + cause.getMessage(), cause);
   }
 }
