@@ -75,6 +75,14 @@ public final class CoreLoop implements Executor, AutoCloseable {
     inbox.add(new Task(task, System.nanoTime()));
   }
 
+  /** For a thread that does a part of this one's work: its failure counts as this one's. */
+  public void fail(Throwable failure) {
+    execute(
+        () -> {
+          throw new IllegalStateException(failure);
+        });
+  }
+
   public void post(Event event) {
     execute(() -> deliver(event));
   }

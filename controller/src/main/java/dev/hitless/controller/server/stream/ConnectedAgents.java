@@ -50,7 +50,6 @@ public final class ConnectedAgents implements AutoCloseable {
   private static final int THREADS =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 12);
 
-  private static final int BATCH_BYTES = 1 << 20;
 
   private static final long SPARE_QUEUED_BYTES = 32 << 20;
 
@@ -81,17 +80,13 @@ public final class ConnectedAgents implements AutoCloseable {
 
   // Confined to the deciding thread.
   private final Set<StreamId> knownToCore = new HashSet<>();
-  private final Map<StreamId, Batch> batches = new LinkedHashMap<>();
-
-  private static final class Batch {
-    final Orders.Builder orders = Orders.newBuilder();
-    int bytes;
-  }
+  private final OrderSender sender;
 
   public ConnectedAgents(CoreLoop decider, Revocations revocations, MeterRegistry meters) {
     this.revocations = revocations;
     this.decider = decider;
     this.meters = meters;
+    sender = new OrderSender(streams, decider::fail);
   }
 
   public void listen(InetSocketAddress address, Credentials credentials, AgentStreamService service)
@@ -236,30 +231,14 @@ public final class ConnectedAgents implements AutoCloseable {
     }
   }
 
-  /** On the deciding thread. The order goes out at the next {@link #flush}, or before. */
+  /** On the deciding thread. The order goes out just after the next {@link #flush}. */
   public void tell(Effect.TellAgent effect) {
-    Batch batch = batches.computeIfAbsent(effect.stream(), _ -> new Batch());
-    batch.orders.addOrders(effect.order());
-    batch.bytes += effect.order().getSerializedSize();
-    if (batch.bytes > BATCH_BYTES) {
-      send(effect.stream(), batch);
-      batches.remove(effect.stream());
-    }
+    sender.add(effect);
   }
 
   /** On the deciding thread. */
   public void flush() {
-    if (!batches.isEmpty()) {
-      batches.forEach(this::send);
-      batches.clear();
-    }
-  }
-
-  private void send(StreamId stream, Batch batch) {
-    AgentConnection link = streams.get(stream);
-    if (link != null) {
-      link.sendWithSign(batch.orders);
-    }
+    sender.flush();
   }
 
   public void supersede(StreamId stream) {
