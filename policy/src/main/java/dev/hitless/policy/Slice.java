@@ -345,12 +345,17 @@ public final class Slice implements Iterable<Entry> {
   /** Those of the switches that its rules send towards. */
   public BitSet labels() {
     var labels = new BitSet(0);
+    forEachLabel(labels::set);
+    return labels;
+  }
+
+  /** Gives the label of each rule that has one. */
+  public void forEachLabel(IntConsumer label) {
     for (int at = attachmentCount * WORDS; at < words.length; at += WORDS) {
       if (EntryEncoding.hasLabel(words[at + 2])) {
-        labels.set(((Action.ToLabel) EntryEncoding.unpackAction(words[at + 2])).label());
+        label.accept(((Action.ToLabel) EntryEncoding.unpackAction(words[at + 2])).label());
       }
     }
-    return labels;
   }
 
   Slice replacingTowards(Function<Action.Towards, Action> replacement) {
