@@ -94,6 +94,9 @@ public enum Feature {
   /** An edge that may still stamp an old version leaves the fabric only once it is powered off. */
   REMOVAL_NEEDS_POWER_OFF(FormatLevel.THIRD_RELEASE),
 
+  /** Entries that the newest of three or more generations lacks are hidden from unused bits too. */
+  HIDDEN_OLD_ENTRIES(FormatLevel.THIRD_RELEASE),
+
   /** Answers give a version's tag, which a commit can name beside its base version. */
   VERSION_TAGS(FormatLevel.THIRD_RELEASE),
 

@@ -14,11 +14,16 @@ import java.util.Optional;
  * @param generations in the order of {@link LiveSlice#generations}
  * @param zone where the switch tracks its connections, if any generation asks about them
  * @param dropsFragments whether its edges drop IP fragments, of which the tracker holds too many
+ * @param hidesOldEntries whether the entries that the newest generation lacks are hidden from the unused bits too. They then stay as they are while other generations come and go
  */
 public record PlacedSlice(
-    LiveSlice live, List<Generation> generations, int zone, boolean dropsFragments) {
+    LiveSlice live, List<Generation> generations, int zone, boolean dropsFragments, boolean hidesOldEntries) {
   public static final PlacedSlice ABSENT =
       new PlacedSlice(LiveSlice.ABSENT, List.of(), TrackerFlows.NO_ZONE, false);
+
+  public PlacedSlice(LiveSlice live, List<Generation> generations, int zone, boolean dropsFragments) {
+    this(live, generations, zone, dropsFragments, false);
+  }
 
   /**
    * A distinct slice among the rows.
@@ -78,12 +83,23 @@ public record PlacedSlice(
   }
 
   public PlacedSlice inZone(int other) {
-    return new PlacedSlice(live, generations, other, dropsFragments && other == zone);
+    return new PlacedSlice(live, generations, other, dropsFragments && other == zone, hidesOldEntries);
   }
 
   /** Only for one that has a zone. */
   public PlacedSlice droppingFragments(boolean drops) {
-    return new PlacedSlice(live, generations, zone, drops);
+    return new PlacedSlice(live, generations, zone, drops, hidesOldEntries);
+  }
+
+  /** It stays as it is if its entries would, so that it is read back alike, or if little is gained. */
+  public PlacedSlice hidingOldEntries(boolean wanted) {
+    boolean hides =
+        wanted
+            && generations.size() > 2
+            && bits() != -1
+            && generations.stream()
+                .anyMatch(each -> !each.slice().minus(generations.getLast().slice()).isEmpty());
+    return new PlacedSlice(live, generations, zone, dropsFragments, hides);
   }
 
   private boolean isLarge() {

@@ -1,4 +1,5 @@
 package dev.hitless.agent.core.pipeline;
+import java.util.stream.Stream;
 
 import dev.hitless.agent.core.pipeline.PlacedSlice.Generation;
 import dev.hitless.openflow.flow.Field;
@@ -39,7 +40,7 @@ public final class SliceFlows {
 
   static void forEach(TenantNumber tenant, PlacedSlice placement, Consumer<Flow> sink) {
     Consumer<Flow> flows = TrackerFlows.inZone(placement, sink);
-    addEntries(flows, Generation::slice, tenant, placement.generations());
+    addEntries(flows, Generation::slice, tenant, placement);
     addRows(flows, tenant, placement);
     addEdge(flows, tenant, placement);
   }
@@ -62,8 +63,11 @@ public final class SliceFlows {
     Consumer<Flow> toFresh = TrackerFlows.inZone(after, fresh::add);
     if (!before.generations().equals(after.generations())) {
       Function<Generation, Slice> varying = varyingPartsOf(before, after);
-      addEntries(toOld, varying, tenant, before.generations());
-      addEntries(toFresh, varying, tenant, after.generations());
+      if (before.hidesOldEntries() && after.hidesOldEntries()) {
+        varying = withoutLastingOldEntries(varying, before.generations(), after.generations());
+      }
+      addEntries(toOld, varying, tenant, before);
+      addEntries(toFresh, varying, tenant, after);
     }
     addRows(toOld, tenant, before);
     addEdge(toOld, tenant, before);
@@ -111,12 +115,29 @@ public final class SliceFlows {
     return generation -> parts.get(all.indexOf(generation.slice()));
   }
 
+  /** An entry that is old in both is the same flow, unless a generation that has it comes or goes. */
+  private static Function<Generation, Slice> withoutLastingOldEntries(
+      Function<Generation, Slice> parts, List<Generation> before, List<Generation> after) {
+    List<Slice> moving =
+        Stream.concat(before.stream(), after.stream())
+            .filter(each -> !isOlderOne(each, before) || !isOlderOne(each, after))
+            .map(parts)
+            .toList();
+    return parts.andThen(part -> part.minus(moving.stream().reduce(part, Slice::minus)));
+  }
+
+  private static boolean isOlderOne(Generation generation, List<Generation> all) {
+    return all.subList(0, all.size() - 1).contains(generation);
+  }
+
   /** Each entry comes once, with the oldest generation that has it. */
   private static void addEntries(
       Consumer<Flow> flows,
       Function<Generation, Slice> entriesOf,
       TenantNumber tenant,
-      List<Generation> generations) {
+      PlacedSlice placement) {
+    List<Generation> generations = placement.generations();
+    int unused = placement.hidesOldEntries() ? ~placement.bits() : 0;
     List<Slice> varying = generations.stream().map(entriesOf).toList();
     int earlierBits = 0;
     for (int i = 0; i < generations.size(); i++) {
@@ -129,7 +150,8 @@ public final class SliceFlows {
         for (int later = i + 1; later < generations.size(); later++) {
           lacking |= varying.get(later).contains(entry) ? 0 : generations.get(later).bit();
         }
-        flows.accept(flowOf(tenant, entry, lacking));
+        boolean isOld = (lacking & generations.getLast().bit()) != 0;
+        flows.accept(flowOf(tenant, entry, isOld ? lacking | unused : lacking));
       }
       earlierBits |= generations.get(i).bit();
     }

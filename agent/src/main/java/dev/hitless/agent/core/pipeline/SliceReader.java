@@ -134,7 +134,9 @@ public final class SliceReader {
     var live = new LiveSlice(List.copyOf(liveRows), rows.getLast().open(), stamp);
     boolean drops =
         zone != TrackerFlows.NO_ZONE && flows.stream().anyMatch(TrackerFlows::missesFragments);
-    return Optional.of(new PlacedSlice(live, List.copyOf(generations.values()), zone, drops));
+    var placed = new PlacedSlice(live, List.copyOf(generations.values()), zone, drops);
+    int unused = ~placed.bits();
+    return Optional.of(placed.hidingOldEntries(entries.stream().anyMatch(each -> (each.lacking() & unused) != 0)));
   }
 
   private Generation generationOf(Row row) {

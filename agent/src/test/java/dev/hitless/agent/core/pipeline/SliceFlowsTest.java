@@ -48,6 +48,7 @@ class SliceFlowsTest {
 
   private final FlowTables tables = new FlowTables(1_000);
   private PlacedSlice placement = PlacedSlice.ABSENT;
+  private boolean hidesOldEntries;
 
   SliceFlowsTest() {
     var links = new TreeSet<>(List.of(LINK));
@@ -191,6 +192,29 @@ class SliceFlowsTest {
     assertThat(ports(LINK, tagged(floor - 1, 1))).isEmpty();
   }
 
+  @Property(tries = 300, seed = "1")
+  void soItIsWhereOldEntriesAreHidden(@ForAll long seed) {
+    hidesOldEntries = true;
+    incrementalChangesEqualAFullRecomputeAndReadBack(seed);
+    aPacketSeesExactlyTheRulesOfItsVersion(seed);
+  }
+
+  @Test
+  void aChangeBesideManyGenerationsLeavesTheirEntriesAlone() {
+    hidesOldEntries = true;
+    var rows = new ArrayList<LiveSlice.Row>();
+    for (int version = 1; version <= 40; version++) {
+      rows.add(row(version, forwarding(10 * (version % 20), 10), 0));
+      FlowDiff prepare = install(new LiveSlice(List.copyOf(rows), true, Stamp.NONE));
+      if (rows.size() > 8) {
+        rows.removeFirst();
+        FlowDiff collection = install(new LiveSlice(List.copyOf(rows), true, Stamp.NONE));
+        // Six for each rule, as with two generations, and those of the rows.
+        assertThat(prepare.size() + collection.size()).isEqualTo(6 * 10 + 4);
+      }
+    }
+  }
+
   @Test
   void aHostCannotForgeItsWayIn() {
     install(settled(1, Slice.of(attachment(1, 20), forward(1))));
@@ -240,7 +264,7 @@ class SliceFlowsTest {
   }
 
   private FlowDiff install(LiveSlice live) {
-    PlacedSlice next = placement.next(live, Examples.KEY);
+    PlacedSlice next = placement.next(live, Examples.KEY).hidingOldEntries(hidesOldEntries);
     FlowDiff diff = SliceFlows.between(TENANT, placement, next);
     var bundle = new ArrayList<FlowMod>();
     diff.addTo(bundle);
