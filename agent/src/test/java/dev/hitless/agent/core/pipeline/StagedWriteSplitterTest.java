@@ -35,6 +35,7 @@ class StagedWriteSplitterTest {
   private static final int CAPACITY = 20_000;
 
   private final FlowTables tables = new FlowTables(CAPACITY);
+  private boolean hidesOldEntries;
 
   /** A write that is broken off leaves the next to begin from whatever is there. */
   @Property(tries = 1_000, seed = "1")
@@ -59,6 +60,13 @@ class StagedWriteSplitterTest {
           Math.max(tables.size(PipelineLayout.RULES), live.size().rules()) + random.nextInt(3);
       write(live, capacity, random.nextBoolean() ? Integer.MAX_VALUE : random.nextInt(3));
     }
+  }
+
+  @Property(tries = 500, seed = "1")
+  void soTheyDoWhereOldEntriesAreHidden(@ForAll long seed) {
+    hidesOldEntries = true;
+    afterEachBundlePacketsSeeAllOfTheWriteOrNone(seed);
+    soTheyDoInATableWithLittleRoom(seed);
   }
 
   @Test
@@ -114,7 +122,7 @@ class StagedWriteSplitterTest {
     List<Flow> found = tables.flows(FlowFilter.ALL);
     InstalledSlice held =
         found.isEmpty() ? InstalledSlice.NOTHING : InstalledSlice.read(TENANT, found);
-    PlacedSlice next = held.place(live, KEY);
+    PlacedSlice next = held.place(live, KEY).hidingOldEntries(hidesOldEntries);
     FlowDiff diff = held.changesFor(TENANT, next);
     var whole = new ArrayList<FlowMod>();
     diff.addTo(whole);

@@ -150,7 +150,11 @@ final class GracePeriods {
 
   /** Of the versions that no drain has served, or is serving. */
   int unservedCount() {
-    return (int) periods.values().stream().filter(each -> !each.served).count();
+    return unservedCountSince(Long.MIN_VALUE);
+  }
+
+  int unservedCountSince(long timeMs) {
+    return (int) periods.values().stream().filter(each -> !each.served && each.beganMs >= timeMs).count();
   }
 
   boolean hasUndrainedBefore(Version version) {

@@ -38,7 +38,15 @@ final class VersionCollector {
   private static final int UNSPACED_VERSIONS = 8;
 
   /** Each takes a row on every switch that changes, so they are drained once there are so many. */
-  private static final int MAX_UNDRAINED = LiveSlice.MAX_ROWS / 4;
+  private static final int MAX_UNDRAINED = LiveSlice.MAX_ROWS * 5 / 8;
+
+  /**
+   * Fewer are drained only if they came so fast that the rows would run out. Draining those of a
+   * wide tenant takes thousands of frames. See journal/deciding-thread.md.
+   */
+  private static final int BURST_VERSIONS = LiveSlice.MAX_ROWS / 4;
+
+  private static final long BURST_MS = 2_500;
 
   /** Each collection costs writes, so those that nobody waits for are made several at a time. */
   private static final long RESTING_GAP_MS = 2_000;
@@ -98,7 +106,8 @@ final class VersionCollector {
     }
     if (isWanted()
         || unstamped.unservedCount() >= MAX_UNDRAINED
-        || tenant.live().size() > LiveSlice.MAX_ROWS - MAX_UNDRAINED
+        || tenant.live().size() > LiveSlice.MAX_ROWS - BURST_VERSIONS
+|| unstamped.unservedCountSince(out.nowMs() - BURST_MS) >= BURST_VERSIONS
         || replica.ledger().evicted().stream().anyMatch(id -> isHeldBy(tenant, id))) {
       unstamped.drain(wantedBefore);
     }
