@@ -1,4 +1,7 @@
 package dev.hitless.controller.core.switches;
+import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
+import java.util.BitSet;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.ledger.state.Ledger;
@@ -28,23 +31,30 @@ import java.util.stream.Stream;
 public final class SuspectSlices {
   private static final class Doubt {
     /** Shards whose digests differ, as they also do while a write is on its way. */
-    final Set<Integer> differing = new HashSet<>();
+    final BitSet differing = new BitSet();
 
     /** Those of them that have not been found right since a sign that named no tenant. */
-    final Set<Integer> drifted = new HashSet<>();
+    final BitSet drifted = new BitSet();
 
     /** Tenants of those shards whose slices the switch has confirmed since. */
     final Set<TenantNumber> confirmed = new HashSet<>();
 
     final Set<TenantNumber> wrong = new HashSet<>();
+
+    boolean isFirm() {
+      return !drifted.isEmpty() || !wrong.isEmpty();
+    }
   }
 
   private final LedgerReplica replica;
   private final Predicate<SwitchId> reaches;
-  private final Map<SwitchId, Doubt> bySwitch = new TreeMap<>();
+  private final Map<SwitchId, Doubt> bySwitch = new LinkedHashMap<>();
 
   /** Every switch that has the tenant among its wrong ones, and some that had. */
   private final Map<TenantNumber, Set<SwitchId>> wrongOn = new HashMap<>();
+
+  /** Likewise, every switch on which the shard differs. */
+  private final Map<Integer, Set<SwitchId>> differingOn = new HashMap<>();
 
   private Epoch followed = Epoch.NONE;
 
@@ -67,8 +77,8 @@ public final class SuspectSlices {
     List<Integer> shards = IntStream.range(0, shardCount()).filter(inShard).boxed().toList();
     if (!shards.isEmpty()) {
       Doubt doubt = of(id);
-      doubt.differing.addAll(shards);
-      doubt.drifted.addAll(shards);
+      shards.forEach(shard -> setDiffering(id, doubt, shard, true));
+      shards.forEach(doubt.drifted::set);
       doubt.confirmed.clear();
     }
   }
@@ -76,11 +86,13 @@ public final class SuspectSlices {
   /** Of all shards, since this controller may own any of them next. */
   public void onSurveyed(SwitchId id, Collection<Integer> differing) {
     Doubt doubt = of(id);
-    doubt.differing.clear();
-    doubt.differing.addAll(differing);
-    doubt.drifted.retainAll(doubt.differing);
+    for (int shard : doubt.differing.stream().toArray()) {
+      setDiffering(id, doubt, shard, false);
+    }
+    differing.forEach(shard -> setDiffering(id, doubt, shard, true));
+    doubt.drifted.and(doubt.differing);
     doubt.confirmed.clear();
-    doubt.wrong.removeIf(tenant -> !doubt.differing.contains(tenant.shard(shardCount())));
+    doubt.wrong.removeIf(tenant -> !doubt.differing.get(tenant.shard(shardCount())));
     forgetIfNone(id, doubt);
   }
 
@@ -91,8 +103,8 @@ public final class SuspectSlices {
   public void onListed(SwitchId id, Collection<Integer> shards, Predicate<TenantNumber> isRight) {
     Doubt doubt = of(id);
     var listed = new HashSet<>(shards);
-    doubt.differing.removeAll(listed);
-    doubt.drifted.removeAll(listed);
+    listed.forEach(shard -> setDiffering(id, doubt, shard, false));
+    listed.forEach(doubt.drifted::clear);
     doubt.wrong.removeIf(
         tenant -> listed.contains(tenant.shard(shardCount())) && isRight.test(tenant));
     forgetIfNone(id, doubt);
@@ -100,7 +112,7 @@ public final class SuspectSlices {
 
   public boolean mayHaveDrifted(SwitchId id, TenantNumber tenant) {
     Doubt doubt = bySwitch.get(id);
-    return doubt != null && doubt.drifted.contains(tenant.shard(shardCount()));
+    return doubt != null && doubt.drifted.get(tenant.shard(shardCount()));
   }
 
   public void onWrong(SwitchId id, TenantNumber tenant) {
@@ -113,7 +125,7 @@ public final class SuspectSlices {
     if (doubt != null) {
       doubt.wrong.remove(tenant);
       wrongOn.computeIfPresent(tenant, (_, on) -> on.remove(id) && on.isEmpty() ? null : on);
-      if (doubt.differing.contains(tenant.shard(shardCount()))) {
+      if (doubt.differing.get(tenant.shard(shardCount()))) {
         doubt.confirmed.add(tenant);
       }
       forgetIfNone(id, doubt);
@@ -127,11 +139,8 @@ public final class SuspectSlices {
     }
     // After a power loss every switch is in doubt, and this is asked for each slice of each.
     Collection<SwitchId> own = tenant.committed().switches();
-    Stream<SwitchId> candidates =
-        bySwitch.size() <= own.size()
-            ? bySwitch.keySet().stream()
-            : Stream.concat(own.stream(), wrongOn.getOrDefault(tenant.number(), Set.of()).stream());
-    return candidates
+    Set<SwitchId> differing = differingOn.getOrDefault(tenant.number().shard(shardCount()), Set.of());
+    return Stream.concat((differing.size() <= own.size() ? differing : own).stream(), wrongOn.getOrDefault(tenant.number(), Set.of()).stream())
         .filter(id -> bySwitch.get(id) instanceof Doubt doubt && concerns(id, doubt, tenant))
         .sorted()
         .distinct()
@@ -155,6 +164,7 @@ public final class SuspectSlices {
     var firm = new TreeMap<SwitchId, SortedSet<Integer>>();
     bySwitch.forEach(
         (id, doubt) -> {
+          if (!doubt.isFirm()) { return; }
           SortedSet<Integer> shards = firmShards(doubt);
           shards.removeIf(shard -> !replica.owns(shard));
           if (!shards.isEmpty() && replica.ledger().fabric().find(id).isPresent()) {
@@ -168,12 +178,13 @@ public final class SuspectSlices {
   List<SwitchId> firmElsewhere() {
     return bySwitch.entrySet().stream()
         .filter(each -> !firmShards(each.getValue()).stream().allMatch(replica::owns))
-        .map(Map.Entry::getKey)
+        .map(Map.Entry::getKey).sorted()
         .toList();
   }
 
   private SortedSet<Integer> firmShards(Doubt doubt) {
-    var shards = new TreeSet<>(doubt.drifted);
+    var shards = new TreeSet<Integer>();
+    doubt.drifted.stream().forEach(shards::add);
     doubt.wrong.forEach(tenant -> shards.add(tenant.shard(shardCount())));
     return shards;
   }
@@ -183,14 +194,14 @@ public final class SuspectSlices {
     Ledger ledger = replica.ledger();
     int shard = tenant.number().shard(shardCount());
     boolean wrong = doubt.wrong.contains(tenant.number());
-    if (!wrong && (!doubt.differing.contains(shard) || doubt.confirmed.contains(tenant.number()))) {
+    if (!wrong && (!doubt.differing.get(shard) || doubt.confirmed.contains(tenant.number()))) {
       return false;
     }
     boolean carries = !tenant.committed().sliceOn(id).isEmpty();
     return reaches.test(id)
         ? wrong || carries
         : carries
-            && (wrong || doubt.drifted.contains(shard))
+            && (wrong || doubt.drifted.get(shard))
             && (!ledger.distrusts(id) || ledger.cutOffs().contains(id));
   }
 
@@ -207,6 +218,16 @@ public final class SuspectSlices {
 
   private boolean isNewlyOwned(int shard) {
     return replica.owns(shard) && followed.isBefore(replica.ledger().ownership().since(shard));
+  }
+
+  private void setDiffering(SwitchId id, Doubt doubt, int shard, boolean differs) {
+    doubt.differing.set(shard, differs);
+    Set<SwitchId> switches = differingOn.computeIfAbsent(shard, _ -> new LinkedHashSet<>());
+    if (differs) {
+      switches.add(id);
+    } else {
+      switches.remove(id);
+    }
   }
 
   private Doubt of(SwitchId id) {
