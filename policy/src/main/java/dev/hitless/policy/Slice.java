@@ -61,6 +61,9 @@ public final class Slice implements Iterable<Entry> {
   private final long[] words;
   private final @Nullable Wide wide;
   private final int attachmentCount;
+
+  /** The length of the words is elsewhere in memory. */
+  private final int size;
   private volatile @Nullable Origin origin;
 
   /**
@@ -79,6 +82,7 @@ public final class Slice implements Iterable<Entry> {
       at += WORDS;
     }
     attachmentCount = at / WORDS;
+    size = words.length / WORDS;
   }
 
   public static Slice of(Entry... entries) {
@@ -212,11 +216,11 @@ public final class Slice implements Iterable<Entry> {
   }
 
   public int size() {
-    return words.length / WORDS;
+    return size;
   }
 
   public boolean isEmpty() {
-    return words.length == 0;
+    return size == 0;
   }
 
   public int attachmentCount() {
@@ -545,11 +549,10 @@ public final class Slice implements Iterable<Entry> {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Slice slice
-        && (words == slice.words
-            || (!differsInDigest(slice)
+    return this == other || (other instanceof Slice slice && size == slice.size
+            && !differsInDigest(slice)
                 && Arrays.equals(words, slice.words)
-                && Arrays.equals(extensions(), slice.extensions())));
+                && Arrays.equals(extensions(), slice.extensions()));
   }
 
   /** Two versions of a large slice may be alike for megabytes. */

@@ -68,6 +68,23 @@ final class SwitchTotals {
     room.save();
   }
 
+  /** As {@link #recount}, for the commit of a wave. That changes no row but an empty one. */
+  void commit(SwitchId switchId, Tenant before, Tenant after) {
+    Slice was = before.committed().sliceOn(switchId);
+    Slice is = after.committed().sliceOn(switchId);
+    if (was.isEmpty() && before.harmless().contains(switchId)) {
+      recount(switchId, before, after);
+      return;
+    }
+    revision++;
+    if (was.attachmentCount() + is.attachmentCount() > 0) {
+      restamp(after.number(), after.sliceOn(switchId));
+    }
+    room.expect(was, is, -1);
+    room.expect(is, is, 1);
+    room.save();
+  }
+
   /**
    * Has each entry once. A row is compared first with the one before it, which leaves only an edit
    * to look for in the rest, so the rows should follow the others.

@@ -52,15 +52,28 @@ public final class TableUsage {
   // What is left after collection if each open wave ends in the way that needs less.
   private final int[] least = new int[TABLES.size()];
 
+  /** The three in a row, as they are stored. Most records change few of them. */
+  private final int[] saved = new int[3 * TABLES.size()];
+
   private final StoredSums.Sums stored;
 
   TableUsage(StoredSums.Sums stored) {
     this.stored = stored;
     TableCounts.read(stored, committed, held, least);
+    TableCounts.read(stored, saved);
   }
 
   void save() {
-    TableCounts.write(stored, committed, held, least);
+    int key = 0;
+    for (int[] byTable : new int[][] {committed, held, least}) {
+      for (int count : byTable) {
+        if (saved[key] != count) {
+          saved[key] = count;
+          stored.set(key, count);
+        }
+        key++;
+      }
+    }
   }
 
   /** Adds entries that a tenant has in some row, or with a sign of -1 takes them away. */

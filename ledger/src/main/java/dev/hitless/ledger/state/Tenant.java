@@ -229,7 +229,8 @@ public final class Tenant {
 
   /** What that switch would hold with the given policy prepared. */
   LiveSlice sliceOn(SwitchId switchId, Policy prepared) {
-    var policies = new ArrayList<>(live);
+    var policies = new ArrayList<Policy>(live.size() + 1);
+    live.forEach(policies::add);
     policies.add(prepared);
     return LiveSlice.of(switchId, policies, committed(), stamps);
   }

@@ -163,7 +163,8 @@ final class TenantTransition {
         tenants.on(edge).restamp(tenant.number(), committed.sliceOn(edge));
       }
     }
-    return tenants.recount(tenant, committed, wave.touched());
+    wave.touched().forEach(id -> tenants.on(id).commit(id, tenant, committed));
+    return committed;
   }
 
   /**

@@ -1,4 +1,5 @@
 package dev.hitless.controller.core.switches;
+import java.util.stream.Stream;
 
 import static dev.hitless.controller.core.switches.SwitchState.Consequence.AWAITS_SURVEY;
 import static dev.hitless.controller.core.switches.SwitchState.Consequence.BLOCKS_COMMITS;
@@ -62,6 +63,12 @@ public final class SwitchState {
     }
   }
 
+  /** By consequence. */
+  private static final Condition[][] CAUSES =
+      Stream.of(Consequence.values())
+          .map(each -> Condition.ALL.stream().filter(cause -> cause.consequences.contains(each)).toArray(Condition[]::new))
+          .toArray(Condition[][]::new);
+
   private final SwitchId id;
   private final AgentSessions sessions;
   private final Ledger ledger;
@@ -73,8 +80,8 @@ public final class SwitchState {
   }
 
   public boolean has(Consequence consequence) {
-    for (Condition condition : Condition.ALL) {
-      if (condition.consequences.contains(consequence) && is(condition)) {
+    for (Condition condition : CAUSES[consequence.ordinal()]) {
+      if (is(condition)) {
         return true;
       }
     }
