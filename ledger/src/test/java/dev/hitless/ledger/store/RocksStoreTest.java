@@ -1,4 +1,9 @@
 package dev.hitless.ledger.store;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
+import com.google.common.primitives.Ints;
+import java.time.Duration;
+import static org.awaitility.Awaitility.await;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -51,6 +56,50 @@ class RocksStoreTest {
     }
     try (var taken = RocksStore.inspect(root.resolve("checkpoint"))) {
       assertThat(scan(taken, FIRST, PAST_LAST, 10)).containsExactly("01=01");
+    }
+  }
+
+  /** Each batch moves one count to a new key, so a reader that misses or repeats a write sees it. */
+  @Test
+  void nothingIsMissedWhileOtherThreadsWriteAndTakeCheckpoints() {
+    try (var store = RocksStore.open(root.resolve("store"))) {
+      var ended = new AtomicInteger();
+      store.put(Ints.toByteArray(0), Ints.toByteArray(0));
+      store.endBatch();
+      var checkpoints =
+          CompletableFuture.runAsync(
+              () -> {
+                for (int number = 0; number < 10; number++) {
+                  int before = ended.get();
+                  store.checkpoint(root.resolve("checkpoint" + number));
+                  try (var taken = RocksStore.inspect(root.resolve("checkpoint" + number))) {
+                    List<String> all = scan(taken, FIRST, PAST_LAST, 10);
+                    assertThat(all).hasSize(1);
+                    assertThat(HexFormat.fromHexDigits(all.getFirst(), 0, 8)).isGreaterThanOrEqualTo(before);
+                  }
+                }
+              });
+      for (int count = 1; !checkpoints.isDone(); count++) {
+        byte[] old = Ints.toByteArray(count - 1);
+        byte[] key = Ints.toByteArray(count);
+        assertThat(store.get(old)).isEqualTo(old);
+        store.delete(old);
+        store.putLazily(key, () -> key);
+        store.endBatch();
+        ended.set(count);
+        assertThat(store.get(old)).isNull();
+        assertThat(scan(store, old, PAST_LAST, 10)).hasSize(1);
+      }
+      checkpoints.join();
+    }
+  }
+
+  @Test
+  void aFailureOfTheWriterEndsALaterBatch() {
+    try (var store = RocksStore.open(root.resolve("store"))) {
+      store.putLazily(FIRST, () -> { throw new IllegalStateException("no value"); });
+
+      await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> assertThatThrownBy(store::endBatch).isInstanceOf(StoreFailure.class));
     }
   }
 
