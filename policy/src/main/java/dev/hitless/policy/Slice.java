@@ -64,6 +64,7 @@ public final class Slice implements Iterable<Entry> {
 
   /** The length of the words is elsewhere in memory. */
   private final int size;
+
   private volatile @Nullable Origin origin;
 
   /**
@@ -549,10 +550,12 @@ public final class Slice implements Iterable<Entry> {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return this == other || (other instanceof Slice slice && size == slice.size
+    return this == other
+        || (other instanceof Slice slice
+            && size == slice.size
             && !differsInDigest(slice)
-                && Arrays.equals(words, slice.words)
-                && Arrays.equals(extensions(), slice.extensions()));
+            && Arrays.equals(words, slice.words)
+            && Arrays.equals(extensions(), slice.extensions()));
   }
 
   /** Two versions of a large slice may be alike for megabytes. */

@@ -200,7 +200,10 @@ final class OrderBatch {
     if (zone.isEmpty()) {
       return ReportBuilder.declined(Declined.Cause.FULL, "can track no more tenants' connections");
     }
-    PlacedSlice placement = held.place(desired.get(), settings.key()).inZone(zone.getAsInt()).hidingOldEntries(Feature.HIDDEN_OLD_ENTRIES.isOnAt(settings.level()));
+    PlacedSlice placement =
+        held.place(desired.get(), settings.key())
+            .inZone(zone.getAsInt())
+            .hidingOldEntries(Feature.HIDDEN_OLD_ENTRIES.isOnAt(settings.level()));
     InstalledSlice next = InstalledSlice.of(placement);
     Optional<Report.Builder> refusal = admit(tenant, next, settings.capacity());
     if (refusal.isPresent()) {

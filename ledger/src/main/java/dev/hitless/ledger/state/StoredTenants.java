@@ -160,6 +160,9 @@ record StoredTenants(Store store, Archive archive, Supplier<Fabric> fabric) {
 
   private static byte[] encode(Slice slice, Version since) {
     byte[] entries = slice.toBytes();
-    return ByteBuffer.allocate(Integer.BYTES + entries.length).putInt(since.value()).put(entries).array();
+    return ByteBuffer.allocate(Integer.BYTES + entries.length)
+        .putInt(since.value())
+        .put(entries)
+        .array();
   }
 }

@@ -1,25 +1,22 @@
 package dev.hitless.ledger.store;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Executor;
-import java.util.function.Supplier;
-import java.time.Duration;
 
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
@@ -34,8 +31,9 @@ import org.rocksdb.WriteOptions;
 /**
  * A store in RocksDB, without a write-ahead log. Only a {@link #checkpoint} is durable.
  *
- * <p>Writes gather in memory, where readers see them. Another thread hands the ended batches to RocksDB,
- * several at once. So a checkpoint, taken by any thread at any moment, holds whole batches only.
+ * <p>Writes gather in memory, where readers see them. Another thread hands the ended batches to
+ * RocksDB, several at once. So a checkpoint, taken by any thread at any moment, holds whole batches
+ * only.
  */
 public final class RocksStore implements Store, AutoCloseable {
   /** They wait a little, so that a key which several records write is encoded and stored once. */
@@ -43,7 +41,8 @@ public final class RocksStore implements Store, AutoCloseable {
       CompletableFuture.delayedExecutor(
           50,
           TimeUnit.MILLISECONDS,
-          Executors.newCachedThreadPool(Thread.ofPlatform().name("store-writer").daemon().factory()));
+          Executors.newCachedThreadPool(
+              Thread.ofPlatform().name("store-writer").daemon().factory()));
 
   private static final Duration MAX_WRITE_DELAY = Duration.ofSeconds(1);
   private static final int MAX_UNFLUSHED_TABLES = 3;
@@ -211,13 +210,15 @@ public final class RocksStore implements Store, AutoCloseable {
 
   /** Whether the disk has fallen behind, so that more writes should wait. */
   public boolean isCongested() {
-    return unwritten.hasWaited(MAX_WRITE_DELAY) || query(
-        "inspect",
-        () -> {
-          long unflushed = database.getLongProperty("rocksdb.num-immutable-mem-table");
-          long uncompacted = Long.parseLong(database.getProperty("rocksdb.num-files-at-level0"));
-          return unflushed > MAX_UNFLUSHED_TABLES || uncompacted > MAX_UNCOMPACTED_FILES;
-        });
+    return unwritten.hasWaited(MAX_WRITE_DELAY)
+        || query(
+            "inspect",
+            () -> {
+              long unflushed = database.getLongProperty("rocksdb.num-immutable-mem-table");
+              long uncompacted =
+                  Long.parseLong(database.getProperty("rocksdb.num-files-at-level0"));
+              return unflushed > MAX_UNFLUSHED_TABLES || uncompacted > MAX_UNCOMPACTED_FILES;
+            });
   }
 
   /** Writes every ended batch, durably, to a new folder that opens as a store. Any thread. */
@@ -293,5 +294,4 @@ public final class RocksStore implements Store, AutoCloseable {
       closing.readLock().unlock();
     }
   }
-
 }

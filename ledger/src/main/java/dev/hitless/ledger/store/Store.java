@@ -1,7 +1,7 @@
 package dev.hitless.ledger.store;
-import java.util.function.Supplier;
 
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -14,7 +14,10 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The writes that the database is yet to get. One thread adds them, and any may read or pass them on. */
+/**
+ * The writes that the database is yet to get. One thread adds them, and any may read or pass them
+ * on.
+ */
 final class UnwrittenValues {
   /** Compared by identity. */
   static final class Write {

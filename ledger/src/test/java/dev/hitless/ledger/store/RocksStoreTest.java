@@ -1,18 +1,18 @@
 package dev.hitless.ledger.store;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CompletableFuture;
-import com.google.common.primitives.Ints;
-import java.time.Duration;
-import static org.awaitility.Awaitility.await;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.primitives.Ints;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,7 +59,9 @@ class RocksStoreTest {
     }
   }
 
-  /** Each batch moves one count to a new key, so a reader that misses or repeats a write sees it. */
+  /**
+   * Each batch moves one count to a new key, so a reader that misses or repeats a write sees it.
+   */
   @Test
   void nothingIsMissedWhileOtherThreadsWriteAndTakeCheckpoints() {
     try (var store = RocksStore.open(root.resolve("store"))) {
@@ -75,7 +77,8 @@ class RocksStoreTest {
                   try (var taken = RocksStore.inspect(root.resolve("checkpoint" + number))) {
                     List<String> all = scan(taken, FIRST, PAST_LAST, 10);
                     assertThat(all).hasSize(1);
-                    assertThat(HexFormat.fromHexDigits(all.getFirst(), 0, 8)).isGreaterThanOrEqualTo(before);
+                    assertThat(HexFormat.fromHexDigits(all.getFirst(), 0, 8))
+                        .isGreaterThanOrEqualTo(before);
                   }
                 }
               });
@@ -97,9 +100,16 @@ class RocksStoreTest {
   @Test
   void aFailureOfTheWriterEndsALaterBatch() {
     try (var store = RocksStore.open(root.resolve("store"))) {
-      store.putLazily(FIRST, () -> { throw new IllegalStateException("no value"); });
+      store.putLazily(
+          FIRST,
+          () -> {
+            throw new IllegalStateException("no value");
+          });
 
-      await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> assertThatThrownBy(store::endBatch).isInstanceOf(StoreFailure.class));
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(
+              () -> assertThatThrownBy(store::endBatch).isInstanceOf(StoreFailure.class));
     }
   }
 

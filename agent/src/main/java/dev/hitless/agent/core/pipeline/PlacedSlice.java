@@ -14,14 +14,20 @@ import java.util.Optional;
  * @param generations in the order of {@link LiveSlice#generations}
  * @param zone where the switch tracks its connections, if any generation asks about them
  * @param dropsFragments whether its edges drop IP fragments, of which the tracker holds too many
- * @param hidesOldEntries whether the entries that the newest generation lacks are hidden from the unused bits too. They then stay as they are while other generations come and go
+ * @param hidesOldEntries whether the entries that the newest generation lacks are hidden from the
+ *     unused bits too. They then stay as they are while other generations come and go
  */
 public record PlacedSlice(
-    LiveSlice live, List<Generation> generations, int zone, boolean dropsFragments, boolean hidesOldEntries) {
+    LiveSlice live,
+    List<Generation> generations,
+    int zone,
+    boolean dropsFragments,
+    boolean hidesOldEntries) {
   public static final PlacedSlice ABSENT =
       new PlacedSlice(LiveSlice.ABSENT, List.of(), TrackerFlows.NO_ZONE, false);
 
-  public PlacedSlice(LiveSlice live, List<Generation> generations, int zone, boolean dropsFragments) {
+  public PlacedSlice(
+      LiveSlice live, List<Generation> generations, int zone, boolean dropsFragments) {
     this(live, generations, zone, dropsFragments, false);
   }
 
@@ -83,7 +89,8 @@ public record PlacedSlice(
   }
 
   public PlacedSlice inZone(int other) {
-    return new PlacedSlice(live, generations, other, dropsFragments && other == zone, hidesOldEntries);
+    return new PlacedSlice(
+        live, generations, other, dropsFragments && other == zone, hidesOldEntries);
   }
 
   /** Only for one that has a zone. */
@@ -91,7 +98,9 @@ public record PlacedSlice(
     return new PlacedSlice(live, generations, zone, drops, hidesOldEntries);
   }
 
-  /** It stays as it is if its entries would, so that it is read back alike, or if little is gained. */
+  /**
+   * It stays as it is if its entries would, so that it is read back alike, or if little is gained.
+   */
   public PlacedSlice hidingOldEntries(boolean wanted) {
     boolean hides =
         wanted

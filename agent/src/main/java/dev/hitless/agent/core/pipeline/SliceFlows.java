@@ -1,5 +1,4 @@
 package dev.hitless.agent.core.pipeline;
-import java.util.stream.Stream;
 
 import dev.hitless.agent.core.pipeline.PlacedSlice.Generation;
 import dev.hitless.openflow.flow.Field;
@@ -22,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The flow entries of one tenant on one switch. */
 public final class SliceFlows {
@@ -115,7 +115,9 @@ public final class SliceFlows {
     return generation -> parts.get(all.indexOf(generation.slice()));
   }
 
-  /** An entry that is old in both is the same flow, unless a generation that has it comes or goes. */
+  /**
+   * An entry that is old in both is the same flow, unless a generation that has it comes or goes.
+   */
   private static Function<Generation, Slice> withoutLastingOldEntries(
       Function<Generation, Slice> parts, List<Generation> before, List<Generation> after) {
     List<Slice> moving =

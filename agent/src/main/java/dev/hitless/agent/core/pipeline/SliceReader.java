@@ -136,7 +136,8 @@ public final class SliceReader {
         zone != TrackerFlows.NO_ZONE && flows.stream().anyMatch(TrackerFlows::missesFragments);
     var placed = new PlacedSlice(live, List.copyOf(generations.values()), zone, drops);
     int unused = ~placed.bits();
-    return Optional.of(placed.hidingOldEntries(entries.stream().anyMatch(each -> (each.lacking() & unused) != 0)));
+    return Optional.of(
+        placed.hidingOldEntries(entries.stream().anyMatch(each -> (each.lacking() & unused) != 0)));
   }
 
   private Generation generationOf(Row row) {

@@ -154,7 +154,8 @@ final class GracePeriods {
   }
 
   int unservedCountSince(long timeMs) {
-    return (int) periods.values().stream().filter(each -> !each.served && each.beganMs >= timeMs).count();
+    return (int)
+        periods.values().stream().filter(each -> !each.served && each.beganMs >= timeMs).count();
   }
 
   boolean hasUndrainedBefore(Version version) {

@@ -107,7 +107,7 @@ final class VersionCollector {
     if (isWanted()
         || unstamped.unservedCount() >= MAX_UNDRAINED
         || tenant.live().size() > LiveSlice.MAX_ROWS - BURST_VERSIONS
-|| unstamped.unservedCountSince(out.nowMs() - BURST_MS) >= BURST_VERSIONS
+        || unstamped.unservedCountSince(out.nowMs() - BURST_MS) >= BURST_VERSIONS
         || replica.ledger().evicted().stream().anyMatch(id -> isHeldBy(tenant, id))) {
       unstamped.drain(wantedBefore);
     }

@@ -1,7 +1,4 @@
 package dev.hitless.controller.core.switches;
-import java.util.LinkedHashSet;
-import java.util.LinkedHashMap;
-import java.util.BitSet;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.ledger.state.Ledger;
@@ -9,9 +6,12 @@ import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -139,8 +139,11 @@ public final class SuspectSlices {
     }
     // After a power loss every switch is in doubt, and this is asked for each slice of each.
     Collection<SwitchId> own = tenant.committed().switches();
-    Set<SwitchId> differing = differingOn.getOrDefault(tenant.number().shard(shardCount()), Set.of());
-    return Stream.concat((differing.size() <= own.size() ? differing : own).stream(), wrongOn.getOrDefault(tenant.number(), Set.of()).stream())
+    Set<SwitchId> differing =
+        differingOn.getOrDefault(tenant.number().shard(shardCount()), Set.of());
+    return Stream.concat(
+            (differing.size() <= own.size() ? differing : own).stream(),
+            wrongOn.getOrDefault(tenant.number(), Set.of()).stream())
         .filter(id -> bySwitch.get(id) instanceof Doubt doubt && concerns(id, doubt, tenant))
         .sorted()
         .distinct()
@@ -164,7 +167,9 @@ public final class SuspectSlices {
     var firm = new TreeMap<SwitchId, SortedSet<Integer>>();
     bySwitch.forEach(
         (id, doubt) -> {
-          if (!doubt.isFirm()) { return; }
+          if (!doubt.isFirm()) {
+            return;
+          }
           SortedSet<Integer> shards = firmShards(doubt);
           shards.removeIf(shard -> !replica.owns(shard));
           if (!shards.isEmpty() && replica.ledger().fabric().find(id).isPresent()) {
@@ -178,7 +183,8 @@ public final class SuspectSlices {
   List<SwitchId> firmElsewhere() {
     return bySwitch.entrySet().stream()
         .filter(each -> !firmShards(each.getValue()).stream().allMatch(replica::owns))
-        .map(Map.Entry::getKey).sorted()
+        .map(Map.Entry::getKey)
+        .sorted()
         .toList();
   }
 

@@ -1,5 +1,4 @@
 package dev.hitless.controller.core.switches;
-import java.util.stream.Stream;
 
 import static dev.hitless.controller.core.switches.SwitchState.Consequence.AWAITS_SURVEY;
 import static dev.hitless.controller.core.switches.SwitchState.Consequence.BLOCKS_COMMITS;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * How one switch stands, by the ledger and by what this controller hears. It is a live view, and
@@ -66,7 +66,11 @@ public final class SwitchState {
   /** By consequence. */
   private static final Condition[][] CAUSES =
       Stream.of(Consequence.values())
-          .map(each -> Condition.ALL.stream().filter(cause -> cause.consequences.contains(each)).toArray(Condition[]::new))
+          .map(
+              each ->
+                  Condition.ALL.stream()
+                      .filter(cause -> cause.consequences.contains(each))
+                      .toArray(Condition[]::new))
           .toArray(Condition[][]::new);
 
   private final SwitchId id;

@@ -23,7 +23,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,7 +48,6 @@ public final class ConnectedAgents implements AutoCloseable {
   /** A wide commit sends and receives hundreds of messages at once, at about 50 µs each. */
   private static final int THREADS =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 12);
-
 
   private static final long SPARE_QUEUED_BYTES = 32 << 20;
 
