@@ -53,15 +53,15 @@ public final class SliceFlows {
     if (before.zone() != after.zone() || before.dropsFragments() != after.dropsFragments()) {
       return FlowDiff.between(of(tenant, before), of(tenant, after));
     }
-    if (isOnlyFlip(before.live(), after.live())
-        && before.generations().equals(after.generations())) {
+    boolean sameEntries = before.generations().equals(after.generations()) && before.hidesOldEntries() == after.hidesOldEntries();
+    if (sameEntries && isOnlyFlip(before.live(), after.live())) {
       return new FlowDiff(List.of(), List.of(stamp(tenant, after.live().stamp())), List.of());
     }
     var old = new ArrayList<Flow>();
     var fresh = new ArrayList<Flow>();
     Consumer<Flow> toOld = TrackerFlows.inZone(before, old::add);
     Consumer<Flow> toFresh = TrackerFlows.inZone(after, fresh::add);
-    if (!before.generations().equals(after.generations())) {
+    if (!sameEntries) {
       Function<Generation, Slice> varying = varyingPartsOf(before, after);
       if (before.hidesOldEntries() && after.hidesOldEntries()) {
         varying = withoutLastingOldEntries(varying, before.generations(), after.generations());

@@ -199,6 +199,18 @@ class SliceFlowsTest {
     aPacketSeesExactlyTheRulesOfItsVersion(seed);
   }
 
+  @Property(tries = 100, seed = "1")
+  void theFirstWriteAfterARaiseHidesThemThoughNoGenerationChanges(@ForAll long seed) {
+    LiveSlice live = Examples.randomLive(new Random(seed), TENANT.value(), List.of());
+    hidesOldEntries = false;
+    install(live);
+    hidesOldEntries = true;
+    install(live);
+
+    assertThat(tables.flows(FlowFilter.ALL.withCookie(7, PipelineLayout.TENANT_COOKIE_MASK)))
+        .containsExactlyInAnyOrderElementsOf(SliceFlows.of(TENANT, placement));
+  }
+
   @Test
   void aChangeBesideManyGenerationsLeavesTheirEntriesAlone() {
     hidesOldEntries = true;
