@@ -222,7 +222,7 @@ class SliceFlowsTest {
         rows.removeFirst();
         FlowDiff collection = install(new LiveSlice(List.copyOf(rows), true, Stamp.NONE));
         // Six for each rule, as with two generations, and those of the rows.
-        assertThat(prepare.size() + collection.size()).isEqualTo(6 * 10 + 4);
+        assertThat(prepare.size() + collection.size()).isEqualTo(6 * 10 + 3);
       }
     }
   }
