@@ -46,7 +46,7 @@ public final class SliceWrites {
               .setVersion(row.version().value())
               .setSeries(row.series().value())
               .setDigest(row.slice().digest(key)));
-      if (!row.slice().isEmpty() && !known.contains(row.slice())) {
+      if (!row.slice().isEmpty() && !includes(known, row.slice())) {
         Slice base = known.isEmpty() ? Slice.EMPTY : known.getLast();
         Edit edit = row.slice().editFrom(base);
         write.addDerivations(
@@ -58,6 +58,17 @@ public final class SliceWrites {
       }
     }
     return write;
+  }
+
+  /** Mostly it is one of those very objects, and no rules need be compared. */
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean includes(List<Slice> slices, Slice slice) {
+    for (Slice each : slices) {
+      if (each == slice) {
+        return true;
+      }
+    }
+    return slices.contains(slice);
   }
 
   public static StampName nameOf(Stamp stamp) {

@@ -238,6 +238,16 @@ final class GracePeriods {
         + longestMs();
   }
 
+  /** Likewise for the last of those that end within so long after the first. */
+  long lastEndWithinMs(long spanMs) {
+    long firstMs = firstEndMs();
+    return periods.values().stream()
+        .mapToLong(each -> each.beganMs + longestMs())
+        .filter(endMs -> endMs <= firstMs + spanMs)
+        .max()
+        .orElse(firstMs);
+  }
+
   /** The versions that may go. The timer wakes the rollout for the next. */
   List<Version> over() {
     long longestMs = longestMs();

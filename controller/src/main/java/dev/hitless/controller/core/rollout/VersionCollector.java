@@ -208,8 +208,7 @@ final class VersionCollector {
   }
 
   private void collect(Progress.Builder progress) {
-    long gapMs = isUnhurried() ? RESTING_GAP_MS : tuning.graceMs() / 4;
-    if (isCollecting() && timer.reached(collectedMs + gapMs)) {
+    if (isCollecting() && timer.reached(isUnhurried() ? unstamped.lastEndWithinMs(RESTING_GAP_MS) : collectedMs + tuning.graceMs() / 4)) {
       for (Version version : unstamped.over()) {
         progress.addCollect(version.value());
         collectedMs = out.nowMs();
