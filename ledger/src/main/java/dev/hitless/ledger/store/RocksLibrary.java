@@ -58,8 +58,8 @@ final class RocksLibrary {
             .setStatsDumpPeriodSec(0)
             .setTableFormatConfig(
                 new BlockBasedTableConfig()
-// Reading one tenant unpacks a block of every file.
-.setBlockSize(4 * SizeUnit.KB)
+                    // Reading one tenant unpacks a block of every file.
+                    .setBlockSize(4 * SizeUnit.KB)
                     .setBlockCache(new LRUCache(64 * SizeUnit.MB))
                     .setFilterPolicy(new BloomFilter(10)));
   }

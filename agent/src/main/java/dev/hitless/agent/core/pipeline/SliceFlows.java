@@ -53,7 +53,9 @@ public final class SliceFlows {
     if (before.zone() != after.zone() || before.dropsFragments() != after.dropsFragments()) {
       return FlowDiff.between(of(tenant, before), of(tenant, after));
     }
-    boolean sameEntries = before.generations().equals(after.generations()) && before.hidesOldEntries() == after.hidesOldEntries();
+    boolean sameEntries =
+        before.generations().equals(after.generations())
+            && before.hidesOldEntries() == after.hidesOldEntries();
     if (sameEntries && isOnlyFlip(before.live(), after.live())) {
       return new FlowDiff(List.of(), List.of(stamp(tenant, after.live().stamp())), List.of());
     }

@@ -208,7 +208,11 @@ final class VersionCollector {
   }
 
   private void collect(Progress.Builder progress) {
-    if (isCollecting() && timer.reached(isUnhurried() ? unstamped.lastEndWithinMs(RESTING_GAP_MS) : collectedMs + tuning.graceMs() / 4)) {
+    if (isCollecting()
+        && timer.reached(
+            isUnhurried()
+                ? unstamped.lastEndWithinMs(RESTING_GAP_MS)
+                : collectedMs + tuning.graceMs() / 4)) {
       for (Version version : unstamped.over()) {
         progress.addCollect(version.value());
         collectedMs = out.nowMs();
