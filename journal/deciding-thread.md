@@ -1,0 +1,38 @@
+# What limits `peak`, and what was taken off the deciding thread
+<!-- topic: Speed -->
+
+## The problem
+
+[The first full-size `peak`](runs/first-full-size-peak.md) did about 210 of its 500 commits a second. Whole labs are too noisy on a shared machine to show what one change gains.
+So `WorkloadBenchmark` plays a workload through real cores and real stores, on a stepped clock and with no network. Its counts are exact. Its times vary by about 15%.
+
+## The changes
+
+The first 15,000 commits of `lab generate peak --scale 1 --seed 9101`, on two controllers, with only the tenants that commit loaded. Figures are for one commit of the second half, and for both controllers together.
+Each row has the changes above it, and is one run on crowded cores.
+
+| | applying, µs | owning, µs | workers, µs | writes | link questions | messages to agents |
+|---|---|---|---|---|---|---|
+| Before | 1,647 | 1,660 | 925 | 45.6 | 69.1 | 64.9 |
+| The store is written behind | 1,158 | 1,449 | 771 | 45.6 | 69.1 | 64.9 |
+| Fewer drains, and less memory read for each switch | 1,197 | 1,219 | 184 | 56.1 | 4.1 | 55.6 |
+
+**The store is written behind.** Another thread takes the ended batches 50 ms later, and encodes headers and slices only then. So a key that several records write is encoded once. It uses 8% of what the benchmark's main thread does.
+[An earlier attempt](cheaper-applying.md) moved only large batches, and no encoding. A checkpoint first writes what is waiting, so a backup still holds every applied record.
+
+**Orders are sent by a thread of their own.** The benchmark has no streams. In the full-size run, encoding orders was 7% of the deciding thread's Java, and waking the streams' threads 30% of its native time.
+
+**Fewer drains.** `peak` has 40 wide tenants, and each makes nine versions in a grace period. Eight began a drain, so link questions ran at their cap all the time, though nothing waited for them.
+A drain now begins at twenty, or at eight within 2.5 s. The writes rose, since a drain had collected eight versions at once.
+
+**Old entries stay as they are.** An entry matches when the bits of the generations that lack it are clear. So each new generation, and each that went, rewrote every entry of every old one.
+With nine generations of ten rules that is about 340 flow-mods for a commit on each switch, by our count. An entry that the newest generation lacks is now hidden from the unused bits too, and the commit takes 63, which `SliceFlowsTest` asserts.
+Slices with one or two generations keep their entries. Seed 7119 found a bug in the first version: just after the raise to level 6, a flip noted the new form without writing it, and a later generation saw a deleted rule.
+
+**Suspect switches are indexed by shard.** Searching them was 10% of the deciding thread after each epoch. The benchmark has no faults, so the gain was not measured by itself.
+
+**Blocks of 4 KiB.** Reading a tenant that is not cached unpacks a block of each of RocksDB's files. With nine files of made-up slices that took 122 µs with blocks of 16 KiB, and takes 67. A single key went from 14 µs to 7.5. The files are 8% larger.
+
+## Tried and dropped
+
+G1 with large pages and compressed pointers was 2% slower in the first half of the benchmark and 17% faster in the second, which is within the noise. On four crowded cores its pauses had a median of 36 ms.
