@@ -177,9 +177,9 @@ public final class Simulation {
     new Traffic(cluster, referee).start();
     long endMicros = engine.nowMicros() + scenario.stormMicros();
     engine.repeat(
-        () -> engine.dice().spread(SECOND / 20, SECOND),
+        () -> engine.dice().spread(SECOND / 5, SECOND),
         () -> engine.nowMicros() < endMicros && cluster.isStormy(),
-        () -> engine.dice().oneOf(cluster.sites()).startAgent());
+        () -> cluster.sites().forEach(SwitchNode::startAgent));
     storm();
     new Settling(cluster, referee, operators).await("after the faults stopped");
     cluster.controllers().forEach(ControllerNode::crash);
