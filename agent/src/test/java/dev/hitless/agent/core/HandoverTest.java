@@ -17,6 +17,7 @@ import dev.hitless.agent.core.tables.TableCopy;
 import dev.hitless.agent.core.tables.TableCopyCodec;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.policy.DatapathId;
+import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.wire.agent.TableCopyHead;
 import java.io.ByteArrayInputStream;
@@ -103,6 +104,19 @@ class HandoverTest {
   }
 
   @Test
+  void aCopyLeavesNothingOfASliceOut() {
+    assertThat(
+            Stream.of(
+                    PlacedSlice.class,
+                    PlacedSlice.Generation.class,
+                    LiveSlice.class,
+                    LiveSlice.Row.class)
+                .map(type -> type.getRecordComponents().length))
+        .as("a new component belongs in handover.proto and TableCopyCodec too")
+        .containsExactly(5, 3, 3, 3);
+  }
+
+  @Test
   void aCopyThatSaysMoreThanThisReleaseUnderstandsIsRefused() throws IOException {
     var rest = new ByteArrayInputStream(bytesOf(randomCopy(1)));
     var later = new ByteArrayOutputStream();
@@ -169,7 +183,10 @@ class HandoverTest {
             InstalledSlice.of(
                 random.nextBoolean()
                     ? placed
-                    : placed.inZone(40_000 + tenant).droppingFragments(random.nextBoolean())));
+                    : placed
+                        .inZone(40_000 + tenant)
+                        .droppingFragments(random.nextBoolean())
+                        .hidingOldEntries(true)));
       }
     }
     return tables.copy(new DatapathId(1), 1);

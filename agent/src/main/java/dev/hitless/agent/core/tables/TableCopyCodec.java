@@ -70,7 +70,8 @@ public final class TableCopyCodec {
             .setStampVersion(live.stamp().version().value())
             .setStampSeries(live.stamp().series().value())
             .setZone(placement.zone())
-            .setDropsFragments(placement.dropsFragments());
+            .setDropsFragments(placement.dropsFragments())
+            .setHidesOldEntries(placement.hidesOldEntries());
     held.fingerprint().ifPresent(slice::setFingerprint);
     var contents = new ArrayList<Slice>();
     for (PlacedSlice.Generation each : placement.generations()) {
@@ -143,7 +144,11 @@ public final class TableCopyCodec {
         new TenantNumber(slice.getTenant()),
         InstalledSlice.of(
             new PlacedSlice(
-                live, List.copyOf(generations), slice.getZone(), slice.getDropsFragments())),
+                live,
+                List.copyOf(generations),
+                slice.getZone(),
+                slice.getDropsFragments(),
+                slice.getHidesOldEntries())),
         slice.hasFingerprint() ? OptionalLong.of(slice.getFingerprint()) : OptionalLong.empty());
   }
 
