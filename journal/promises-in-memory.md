@@ -30,7 +30,7 @@ The witness failed because its proof could go out of date unseen. This one can't
 | how it could lag | what prevents it |
 |---|---|
 | The member starts on an old disk, and restarts before it has caught up | That start clears the note, and writes none until its gate is open |
-| An older release runs in between | No note is written below format level 6, which shuts out 0.2.0. Unreleased builds of level 6 have only the next two rows |
+| An older release runs in between | No note is written below format level 6, which shuts out 0.2.0. Earlier builds of level 6 are not shut out. A second reader lost a commit by going back to `7a08c00b`, rolling the volume back, and coming forward again within ten minutes |
 | It runs in between with another folder, or at another address | A start deletes every note of its member or its folder but its own |
 | The folder is replaced by a copy or a backup | The note is named after the folder's inode and time of birth. A snapshot of the volume keeps those, and is caught by the term and the entry |
 | It runs on another machine, and comes back to the first disk | The note expires after ten minutes. A quicker return is outside the fault model |

@@ -27,6 +27,7 @@ class ClusterUpgradeIT {
 
   private final List<String> restarted = new ArrayList<>();
   private int commits;
+  private boolean restartsAll;
 
   @Test
   void itWalksAClusterOfTheReleaseBeforeToThisOneAndGoesOnAfterAStop() throws Exception {
@@ -49,6 +50,24 @@ class ClusterUpgradeIT {
     }
   }
 
+  @Test
+  void withOneMachineOfThreeLostItRestartsTheOtherTwoAndNoCommitFails() throws Exception {
+    try (var stepped = new SteppedLab(scratch, SWITCHES)) {
+      Lab lab = stepped.start(Routes.DIRECT);
+      stepped.run("cluster wait").succeeded();
+      SteppedLab.until(
+          "the agents serve",
+          () -> !stepped.run("switch list").succeeded().contains("unreachable"));
+      lab.site().supervisor().kill("c3");
+      restartsAll = true;
+
+      Finished done = upgrade(stepped, lab, "test \"$1\" != c3 && ");
+
+      assertThat(done.exitedWith(0)).contains("goes on without it", "or unreachable: c3.");
+      assertThat(restarted).containsExactlyInAnyOrder("c1", "c2", "left", "right");
+    }
+  }
+
   private Finished upgrade(SteppedLab stepped, Lab lab, String condition)
       throws IOException, InterruptedException {
     Path asked = Files.createDirectories(scratch.resolve("asked"));
@@ -62,6 +81,7 @@ class ClusterUpgradeIT {
                     "cluster",
                     "upgrade",
                     "--timeout=5m",
+                    "--all=" + restartsAll,
                     "--restart-controller=" + command,
                     "--restart-agent=" + command,
                     "--lab=" + stepped.site.dir().root()));

@@ -1,6 +1,7 @@
 package dev.hitless.controller.server.node;
 
 import dev.hitless.controller.core.Controller;
+import dev.hitless.controller.core.cluster.RelayOffers;
 import dev.hitless.controller.server.access.AuditLog;
 import dev.hitless.controller.server.access.Tokens;
 import dev.hitless.controller.server.api.ApiServer;
@@ -267,13 +268,14 @@ public final class ControllerServer implements AutoCloseable {
     Objects.requireNonNull(admitting).cancel(false);
     members.check();
     parts.peers().serve();
+    var offers = new RelayOffers();
     every(
         PeerStreams.CHECK_PERIOD,
         () -> {
           members.check();
           parts.peers().check();
           parts.agents().announceVoters(parts.log().status().voters().size());
-          parts.agents().offer(health.routes().reachable());
+          parts.agents().offer(offers.choose(health.routes(), System.nanoTime() / 1_000_000));
         });
     // An answer that is sent before the others have dialled back is lost, and costs a retry.
     long deadline = System.nanoTime() + MESH_PATIENCE.toNanos();

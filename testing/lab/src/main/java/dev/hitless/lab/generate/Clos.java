@@ -1,5 +1,7 @@
 package dev.hitless.lab.generate;
 
+import static java.util.Comparator.comparingInt;
+
 import dev.hitless.checker.model.Fabric;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,8 +80,13 @@ final class Clos {
     return leaves;
   }
 
+  /** The halls take turns, so a lab that deals the switches out can keep each on one host. */
   List<Node> switches() {
-    return Stream.of(leaves, spines, cores).flatMap(List::stream).toList();
+    List<Node> inTurns =
+        cores.stream()
+            .sorted(comparingInt(core -> core.place() / halls * planes + core.group()))
+            .toList();
+    return Stream.of(leaves, spines, inTurns).flatMap(List::stream).toList();
   }
 
   Node spine(int pod, int plane) {
