@@ -30,11 +30,11 @@ The first version asked for `dpctl/ipf-get-status -m DATAPATH`. Open vSwitch 3.1
 
 ## Evidence
 
-The test of the known bug cut the store to two fragments, a limit which the agent now sets again. Its replacement sends 9,000 lone fragments through a real Open vSwitch. The other tenant's replies must pass after each
+The test of the known bug cut the store to two fragments, a limit which the agent now sets again. It now runs with the agent stopped. A new one sends 9,000 lone fragments through a real Open vSwitch. The other tenant's replies must pass after each
 hundred of the last 6,000. The flooding tenant's whole packets must pass, and its ban must outlast a commit, and be lifted by the next agent with no repair. The simulation has no store of fragments.
 
 ## What is left
 
 - A flood of over 14,000 a second fills the remaining 1,400 places between two looks. Others then lose fragmented replies for about two periods, each time that the ban ends. This is worked out, and was not timed.
-- Three such floods at once reach the largest limit, and keep the store full for 15 s.
+- Three such floods at once, or five of 70 a second, reach the largest limit, and keep the store full for 15 s.
 - Nothing bans while the agent is down, or where 3.1 runs two datapaths. Only a limit for each zone, inside Open vSwitch, would end all of these.

@@ -52,6 +52,7 @@ final class ElectionGuard implements Runnable {
     ratis.holdElections(true);
     raft.server().start();
     ratis.ignorePauses();
+    ratis.afterEachSync(() -> standing.earlyCommits.syncListeners().forEach(Runnable::run));
     synchronized (raft.division()) {
       ratis.runAsFollower();
     }

@@ -1,5 +1,8 @@
 package dev.hitless.ledger.raft;
 
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import dev.hitless.ledger.raft.transport.RpcMethod;
 import dev.hitless.ledger.raft.transport.Transport;
 import java.io.IOException;
@@ -36,7 +39,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * On the leader, keeps one follower's log and commit index up to date, one request at a time.
+ * On the leader, keeps one follower's log and commit index up to date. While the follower keeps up, a request doesn't wait for the replies to those before it.
  *
  * <p>It stands in for Ratis's own appenders, which can miss a wake-up and then wait for the next
  * heartbeat, back off for seconds from a member that restarts, and never believe that a follower's
@@ -53,6 +56,16 @@ final class FollowerAppender extends LogAppenderBase {
   /** The last chunk waits for the whole snapshot to reach the disk. */
   private static final Duration CHUNK_DEADLINE = Duration.ofSeconds(30);
 
+  /** Each costs the follower a sync, so further entries wait and share the next. */
+  private static final int MAX_BATCHES_UNDER_WAY = 2;
+
+  private static final int MAX_REQUESTS_UNDER_WAY = 8;
+
+  /** A request with the entries from {@code first} up to {@code next}, which may be none. */
+  private record Sent(long first, long next, long offered, CompletableFuture<AppendEntriesReplyProto> reply) {}
+
+  private final long term;
+  private final Deque<Sent> underWay = new ArrayDeque<>();
   private final Transport transport;
   private final Snapshotter snapshotter;
   private final LogFolder folder;
@@ -65,6 +78,11 @@ final class FollowerAppender extends LogAppenderBase {
   /** While true, only heartbeats are sent, to find out where the follower's log ends. */
   private boolean probing;
 
+  /** Its last reply was a success. */
+  private boolean isInStep;
+
+  private CompletableFuture<?> beat = CompletableFuture.completedFuture(null);
+  private long lastOffered = -1;
   private long commitIndexTold = -1;
   private long sentNanos;
   private volatile long answeredNanos = System.nanoTime();
@@ -75,6 +93,7 @@ final class FollowerAppender extends LogAppenderBase {
       FollowerInfo follower,
       RatisPlugin.Factory parts) {
     super(division, leader, follower);
+    term = division.getInfo().getCurrentTerm();
     transport = parts.transport();
     snapshotter = parts.snapshotter();
     folder = parts.folder();
@@ -89,6 +108,16 @@ final class FollowerAppender extends LogAppenderBase {
 
   @Override
   public void run() throws InterruptedException {
+    Runnable wake = wakeUps::release;
+    standing.earlyCommits.syncListeners().add(wake);
+    try {
+      replicate();
+    } finally {
+      standing.earlyCommits.syncListeners().remove(wake);
+    }
+  }
+
+  private void replicate() throws InterruptedException {
     // A leader that has failed falls silent, so that the others replace it.
     while (isRunning() && !alarm.isStopped()) {
       try {
@@ -101,6 +130,7 @@ final class FollowerAppender extends LogAppenderBase {
         return;
       } catch (ExecutionException | IllegalStateException e) {
         LOG.debug("{} failed", this, e);
+        startOver();
         probing = true;
         Thread.sleep(heartbeat);
       }
@@ -130,25 +160,109 @@ final class FollowerAppender extends LogAppenderBase {
 
   private void step() throws InterruptedException, ExecutionException, IOException {
     wakeUps.drainPermits();
-    long next = getFollower().getNextIndex();
+    if (!underWay.isEmpty() && (underWay.getFirst().reply().isDone() || !maySendAnother())) {
+      Sent oldest = underWay.removeFirst();
+      onReply(oldest, awaitWithHeartbeats(oldest.reply()));
+      return;
+    }
+    long next = underWay.isEmpty() ? getFollower().getNextIndex() : underWay.getLast().next();
     TermIndex previous = getPrevious(next);
     long start = getRaftLog().getStartIndex();
     boolean purged = (next > 0 && previous == null) || next < start;
     if (purged && !probing) {
+      startOver();
       sendSnapshot();
       return;
     }
-    List<LogEntryProto> entries = probing ? List.of() : read(next);
+    List<LogEntryProto> entries = probing || !hasRoomForEntries() ? List.of() : read(next);
+    long last = next + entries.size() - 1;
+    long offered = entryToOffer(last);
+    long committed = Math.min(last, getRaftLog().getLastCommittedIndex());
     long untilHeartbeat = sentNanos + heartbeat.toNanos() - System.nanoTime();
-    boolean commitIsNews = getRaftLog().getLastCommittedIndex() > commitIndexTold;
-    if (entries.isEmpty() && !probing && !commitIsNews && untilHeartbeat > 0) {
+    if (!entries.isEmpty()
+        || probing
+        || Math.max(committed, offered) > commitIndexTold
+        || (untilHeartbeat <= 0 && underWay.isEmpty())) {
+      append(next, request(entries, previous), offered);
+    } else if (untilHeartbeat > 0) {
       wakeUps.tryAcquire(untilHeartbeat, TimeUnit.NANOSECONDS);
-      return;
+    } else {
+      sentNanos = System.nanoTime();
+      beatBeside();
     }
-    commitIndexTold = getRaftLog().getLastCommittedIndex();
-    AppendEntriesRequestProto request = request(entries, previous);
-    awaitWithHeartbeats(folder.syncThrough(request.getLeaderCommit()));
-    onReply(next, entries.size(), ask(RaftRpcs.APPEND, request, APPEND_DEADLINE));
+  }
+
+  private boolean maySendAnother() {
+    return isInStep
+        && underWay.size() < MAX_REQUESTS_UNDER_WAY
+        && transport.keepsOrder(getFollowerId().toString(), RaftRpcs.APPEND);
+  }
+
+  private boolean hasRoomForEntries() {
+    int batches = 0;
+    for (Sent sent : underWay) {
+      batches += sent.next() > sent.first() ? 1 : 0;
+    }
+    return batches < MAX_BATCHES_UNDER_WAY;
+  }
+
+  /** The newest entry up to that one for {@link EarlyCommits#offering}, or -1. */
+  private long entryToOffer(long last) throws RaftLogIOException {
+    long index = Math.min(last, getRaftLog().getFlushIndex());
+    long committed = getRaftLog().getLastCommittedIndex();
+    if (!isInStep || index <= Math.max(committed, lastOffered)) {
+      return -1;
+    }
+    LogEntryProto entry = readUnlessPurged(index);
+    // Read after the entry, so it is no older than any list that comes before that.
+    RaftConfiguration members = getServer().getRaftConf();
+    return entry != null
+            && entry.hasStateMachineLogEntry()
+            && entry.getTerm() == term
+            && members.getLogEntryIndex() <= committed
+            && members.getPreviousPeers().isEmpty()
+            && members.getCurrentPeers().size() <= 3
+            && members.getPeer(getServer().getId()) != null
+            && members.getPeer(getFollowerId()) != null
+        ? index
+        : -1;
+  }
+
+  private void append(long first, AppendEntriesRequestProto request, long offered)
+      throws InterruptedException, ExecutionException, IOException {
+    long next = first + request.getEntriesCount();
+    long told = Math.max(offered, request.getLeaderCommit());
+    awaitWithHeartbeats(folder.syncThrough(told));
+    commitIndexTold = Math.max(commitIndexTold, Math.min(told, next - 1));
+    lastOffered = Math.max(lastOffered, offered);
+    sentNanos = underWay.isEmpty() ? System.nanoTime() : sentNanos;
+    var reply =
+        transport.callInOrder(
+            getFollowerId().toString(),
+            RaftRpcs.APPEND,
+            offered < 0 ? request : standing.earlyCommits.offering(offered, request),
+            APPEND_DEADLINE.multipliedBy(underWay.isEmpty() ? 1 : MAX_BATCHES_UNDER_WAY));
+    underWay.add(new Sent(first, next, offered, reply));
+    reply.whenComplete(
+        (answer, failure) -> {
+          if (failure == null) {
+            onAnswered();
+          }
+          // Any other reply changes nothing, and can wait until this thread is awake anyway.
+          if (failure != null
+              || next > first
+              || answer.getResult() != AppendResult.SUCCESS
+              || answer.getFollowerCommit() < offered) {
+            wakeUps.release();
+          }
+        });
+  }
+
+  /** The replies that are still to come are not looked at. */
+  private void startOver() {
+    underWay.clear();
+    isInStep = false;
+    commitIndexTold = -1;
   }
 
   private List<LogEntryProto> read(long from) throws RaftLogIOException {
@@ -204,16 +318,20 @@ final class FollowerAppender extends LogAppenderBase {
     }
   }
 
-  private void onReply(long first, int count, AppendEntriesReplyProto reply)
+  private void onReply(Sent sent, AppendEntriesReplyProto reply)
       throws InterruptedException {
     FollowerInfo follower = getFollower();
     switch (reply.getResult()) {
       case SUCCESS -> {
         probing = false;
+        isInStep = true;
+        if (reply.getFollowerCommit() < sent.offered()) {
+          commitIndexTold = reply.getFollowerCommit();
+        }
         getLeaderState().onFollowerCommitIndex(follower, reply.getFollowerCommit());
-        if (count > 0) {
-          follower.updateMatchIndex(first + count - 1);
-          follower.increaseNextIndex(first + count);
+        if (sent.next() > sent.first()) {
+          follower.updateMatchIndex(sent.next() - 1);
+          follower.increaseNextIndex(sent.next());
           getLeaderState().onFollowerSuccessAppendEntries(follower);
         }
       }
@@ -224,12 +342,17 @@ final class FollowerAppender extends LogAppenderBase {
           follower.setSnapshotIndex(-1);
         }
         follower.setNextIndex(next);
-        commitIndexTold = -1;
-        if (next == first) {
+        startOver();
+        // It refuses entries that it has committed, so it would never acknowledge them again.
+        if (follower.updateMatchIndex(Math.min(lastOffered, reply.getFollowerCommit()))) {
+          getLeaderState().onFollowerSuccessAppendEntries(follower);
+        }
+        if (next == sent.first()) {
           Thread.sleep(heartbeat);
         }
       }
       case NOT_LEADER, UNRECOGNIZED -> {
+        startOver();
         getLeaderState().onFollowerTerm(follower, reply.getTerm());
         Thread.sleep(heartbeat);
       }
@@ -282,11 +405,16 @@ final class FollowerAppender extends LogAppenderBase {
   /** A slow disk or a large message must not look like a dead leader, or a dead follower. */
   private <R> R awaitWithHeartbeats(CompletableFuture<R> slow)
       throws InterruptedException, ExecutionException {
-    CompletableFuture<?> beat = CompletableFuture.completedFuture(null);
     while (true) {
       try {
         return slow.get(heartbeat.toNanos(), TimeUnit.NANOSECONDS);
       } catch (TimeoutException _) {
+        beatBeside();
+      }
+    }
+  }
+
+  private void beatBeside() {
         if (standing.toleratesSilenceSince(answeredNanos)) {
           // Ratis uses this only to step down when it hears no majority. Nothing is fenced on it.
           getFollower().updateLastRpcResponseTime();
@@ -296,8 +424,6 @@ final class FollowerAppender extends LogAppenderBase {
               send(RaftRpcs.APPEND, request(List.of(), null), APPEND_DEADLINE)
                   .thenRun(this::onAnswered);
         }
-      }
-    }
   }
 
   private <Q, R> CompletableFuture<R> send(RpcMethod<Q, R> call, Q request, Duration deadline) {

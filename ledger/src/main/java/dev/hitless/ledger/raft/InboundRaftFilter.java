@@ -75,18 +75,30 @@ final class InboundRaftFilter {
     standing.heardFromLeader();
     AppendEntriesReplyProto reply;
     if (request.getEntriesCount() == 0) {
+      takeOffer(request);
       reply = onDisk(() -> raft.server().appendEntries(withSafeCommit(request)));
     } else {
       synchronized (writing) {
         requireTakingPart();
         reply = onDisk(() -> appendEntries(withoutHeldEntries(withSafeCommit(request))));
         syncNames();
+        takeOffer(request);
       }
     }
     if (reply.getResult() == AppendResult.INCONSISTENCY && request.hasPreviousLog()) {
       stopIfDiverged(TermIndex.valueOf(request.getPreviousLog()));
     }
-    return reply;
+    return reply.toBuilder().setFollowerCommit(raft.commitIndex()).build();
+  }
+
+  /** The heartbeats that go beside a slow append have none, and so don't wait for it. */
+  private void takeOffer(AppendEntriesRequestProto request) throws IOException {
+    if (EarlyCommits.hasOffer(request)) {
+      synchronized (writing) {
+        requireTakingPart();
+        standing.earlyCommits.take(request, raft, standing.gate().phase());
+      }
+    }
   }
 
   private AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)

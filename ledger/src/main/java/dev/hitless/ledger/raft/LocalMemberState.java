@@ -18,6 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /** What this member may do at the moment, and how far its own parcels have come. Any thread. */
 final class LocalMemberState {
+  final EarlyCommits earlyCommits = new EarlyCommits();
+
   private final Logger logger;
   private final CompletableFuture<StartPhase> admission = new CompletableFuture<>();
   private final CompletableFuture<Void> opening = new CompletableFuture<>();

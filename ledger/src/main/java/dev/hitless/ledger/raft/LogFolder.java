@@ -90,12 +90,12 @@ final class LogFolder {
     beforePromise.run();
   }
 
-  /** Completes when a committed entry may be spoken of, which is nearly always at once. */
+  /** Completes when a synced entry may be spoken of, which is nearly always at once. */
   CompletableFuture<Void> syncThrough(long committed) throws IOException {
     if (committed <= syncedCommitIndex.get()) {
       return CompletableFuture.completedFuture(null);
     }
-    long covered = commitIndex.getAsLong();
+    long covered = Math.max(committed, commitIndex.getAsLong());
     beforePromise.run();
     boolean alone = votesAlone.getAsBoolean();
     CompletableFuture<Void> synced =

@@ -16,7 +16,6 @@ import dev.hitless.wire.replication.RollCallAnswer;
 import dev.hitless.wire.replication.RollCallAnswer.GatePhase;
 import dev.hitless.wire.replication.RollCallRequest;
 import io.grpc.Status;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -54,11 +53,14 @@ final class MemberStatusPoll {
     callers = new PeerAuthorizer(raft, standing, transport, credentials, this::ask);
     transport.serve(
         RaftRpcs.ROLL_CALL,
-        asked -> CompletableFuture.completedFuture(callers.addTo(own(), asked)));
+        asked -> {
+ standing.earlyCommits.onRollCall(asked.getName(), asked.getStartId(), raft.term());
+ return CompletableFuture.completedFuture(callers.addTo(own(), asked));
+});
     request =
         RollCallRequest.newBuilder()
             .setName(raft.name())
-            .setStartId(new SecureRandom().nextLong())
+            .setStartId(standing.earlyCommits.startId())
             .build();
   }
 

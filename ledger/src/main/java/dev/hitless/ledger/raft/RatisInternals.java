@@ -1,5 +1,7 @@
 package dev.hitless.ledger.raft;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RatisInternals {
   private static final String REASON = "hitless";
+  private static final Map<Class<?>, Method[]> METHODS = new ConcurrentHashMap<>();
 
   private final RaftServer.Division division;
 
@@ -56,6 +59,27 @@ final class RatisInternals {
         throw new IllegalStateException("this release of Ratis has no lastRpcTime", e);
       }
     }
+  }
+
+  /** For a server that has started, and without the lock. It runs on the thread that writes the log. */
+  void afterEachSync(Runnable listener) {
+    Object writer = field(division.getRaftLog(), "fileLogWorker");
+    var ratis = (Runnable) field(writer, "submitUpdateCommitEvent");
+    Runnable both =
+        () -> {
+          listener.run();
+          ratis.run();
+        };
+    try {
+      declared(writer, "submitUpdateCommitEvent").set(writer, both);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("this release of Ratis doesn't tell of its syncs", e);
+    }
+  }
+
+  /** Without the lock, as Ratis does when a leader's request says so. */
+  void commitAsFollower(long index, long term) throws IOException {
+    call(field(division, "state"), "updateCommitIndex", index, term, false);
   }
 
   boolean isHeldCandidate() {
@@ -107,17 +131,21 @@ final class RatisInternals {
 
   private static Object field(Object owner, String name) {
     try {
-      Field field = owner.getClass().getDeclaredField(name);
-      field.setAccessible(true);
-      return Objects.requireNonNull(field.get(owner));
+      return Objects.requireNonNull(declared(owner, name).get(owner));
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("this release of Ratis has no " + name, e);
     }
   }
 
+  private static Field declared(Object owner, String name) throws NoSuchFieldException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
+  }
+
   private static @Nullable Object call(Object target, String name, Object... arguments)
       throws IOException {
-    for (Method method : target.getClass().getDeclaredMethods()) {
+    for (Method method : METHODS.computeIfAbsent(target.getClass(), Class::getDeclaredMethods)) {
       if (method.getName().equals(name) && takes(method.getParameterTypes(), arguments)) {
         try {
           method.setAccessible(true);

@@ -50,9 +50,12 @@ class InboundRaftFilterTest {
 
   /** Alone, a member stays behind its own gate, and hears only what a test lets in. */
   private static InboundRaftFilter openDoorTo(Node member) {
+    return openDoorTo(member, new LocalMemberState("a", LogTuning.DEFAULT.heartbeat(), () -> true));
+  }
+
+  static InboundRaftFilter openDoorTo(Node member, LocalMemberState open) {
     LocalRaft raft = member.log.parts.raft;
     eventually("Ratis runs", () -> raft.division().getInfo().isFollower());
-    var open = new LocalMemberState("a", LogTuning.DEFAULT.heartbeat(), () -> true);
     open.updateGate(StartGate::onCaughtUp);
     RaftAssembly parts = member.log.parts;
     return new InboundRaftFilter(

@@ -85,7 +85,7 @@ final class FragmentStore implements AutoCloseable {
         hadBans = !bannedAtNanos.isEmpty();
         // Until its ban has taken effect, a flood would fill the new room too.
         Thread.sleep(PERIOD);
-        if (limit != number(LIMIT, status.get())) {
+        if (!closed && limit != number(LIMIT, status.get())) {
           control.call("dpctl/ipf-set-max-nfrags", datapath, Integer.toString(limit));
         }
       }

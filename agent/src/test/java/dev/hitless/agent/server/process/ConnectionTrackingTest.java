@@ -1,5 +1,6 @@
 package dev.hitless.agent.server.process;
 
+import dev.hitless.knownbug.KnownBug;
 import static dev.hitless.agent.Examples.address;
 import static dev.hitless.agent.Examples.attachment;
 import static dev.hitless.agent.Examples.leasing;
@@ -158,6 +159,24 @@ class ConnectionTrackingTest {
 
     await().atMost(Site.PATIENCE).until(() -> replyPassesInFragments(8));
     assertThat(site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
+  }
+
+  /** The store is cut down to just what the reply needs, so that two fragments are a flood. */
+  @Test
+  void anotherTenantsLoneFragmentsCostNoReplyWhileTheAgentIsDown() throws IOException {
+    request(7, 1000);
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> ovs.appctl("dpctl/ipf-get-status").contains("(v4/v6): 2400"));
+    agent.stop(Site.ID);
+    ovs.appctl("dpctl/ipf-set-max-nfrags", "2");
+    assertThat(replyPassesInFragments(7)).isTrue();
+    sendLoneFragments(8, 0, 2);
+
+    boolean arrived = replyPassesInFragments(7);
+
+    KnownBug.shows(
+        "K34", "last fragment", () -> assertThat(arrived).as("the last fragment").isTrue());
   }
 
   private void sendLoneFragments(int tenant, int afterId, int lastId) throws IOException {

@@ -108,6 +108,10 @@ final class MemberChannel {
                         channel.newCall(call.streamed, CallOptions.DEFAULT), this::acceptsReply));
   }
 
+  boolean hasStreamFor(RpcMethod<?, ?> call) {
+    return streams.get(call) instanceof OutgoingStream<?, ?> stream && stream.isOpen() && stream.hasBeenAnswered();
+  }
+
   void endOverdueStreams() {
     streams.values().forEach(OutgoingStream::endIfOverdue);
   }

@@ -27,6 +27,7 @@ final class OutgoingStream<Q, R> extends ClientCall.Listener<R> {
   private final Queue<Awaited<R>> awaited = new ConcurrentLinkedQueue<>();
   private final Supplier<Optional<Peer>> peer;
   private volatile @Nullable Status ended;
+  private volatile boolean answered;
   private long sent;
 
   OutgoingStream(ClientCall<Q, R> call, Predicate<Optional<Peer>> acceptsReply) {
@@ -37,6 +38,10 @@ final class OutgoingStream<Q, R> extends ClientCall.Listener<R> {
 
   boolean isOpen() {
     return ended == null;
+  }
+
+  boolean hasBeenAnswered() {
+    return answered;
   }
 
   CompletableFuture<R> send(Q request, Duration deadline) {
@@ -69,6 +74,7 @@ final class OutgoingStream<Q, R> extends ClientCall.Listener<R> {
     if (!acceptsReply.test(peer.get())) {
       end(Status.PERMISSION_DENIED.withDescription("the certificate is revoked, or another's"));
     } else if (takeOldest() instanceof Awaited<R> oldest) {
+      answered = true;
       oldest.reply().complete(reply);
     }
   }

@@ -226,6 +226,11 @@ public final class Transport implements AutoCloseable {
     }
   }
 
+  /** Whether {@link #callInOrder} is known to keep the order. With releases before 0.3 it can't. */
+  public synchronized boolean keepsOrder(String member, RpcMethod<?, ?> call) {
+    return links.get(member) instanceof MemberChannel link && link.hasStreamFor(call);
+  }
+
   private synchronized List<MemberChannel> allLinks() {
     return List.copyOf(links.values());
   }

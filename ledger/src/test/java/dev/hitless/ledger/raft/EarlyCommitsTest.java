@@ -1,0 +1,84 @@
+package dev.hitless.ledger.raft;
+
+import static dev.hitless.ledger.raft.Cluster.eventually;
+import static dev.hitless.ledger.raft.InboundRaftFilterTest.from;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.MetadataProto;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class EarlyCommitsTest {
+  private static final long TERM = 3;
+
+  private final EarlyCommits leader = new EarlyCommits();
+  private final LocalMemberState follower =
+      new LocalMemberState("a", LogTuning.DEFAULT.heartbeat(), () -> true);
+
+  private interface Meanwhile {
+    void happen(InboundRaftFilter door) throws IOException;
+  }
+
+  @Test
+  void aFollowerCommitsWhatItAndTheLeaderHave(@TempDir Path disks) throws Exception {
+    assertThat(takesOffer(disks, 0, _ -> {})).isTrue();
+  }
+
+  @Test
+  void aDistantFollowerKnowsBeforeItsLeader(@TempDir Path disks) throws Exception {
+    try (var cluster = new Cluster(disks, "a", "b", "c").startAll()) {
+      Node head = cluster.leader();
+      Node distant = cluster.others(head).getFirst();
+      cluster.others(head).forEach(each -> cluster.relay(head.name, each.name).setDelayMs(20));
+
+      eventually(
+          "the follower is ahead",
+          () -> {
+            distant.read();
+            return distant.log.status().commitIndex() > head.log.status().commitIndex();
+          });
+    }
+  }
+
+  @Test
+  void notAnEntryThatItLacks(@TempDir Path disks) throws Exception {
+    assertThat(takesOffer(disks, 1, _ -> {})).isFalse();
+  }
+
+  @Test
+  void notInALaterTerm(@TempDir Path disks) throws Exception {
+    assertThat(takesOffer(disks, 0, door -> door.append(from("c", TERM + 1).build()))).isFalse();
+  }
+
+  @Test
+  void notOnceTheLeaderHasRestartedThoughItsOldRollCallComesLate(@TempDir Path disks)
+      throws Exception {
+    Meanwhile restart =
+        _ -> {
+          follower.earlyCommits.onRollCall("b", leader.startId() + 1, TERM);
+          follower.earlyCommits.onRollCall("b", leader.startId(), TERM);
+        };
+    assertThat(takesOffer(disks, 0, restart)).isFalse();
+  }
+
+  private boolean takesOffer(Path disks, long index, Meanwhile meanwhile) throws Exception {
+    try (var cluster = new Cluster(disks, "a", "b", "c")) {
+      Node node = cluster.start("a");
+      InboundRaftFilter door = InboundRaftFilterTest.openDoorTo(node, follower);
+      follower.earlyCommits.onRollCall("b", leader.startId(), 0);
+      AppendEntriesRequestProto heartbeat = from("b", TERM).setLeaderCommit(-1).build();
+      var first =
+          LogEntryProto.newBuilder().setTerm(TERM).setMetadataEntry(MetadataProto.getDefaultInstance());
+      door.append(heartbeat.toBuilder().addEntries(first).build());
+      meanwhile.happen(door);
+
+      door.append(leader.offering(index, heartbeat));
+
+      return node.log.parts.raft.commitIndex() == 0;
+    }
+  }
+}
