@@ -63,6 +63,7 @@ public record Change(SortedMap<SwitchId, Edit> edits, boolean replace) {
     private record Lists(List<Entry> delete, List<Entry> put) {}
 
     private final Map<SwitchId, Lists> bySwitch = new HashMap<>();
+    private int count;
 
     public Builder put(SwitchId switchId, Entry entry) {
       listsOf(switchId).put().add(entry);
@@ -80,15 +81,15 @@ public record Change(SortedMap<SwitchId, Edit> edits, boolean replace) {
         throw new InvalidPolicyException(
             "this change names more than %,d switches. Split it".formatted(MAX_SWITCHES));
       }
+      count++;
       return bySwitch.computeIfAbsent(
           switchId, _ -> new Lists(new ArrayList<>(), new ArrayList<>()));
     }
 
     public Change build(boolean replace) {
-      var edits = new TreeMap<SwitchId, Edit>();
-      bySwitch.forEach(
-          (id, lists) -> edits.put(id, new Edit(Slice.of(lists.delete()), Slice.of(lists.put()))));
-      return new Change(edits, replace);
+      return new Change(
+          Parallel.bySwitch(new TreeMap<>(bySwitch), count, (_, lists) -> new Edit(Slice.of(lists.delete()), Slice.of(lists.put()))),
+          replace);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.hitless.policy;
 
+import java.util.SortedMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -115,20 +116,21 @@ public final class Policy {
 
   /** The exact edits that a change comes to, leaving out the switches where it does nothing. */
   public Change differenceMadeBy(Change change) {
-    var edits = new TreeMap<SwitchId, Edit>();
+    SortedMap<SwitchId, Edit> edits =
+        Parallel.bySwitch(
+            change.edits(),
+            change.entryCount(),
+            (id, edit) -> {
+              // Without the guess, which the threads would take from each other.
+              int index = Arrays.binarySearch(switches, id);
+              Slice before = index < 0 ? Slice.EMPTY : slices[index];
+              return change.replace() ? Edit.between(before, edit.put()) : edit.exactFor(before);
+            });
     if (change.replace()) {
       for (int i = 0; i < switches.length; i++) {
-        edits.put(switches[i], new Edit(slices[i], Slice.EMPTY));
+        edits.putIfAbsent(switches[i], new Edit(slices[i], Slice.EMPTY));
       }
     }
-    change
-        .edits()
-        .forEach(
-            (id, edit) -> {
-              Slice before = sliceOn(id);
-              edits.put(
-                  id, change.replace() ? Edit.between(before, edit.put()) : edit.exactFor(before));
-            });
     edits.values().removeIf(Edit::isEmpty);
     return new Change(edits, false);
   }

@@ -101,6 +101,29 @@ public final class Validation {
   }
 
   /**
+   * The second half, on several cores, where each switch has an even share of the budget. False if
+   * a rule is wrong or a share is too small, and nothing is spent then.
+   */
+  public static boolean isPlainlyValid(Fabric fabric, Change difference, Policy result, WorkBudget budget) {
+    long share = budget.left() / Math.max(1, difference.edits().size());
+    try {
+      Parallel.bySwitch(
+              difference.edits(),
+              difference.entryCount(),
+              (id, edit) -> {
+                var own = new WorkBudget(share);
+                checkSlice(fabric, fabric.require(id), edit, result, own);
+                return own.spent();
+              })
+          .values()
+          .forEach(budget::spend);
+      return true;
+    } catch (InvalidPolicyException | WorkBudget.ExhaustedException _) {
+      return false;
+    }
+  }
+
+  /**
    * The second half, for a change back to a policy that was valid. Only the fabric can have
    * changed, so the rules are not compared with each other again, which could take too long.
    */

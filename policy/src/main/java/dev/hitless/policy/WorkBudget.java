@@ -38,6 +38,10 @@ public final class WorkBudget {
     return enough;
   }
 
+  long left() {
+    return steps - spent;
+  }
+
   long spent() {
     return spent;
   }

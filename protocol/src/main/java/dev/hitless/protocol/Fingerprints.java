@@ -1,5 +1,6 @@
 package dev.hitless.protocol;
 
+import dev.hitless.policy.Parallel;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.hitless.policy.Attachment;
@@ -12,7 +13,7 @@ import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.Items;
 import java.math.BigInteger;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -114,19 +115,15 @@ public final class Fingerprints {
 
   /** Leaves out the deletes that a replace or a put makes idle. */
   private static byte[] hash(Change change) {
-    var edits = new TreeMap<SwitchId, Edit>();
-    change
-        .edits()
-        .forEach(
-            (id, edit) -> {
-              Slice delete =
-                  change.replace()
-                      ? Slice.EMPTY
-                      : identities(edit.delete().withoutIdentities(edit.put()));
-              if (!delete.isEmpty() || !edit.put().isEmpty()) {
-                edits.put(id, new Edit(delete, edit.put()));
-              }
-            });
+    SortedMap<SwitchId, Edit> edits =
+        Parallel.bySwitch(
+            change.edits(),
+            change.replace() ? 0 : change.entryCount(),
+            (_, edit) ->
+                new Edit(
+                    change.replace() ? Slice.EMPTY : identities(edit.delete().withoutIdentities(edit.put())),
+                    edit.put()));
+    edits.values().removeIf(Edit::isEmpty);
     return hash(PackedChanges.pack(new Change(edits, false)));
   }
 

@@ -1,5 +1,7 @@
 package dev.hitless.protocol;
 
+import dev.hitless.policy.Parallel;
+import dev.hitless.policy.Entry;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
@@ -16,7 +18,7 @@ import dev.hitless.wire.api.Items;
 import dev.hitless.wire.api.RuleSpec;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /**
@@ -24,6 +26,8 @@ import java.util.function.Function;
  * writes them.
  */
 public final class PolicyReader {
+  private static final int ITEMS_PER_PIECE = 500;
+
   private PolicyReader() {}
 
   /** Throws {@link InvalidPolicyException}, naming the first item that makes no sense. */
@@ -39,22 +43,22 @@ public final class PolicyReader {
         "delete.attachments",
         delete.getAttachmentsList(),
         AttachmentSpec::getSwitch,
-        spec -> change.delete(new SwitchId(spec.getSwitch()), attachment(spec)));
+        PolicyReader::attachment, change::delete);
     each(
         "delete.rules",
         delete.getRulesList(),
         RuleSpec::getSwitch,
-        spec -> change.delete(new SwitchId(spec.getSwitch()), rule(spec, Action.DROP)));
+        spec -> rule(spec, Action.DROP), change::delete);
     each(
         "put.attachments",
         put.getAttachmentsList(),
         AttachmentSpec::getSwitch,
-        spec -> change.put(new SwitchId(spec.getSwitch()), attachment(spec)));
+        PolicyReader::attachment, change::put);
     each(
         "put.rules",
         put.getRulesList(),
         RuleSpec::getSwitch,
-        spec -> change.put(new SwitchId(spec.getSwitch()), rule(spec)));
+        PolicyReader::rule, change::put);
     return change.build(replace);
   }
 
@@ -83,15 +87,28 @@ public final class PolicyReader {
   }
 
   private static <S> void each(
-      String part, List<S> specs, Function<S, String> switchOf, Consumer<S> reader) {
+      String part, List<S> specs, Function<S, String> switchOf, Function<S, Entry> reader, BiConsumer<SwitchId, Entry> taker) {
+    List<Entry> entries = readIfValid(specs, reader);
+    SwitchId at = null;
     for (int i = 0; i < specs.size(); i++) {
       try {
-        reader.accept(specs.get(i));
+        String name = switchOf.apply(specs.get(i));
+        at = at != null && at.value().equals(name) ? at : new SwitchId(name);
+        taker.accept(at, entries.isEmpty() ? reader.apply(specs.get(i)) : entries.get(i));
       } catch (InvalidPolicyException e) {
         throw new InvalidPolicyException(
             "%s[%d] on switch \"%.80s\": %s"
                 .formatted(part, i, switchOf.apply(specs.get(i)), e.getMessage()));
       }
+    }
+  }
+
+  /** Empty if one makes no sense. They are then read again in order, to name the first. */
+  private static <S> List<Entry> readIfValid(List<S> specs, Function<S, Entry> reader) {
+    try {
+      return Parallel.map(specs, ITEMS_PER_PIECE, reader);
+    } catch (InvalidPolicyException _) {
+      return List.of();
     }
   }
 

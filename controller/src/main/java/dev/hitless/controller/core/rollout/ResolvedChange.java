@@ -168,9 +168,12 @@ sealed interface ResolvedChange {
 
   /** A flaw is left to be found again, since table space is judged first. */
   private ResolvedChange examinedIfValid(WorkBudget budget) {
-    return this instanceof Edits edits
-        ? edits.examineWithin(budget).filter(Edits.class::isInstance).orElse(this)
-        : this;
+    if (!(this instanceof Edits edits)) {
+      return this;
+    }
+    return Validation.isPlainlyValid(basis().fabric(), edits.difference(), edits.result(), budget)
+        ? edits.examineBy(() -> {})
+        : edits.examineWithin(budget).filter(Edits.class::isInstance).orElse(this);
   }
 
   /** They are all made again for each slice that changes. */

@@ -1,5 +1,13 @@
 package dev.hitless.controller.server.api;
 
+import java.io.ByteArrayOutputStream;
+import dev.hitless.policy.Parallel;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
@@ -16,6 +24,15 @@ import java.util.function.LongConsumer;
  * but a rule without one of its match fields lets more through, so such a request is refused.
  */
 final class BinaryReader {
+  private static final int PIECE_BYTES = 16 << 10;
+  private static final int MAX_SPLIT_BYTES = 1 << 20;
+  private static final int PUT_TAG = CommitRequest.PUT_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final int DELETE_TAG = CommitRequest.DELETE_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+
+  private interface Reading<R> {
+    R of(ByteString piece) throws IOException;
+  }
+
   private BinaryReader() {}
 
   static Message read(ByteString bytes, Message prototype, LongConsumer charge) {
@@ -23,13 +40,80 @@ final class BinaryReader {
     try {
       // A body arrives in pieces, and those would be read as a stream, at half the speed.
       byte[] whole = bytes.toByteArray();
-      int items = inspect(type, CodedInputStream.newInstance(whole));
+      List<ByteString> pieces =
+          prototype instanceof CommitRequest && whole.length > 2 * PIECE_BYTES && whole.length < MAX_SPLIT_BYTES
+              ? split(whole)
+              : List.of(UnsafeByteOperations.unsafeWrap(whole));
+      int items = 0;
+      for (int count : each(pieces, piece -> inspect(type, piece.newCodedInput()))) {
+        items += count;
+      }
       RequestLimits.requireListItems(items);
       charge.accept((long) items * RequestLimits.BYTES_PER_ITEM);
-      return prototype.getParserForType().parseFrom(whole);
+      List<Message> parts = each(pieces, prototype.getParserForType()::parseFrom);
+      if (parts.size() == 1) {
+        return parts.getFirst();
+      }
+      Message.Builder joined = prototype.newBuilderForType();
+      parts.forEach(joined::mergeFrom);
+      return joined.build();
     } catch (IOException e) {
       throw ProblemException.invalid(
           "the request is no %s: %s".formatted(type.getName(), e.getMessage()));
+    }
+  }
+
+  /** Cuts a commit into commits whose merger it is, so that several threads can read it. */
+  private static List<ByteString> split(byte[] commit) throws IOException {
+    var pieces = new ArrayList<ByteString>();
+    CodedInputStream in = CodedInputStream.newInstance(commit);
+    // These stay together, since a merger would pass over a later value that is the default.
+    var otherFields = new ByteArrayOutputStream();
+    for (int start = 0, tag = in.readTag(); tag != 0; start = in.getTotalBytesRead(), tag = in.readTag()) {
+      if (tag != PUT_TAG && tag != DELETE_TAG) {
+        in.skipField(tag);
+        otherFields.write(commit, start, in.getTotalBytesRead() - start);
+        continue;
+      } else if (pieces.size() > MAX_SPLIT_BYTES / PIECE_BYTES) {
+        return List.of(UnsafeByteOperations.unsafeWrap(commit));
+      }
+      int outer = in.pushLimit(in.readRawVarint32());
+      int taken = in.getTotalBytesRead();
+      while (!in.isAtEnd()) {
+        in.skipField(in.readTag());
+        int end = in.getTotalBytesRead();
+        if (end - taken >= PIECE_BYTES || in.isAtEnd()) {
+          pieces.add(field(tag, UnsafeByteOperations.unsafeWrap(commit, taken, end - taken)));
+          taken = end;
+        }
+      }
+      in.popLimit(outer);
+    }
+    pieces.add(UnsafeByteOperations.unsafeWrap(otherFields.toByteArray()));
+    return pieces;
+  }
+
+  private static ByteString field(int tag, ByteString content) throws IOException {
+    int number = WireFormat.getTagFieldNumber(tag);
+    byte[] bytes = new byte[CodedOutputStream.computeBytesSize(number, content)];
+    CodedOutputStream.newInstance(bytes).writeBytes(number, content);
+    return UnsafeByteOperations.unsafeWrap(bytes);
+  }
+
+  private static <R> List<R> each(List<ByteString> pieces, Reading<R> reading) throws IOException {
+    try {
+      return Parallel.map(
+          pieces,
+          1,
+          piece -> {
+            try {
+              return reading.of(piece);
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
+    } catch (UncheckedIOException e) {
+      throw Objects.requireNonNull(e.getCause());
     }
   }
 

@@ -77,7 +77,13 @@ final class CommitRequests {
         call.setFingerprint(Fingerprints.ofMalformed(request));
       }
     }
-    return call.setLarge(request.getSerializedSize() >= Fingerprints.LARGE_BYTES).build();
+    return call.setLarge(isLarge(call, request)).build();
+  }
+
+  /** The packed change is measured first, since that takes no look at each rule. */
+  private static boolean isLarge(Call.Builder call, CommitRequest request) {
+    return call.getChange().getSerializedSize() >= Fingerprints.LARGE_BYTES
+        || request.getSerializedSize() >= Fingerprints.LARGE_BYTES;
   }
 
   /** Says which of its fields that level lacks. */

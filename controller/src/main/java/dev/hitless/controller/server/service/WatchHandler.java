@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.service;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import dev.hitless.controller.server.access.Principal;
 import dev.hitless.controller.server.api.LargeResponseLimit;
 import dev.hitless.controller.server.api.ProblemException;
@@ -22,9 +23,9 @@ final class WatchHandler {
   private static final Pattern CURSOR = Pattern.compile("(\\d{1,18})(-[\\d-]{1,40}|)");
   private static final int FIRST_BATCH = 20;
   private static final int LARGEST_BATCH = 1_000;
-  private static final Duration POLL_PERIOD = Duration.ofMillis(100);
+  private static final int MIN_POLL_PERIOD_MS = 10;
+  private static final int MAX_POLL_PERIOD_MS = 100;
   private static final Duration LOOK_TIMEOUT = Duration.ofSeconds(6);
-  private static final Duration SHARED_LOOK_AGE = Duration.ofMillis(50);
 
   /**
    * All the commits that the ledger remembers, of which the last has that number.
@@ -64,7 +65,8 @@ final class WatchHandler {
   // All who ask or wait share their looks, so that their number costs the deciding thread nothing.
   private final SingleFlight<Look> current;
   private Look shared = new Look(List.of(), 0, "");
-  private long sharedAtNanos = System.nanoTime() - SHARED_LOOK_AGE.toNanos();
+  private long sharedAtNanos = System.nanoTime() - LOOK_TIMEOUT.toNanos();
+  private final AtomicInteger pausing = new AtomicInteger();
 
   WatchHandler(CoreQueries desk, BooleanSupplier ready) {
     this.desk = desk;
@@ -106,9 +108,8 @@ final class WatchHandler {
             .setCursor(cursor + look.history)
             .build();
       }
-      CoreQueries.pause(POLL_PERIOD);
       String history = look.history;
-      look = sharedLook();
+      look = lookAfterPause();
       if (!look.history.equals(history)) {
         return look.afterLoss();
       }
@@ -139,8 +140,19 @@ final class WatchHandler {
     return batch;
   }
 
-  private synchronized Look sharedLook() {
-    if (System.nanoTime() - sharedAtNanos >= SHARED_LOOK_AGE.toNanos()) {
+  /** A millisecond for each who waits, so that a few hear soon and many cost no more wake-ups. */
+  private Look lookAfterPause() {
+    var period = Duration.ofMillis(Math.clamp(pausing.incrementAndGet(), MIN_POLL_PERIOD_MS, MAX_POLL_PERIOD_MS));
+    try {
+      CoreQueries.pause(period);
+    } finally {
+      pausing.decrementAndGet();
+    }
+    return sharedLook(period.dividedBy(2));
+  }
+
+  private synchronized Look sharedLook(Duration maxAge) {
+    if (System.nanoTime() - sharedAtNanos >= maxAge.toNanos()) {
       sharedAtNanos = System.nanoTime();
       shared = desk.peek(core -> Look.at(core.ledger()));
     }

@@ -39,6 +39,7 @@ final class HostedSwitch {
   private final Command.AddSwitch settings;
   private final EventLoop loop;
   private final EventLoop forwarder;
+  private final PassPacer pacer;
   private final Turns turns;
   private final SwitchProcess process;
   private final AtomicLong waitingBytes = new AtomicLong();
@@ -58,7 +59,8 @@ final class HostedSwitch {
   private long commands;
 
   HostedSwitch(
-      Command.AddSwitch settings, EventLoop loop, EventLoop forwarder, SwitchProcess process) {
+      Command.AddSwitch settings, EventLoop loop, EventLoop forwarder, PassPacer pacer, SwitchProcess process) {
+    this.pacer = pacer;
     this.settings = settings;
     this.loop = loop;
     this.forwarder = forwarder;
@@ -102,6 +104,7 @@ final class HostedSwitch {
     } else {
       forwarder.execute(
           () -> {
+            pacer.onFrame();
             waiting.add(frame);
             turns.forward();
           });

@@ -1,5 +1,6 @@
 package dev.hitless.softswitch.host;
 
+import io.netty.channel.EventLoop;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.frame.FrameFate;
 import dev.hitless.openflow.plane.Command;
@@ -29,6 +30,7 @@ public final class SwitchProcess implements AutoCloseable {
   private final EventLoopGroup forwardingLoops;
 
   private final Map<String, HostedSwitch> switches = new ConcurrentHashMap<>();
+  private final Map<EventLoop, PassPacer> pacers = new ConcurrentHashMap<>();
   private final Map<Endpoint, Peer> peers = new ConcurrentHashMap<>();
   private final CompletableFuture<Throwable> broken = new CompletableFuture<>();
 
@@ -117,7 +119,9 @@ public final class SwitchProcess implements AutoCloseable {
   }
 
   private CompletableFuture<?> add(Command.AddSwitch settings) {
-    var hosted = new HostedSwitch(settings, controlLoops.next(), forwardingLoops.next(), this);
+    EventLoop forwarder = forwardingLoops.next();
+    PassPacer pacer = pacers.computeIfAbsent(forwarder, PassPacer::new);
+    var hosted = new HostedSwitch(settings, controlLoops.next(), forwarder, pacer, this);
     if (switches.putIfAbsent(settings.id(), hosted) != null) {
       throw new IllegalArgumentException("this process already has '" + settings.id() + "'");
     }

@@ -22,7 +22,10 @@ public final class TableChange {
     }
   }
 
+  private record Net(List<Flow> removed, List<Flow> added) {}
+
   final List<Step> steps = new ArrayList<>();
+  private @Nullable Net net;
 
   TableChange() {}
 
@@ -32,16 +35,19 @@ public final class TableChange {
   }
 
   public List<Flow> removed() {
-    return net(false);
+    return net().removed();
   }
 
   public List<Flow> added() {
-    return net(true);
+    return net().added();
   }
 
-  private List<Flow> net(boolean wantAdded) {
-    Set<Flow> removed = new LinkedHashSet<>();
-    Set<Flow> added = new LinkedHashSet<>();
+  private Net net() {
+    if (net != null) {
+      return net;
+    }
+    Set<Flow> removed = LinkedHashSet.newLinkedHashSet(steps.size());
+    Set<Flow> added = LinkedHashSet.newLinkedHashSet(steps.size());
     for (Step step : steps) {
       if (step.before() != null && !added.remove(step.before())) {
         removed.add(step.before());
@@ -50,6 +56,7 @@ public final class TableChange {
         added.add(step.after());
       }
     }
-    return List.copyOf(wantAdded ? added : removed);
+    net = new Net(List.copyOf(removed), List.copyOf(added));
+    return net;
   }
 }
