@@ -88,7 +88,10 @@ public record Change(SortedMap<SwitchId, Edit> edits, boolean replace) {
 
     public Change build(boolean replace) {
       return new Change(
-          Parallel.bySwitch(new TreeMap<>(bySwitch), count, (_, lists) -> new Edit(Slice.of(lists.delete()), Slice.of(lists.put()))),
+          Parallel.bySwitch(
+              new TreeMap<>(bySwitch),
+              count,
+              (_, lists) -> new Edit(Slice.of(lists.delete()), Slice.of(lists.put()))),
           replace);
     }
   }

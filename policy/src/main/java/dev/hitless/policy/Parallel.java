@@ -1,12 +1,12 @@
 package dev.hitless.policy;
 
-import java.util.function.BiFunction;
-import java.util.Iterator;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * a core may use it. See journal/a-wide-commit-step-by-step.md.
  */
 public final class Parallel {
-  private static final int MAX_PARTS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+  private static final int MAX_PARTS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
 
   /** Longer work stays on its own thread, where the limits on each caller's share hold. */
   private static final int MAX_PIECES = 128;
@@ -41,7 +42,8 @@ public final class Parallel {
     List<Part<R>> done =
         IntStream.range(0, parts)
             .parallel()
-            .mapToObj(n -> attempt(items.subList(n * size / parts, (n + 1) * size / parts), function))
+            .mapToObj(
+                n -> attempt(items.subList(n * size / parts, (n + 1) * size / parts), function))
             .toList();
     var all = new ArrayList<R>(size);
     for (Part<R> part : done) {
@@ -58,9 +60,11 @@ public final class Parallel {
       SortedMap<SwitchId, T> parts, int entries, BiFunction<SwitchId, T, R> function) {
     int piece = (int) Math.max(1, (long) parts.size() * ENTRIES_PER_PIECE / Math.max(1, entries));
     List<Map.Entry<SwitchId, T>> items = new ArrayList<>(parts.entrySet());
-    Function<Map.Entry<SwitchId, T>, R> each = item -> function.apply(item.getKey(), item.getValue());
+    Function<Map.Entry<SwitchId, T>, R> each =
+        item -> function.apply(item.getKey(), item.getValue());
     Iterator<R> results =
-        (entries > MAX_PIECES * ENTRIES_PER_PIECE ? inOrder(items, each) : map(items, piece, each)).iterator();
+        (entries > MAX_PIECES * ENTRIES_PER_PIECE ? inOrder(items, each) : map(items, piece, each))
+            .iterator();
     // A sorted map is copied without comparing any keys.
     var all = new TreeMap<SwitchId, Object>(parts);
     all.replaceAll((_, _) -> results.next());

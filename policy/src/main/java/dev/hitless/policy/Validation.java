@@ -104,7 +104,8 @@ public final class Validation {
    * The second half, on several cores, where each switch has an even share of the budget. False if
    * a rule is wrong or a share is too small, and nothing is spent then.
    */
-  public static boolean isPlainlyValid(Fabric fabric, Change difference, Policy result, WorkBudget budget) {
+  public static boolean isPlainlyValid(
+      Fabric fabric, Change difference, Policy result, WorkBudget budget) {
     long share = budget.left() / Math.max(1, difference.edits().size());
     try {
       Parallel.bySwitch(

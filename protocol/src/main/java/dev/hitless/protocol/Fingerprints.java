@@ -1,12 +1,12 @@
 package dev.hitless.protocol;
 
-import dev.hitless.policy.Parallel;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Edit;
 import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.Parallel;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.api.CommitRequest;
@@ -121,7 +121,9 @@ public final class Fingerprints {
             change.replace() ? 0 : change.entryCount(),
             (_, edit) ->
                 new Edit(
-                    change.replace() ? Slice.EMPTY : identities(edit.delete().withoutIdentities(edit.put())),
+                    change.replace()
+                        ? Slice.EMPTY
+                        : identities(edit.delete().withoutIdentities(edit.put())),
                     edit.put()));
     edits.values().removeIf(Edit::isEmpty);
     return hash(PackedChanges.pack(new Change(edits, false)));

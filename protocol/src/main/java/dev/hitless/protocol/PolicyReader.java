@@ -1,12 +1,12 @@
 package dev.hitless.protocol;
 
-import dev.hitless.policy.Parallel;
-import dev.hitless.policy.Entry;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Entry;
 import dev.hitless.policy.Groups;
 import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.Parallel;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
@@ -43,22 +43,21 @@ public final class PolicyReader {
         "delete.attachments",
         delete.getAttachmentsList(),
         AttachmentSpec::getSwitch,
-        PolicyReader::attachment, change::delete);
+        PolicyReader::attachment,
+        change::delete);
     each(
         "delete.rules",
         delete.getRulesList(),
         RuleSpec::getSwitch,
-        spec -> rule(spec, Action.DROP), change::delete);
+        spec -> rule(spec, Action.DROP),
+        change::delete);
     each(
         "put.attachments",
         put.getAttachmentsList(),
         AttachmentSpec::getSwitch,
-        PolicyReader::attachment, change::put);
-    each(
-        "put.rules",
-        put.getRulesList(),
-        RuleSpec::getSwitch,
-        PolicyReader::rule, change::put);
+        PolicyReader::attachment,
+        change::put);
+    each("put.rules", put.getRulesList(), RuleSpec::getSwitch, PolicyReader::rule, change::put);
     return change.build(replace);
   }
 
@@ -87,7 +86,11 @@ public final class PolicyReader {
   }
 
   private static <S> void each(
-      String part, List<S> specs, Function<S, String> switchOf, Function<S, Entry> reader, BiConsumer<SwitchId, Entry> taker) {
+      String part,
+      List<S> specs,
+      Function<S, String> switchOf,
+      Function<S, Entry> reader,
+      BiConsumer<SwitchId, Entry> taker) {
     List<Entry> entries = readIfValid(specs, reader);
     SwitchId at = null;
     for (int i = 0; i < specs.size(); i++) {

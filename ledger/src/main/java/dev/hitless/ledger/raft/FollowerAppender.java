@@ -1,14 +1,13 @@
 package dev.hitless.ledger.raft;
 
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import dev.hitless.ledger.raft.transport.RpcMethod;
 import dev.hitless.ledger.raft.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -19,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -39,7 +39,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * On the leader, keeps one follower's log and commit index up to date. While the follower keeps up, a request doesn't wait for the replies to those before it.
+ * On the leader, keeps one follower's log and commit index up to date. While the follower keeps up,
+ * a request doesn't wait for the replies to those before it.
  *
  * <p>It stands in for Ratis's own appenders, which can miss a wake-up and then wait for the next
  * heartbeat, back off for seconds from a member that restarts, and never believe that a follower's
@@ -62,7 +63,8 @@ final class FollowerAppender extends LogAppenderBase {
   private static final int MAX_REQUESTS_UNDER_WAY = 8;
 
   /** A request with the entries from {@code first} up to {@code next}, which may be none. */
-  private record Sent(long first, long next, long offered, CompletableFuture<AppendEntriesReplyProto> reply) {}
+  private record Sent(
+      long first, long next, long offered, CompletableFuture<AppendEntriesReplyProto> reply) {}
 
   private final long term;
   private final Deque<Sent> underWay = new ArrayDeque<>();
@@ -318,8 +320,7 @@ final class FollowerAppender extends LogAppenderBase {
     }
   }
 
-  private void onReply(Sent sent, AppendEntriesReplyProto reply)
-      throws InterruptedException {
+  private void onReply(Sent sent, AppendEntriesReplyProto reply) throws InterruptedException {
     FollowerInfo follower = getFollower();
     switch (reply.getResult()) {
       case SUCCESS -> {
@@ -415,15 +416,15 @@ final class FollowerAppender extends LogAppenderBase {
   }
 
   private void beatBeside() {
-        if (standing.toleratesSilenceSince(answeredNanos)) {
-          // Ratis uses this only to step down when it hears no majority. Nothing is fenced on it.
-          getFollower().updateLastRpcResponseTime();
-        }
-        if (beat.isDone()) {
-          beat =
-              send(RaftRpcs.APPEND, request(List.of(), null), APPEND_DEADLINE)
-                  .thenRun(this::onAnswered);
-        }
+    if (standing.toleratesSilenceSince(answeredNanos)) {
+      // Ratis uses this only to step down when it hears no majority. Nothing is fenced on it.
+      getFollower().updateLastRpcResponseTime();
+    }
+    if (beat.isDone()) {
+      beat =
+          send(RaftRpcs.APPEND, request(List.of(), null), APPEND_DEADLINE)
+              .thenRun(this::onAnswered);
+    }
   }
 
   private <Q, R> CompletableFuture<R> send(RpcMethod<Q, R> call, Q request, Duration deadline) {

@@ -54,9 +54,9 @@ final class MemberStatusPoll {
     transport.serve(
         RaftRpcs.ROLL_CALL,
         asked -> {
- standing.earlyCommits.onRollCall(asked.getName(), asked.getStartId(), raft.term());
- return CompletableFuture.completedFuture(callers.addTo(own(), asked));
-});
+          standing.earlyCommits.onRollCall(asked.getName(), asked.getStartId(), raft.term());
+          return CompletableFuture.completedFuture(callers.addTo(own(), asked));
+        });
     request =
         RollCallRequest.newBuilder()
             .setName(raft.name())

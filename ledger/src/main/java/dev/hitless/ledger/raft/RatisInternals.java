@@ -1,12 +1,12 @@
 package dev.hitless.ledger.raft;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -61,7 +61,9 @@ final class RatisInternals {
     }
   }
 
-  /** For a server that has started, and without the lock. It runs on the thread that writes the log. */
+  /**
+   * For a server that has started, and without the lock. It runs on the thread that writes the log.
+   */
   void afterEachSync(Runnable listener) {
     Object writer = field(division.getRaftLog(), "fileLogWorker");
     var ratis = (Runnable) field(writer, "submitUpdateCommitEvent");

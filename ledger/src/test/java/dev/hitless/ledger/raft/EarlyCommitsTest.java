@@ -72,7 +72,9 @@ class EarlyCommitsTest {
       follower.earlyCommits.onRollCall("b", leader.startId(), 0);
       AppendEntriesRequestProto heartbeat = from("b", TERM).setLeaderCommit(-1).build();
       var first =
-          LogEntryProto.newBuilder().setTerm(TERM).setMetadataEntry(MetadataProto.getDefaultInstance());
+          LogEntryProto.newBuilder()
+              .setTerm(TERM)
+              .setMetadataEntry(MetadataProto.getDefaultInstance());
       door.append(heartbeat.toBuilder().addEntries(first).build());
       meanwhile.happen(door);
 

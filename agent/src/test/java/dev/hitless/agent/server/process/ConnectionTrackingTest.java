@@ -1,6 +1,5 @@
 package dev.hitless.agent.server.process;
 
-import dev.hitless.knownbug.KnownBug;
 import static dev.hitless.agent.Examples.address;
 import static dev.hitless.agent.Examples.attachment;
 import static dev.hitless.agent.Examples.leasing;
@@ -10,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.hitless.agent.server.process.FakeController.Peer;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.Probe;

@@ -1,22 +1,22 @@
 package dev.hitless.controller.server.api;
 
-import java.io.ByteArrayOutputStream;
-import dev.hitless.policy.Parallel;
-import java.io.UncheckedIOException;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.List;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
+import dev.hitless.policy.Parallel;
 import dev.hitless.wire.api.CommitRequest;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 
 /**
@@ -26,8 +26,10 @@ import java.util.function.LongConsumer;
 final class BinaryReader {
   private static final int PIECE_BYTES = 16 << 10;
   private static final int MAX_SPLIT_BYTES = 1 << 20;
-  private static final int PUT_TAG = CommitRequest.PUT_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
-  private static final int DELETE_TAG = CommitRequest.DELETE_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final int PUT_TAG =
+      CommitRequest.PUT_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final int DELETE_TAG =
+      CommitRequest.DELETE_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
   private interface Reading<R> {
     R of(ByteString piece) throws IOException;
@@ -41,7 +43,9 @@ final class BinaryReader {
       // A body arrives in pieces, and those would be read as a stream, at half the speed.
       byte[] whole = bytes.toByteArray();
       List<ByteString> pieces =
-          prototype instanceof CommitRequest && whole.length > 2 * PIECE_BYTES && whole.length < MAX_SPLIT_BYTES
+          prototype instanceof CommitRequest
+                  && whole.length > 2 * PIECE_BYTES
+                  && whole.length < MAX_SPLIT_BYTES
               ? split(whole)
               : List.of(UnsafeByteOperations.unsafeWrap(whole));
       int items = 0;
@@ -69,7 +73,9 @@ final class BinaryReader {
     CodedInputStream in = CodedInputStream.newInstance(commit);
     // These stay together, since a merger would pass over a later value that is the default.
     var otherFields = new ByteArrayOutputStream();
-    for (int start = 0, tag = in.readTag(); tag != 0; start = in.getTotalBytesRead(), tag = in.readTag()) {
+    for (int start = 0, tag = in.readTag();
+        tag != 0;
+        start = in.getTotalBytesRead(), tag = in.readTag()) {
       if (tag != PUT_TAG && tag != DELETE_TAG) {
         in.skipField(tag);
         otherFields.write(commit, start, in.getTotalBytesRead() - start);

@@ -1,6 +1,5 @@
 package dev.hitless.controller.server.service;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import dev.hitless.controller.server.access.Principal;
 import dev.hitless.controller.server.api.LargeResponseLimit;
 import dev.hitless.controller.server.api.ProblemException;
@@ -14,6 +13,7 @@ import dev.hitless.wire.api.WatchRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -142,7 +142,9 @@ final class WatchHandler {
 
   /** A millisecond for each who waits, so that a few hear soon and many cost no more wake-ups. */
   private Look lookAfterPause() {
-    var period = Duration.ofMillis(Math.clamp(pausing.incrementAndGet(), MIN_POLL_PERIOD_MS, MAX_POLL_PERIOD_MS));
+    var period =
+        Duration.ofMillis(
+            Math.clamp(pausing.incrementAndGet(), MIN_POLL_PERIOD_MS, MAX_POLL_PERIOD_MS));
     try {
       CoreQueries.pause(period);
     } finally {

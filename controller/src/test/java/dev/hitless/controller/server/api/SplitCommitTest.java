@@ -30,8 +30,10 @@ class SplitCommitTest {
   void itIsReadAndChargedAsAWhole() throws InvalidProtocolBufferException {
     // Protobuf merges a field that comes again.
     ByteString bytes =
-        LARGE.toByteString()
-            .concat(CommitRequest.newBuilder().setPut(items(1)).setTimeoutMs(0).build().toByteString())
+        LARGE
+            .toByteString()
+            .concat(
+                CommitRequest.newBuilder().setPut(items(1)).setTimeoutMs(0).build().toByteString())
             .concat(CommitRequest.newBuilder().setPut(items(1_000)).build().toByteString());
     var charged = new AtomicLong();
 
@@ -54,10 +56,14 @@ class SplitCommitTest {
   void anUnknownFieldInAnyPieceIsRefused() {
     CommitRequest.Builder request = LARGE.toBuilder();
     var field = UnknownFieldSet.Field.newBuilder().addVarint(1).build();
-    request.getPutBuilder().getRulesBuilder(1_500).getMatchBuilder()
+    request
+        .getPutBuilder()
+        .getRulesBuilder(1_500)
+        .getMatchBuilder()
         .setUnknownFields(UnknownFieldSet.newBuilder().addField(9_999, field).build());
 
-    assertThatThrownBy(() -> read(request.build().toByteString())).hasMessageContaining("field 9999 of MatchSpec");
+    assertThatThrownBy(() -> read(request.build().toByteString()))
+        .hasMessageContaining("field 9999 of MatchSpec");
   }
 
   @Test
@@ -65,7 +71,8 @@ class SplitCommitTest {
     var random = new Random(1);
     byte[] whole = LARGE.toByteArray();
     for (int trial = 0; trial < 500; trial++) {
-      byte[] bytes = Arrays.copyOf(whole, whole.length - (trial % 5 == 0 ? random.nextInt(30_000) : 0));
+      byte[] bytes =
+          Arrays.copyOf(whole, whole.length - (trial % 5 == 0 ? random.nextInt(30_000) : 0));
       bytes[random.nextInt(trial % 2 == 0 ? 40 : bytes.length)] = (byte) random.nextInt();
       Message read;
       try {
@@ -84,7 +91,10 @@ class SplitCommitTest {
   private static Items items(int count) {
     var items = Items.newBuilder();
     for (int number = 0; number < count; number++) {
-      items.addRulesBuilder().setSwitch("leaf-" + number / 10).setPriority(number)
+      items
+          .addRulesBuilder()
+          .setSwitch("leaf-" + number / 10)
+          .setPriority(number)
           .setMatch(MatchSpec.newBuilder().setIpDst("10.0.0." + number % 256));
     }
     return items.build();

@@ -109,7 +109,9 @@ final class MemberChannel {
   }
 
   boolean hasStreamFor(RpcMethod<?, ?> call) {
-    return streams.get(call) instanceof OutgoingStream<?, ?> stream && stream.isOpen() && stream.hasBeenAnswered();
+    return streams.get(call) instanceof OutgoingStream<?, ?> stream
+        && stream.isOpen()
+        && stream.hasBeenAnswered();
   }
 
   void endOverdueStreams() {

@@ -59,7 +59,11 @@ final class HostedSwitch {
   private long commands;
 
   HostedSwitch(
-      Command.AddSwitch settings, EventLoop loop, EventLoop forwarder, PassPacer pacer, SwitchProcess process) {
+      Command.AddSwitch settings,
+      EventLoop loop,
+      EventLoop forwarder,
+      PassPacer pacer,
+      SwitchProcess process) {
     this.pacer = pacer;
     this.settings = settings;
     this.loop = loop;

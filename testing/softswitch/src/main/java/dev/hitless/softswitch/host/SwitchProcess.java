@@ -1,10 +1,10 @@
 package dev.hitless.softswitch.host;
 
-import io.netty.channel.EventLoop;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.frame.FrameFate;
 import dev.hitless.openflow.plane.Command;
 import dev.hitless.openflow.plane.PlaneMessage.Frame;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.util.List;
 import java.util.Map;
