@@ -1,5 +1,6 @@
 package dev.hitless.cli;
 
+import dev.hitless.cli.guard.GuardCommand;
 import static java.util.Map.entry;
 
 import dev.hitless.agent.server.process.AgentCommand;
@@ -86,7 +87,8 @@ public final class Hitless {
               entry("switch", SwitchCommand.class),
               entry("link", LinkCommand.class),
               entry("fabric", FabricCommand.class),
-              entry("adopt", AdoptCommand.class),
+              entry("guard", GuardCommand.class),
+entry("adopt", AdoptCommand.class),
               entry("cluster", ClusterCommand.class),
               entry("token", TokenCommand.class),
               entry("certificate", CertificateCommand.class),

@@ -219,7 +219,7 @@ public record Match(
   }
 
   /** Matches of one flow entry each, which don't overlap and together make up this one. */
-  List<Match> asFlows() {
+  public List<Match> asFlows() {
     List<Match> flows =
         List.of(
             new Match(

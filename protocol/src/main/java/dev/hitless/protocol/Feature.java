@@ -70,6 +70,9 @@ public enum Feature {
   /** Rules can name SCTP's ports, and a first fragment that lacks them is dropped. */
   SCTP_PORTS(FormatLevel.THIRD_RELEASE),
 
+  /** The provider's guards drop packets before they are stamped. */
+  PROVIDER_GUARDS(FormatLevel.THIRD_RELEASE),
+
   /** Controllers compile network files. */
   COMPILED_NETWORKS(FormatLevel.THIRD_RELEASE),
 

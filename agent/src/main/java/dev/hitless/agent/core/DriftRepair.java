@@ -214,7 +214,8 @@ final class DriftRepair {
     if (needsGuards && Feature.CACHE_KEY.isOnAt(level)) {
       fixtures = CacheKeyEntry.addTo(fixtures);
     }
-    fixtures = TrackerFlows.addTo(fixtures, tables.zones().anyInUse());
+    fixtures = settings == null ? fixtures : settings.guards().addTo(fixtures);
+fixtures = TrackerFlows.addTo(fixtures, tables.zones().anyInUse());
     fixtures = macs.addTo(fixtures);
     return identification.addTo(
         MarkEntry.addTo(routes.addTo(proofs.addTo(ports.addTo(fixtures))), tables.mark()));

@@ -152,7 +152,7 @@ final class OrderBatch {
     }
     return switch (order.getKindCase()) {
       case ECHO -> echo(order.getEcho());
-      case SURVEY -> ReportBuilder.surveyed(order.getSurvey(), tables, upkeep.routes().table());
+      case SURVEY -> ReportBuilder.surveyed(order.getSurvey(), tables, upkeep);
       case SET_ROUTES -> upkeep.routes().answer(order.getSetRoutes());
       case LIST_SLICES -> ReportBuilder.listed(order.getListSlices(), tables);
       case WRITE -> write(order.getWrite(), order.getMark());

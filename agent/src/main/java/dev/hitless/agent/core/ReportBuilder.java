@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.core.pipeline.GuardEntries;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.Epoch;
@@ -35,6 +36,7 @@ final class ReportBuilder {
         Hello.newBuilder()
             .setHighest(highest(tables, upkeep.settings()))
             .addAllLinkPorts(upkeep.linkPorts())
+.addAllGuards(GuardEntries.read(upkeep.fixtures()))
             .setSwitch(claim.getSwitch())
             .setClaim(claim)
             .setDrainsLinks(upkeep.proofs().passesFrames())
@@ -85,7 +87,7 @@ final class ReportBuilder {
                 .setUnsurveyed(unsurveyed));
   }
 
-  static Report.Builder surveyed(Survey survey, InstalledTables tables, RouteTable routes) {
+  static Report.Builder surveyed(Survey survey, InstalledTables tables, DriftRepair upkeep) {
     if (!SwitchSettings.isSensible(survey)) {
       return declined(
           Declined.Cause.FAILED, "a survey's shard count, key, capacity or port is out of range");
@@ -93,7 +95,7 @@ final class ReportBuilder {
     List<Long> digests =
         tables.shardDigests(survey.getShardCount(), DigestKeys.read(survey.getDigestKey()));
     return Report.newBuilder()
-        .setSurveyed(Surveyed.newBuilder().addAllDigests(digests).setRoutesDigest(routes.digest()));
+        .setSurveyed(Surveyed.newBuilder().addAllDigests(digests).setRoutesDigest(upkeep.routes().table().digest()).setGuardsRevision(upkeep.settings().map(known -> known.guards().revision()).orElse(0L)));
   }
 
   static Report.Builder listed(ListSlices request, InstalledTables tables) {

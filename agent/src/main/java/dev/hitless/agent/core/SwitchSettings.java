@@ -1,5 +1,7 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.core.pipeline.GuardEntries;
+import dev.hitless.protocol.GuardSpecs;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Port;
@@ -16,12 +18,11 @@ record SwitchSettings(
     SortedSet<Integer> linkPorts,
     SortedMap<Integer, Long> farEnds,
     int capacity,
-    DigestKey key,
-    int level) {
+    DigestKey key, int level, GuardEntries guards) {
   private static final int MAX_SHARDS = 1 << 16;
 
   SwitchSettings unrevised() {
-    return new SwitchSettings(-1, linkPorts, farEnds, capacity, key, level);
+    return new SwitchSettings(-1, linkPorts, farEnds, capacity, key, level, guards);
   }
 
   static SwitchSettings of(Survey survey) {
@@ -33,12 +34,12 @@ record SwitchSettings(
         farEnds,
         survey.getCapacity(),
         DigestKeys.read(survey.getDigestKey()),
-        survey.getLevel());
+        survey.getLevel(), GuardEntries.of(survey.getGuards()));
   }
 
   static boolean isSensible(Survey survey) {
     return isShardCount(survey.getShardCount())
-        && survey.getCapacity() >= 0
+        && survey.getCapacity() >= 0 && GuardSpecs.isValid(survey.getGuards())
         && DigestKeys.isKey(survey.getDigestKey())
         && survey.getLinkPortsList().stream().allMatch(SwitchSettings::isPort)
         && survey.getCablesList().stream().allMatch(cable -> isPort(cable.getPort()));

@@ -1,5 +1,7 @@
 package dev.hitless.cli.packet;
 
+import dev.hitless.cli.guard.GuardCommand;
+import dev.hitless.agent.core.pipeline.GuardEntries;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.RuleFlows;
 import dev.hitless.cli.packet.PacketOptions.Sending;
@@ -103,7 +105,11 @@ public final class ProbeCommand extends OperatorCommand implements Callable<Inte
     Trace trace = new TracedProbe(probe(sending), part(sending)).send(lab, sending.entry());
     Optional<Flow> stamp =
         trace.hops().stream().findFirst().flatMap(hop -> hit(hop, PipelineLayout.STAMPS));
-    if (stamp.isPresent() && PipelineLayout.tenantOf(stamp.get().cookie()) != tenantNumber) {
+    if (stamp.filter(GuardEntries::isAt).isPresent()) {
+String ending = GuardCommand.guardAgainst(session(), options.tenant(), sending.packet()).map(guard -> Route.droppedByGuard(trace.switchId(), guard)).orElse("Dropped on " + trace.switchId() + " by a guard that has ended elsewhere.");
+return new Route(options.tenant(), Route.describe(sending.packet()), List.of(), false, ending);
+}
+if (stamp.isPresent() && PipelineLayout.tenantOf(stamp.get().cookie()) != tenantNumber) {
       throw new CommandFailure(Exit.REFUSED, "refused: that attachment is another tenant's");
     }
     Integer version = stamp.map(PipelineLayout::versionStampedBy).orElse(null);

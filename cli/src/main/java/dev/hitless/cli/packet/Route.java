@@ -70,7 +70,11 @@ record Route(String tenant, String packet, List<Step> hops, boolean delivered, S
     return "Dropped by a rule on " + switchId + ".";
   }
 
-  static String noRuleMatches(String switchId) {
+  static String droppedByGuard(String switchId, String guard) {
+return "Dropped on %s by the guard %s. See: hitless guard status %2$s".formatted(switchId, guard);
+}
+
+static String noRuleMatches(String switchId) {
     return "Dropped on " + switchId + ": no rule matches.";
   }
 

@@ -1,5 +1,6 @@
 package dev.hitless.cli.packet;
 
+import dev.hitless.cli.guard.GuardCommand;
 import dev.hitless.cli.change.VersionHistory;
 import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.packet.PacketOptions.Sending;
@@ -70,7 +71,12 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
     if (stored.getInForceVersion() < stored.getVersion()) {
       err().printf("Version %d is not yet in force at every edge.%n", stored.getVersion());
     }
-    List<Route.Step> steps = Route.Step.along(journey.stops(), stored.getVersion());
+    Optional<String> guard = version == null && journey.getsIn() ? GuardCommand.guardAgainst(session(), options.tenant(), sending.packet()) : Optional.empty();
+if (guard.isPresent()) {
+String ending = Route.droppedByGuard(sending.entry().switchId().value(), guard.get());
+return new Route(options.tenant(), Route.describe(sending.packet()), List.of(), false, ending).print(this);
+}
+List<Route.Step> steps = Route.Step.along(journey.stops(), stored.getVersion());
     Optional<String> broken = version == null ? brokenWay(journey, stored) : Optional.empty();
     boolean delivered = broken.isEmpty() && journey.ending() == PacketPath.Ending.DELIVERED;
     int exit =

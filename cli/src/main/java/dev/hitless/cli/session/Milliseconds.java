@@ -8,9 +8,9 @@ import picocli.CommandLine.TypeConversionException;
 
 /** Reads a time such as 500ms, 30s, 10m or 2h. */
 public final class Milliseconds implements ITypeConverter<Integer> {
-  private static final Pattern TIME = Pattern.compile("([1-9][0-9]{0,8})(ms|s|m|h)");
+  private static final Pattern TIME = Pattern.compile("([1-9][0-9]{0,8})(ms|s|m|h|d)");
   private static final Map<String, Long> UNITS =
-      Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L);
+      Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
 
   @Override
   public Integer convert(String text) {

@@ -1,5 +1,6 @@
 package dev.hitless.controller.core;
 
+import dev.hitless.controller.core.guard.GuardProgress;
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.core.cluster.ClusterClock;
 import dev.hitless.controller.core.cluster.LedgerReplica;
@@ -78,6 +79,7 @@ public final class Controller {
   private final SuspectSliceRecorder doubtKeeper;
   private final RestoreDriver restorer;
   private final Underlay underlay;
+private final GuardProgress guards;
   private final UnderlayQuestions underlayQuestions;
   private final int restoreMargin;
   private final List<SurveyScheduler.Findings> findings = new ArrayList<>();
@@ -106,7 +108,8 @@ public final class Controller {
     doubtKeeper = new SuspectSliceRecorder(replica, switches, out);
     restorer = new RestoreDriver(replica, switches, out, tuning);
     underlay = new Underlay(replica, switches, post, workers, out, tuning);
-    restoreMargin = tuning.restoreMargin();
+    guards = new GuardProgress(replica, switches);
+restoreMargin = tuning.restoreMargin();
   }
 
   public void on(Event event, long nowMs) {
@@ -163,7 +166,8 @@ public final class Controller {
       rollouts.flush();
     } while (post.hasLocal());
     // Background work goes last, so that it is behind the commits on every stream.
-    underlay.flush();
+    guards.flush();
+underlay.flush();
     restorer.flush();
     reconciler.flush();
     rollouts.flush();
@@ -231,6 +235,7 @@ public final class Controller {
     claimants.onReport(stream, report);
     findings.forEach(reconciler::onFindings);
     findings.forEach(administrator::onFindings);
+findings.forEach(guards::onFindings);
     findings.forEach(found -> underlay.onSurveyed(found.switchId(), found.routesDigest()));
     findings.clear();
   }
@@ -334,7 +339,9 @@ public final class Controller {
     return switches.linkAlarms();
   }
 
-  public LinkStates links() {
+  public GuardProgress.Snapshot guards() { return guards.snapshot(); }
+
+public LinkStates links() {
     return switches.linkStates();
   }
 

@@ -1,6 +1,7 @@
 package dev.hitless.ledger.state;
 
 import com.google.protobuf.ByteString;
+import dev.hitless.wire.agent.GuardSet;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.Epoch;
@@ -61,6 +62,7 @@ final class AdminState {
   private final Store store;
   private final Quarantines quarantines;
   private final SwitchBindings bindings;
+private final Guards guards;
   private final IsolatedSwitches cutOffs;
   private final WrongSwitches wrongSwitches;
   private long revision;
@@ -81,6 +83,7 @@ final class AdminState {
     this.store = store;
     quarantines = new Quarantines(store);
     bindings = new SwitchBindings(store);
+guards = new Guards(store, () -> ++surveyRevision);
     wrongSwitches = new WrongSwitches(store);
     StoredAdmin stored = Keys.parse(StoredAdmin.parser(), store.get(Keys.ADMIN));
     revision = stored.getRevision();
@@ -109,7 +112,15 @@ final class AdminState {
     return revision;
   }
 
-  SwitchBindings bindings() {
+  GuardSet guards() {
+return guards.all();
+}
+
+void expireGuards(long ageMs) {
+if (!quarantines.isHeld() && guards.expire(ageMs)) { save(); }
+}
+
+SwitchBindings bindings() {
     return bindings;
   }
 
@@ -206,7 +217,8 @@ final class AdminState {
   }
 
   /** The random number is the same on every replica, and another after each start of its author. */
-  Applied apply(AdminRecord record, long timeMs, long random, Tenants tenants, int level) {
+  Applied apply(AdminRecord record, long timeMs, long random, Tenants tenants, Ledger ledger) {
+int level = ledger.ownership().level();
     if (record.getReadRevision() != revision) {
       return new Applied.Stale();
     }
@@ -223,7 +235,12 @@ final class AdminState {
         case RELEASE -> obstacle = release(record.getRelease());
         case HOLD -> quarantines.hold(record.getHold(), timeMs);
         case RESUME -> obstacle = resume();
-        case ACCEPT_LEDGER -> accept(record.getAcceptLedger(), timeMs, random, level);
+        case ACCEPT_LEDGER -> {
+accept(record.getAcceptLedger(), timeMs, random, level);
+guards.takeBack(record.getAcceptLedger().getFoundGuardsList());
+}
+case ADD_GUARD -> obstacle = guards.add(record.getAddGuard(), timeMs, ledger);
+case REMOVE_GUARD -> obstacle = guards.remove(record.getRemoveGuard(), ledger);
         case REPLACE_HARDWARE -> obstacle = replace(record.getReplaceHardware());
         case ROUTE_TO -> routeTo(Tenant.idsOf(record.getRouteTo().getSwitchesList()));
         case KIND_NOT_SET -> {}

@@ -1,6 +1,7 @@
 package dev.hitless.ledger.state;
 
 import com.google.protobuf.ByteString;
+import dev.hitless.wire.agent.GuardSet;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.ClusterId;
@@ -203,6 +204,7 @@ public final class Ledger {
     Applied applied = age.tick(record, ownership);
     if (applied instanceof Applied.Ticked) {
       trim(record);
+administration.expireGuards(age.ms());
     }
     return applied;
   }
@@ -230,9 +232,7 @@ public final class Ledger {
         administration.apply(
             record.getAdmin(),
             record.getTimeMs(),
-            record.getIncarnation(),
-            tenants,
-            ownership.level());
+            record.getIncarnation(), tenants, this);
     if (record.getAdmin().getSetting().getRevokes()
         && applied instanceof Applied.Administered
         && has(Feature.REVOCATION_RECEIPTS)) {
@@ -690,7 +690,10 @@ public final class Ledger {
     return administration.bindings();
   }
 
-  public long fabricRevision() {
+  /** The same object for as long as they don't change. */
+public GuardSet guards() { return administration.guards(); }
+
+public long fabricRevision() {
     return administration.fabricRevision();
   }
 

@@ -65,7 +65,10 @@ public record Packet(
     return new Packet(ipSrc, ipDst, ipProto, srcPort, dstPort, dscp, part, syn, newState);
   }
 
-  boolean matches(Match match, Lookup lookup) {
+  /** For a match that names nothing but headers. */
+public boolean hasHeadersOf(Match match) { return matches(match, Lookup.first(0)); }
+
+boolean matches(Match match, Lookup lookup) {
     return match.conditions().stream().allMatch(each -> each.admits(valueOf(each, lookup)));
   }
 

@@ -118,7 +118,12 @@ public record PacketPath(List<Stop> stops, Ending ending) {
     return new PacketPath(stops, Ending.LOOP);
   }
 
-  private static Stop visit(Policy policy, Port in, boolean wasCarried, Packet packet) {
+  /** Whether its attachment lets it in, after which it meets the provider's guards. */
+public boolean getsIn() {
+return switch (ending) { case NO_ATTACHMENT, FOREIGN_SOURCE, FIRST_FRAGMENT_WITHOUT_PORTS, PROTOCOL_ZERO -> false; default -> true; };
+}
+
+private static Stop visit(Policy policy, Port in, boolean wasCarried, Packet packet) {
     List<Rule> rules = List.copyOf(policy.sliceOn(in.switchId()).rules());
     var earlier = new ArrayList<Rule>();
     Lookup lookup = Lookup.first(wasCarried ? 0 : in.number());

@@ -62,6 +62,7 @@ public final class BaseFlows {
     return CONSTANT.contains(flow)
         || GUARDED.contains(flow)
         || SHORT_SCTP.equals(flow)
+|| GuardEntries.isAt(flow)
         || List.of(link(inPortOf(flow)), send(port), turnback(port)).contains(flow);
   }
 

@@ -14,6 +14,8 @@ public enum DropCause {
   /** Its tenant has nothing on this switch under the packet's version. */
   UNKNOWN_VERSION,
   NO_RULE,
+/** A guard of the provider's denies it. */
+GUARD,
   LINK_CLOSED,
   /** Its output is no link of this switch, or its target has no route. */
   NO_ROUTE;
@@ -32,7 +34,9 @@ public enum DropCause {
 
   /** For a packet that hit that fixture. */
   public static Optional<DropCause> of(Flow fixture) {
-    if (!fixture.actions().stream().allMatch(FlowAction.WriteMetadata.class::isInstance)) {
+    if (GuardEntries.isAt(fixture)) {
+return Optional.of(GUARD);
+} else if (!fixture.actions().stream().allMatch(FlowAction.WriteMetadata.class::isInstance)) {
       return Optional.empty();
     } else if (LinkEntries.isAt(fixture)) {
       return Optional.of(LINK_CLOSED);

@@ -1,5 +1,6 @@
 package dev.hitless.agent.core.pipeline;
 
+import dev.hitless.protocol.GuardSpecs;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMatch;
@@ -33,7 +34,7 @@ public final class PipelineLayout {
   /** Port and VLAN give the tenant. */
   public static final int ATTACHMENTS = 1;
 
-  /** The tenant gives the version. A flip changes one entry here. */
+  /** The tenant gives the version. A flip changes one entry here. The {@link GuardEntries} lie above those. */
   public static final int STAMPS = 2;
 
   /** Tenant and stamp give the generation. */
@@ -90,7 +91,10 @@ public final class PipelineLayout {
 
   /** The most entries that a table may hold on a switch of that capacity. */
   public static int limit(int table, int capacity) {
-    return TENANT_TABLES.contains(table) ? capacity : FIXTURE_ROOM;
+    if (table == STAMPS) {
+return Math.clamp((long) capacity + GuardSpecs.MAX_ENTRIES, 0, Integer.MAX_VALUE);
+}
+return TENANT_TABLES.contains(table) ? capacity : FIXTURE_ROOM;
   }
 
   /** The tenant that a cookie names; not positive if it names none. */

@@ -1,5 +1,6 @@
 package dev.hitless.controller.core.restore;
 
+import dev.hitless.controller.core.guard.LostGuards;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
@@ -326,6 +327,7 @@ public final class RestorePlanner {
             .addAllWithout(shutOut)
             .addAllTrustedAgain(stillLinked)
             .addAllKeptClosed(keptClosed)
+.addAllFoundGuards(LostGuards.among(hellos.values(), ledger))
             .setEpoch(target.epoch())
             .setVersion((int) target.version())
             .setTenantNumber((int) target.tenant())

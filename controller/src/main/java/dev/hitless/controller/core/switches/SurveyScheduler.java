@@ -1,5 +1,6 @@
 package dev.hitless.controller.core.switches;
 
+import dev.hitless.wire.agent.GuardSet;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Ownership;
@@ -32,7 +33,10 @@ public final class SurveyScheduler {
   /** Those that nothing is waiting for are spread out, so that commits don't queue behind them. */
   private static final int SURVEYS_PER_MS = 2;
 
-  private static final int LONGEST_BURST_MS = 20;
+  /** While a change of the guards goes out. That reaches 2,400 switches in a quarter of a second. */
+private static final int GUARD_SURVEYS_PER_MS = 10;
+
+private static final int LONGEST_BURST_MS = 20;
 
   /** A switch that declines a survey is set up wrongly, and will be until somebody fixes it. */
   private static final int DECLINED_RETRY_MS = 1_000;
@@ -42,8 +46,8 @@ public final class SurveyScheduler {
   /** After a new epoch all fall due together. This spreads 2,400 of them over 24 s. */
   private static final long ROUTINE_GAP_MS = 10;
 
-  /** A switch's digests by shard, as they were when it accepted a survey of that revision. */
-  public record Findings(SwitchId switchId, long revision, List<Long> digests, long routesDigest) {}
+  /** A switch's digests by shard, as they were when it accepted a survey of that revision. The guards are that survey's, if they are the ones in effect. */
+  public record Findings(SwitchId switchId, long revision, List<Long> digests, long routesDigest, Optional<GuardSet> guards) {}
 
   interface Sender {
     void send(AgentSession line, Order.Builder order, Consumer<Optional<Report>> then);
@@ -66,6 +70,9 @@ public final class SurveyScheduler {
   private long nextRoutineMs;
   private long nextRetryMs;
   private long lastFlushMs;
+
+/** Of the guards that had been sent to all, when last none was due. */
+private long sentGuardsRevision;
 
   SurveyScheduler(LedgerReplica replica, Sender sender, Consumer<Findings> onFindings) {
     this.replica = replica;
@@ -91,7 +98,7 @@ public final class SurveyScheduler {
                     .toList()
                 : List.of())
         .setLevel(ledger.ownership().level())
-        .setCapacity(spec.capacity())
+        .setCapacity(spec.capacity()).setGuards(ledger.guards())
         .setDigestKey(DigestKeys.write(ledger.digestKey(switchId)));
   }
 
@@ -167,7 +174,10 @@ public final class SurveyScheduler {
       declined.forEach(this::repeat);
       declined.clear();
     }
-    long allowed = Math.min(nowMs - lastFlushMs, LONGEST_BURST_MS) * SURVEYS_PER_MS;
+    long guardsRevision = replica.ledger().guards().getRevision();
+    sentGuardsRevision = due.isEmpty() ? guardsRevision : sentGuardsRevision;
+    int rate = guardsRevision == sentGuardsRevision ? SURVEYS_PER_MS : GUARD_SURVEYS_PER_MS;
+    long allowed = Math.min(nowMs - lastFlushMs, LONGEST_BURST_MS) * rate;
     lastFlushMs = nowMs;
     for (; allowed > 0 && !due.isEmpty(); allowed--) {
       sendIfStale(due.removeFirst());
@@ -209,7 +219,7 @@ public final class SurveyScheduler {
                     line.switchId,
                     revision,
                     answer.get().getSurveyed().getDigestsList(),
-                    answer.get().getSurveyed().getRoutesDigest()));
+                    answer.get().getSurveyed().getRoutesDigest(), Optional.of(survey.getGuards()).filter(sent -> sent.getRevision() == answer.get().getSurveyed().getGuardsRevision())));
           } else if (answer.isPresent()) {
             line.surveyedEpoch = Epoch.NONE;
             declined.add(line);

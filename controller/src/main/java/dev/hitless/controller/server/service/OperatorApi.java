@@ -39,6 +39,7 @@ public final class OperatorApi {
     api.addFabric();
     api.addCluster();
     api.addQuarantine();
+api.addGuards();
     api.addAccess();
     return List.copyOf(api.endpoints);
   }
@@ -132,7 +133,14 @@ public final class OperatorApi {
     addChange(OperatorGrpc.getResumeClusterMethod(), ADMINISTER, (call, _) -> calls.resume(call));
   }
 
-  private void addAccess() {
+  private void addGuards() {
+var guards = new GuardHandler(parts.desk());
+addChange(OperatorGrpc.getAddGuardMethod(), ADMINISTER, guards::add);
+add(OperatorGrpc.getListGuardsMethod(), READ, (caller, _) -> guards.list(caller));
+addChange(OperatorGrpc.getRemoveGuardMethod(), ADMINISTER, guards::remove);
+}
+
+private void addAccess() {
     var issuer = new TokenIssuer(parts);
     var certificates = new CertificateHandler(parts);
     addChange(OperatorGrpc.getRevokeCertificateMethod(), ADMINISTER, certificates::revoke);

@@ -39,7 +39,7 @@ class AccessTest {
   private static final String OPEN = "Ping";
   private static final String GENERAL =
       OPEN
-          + " ListTenants ListQueue Watch GetFabric GetSwitch ListTurnedAway ListSwitches ListLinks GetCluster GetActivity";
+          + " ListTenants ListQueue Watch GetFabric GetSwitch ListTurnedAway ListSwitches ListLinks ListGuards GetCluster GetActivity";
   private static final String READING = GENERAL + " GetCommit GetTenant GetHistory GetDiff";
 
   private final Map<String, String> secrets = new HashMap<>(Map.of("none", "", "forged", "x"));

@@ -8,6 +8,7 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
+import dev.hitless.wire.api.GuardSpec;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.PutFabricRequest;
@@ -58,7 +59,12 @@ class ApiFuzzTest {
       {"tenant": "acme", "requestId": "r", "rollbackTo": 1, "baseVersion": 2, "validateOnly": true,
        "confirmWithinMs": 50}""";
 
-  private TestCluster cluster;
+  private static final String GUARD =
+      """
+      {"name": "smb", "tenants": ["acme"], "comment": "why", "expiresInSeconds": 60,
+       "deny": [{"ipProto": 6, "ipDst": "10.0.0.0/8", "dstPortRange": {"first": 137, "last": 139}}]}""";
+
+private TestCluster cluster;
   private Channel channel;
 
   @BeforeAll
@@ -89,7 +95,7 @@ class ApiFuzzTest {
             "POST /v1/fabric/edits\n{\"putSwitches\": [{\"id\": \"new\", \"capacity\": 9}]}",
             "POST /v1/switches/dead/evict\n{}",
             "POST /v1/tokens\n{\"name\": \"ci\", \"role\": \"OPERATOR\", \"tenants\": [\"acme\"]}",
-            "DELETE /v1/tokens/ci\n")
+            "POST /v1/guards\n" + GUARD, "GET /v1/guards\n", "DELETE /v1/guards/smb\n", "DELETE /v1/tokens/ci\n")
         .map(text -> text.getBytes(ISO_8859_1));
   }
 
@@ -138,6 +144,7 @@ class ApiFuzzTest {
                 "Commit\n" + binary(COMMIT, CommitRequest.newBuilder()),
                 "Commit\n" + binary(ROLLBACK, CommitRequest.newBuilder()),
                 "GetTenant\n\n\4acme",
+"AddGuard\n" + binary(GUARD, GuardSpec.newBuilder()), "RemoveGuard\n\n\3smb",
                 "GetDiff\n\n\4acme",
                 "PutFabric\n" + binary(TestCluster.FABRIC, PutFabricRequest.newBuilder())),
             empty.sorted())

@@ -1,0 +1,24 @@
+package dev.hitless.controller.core.guard;
+
+import java.util.Collection;
+import java.util.Comparator;
+import dev.hitless.protocol.GuardSpecs;
+import dev.hitless.wire.agent.Hello;
+import dev.hitless.ledger.state.Ledger;
+import java.util.List;
+import dev.hitless.wire.agent.Guard;
+/** A restore goes back to the tenants' earlier policies, but must lift no guard that came since. */
+public final class LostGuards {
+  private LostGuards() {}
+
+  /** The guards that switches hold, and that this cluster added after the ledger's last change of them. */
+  public static List<Guard> among(Collection<Hello> hellos, Ledger ledger) {
+    return hellos.stream()
+        .flatMap(hello -> hello.getGuardsList().stream().limit(GuardSpecs.MAX_GUARDS))
+        .filter(guard -> guard.getRevision() > ledger.guards().getRevision())
+        .distinct()
+        .filter(guard -> ledger.sealingKey().filter(key -> GuardSpecs.sealed(guard.toBuilder(), key).equals(guard)).isPresent())
+        .sorted(Comparator.comparingLong(Guard::getRevision))
+        .toList();
+  }
+}

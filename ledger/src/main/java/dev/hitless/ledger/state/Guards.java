@@ -1,0 +1,101 @@
+package dev.hitless.ledger.state;
+
+import dev.hitless.policy.Fabric;
+import dev.hitless.protocol.Feature;
+import dev.hitless.protocol.GuardSpecs;
+import dev.hitless.policy.InvalidPolicyException;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.Optional;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.ledger.store.Store;
+import java.util.stream.Stream;
+import dev.hitless.wire.agent.Guard;
+import dev.hitless.wire.agent.GuardSet;
+/** The provider's guards. Surveys carry them to the switches, so each change raises their revision. */
+final class Guards {
+  private final Store store;
+  private final LongSupplier raiseSurveyRevision;
+  private GuardSet all;
+
+  Guards(Store store, LongSupplier raiseSurveyRevision) {
+    this.store = store;
+    this.raiseSurveyRevision = raiseSurveyRevision;
+    all = Keys.parse(GuardSet.parser(), store.get(Keys.GUARDS));
+  }
+
+  GuardSet all() {
+    return all;
+  }
+
+  Optional<Blocker> add(Guard asked, long timeMs, Ledger ledger) {
+    if (!ledger.has(Feature.PROVIDER_GUARDS)) {
+      throw new InvalidPolicyException("a guard needs format level " + Feature.PROVIDER_GUARDS.since());
+    } else if (ledger.quarantines().isHeld()) {
+      return held();
+    } else if (without(asked.getName()).size() < all.getGuardsCount()) {
+      return refusal(Refusal.Reason.CONFLICT, "there is a guard %s already. Add this one under another name, and then remove that".formatted(asked.getName()));
+    }
+    // The clock may be about to tick.
+    long expiresMs = asked.getExpiresMs() == 0 ? 0 : ledger.ageMs() + LedgerClock.TICK_MS + asked.getExpiresMs();
+    Guard.Builder guard = asked.toBuilder().setAddedMs(timeMs).setExpiresMs(expiresMs).setRevision(ledger.surveyRevision() + 1);
+    List<Guard> next = with(GuardSpecs.sealed(guard, ledger.ownership().digestKey()));
+    GuardSpecs.requireValid(next);
+    int entries = GuardSpecs.entryCount(next);
+    for (Fabric.Switch on : ledger.fabric().switches()) {
+      int room = Math.max(0, on.capacity() - ledger.use(on.id()).tenants());
+      if (entries > room) {
+        return refusal(Refusal.Reason.TABLE_FULL, "%s has room for %d entries of guards, and they would take %d".formatted(on.id(), room, entries));
+      }
+    }
+    set(next);
+    return Optional.empty();
+  }
+
+  Optional<Blocker> remove(String name, Ledger ledger) {
+    if (ledger.quarantines().isHeld()) {
+      return held();
+    }
+    set(without(name));
+    return Optional.empty();
+  }
+
+  /** Returns whether any has ended. */
+  boolean expire(long ageMs) {
+    return set(all.getGuardsList().stream().filter(each -> each.getExpiresMs() == 0 || each.getExpiresMs() > ageMs).toList());
+  }
+
+  /** Each takes the place of any that has its name. One for which there is no room is left out. */
+  void takeBack(List<Guard> found) {
+    for (Guard guard : found) {
+      if (GuardSpecs.isValid(with(guard))) {
+        set(with(guard));
+      }
+    }
+  }
+
+  private List<Guard> with(Guard guard) {
+    return Stream.concat(without(guard.getName()).stream(), Stream.of(guard)).toList();
+  }
+
+  private List<Guard> without(String name) {
+    return all.getGuardsList().stream().filter(each -> !each.getName().equals(name)).toList();
+  }
+
+  private boolean set(List<Guard> next) {
+    if (next.equals(all.getGuardsList())) {
+      return false;
+    }
+    all = GuardSet.newBuilder().setRevision(raiseSurveyRevision.getAsLong()).addAllGuards(next).build();
+    store.put(Keys.GUARDS, all.toByteArray());
+    return true;
+  }
+
+  private static Optional<Blocker> held() {
+    return refusal(Refusal.Reason.CONFLICT, "the cluster is held, and writes to no switch. See: hitless cluster status");
+  }
+
+  private static Optional<Blocker> refusal(Refusal.Reason reason, String why) {
+    return Optional.of(Blocker.lasting(reason, why));
+  }
+}
