@@ -18,10 +18,12 @@ final class ExampleLab implements AutoCloseable {
   private final Path scratch;
   private final TestLab lab;
 
-  ExampleLab(Path scratch) {
+  ExampleLab(Path scratch) { this(scratch, ""); }
+
+ExampleLab(Path scratch, String options) {
     this.scratch = scratch;
     this.lab = new TestLab(scratch, "lab");
-    lab.lab("up --dir DIR --workload " + EXAMPLES).succeeded();
+    lab.lab("up --dir DIR --workload " + EXAMPLES + options).succeeded();
   }
 
   /** Takes words separated by spaces, then any that hold spaces themselves. */

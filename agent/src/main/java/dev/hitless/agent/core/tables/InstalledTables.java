@@ -1,5 +1,6 @@
 package dev.hitless.agent.core.tables;
 
+import dev.hitless.agent.core.pipeline.GuardEntries;
 import dev.hitless.agent.core.pipeline.AttachmentFlows;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.openflow.flow.FlowMatch;
@@ -181,7 +182,9 @@ public final class InstalledTables {
 
   /** The part that has the agent's own entries with that match, if it has any. */
   public TablePartition partAt(int table, FlowMatch match) {
-    if (!AttachmentFlows.goesByPlace(table, match)) {
+    if (GuardEntries.mayBeAt(table, match)) {
+return TablePartition.FIXTURES;
+} else if (!AttachmentFlows.goesByPlace(table, match)) {
       return TablePartition.of(PipelineLayout.tenantMatchedBy(match));
     }
     try {

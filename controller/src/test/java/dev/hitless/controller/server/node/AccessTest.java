@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.node;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
@@ -70,7 +71,36 @@ class AccessTest {
     cluster.close();
   }
 
-  static Stream<Arguments> allowedCalls() {
+  @Test
+void anOperatorSeesTheGuardsOfItsTenantsAndLiftsNone() {
+admin.commit("other", "{}").ok();
+admin.send("POST", "/v1/guards", "{'name': 'both', 'deny': [{}], 'tenants': ['acme-web', 'other']}").ok();
+Rest own = admin.as(secrets.getOrDefault("own", ""));
+
+assertThat(own.send("DELETE", "/v1/guards/both", "").status()).isEqualTo(403);
+assertThat(own.get("/v1/guards").text()).contains("both", "acme-web").doesNotContain("other");
+assertThat(admin.as(secrets.getOrDefault("foreign", "")).get("/v1/guards").text()).doesNotContain("both");
+assertThat(admin.send("POST", "/v1/guards", "{'name': 'both', 'deny': [{'ipProto': 6}]}").status()).isEqualTo(409);
+admin.send("DELETE", "/v1/guards/both", "").ok();
+}
+
+@ParameterizedTest
+@CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+          'deny': []                                        | number of matches
+          'deny': [{}]                                      | every packet of every tenant
+          'deny': [{'ipProto': 6}, {'dstPort': 445}]        | deny[1]: dstPort needs ipProto
+          'deny': [{'inPort': 1}]                           | match inPort
+          'deny': [{}], 'tenants': ['acme-wbe']             | no tenant acme-wbe
+          'deny': [{}], 'tenants': ['acme-*']               | no pattern
+          'deny': [{'ipProto': 6}], 'expiresInSeconds': 0   | expiresInSeconds is 0
+          'deny': [{'ipProto': 6, 'srcPortRange': {'first': 1, 'last': 65534}, 'dstPortRange': {'first': 1, 'last': 65534}}] | more than 800 entries
+          """)
+void aBadGuardIsRefused(String fields, String why) {
+assertThat(admin.send("POST", "/v1/guards", "{'name': 'bad', " + fields + "}").text()).contains(why);
+assertThat(admin.get("/v1/guards").ok().get("guards")).isEmpty();
+}
+
+static Stream<Arguments> allowedCalls() {
     String all =
         String.join(
             " ",

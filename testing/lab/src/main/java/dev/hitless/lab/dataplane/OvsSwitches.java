@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  */
 final class OvsSwitches implements Switches {
   /** The tables that the agent fills for tenants, and wants bounded. */
-  private static final List<Integer> BOUNDED_TABLES = List.of(1, 2, 3, 5, 6);
+  private static final List<Integer> BOUNDED_TABLES = List.of(1, 3, 5, 6);
 
   private interface Step {
     void on(String switchId) throws IOException;

@@ -86,7 +86,9 @@ public enum Check {
   QUEUE_IS_FAIR,
   /** Under overload alone, each commit is made or turned away by its deadline, and not refused. */
   QUEUED_COMMIT_IS_ANSWERED,
-  /** Once the faults stop, every request is answered and no garbage or pin is left. */
+  /** A guard drops what it denies and no more, wherever it is said to be in force. */
+GUARD_HOLDS,
+/** Once the faults stop, every request is answered and no garbage or pin is left. */
   SETTLES,
   /** A settled cluster writes nothing, and appends only one tick from each controller. */
   NO_BUSY_LOOP,

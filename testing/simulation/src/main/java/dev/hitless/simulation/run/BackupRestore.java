@@ -100,7 +100,12 @@ final class BackupRestore {
     finale.settling().await("after a restore, with every switch in the fabric");
   }
 
-  /** Only a switch that saw a restore, and is heard, can show the next one that it took place. */
+  void playWithEverySwitchHeard() {
+restore(true);
+silent.clear();
+}
+
+/** Only a switch that saw a restore, and is heard, can show the next one that it took place. */
   private boolean hasWitness() {
     Ledger ledger = referee.ledger();
     return ledger.fabric().switches().stream()

@@ -174,7 +174,7 @@ record Finale(
   }
 
   /** An agent that outlives its switch's tables puts them back by itself. */
-  private void restartWithNoController(SwitchNode site) {
+  void restartWithNoController(SwitchNode site) {
     cluster.engine().runFor(AFTERMATH_MICROS);
     List<String> before = Rest.canonical(site.flows());
     for (ControllerNode controller : cluster.controllers()) {

@@ -46,6 +46,7 @@ public final class Simulation {
   private static final int QUEUE_TRIAL_EVERY = 5;
 
   private static final int UNDERLAY_TRIAL_EVERY = 5;
+private static final int GUARD_TRIAL_EVERY = 10;
 
   /** One seed in so many begins at the level of the release before, and raises it in the storm. */
   private static final int RAISE_EVERY = 4;
@@ -90,7 +91,10 @@ public final class Simulation {
         new Simulation(underlayEngine, false).playOverUnderlay();
         engine.coverage().addAll(underlayEngine.coverage());
       }
-      if (seed % QUEUE_TRIAL_EVERY == 0) {
+      if (seed % GUARD_TRIAL_EVERY == 2) {
+new Simulation(new Engine(-seed, timeline), false).playWithGuards();
+}
+if (seed % QUEUE_TRIAL_EVERY == 0) {
         var queueEngine = new Engine(seed, timeline);
         new QueueTrial(queueEngine).play();
         engine.coverage().addAll(queueEngine.coverage());
@@ -160,7 +164,20 @@ public final class Simulation {
     cluster.controllers().forEach(ControllerNode::crash);
   }
 
-  private void play(Optional<Finale.Kind> finale) {
+  private void playWithGuards() {
+engine.note("guard trial", scenario::toString);
+var settling = new Settling(cluster, referee, operators);
+cluster.start();
+administrator.putWholeFabric();
+new Traffic(cluster, referee).start();
+referee.histories().forEach(operators::submitAny);
+settling.await("before the first guard");
+var finale = new Finale(cluster, referee, operators, administrator, settling, referee.restores().backUp());
+new GuardTrial(finale).play();
+cluster.controllers().forEach(ControllerNode::crash);
+}
+
+private void play(Optional<Finale.Kind> finale) {
     engine.note("scenario", scenario::toString);
     if (raises) {
       cluster.log().foundAt(FormatLevel.SECOND_RELEASE);

@@ -255,8 +255,11 @@ public final class Administrator {
     send(AdminRecord.newBuilder().setPutFabric(put).build());
   }
 
-  private void send(AdminRecord change) {
-    dice.oneOf(cluster.controllers())
+  public void sendToMember(AdminRecord change) { send(dice.oneOf(cluster.members()), change); }
+
+private void send(AdminRecord change) { send(dice.oneOf(cluster.controllers()), change); }
+
+private void send(ControllerNode asked, AdminRecord change) { asked
         .process()
         .ifPresent(
             process ->

@@ -24,7 +24,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Draws changes to a tenant's policy. All tenants use the same few addresses and attachments. */
-final class Amendments {
+public final class Amendments {
   static final int HOSTS = 3;
   static final int EDGE_PORTS = 2;
   static final int SERVICE_PORT = 443;
@@ -70,7 +70,7 @@ final class Amendments {
     this.current = history.getLast();
   }
 
-  static int address(int host) {
+  public static int address(int host) {
     return FIRST_HOST + host;
   }
 
