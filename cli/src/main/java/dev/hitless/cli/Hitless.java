@@ -1,6 +1,5 @@
 package dev.hitless.cli;
 
-import dev.hitless.cli.guard.GuardCommand;
 import static java.util.Map.entry;
 
 import dev.hitless.agent.server.process.AgentCommand;
@@ -20,6 +19,7 @@ import dev.hitless.cli.change.RollbackCommand;
 import dev.hitless.cli.fabric.FabricCommand;
 import dev.hitless.cli.fabric.LinkCommand;
 import dev.hitless.cli.fabric.SwitchCommand;
+import dev.hitless.cli.guard.GuardCommand;
 import dev.hitless.cli.inspect.DiffCommand;
 import dev.hitless.cli.inspect.GetCommand;
 import dev.hitless.cli.inspect.HistoryCommand;
@@ -88,7 +88,7 @@ public final class Hitless {
               entry("link", LinkCommand.class),
               entry("fabric", FabricCommand.class),
               entry("guard", GuardCommand.class),
-entry("adopt", AdoptCommand.class),
+              entry("adopt", AdoptCommand.class),
               entry("cluster", ClusterCommand.class),
               entry("token", TokenCommand.class),
               entry("certificate", CertificateCommand.class),

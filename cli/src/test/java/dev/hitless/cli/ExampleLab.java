@@ -18,9 +18,11 @@ final class ExampleLab implements AutoCloseable {
   private final Path scratch;
   private final TestLab lab;
 
-  ExampleLab(Path scratch) { this(scratch, ""); }
+  ExampleLab(Path scratch) {
+    this(scratch, "");
+  }
 
-ExampleLab(Path scratch, String options) {
+  ExampleLab(Path scratch, String options) {
     this.scratch = scratch;
     this.lab = new TestLab(scratch, "lab");
     lab.lab("up --dir DIR --workload " + EXAMPLES + options).succeeded();

@@ -1,19 +1,20 @@
 package dev.hitless.protocol;
 
-import java.util.ArrayList;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.DigestKey;
-import java.util.EnumSet;
-import java.util.HexFormat;
 import dev.hitless.policy.InvalidPolicyException;
-import java.util.List;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
-import dev.hitless.wire.api.MatchSpec;
-import java.util.regex.Pattern;
-import java.util.Set;
 import dev.hitless.wire.agent.Guard;
 import dev.hitless.wire.agent.GuardSet;
+import dev.hitless.wire.api.MatchSpec;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+
 /** What a guard may say, and the room that it takes. */
 public final class GuardSpecs {
   /** Of all guards together, on each switch. Any change of them thus fits in one bundle. */
@@ -30,13 +31,20 @@ public final class GuardSpecs {
 
   /** These mean something else on each switch, or for each tenant. */
   private static final Set<MatchField> NOT_HEADERS =
-      EnumSet.of(MatchField.IN_PORT, MatchField.STAGE, MatchField.SRC_GROUP, MatchField.DST_GROUP, MatchField.REPLY, MatchField.RELATED);
+      EnumSet.of(
+          MatchField.IN_PORT,
+          MatchField.STAGE,
+          MatchField.SRC_GROUP,
+          MatchField.DST_GROUP,
+          MatchField.REPLY,
+          MatchField.RELATED);
 
   private GuardSpecs() {}
 
   /** Throws {@link InvalidPolicyException}, which names the match. */
   public static List<Match> matches(List<MatchSpec> deny) {
-    InvalidPolicyException.requireRange("the number of matches in deny", deny.size(), 1, MAX_ENTRIES);
+    InvalidPolicyException.requireRange(
+        "the number of matches in deny", deny.size(), 1, MAX_ENTRIES);
     var matches = new ArrayList<Match>();
     for (MatchSpec spec : deny) {
       try {
@@ -64,7 +72,9 @@ public final class GuardSpecs {
   }
 
   public static int entryCount(List<Guard> guards) {
-    return guards.stream().mapToInt(guard -> flowsOf(guard).size() * Math.max(1, guard.getTenantsCount())).sum();
+    return guards.stream()
+        .mapToInt(guard -> flowsOf(guard).size() * Math.max(1, guard.getTenantsCount()))
+        .sum();
   }
 
   /** Throws {@link InvalidPolicyException} unless a switch can hold them all. */
@@ -73,19 +83,25 @@ public final class GuardSpecs {
     guards.forEach(GuardSpecs::requireValid);
     if (entryCount(guards) > MAX_ENTRIES) {
       throw new InvalidPolicyException(
-          "the guards would take more than %d entries on a switch. Name fewer ports or tenants, or remove a guard".formatted(MAX_ENTRIES));
+          "the guards would take more than %d entries on a switch. Name fewer ports or tenants, or remove a guard"
+              .formatted(MAX_ENTRIES));
     }
   }
 
   private static void requireValid(Guard guard) {
     if (!NAME.matcher(guard.getName()).matches()) {
-      throw new InvalidPolicyException("the guard's name \"%.80s\" must match %s".formatted(guard.getName(), NAME));
+      throw new InvalidPolicyException(
+          "the guard's name \"%.80s\" must match %s".formatted(guard.getName(), NAME));
     }
-    InvalidPolicyException.requireRange("the length of the comment", guard.getComment().length(), 0, MAX_COMMENT);
-    InvalidPolicyException.requireRange("the number of tenants", guard.getTenantsCount(), 0, MAX_TENANTS);
-    InvalidPolicyException.requireRange("the guard's size in bytes", guard.getSerializedSize(), 0, MAX_BYTES);
+    InvalidPolicyException.requireRange(
+        "the length of the comment", guard.getComment().length(), 0, MAX_COMMENT);
+    InvalidPolicyException.requireRange(
+        "the number of tenants", guard.getTenantsCount(), 0, MAX_TENANTS);
+    InvalidPolicyException.requireRange(
+        "the guard's size in bytes", guard.getSerializedSize(), 0, MAX_BYTES);
     if (matches(guard.getDenyList()).contains(Match.ALL) && guard.getTenantsCount() == 0) {
-      throw new InvalidPolicyException("that would deny every packet of every tenant. Name a protocol, an address or some tenants");
+      throw new InvalidPolicyException(
+          "that would deny every packet of every tenant. Name a protocol, an address or some tenants");
     }
   }
 
@@ -103,6 +119,9 @@ public final class GuardSpecs {
   }
 
   public static Guard sealed(Guard.Builder guard, DigestKey key) {
-    return guard.setSeal(key.seal("guard " + HexFormat.of().formatHex(guard.clearSeal().build().toByteArray()))).build();
+    return guard
+        .setSeal(
+            key.seal("guard " + HexFormat.of().formatHex(guard.clearSeal().build().toByteArray())))
+        .build();
   }
 }

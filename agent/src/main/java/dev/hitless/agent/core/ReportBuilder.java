@@ -4,7 +4,6 @@ import dev.hitless.agent.core.pipeline.GuardEntries;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.Epoch;
-import dev.hitless.policy.RouteTable;
 import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.Release;
@@ -36,7 +35,7 @@ final class ReportBuilder {
         Hello.newBuilder()
             .setHighest(highest(tables, upkeep.settings()))
             .addAllLinkPorts(upkeep.linkPorts())
-.addAllGuards(GuardEntries.read(upkeep.fixtures()))
+            .addAllGuards(GuardEntries.read(upkeep.fixtures()))
             .setSwitch(claim.getSwitch())
             .setClaim(claim)
             .setDrainsLinks(upkeep.proofs().passesFrames())
@@ -95,7 +94,12 @@ final class ReportBuilder {
     List<Long> digests =
         tables.shardDigests(survey.getShardCount(), DigestKeys.read(survey.getDigestKey()));
     return Report.newBuilder()
-        .setSurveyed(Surveyed.newBuilder().addAllDigests(digests).setRoutesDigest(upkeep.routes().table().digest()).setGuardsRevision(upkeep.settings().map(known -> known.guards().revision()).orElse(0L)));
+        .setSurveyed(
+            Surveyed.newBuilder()
+                .addAllDigests(digests)
+                .setRoutesDigest(upkeep.routes().table().digest())
+                .setGuardsRevision(
+                    upkeep.settings().map(known -> known.guards().revision()).orElse(0L)));
   }
 
   static Report.Builder listed(ListSlices request, InstalledTables tables) {

@@ -1,11 +1,11 @@
 package dev.hitless.agent.core;
 
 import dev.hitless.agent.core.pipeline.GuardEntries;
-import dev.hitless.protocol.GuardSpecs;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Port;
 import dev.hitless.protocol.DigestKeys;
+import dev.hitless.protocol.GuardSpecs;
 import dev.hitless.wire.agent.Survey;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -18,7 +18,9 @@ record SwitchSettings(
     SortedSet<Integer> linkPorts,
     SortedMap<Integer, Long> farEnds,
     int capacity,
-    DigestKey key, int level, GuardEntries guards) {
+    DigestKey key,
+    int level,
+    GuardEntries guards) {
   private static final int MAX_SHARDS = 1 << 16;
 
   SwitchSettings unrevised() {
@@ -34,12 +36,14 @@ record SwitchSettings(
         farEnds,
         survey.getCapacity(),
         DigestKeys.read(survey.getDigestKey()),
-        survey.getLevel(), GuardEntries.of(survey.getGuards()));
+        survey.getLevel(),
+        GuardEntries.of(survey.getGuards()));
   }
 
   static boolean isSensible(Survey survey) {
     return isShardCount(survey.getShardCount())
-        && survey.getCapacity() >= 0 && GuardSpecs.isValid(survey.getGuards())
+        && survey.getCapacity() >= 0
+        && GuardSpecs.isValid(survey.getGuards())
         && DigestKeys.isKey(survey.getDigestKey())
         && survey.getLinkPortsList().stream().allMatch(SwitchSettings::isPort)
         && survey.getCablesList().stream().allMatch(cable -> isPort(cable.getPort()));

@@ -1,35 +1,50 @@
 package dev.hitless.cli.guard;
 
-import java.util.ArrayList;
-import java.util.function.BiFunction;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
+import dev.hitless.policy.Match;
 import dev.hitless.protocol.GuardSpecs;
+import dev.hitless.wire.api.MatchSpec;
+import dev.hitless.wire.api.PortRange;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import dev.hitless.policy.Match;
-import dev.hitless.wire.api.MatchSpec;
+import java.util.function.BiFunction;
 import java.util.regex.Matcher;
-import picocli.CommandLine.Option;
 import java.util.regex.Pattern;
-import dev.hitless.wire.api.PortRange;
 import java.util.stream.Stream;
+import picocli.CommandLine.Option;
+
 /** The options that say which packets a guard denies: each combination of their values. */
 final class DeniedPackets {
-  private static final Map<String, Integer> PROTOCOLS = Map.of("icmp", Match.ICMP, "tcp", Match.TCP, "udp", Match.UDP, "icmpv6", 58, "sctp", Match.SCTP);
+  private static final Map<String, Integer> PROTOCOLS =
+      Map.of(
+          "icmp", Match.ICMP, "tcp", Match.TCP, "udp", Match.UDP, "icmpv6", 58, "sctp", Match.SCTP);
   private static final Pattern PORTS = Pattern.compile("(\\d{1,5})(?:-(\\d{1,5}))?");
 
-  @Option(names = "--protocol", paramLabel = "NAME", split = ",", description = "tcp, udp, sctp, icmp, icmpv6 or a number.")
+  @Option(
+      names = "--protocol",
+      paramLabel = "NAME",
+      split = ",",
+      description = "tcp, udp, sctp, icmp, icmpv6 or a number.")
   private List<String> protocols = new ArrayList<>();
 
-  @Option(names = "--ports", paramLabel = "PORT", split = ",", description = "Destination ports, or ranges such as 137-139.")
+  @Option(
+      names = "--ports",
+      paramLabel = "PORT",
+      split = ",",
+      description = "Destination ports, or ranges such as 137-139.")
   private List<String> ports = new ArrayList<>();
 
   @Option(names = "--from", paramLabel = "PREFIX", split = ",", description = "Source addresses.")
   private List<String> sources = new ArrayList<>();
 
-  @Option(names = "--to", paramLabel = "PREFIX", split = ",", description = "Destination addresses.")
+  @Option(
+      names = "--to",
+      paramLabel = "PREFIX",
+      split = ",",
+      description = "Destination addresses.")
   private List<String> destinations = new ArrayList<>();
 
   @Option(names = "--everything", description = "In place of those: all packets of the --tenants.")
@@ -48,19 +63,32 @@ final class DeniedPackets {
     return times(matches, destinations, MatchSpec.Builder::setIpDst);
   }
 
-  private static List<MatchSpec> times(List<MatchSpec> matches, List<String> values, BiFunction<MatchSpec.Builder, String, MatchSpec.Builder> setter) {
+  private static List<MatchSpec> times(
+      List<MatchSpec> matches,
+      List<String> values,
+      BiFunction<MatchSpec.Builder, String, MatchSpec.Builder> setter) {
     if ((long) matches.size() * values.size() > GuardSpecs.MAX_ENTRIES) {
-      throw mistake("those values make more than %d combinations".formatted(GuardSpecs.MAX_ENTRIES));
+      throw mistake(
+          "those values make more than %d combinations".formatted(GuardSpecs.MAX_ENTRIES));
     }
     return values.isEmpty()
         ? matches
-        : matches.stream().flatMap(match -> values.stream().map(value -> setter.apply(match.toBuilder(), value.strip()).build())).toList();
+        : matches.stream()
+            .flatMap(
+                match ->
+                    values.stream()
+                        .map(value -> setter.apply(match.toBuilder(), value.strip()).build()))
+            .toList();
   }
 
   private static int protocol(String name) {
-    Integer number = name.matches("\\d{1,3}") ? Integer.valueOf(name) : PROTOCOLS.get(name.toLowerCase(Locale.ROOT));
+    Integer number =
+        name.matches("\\d{1,3}")
+            ? Integer.valueOf(name)
+            : PROTOCOLS.get(name.toLowerCase(Locale.ROOT));
     if (number == null) {
-      throw mistake("--protocol %s is not tcp, udp, sctp, icmp, icmpv6 or a number".formatted(name));
+      throw mistake(
+          "--protocol %s is not tcp, udp, sctp, icmp, icmpv6 or a number".formatted(name));
     }
     return number;
   }
@@ -73,7 +101,8 @@ final class DeniedPackets {
     int first = Integer.parseInt(range.group(1));
     return range.group(2) == null
         ? match.setDstPort(first)
-        : match.setDstPortRange(PortRange.newBuilder().setFirst(first).setLast(Integer.parseInt(range.group(2))));
+        : match.setDstPortRange(
+            PortRange.newBuilder().setFirst(first).setLast(Integer.parseInt(range.group(2))));
   }
 
   private static CommandFailure mistake(String message) {

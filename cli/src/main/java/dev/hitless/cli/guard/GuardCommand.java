@@ -1,34 +1,36 @@
 package dev.hitless.cli.guard;
 
+import static java.util.stream.Collectors.joining;
+
+import dev.hitless.cli.output.Phrases;
+import dev.hitless.cli.output.Table;
 import dev.hitless.cli.session.AdminCommand;
 import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
+import dev.hitless.cli.session.Milliseconds;
+import dev.hitless.network.trace.Packet;
+import dev.hitless.policy.Match;
 import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.GuardSpecs;
+import dev.hitless.wire.api.GuardList;
+import dev.hitless.wire.api.GuardSpec;
+import dev.hitless.wire.api.GuardStatus;
+import dev.hitless.wire.api.ListGuardsRequest;
+import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.Problem;
+import dev.hitless.wire.api.RemoveGuardRequest;
 import java.time.Instant;
 import java.util.List;
-import dev.hitless.policy.Match;
-import dev.hitless.cli.session.Milliseconds;
-import picocli.CommandLine.Mixin;
-import org.jspecify.annotations.Nullable;
-import dev.hitless.wire.api.OperatorGrpc;
-import picocli.CommandLine.Option;
 import java.util.Optional;
-import dev.hitless.network.trace.Packet;
-import picocli.CommandLine.Parameters;
-import dev.hitless.cli.output.Phrases;
-import dev.hitless.wire.api.Problem;
-import dev.hitless.cli.output.Table;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
-import static java.util.stream.Collectors.joining;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import dev.hitless.wire.api.GuardSpec;
-import dev.hitless.wire.api.GuardList;
-import dev.hitless.wire.api.GuardStatus;
-import dev.hitless.wire.api.RemoveGuardRequest;
-import dev.hitless.wire.api.ListGuardsRequest;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 @Command(
     name = "guard",
     description = "Deny packets for all tenants, or some, whatever their own rules say.",
@@ -49,7 +51,8 @@ public final class GuardCommand extends AdminCommand {
         paramLabel = "TIME",
         converter = Milliseconds.class,
         defaultValue = "10s",
-        description = "Exit with 6 if a switch is still awaited by then. Default: ${DEFAULT-VALUE}.")
+        description =
+            "Exit with 6 if a switch is still awaited by then. Default: ${DEFAULT-VALUE}.")
     private int timeoutMs;
   }
 
@@ -57,12 +60,27 @@ public final class GuardCommand extends AdminCommand {
   int add(
       @Parameters(paramLabel = "NAME", description = "What status and trace call it.") String name,
       @Mixin DeniedPackets packets,
-      @Option(names = "--tenants", paramLabel = "NAMES", description = "Only these, separated by commas. Default: all, and those to come.") @Nullable String tenants,
-      @Option(names = "--expires", paramLabel = "TIME", converter = Milliseconds.class, description = "Lift it after this long, such as 12h or 7d.") @Nullable Integer expiresMs,
-      @Option(names = {"-m", "--message"}, paramLabel = "WHY", defaultValue = "", description = "Kept with it. Its tenants can read this.") String comment,
+      @Option(
+              names = "--tenants",
+              paramLabel = "NAMES",
+              description = "Only these, separated by commas. Default: all, and those to come.")
+          @Nullable String tenants,
+      @Option(
+              names = "--expires",
+              paramLabel = "TIME",
+              converter = Milliseconds.class,
+              description = "Lift it after this long, such as 12h or 7d.")
+          @Nullable Integer expiresMs,
+      @Option(
+              names = {"-m", "--message"},
+              paramLabel = "WHY",
+              defaultValue = "",
+              description = "Kept with it. Its tenants can read this.")
+          String comment,
       @Mixin Patience patience)
       throws InterruptedException {
-    var spec = GuardSpec.newBuilder().setName(name).addAllDeny(packets.matches()).setComment(comment);
+    var spec =
+        GuardSpec.newBuilder().setName(name).addAllDeny(packets.matches()).setComment(comment);
     if (tenants != null && !tenants.equals("*")) {
       spec.addAllTenants(List.of(tenants.split(" *, *", -1)));
     }
@@ -74,40 +92,60 @@ public final class GuardCommand extends AdminCommand {
   }
 
   @Command(description = "Lift a guard, and wait until no switch has it.")
-  int remove(@Parameters(paramLabel = "NAME", description = "As status lists it.") String name, @Mixin Patience patience) throws InterruptedException {
-    change(OperatorGrpc.getRemoveGuardMethod(), RemoveGuardRequest.newBuilder().setName(name).build());
+  int remove(
+      @Parameters(paramLabel = "NAME", description = "As status lists it.") String name,
+      @Mixin Patience patience)
+      throws InterruptedException {
+    change(
+        OperatorGrpc.getRemoveGuardMethod(), RemoveGuardRequest.newBuilder().setName(name).build());
     return await(name + " is lifted", patience, list -> list);
   }
 
-  @Command(aliases = "list", description = "List the guards, or name every switch that one still waits for.")
-  void status(@Parameters(paramLabel = "NAME", arity = "0..1", description = "All, if left out.") @Nullable String name) {
+  @Command(
+      aliases = "list",
+      description = "List the guards, or name every switch that one still waits for.")
+  void status(
+      @Parameters(paramLabel = "NAME", arity = "0..1", description = "All, if left out.")
+          @Nullable String name) {
     GuardList list = name == null ? list(session()) : only(name, list(session()));
     List<String> awaited = list.getPendingSwitchesList();
     print(
         list,
         () ->
             (list.getGuardsCount() == 0 ? "There are no guards.\n" : table(list).toString())
-                + (awaited.isEmpty() ? "" : "Waiting for " + (name == null ? Phrases.some(awaited) : String.join(", ", awaited)) + "."));
+                + (awaited.isEmpty()
+                    ? ""
+                    : "Waiting for "
+                        + (name == null ? Phrases.some(awaited) : String.join(", ", awaited))
+                        + "."));
   }
 
   /** The first guard that drops that packet of that tenant. */
-  public static Optional<String> guardAgainst(ClusterSession session, String tenant, Packet packet) {
+  public static Optional<String> guardAgainst(
+      ClusterSession session, String tenant, Packet packet) {
     if (!session.has(Feature.PROVIDER_GUARDS)) {
       return Optional.empty();
     }
     return list(session).getGuardsList().stream()
         .map(GuardStatus::getGuard)
         .filter(guard -> guard.getTenantsCount() == 0 || guard.getTenantsList().contains(tenant))
-        .filter(guard -> GuardSpecs.matches(guard.getDenyList()).stream().anyMatch(packet::hasHeadersOf))
+        .filter(
+            guard ->
+                GuardSpecs.matches(guard.getDenyList()).stream().anyMatch(packet::hasHeadersOf))
         .map(GuardSpec::getName)
         .findFirst();
   }
 
-  private int await(String result, Patience patience, UnaryOperator<GuardList> narrowing) throws InterruptedException {
+  private int await(String result, Patience patience, UnaryOperator<GuardList> narrowing)
+      throws InterruptedException {
     long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(patience.timeoutMs);
     for (int poll = 1; ; poll++) {
       GuardList list = narrowing.apply(list(session()));
-      String standing = result + " at " + Phrases.tally(list.getSwitchCount(), "switch", list.getPendingSwitchesList()) + ".";
+      String standing =
+          result
+              + " at "
+              + Phrases.tally(list.getSwitchCount(), "switch", list.getPendingSwitchesList())
+              + ".";
       if (list.getPendingSwitchesCount() == 0 || System.nanoTime() - deadline >= 0) {
         print(list, () -> standing);
         return (list.getPendingSwitchesCount() == 0 ? Exit.OK : Exit.PARTLY_DONE).code();
@@ -127,8 +165,19 @@ public final class GuardCommand extends AdminCommand {
         all.getGuardsList().stream()
             .filter(each -> each.getGuard().getName().equals(name))
             .findFirst()
-            .orElseThrow(() -> CommandFailure.of(Problem.newBuilder().setReason(Problem.Reason.NOT_FOUND).setMessage("there is no guard " + name).build()));
-    return all.toBuilder().clearGuards().addGuards(found).clearPendingSwitches().addAllPendingSwitches(found.getPendingSwitchesList()).build();
+            .orElseThrow(
+                () ->
+                    CommandFailure.of(
+                        Problem.newBuilder()
+                            .setReason(Problem.Reason.NOT_FOUND)
+                            .setMessage("there is no guard " + name)
+                            .build()));
+    return all.toBuilder()
+        .clearGuards()
+        .addGuards(found)
+        .clearPendingSwitches()
+        .addAllPendingSwitches(found.getPendingSwitchesList())
+        .build();
   }
 
   private static Table table(GuardList list) {
@@ -139,12 +188,19 @@ public final class GuardCommand extends AdminCommand {
           GuardSpec guard = status.getGuard();
           return List.of(
               guard.getName(),
-              (list.getSwitchCount() - status.getPendingSwitchesCount()) + "/" + list.getSwitchCount(),
+              (list.getSwitchCount() - status.getPendingSwitchesCount())
+                  + "/"
+                  + list.getSwitchCount(),
               guard.getTenantsCount() == 0 ? "*" : String.join(",", guard.getTenantsList()),
-              guard.hasExpiresInSeconds() ? Instant.ofEpochSecond(Instant.now().getEpochSecond() + guard.getExpiresInSeconds()) : "never",
+              guard.hasExpiresInSeconds()
+                  ? Instant.ofEpochSecond(
+                      Instant.now().getEpochSecond() + guard.getExpiresInSeconds())
+                  : "never",
               Phrases.time(status.getAdded()),
               status.getAuthor(),
-              GuardSpecs.matches(guard.getDenyList()).stream().map(Match::toString).collect(joining("; ")),
+              GuardSpecs.matches(guard.getDenyList()).stream()
+                  .map(Match::toString)
+                  .collect(joining("; ")),
               guard.getComment());
         });
   }

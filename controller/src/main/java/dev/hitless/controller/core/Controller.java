@@ -1,6 +1,5 @@
 package dev.hitless.controller.core;
 
-import dev.hitless.controller.core.guard.GuardProgress;
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.core.cluster.ClusterClock;
 import dev.hitless.controller.core.cluster.LedgerReplica;
@@ -13,6 +12,7 @@ import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.event.StreamId;
+import dev.hitless.controller.core.guard.GuardProgress;
 import dev.hitless.controller.core.health.ClusterHealth;
 import dev.hitless.controller.core.health.CoreProgress;
 import dev.hitless.controller.core.identity.AgentIdentityCheck;
@@ -79,7 +79,7 @@ public final class Controller {
   private final SuspectSliceRecorder doubtKeeper;
   private final RestoreDriver restorer;
   private final Underlay underlay;
-private final GuardProgress guards;
+  private final GuardProgress guards;
   private final UnderlayQuestions underlayQuestions;
   private final int restoreMargin;
   private final List<SurveyScheduler.Findings> findings = new ArrayList<>();
@@ -109,7 +109,7 @@ private final GuardProgress guards;
     restorer = new RestoreDriver(replica, switches, out, tuning);
     underlay = new Underlay(replica, switches, post, workers, out, tuning);
     guards = new GuardProgress(replica, switches);
-restoreMargin = tuning.restoreMargin();
+    restoreMargin = tuning.restoreMargin();
   }
 
   public void on(Event event, long nowMs) {
@@ -167,7 +167,7 @@ restoreMargin = tuning.restoreMargin();
     } while (post.hasLocal());
     // Background work goes last, so that it is behind the commits on every stream.
     guards.flush();
-underlay.flush();
+    underlay.flush();
     restorer.flush();
     reconciler.flush();
     rollouts.flush();
@@ -235,7 +235,7 @@ underlay.flush();
     claimants.onReport(stream, report);
     findings.forEach(reconciler::onFindings);
     findings.forEach(administrator::onFindings);
-findings.forEach(guards::onFindings);
+    findings.forEach(guards::onFindings);
     findings.forEach(found -> underlay.onSurveyed(found.switchId(), found.routesDigest()));
     findings.clear();
   }
@@ -339,9 +339,11 @@ findings.forEach(guards::onFindings);
     return switches.linkAlarms();
   }
 
-  public GuardProgress.Snapshot guards() { return guards.snapshot(); }
+  public GuardProgress.Snapshot guards() {
+    return guards.snapshot();
+  }
 
-public LinkStates links() {
+  public LinkStates links() {
     return switches.linkStates();
   }
 

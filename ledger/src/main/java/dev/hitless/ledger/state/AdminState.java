@@ -1,7 +1,6 @@
 package dev.hitless.ledger.state;
 
 import com.google.protobuf.ByteString;
-import dev.hitless.wire.agent.GuardSet;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.Epoch;
@@ -12,6 +11,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.Feature;
+import dev.hitless.wire.agent.GuardSet;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.ClosedPort;
@@ -62,7 +62,7 @@ final class AdminState {
   private final Store store;
   private final Quarantines quarantines;
   private final SwitchBindings bindings;
-private final Guards guards;
+  private final Guards guards;
   private final IsolatedSwitches cutOffs;
   private final WrongSwitches wrongSwitches;
   private long revision;
@@ -83,7 +83,7 @@ private final Guards guards;
     this.store = store;
     quarantines = new Quarantines(store);
     bindings = new SwitchBindings(store);
-guards = new Guards(store, () -> ++surveyRevision);
+    guards = new Guards(store, () -> ++surveyRevision);
     wrongSwitches = new WrongSwitches(store);
     StoredAdmin stored = Keys.parse(StoredAdmin.parser(), store.get(Keys.ADMIN));
     revision = stored.getRevision();
@@ -113,14 +113,16 @@ guards = new Guards(store, () -> ++surveyRevision);
   }
 
   GuardSet guards() {
-return guards.all();
-}
+    return guards.all();
+  }
 
-void expireGuards(long ageMs) {
-if (!quarantines.isHeld() && guards.expire(ageMs)) { save(); }
-}
+  void expireGuards(long ageMs) {
+    if (!quarantines.isHeld() && guards.expire(ageMs)) {
+      save();
+    }
+  }
 
-SwitchBindings bindings() {
+  SwitchBindings bindings() {
     return bindings;
   }
 
@@ -218,7 +220,7 @@ SwitchBindings bindings() {
 
   /** The random number is the same on every replica, and another after each start of its author. */
   Applied apply(AdminRecord record, long timeMs, long random, Tenants tenants, Ledger ledger) {
-int level = ledger.ownership().level();
+    int level = ledger.ownership().level();
     if (record.getReadRevision() != revision) {
       return new Applied.Stale();
     }
@@ -236,11 +238,11 @@ int level = ledger.ownership().level();
         case HOLD -> quarantines.hold(record.getHold(), timeMs);
         case RESUME -> obstacle = resume();
         case ACCEPT_LEDGER -> {
-accept(record.getAcceptLedger(), timeMs, random, level);
-guards.takeBack(record.getAcceptLedger().getFoundGuardsList());
-}
-case ADD_GUARD -> obstacle = guards.add(record.getAddGuard(), timeMs, ledger);
-case REMOVE_GUARD -> obstacle = guards.remove(record.getRemoveGuard(), ledger);
+          accept(record.getAcceptLedger(), timeMs, random, level);
+          guards.takeBack(record.getAcceptLedger().getFoundGuardsList());
+        }
+        case ADD_GUARD -> obstacle = guards.add(record.getAddGuard(), timeMs, ledger);
+        case REMOVE_GUARD -> obstacle = guards.remove(record.getRemoveGuard(), ledger);
         case REPLACE_HARDWARE -> obstacle = replace(record.getReplaceHardware());
         case ROUTE_TO -> routeTo(Tenant.idsOf(record.getRouteTo().getSwitchesList()));
         case KIND_NOT_SET -> {}

@@ -1,7 +1,6 @@
 package dev.hitless.ledger.state;
 
 import com.google.protobuf.ByteString;
-import dev.hitless.wire.agent.GuardSet;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.ClusterId;
@@ -18,6 +17,7 @@ import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.agent.GuardSet;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.api.TenantSummary;
 import dev.hitless.wire.ledger.AdminRecord;
@@ -204,7 +204,7 @@ public final class Ledger {
     Applied applied = age.tick(record, ownership);
     if (applied instanceof Applied.Ticked) {
       trim(record);
-administration.expireGuards(age.ms());
+      administration.expireGuards(age.ms());
     }
     return applied;
   }
@@ -230,9 +230,7 @@ administration.expireGuards(age.ms());
   private Applied administer(LedgerRecord record) {
     Applied applied =
         administration.apply(
-            record.getAdmin(),
-            record.getTimeMs(),
-            record.getIncarnation(), tenants, this);
+            record.getAdmin(), record.getTimeMs(), record.getIncarnation(), tenants, this);
     if (record.getAdmin().getSetting().getRevokes()
         && applied instanceof Applied.Administered
         && has(Feature.REVOCATION_RECEIPTS)) {
@@ -691,9 +689,11 @@ administration.expireGuards(age.ms());
   }
 
   /** The same object for as long as they don't change. */
-public GuardSet guards() { return administration.guards(); }
+  public GuardSet guards() {
+    return administration.guards();
+  }
 
-public long fabricRevision() {
+  public long fabricRevision() {
     return administration.fabricRevision();
   }
 

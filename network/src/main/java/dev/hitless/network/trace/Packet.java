@@ -66,9 +66,11 @@ public record Packet(
   }
 
   /** For a match that names nothing but headers. */
-public boolean hasHeadersOf(Match match) { return matches(match, Lookup.first(0)); }
+  public boolean hasHeadersOf(Match match) {
+    return matches(match, Lookup.first(0));
+  }
 
-boolean matches(Match match, Lookup lookup) {
+  boolean matches(Match match, Lookup lookup) {
     return match.conditions().stream().allMatch(each -> each.admits(valueOf(each, lookup)));
   }
 

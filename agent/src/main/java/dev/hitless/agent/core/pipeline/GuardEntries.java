@@ -1,25 +1,26 @@
 package dev.hitless.agent.core.pipeline;
 
-import dev.hitless.policy.Action;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowAction;
 import dev.hitless.openflow.flow.FlowMatch;
-import dev.hitless.protocol.GuardSpecs;
-import java.util.stream.IntStream;
-import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.LinkedHashSet;
-import java.util.List;
+import dev.hitless.policy.Action;
 import dev.hitless.policy.Match;
-import java.util.Optional;
 import dev.hitless.policy.Rule;
-import java.util.Set;
-import java.util.stream.Stream;
 import dev.hitless.policy.TenantNumber;
+import dev.hitless.protocol.GuardSpecs;
 import dev.hitless.wire.agent.Guard;
 import dev.hitless.wire.agent.GuardSet;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /**
  * The provider's guards as fixtures above the stamps. A packet passes that table once, where it
  * enters, so it meets one version of them.
@@ -75,7 +76,9 @@ public record GuardEntries(long revision, List<Flow> flows) {
       if (guard.getTenantsCount() == 0) {
         matches.add(match.with(Field.ETH_DST, 0, 0));
       }
-      guard.getTenantsList().forEach(tenant -> matches.add(match.with(Field.ETH_DST, PipelineLayout.tag(tenant))));
+      guard
+          .getTenantsList()
+          .forEach(tenant -> matches.add(match.with(Field.ETH_DST, PipelineLayout.tag(tenant))));
     }
     return matches;
   }
@@ -85,7 +88,8 @@ public record GuardEntries(long revision, List<Flow> flows) {
     byte[] bytes = guard.toByteArray();
     int words = 1 + Math.ceilDiv(bytes.length, Long.BYTES);
     ByteBuffer padded = ByteBuffer.allocate(words * Long.BYTES).putLong(bytes.length).put(bytes);
-    return new FlowAction.Note(IntStream.range(0, words).mapToObj(word -> padded.getLong(word * Long.BYTES)).toList());
+    return new FlowAction.Note(
+        IntStream.range(0, words).mapToObj(word -> padded.getLong(word * Long.BYTES)).toList());
   }
 
   private static Optional<Guard> guardIn(long[] note) {

@@ -1,6 +1,5 @@
 package dev.hitless.agent.core.pipeline;
 
-import dev.hitless.protocol.GuardSpecs;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMatch;
@@ -8,6 +7,7 @@ import dev.hitless.openflow.flow.FragmentMode;
 import dev.hitless.policy.Stamp;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.GuardSpecs;
 import java.util.List;
 
 /**
@@ -34,7 +34,10 @@ public final class PipelineLayout {
   /** Port and VLAN give the tenant. */
   public static final int ATTACHMENTS = 1;
 
-  /** The tenant gives the version. A flip changes one entry here. The {@link GuardEntries} lie above those. */
+  /**
+   * The tenant gives the version. A flip changes one entry here. The {@link GuardEntries} lie above
+   * those.
+   */
   public static final int STAMPS = 2;
 
   /** Tenant and stamp give the generation. */
@@ -92,9 +95,9 @@ public final class PipelineLayout {
   /** The most entries that a table may hold on a switch of that capacity. */
   public static int limit(int table, int capacity) {
     if (table == STAMPS) {
-return Math.clamp((long) capacity + GuardSpecs.MAX_ENTRIES, 0, Integer.MAX_VALUE);
-}
-return TENANT_TABLES.contains(table) ? capacity : FIXTURE_ROOM;
+      return Math.clamp((long) capacity + GuardSpecs.MAX_ENTRIES, 0, Integer.MAX_VALUE);
+    }
+    return TENANT_TABLES.contains(table) ? capacity : FIXTURE_ROOM;
   }
 
   /** The tenant that a cookie names; not positive if it names none. */

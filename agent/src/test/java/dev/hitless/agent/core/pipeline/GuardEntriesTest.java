@@ -1,15 +1,17 @@
 package dev.hitless.agent.core.pipeline;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.agent.core.tables.InstalledTables;
+import dev.hitless.agent.core.tables.TablePartition;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.protocol.GuardSpecs;
-import dev.hitless.agent.core.tables.InstalledTables;
-import java.util.List;
-import dev.hitless.wire.api.MatchSpec;
-import dev.hitless.agent.core.tables.TablePartition;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.wire.agent.Guard;
 import dev.hitless.wire.agent.GuardSet;
+import dev.hitless.wire.api.MatchSpec;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 class GuardEntriesTest {
   private static final MatchSpec SMB = MatchSpec.newBuilder().setIpProto(6).setDstPort(445).build();
   private static final GuardSet SET =
@@ -22,12 +24,16 @@ class GuardEntriesTest {
 
   @Test
   void theyAreAsManyAsTheLedgerCountsAndReadBack() {
-    assertThat(flows).hasSize(GuardSpecs.entryCount(SET.getGuardsList())).allMatch(GuardEntries::isAt);
+    assertThat(flows)
+        .hasSize(GuardSpecs.entryCount(SET.getGuardsList()))
+        .allMatch(GuardEntries::isAt);
     assertThat(GuardEntries.read(flows)).isEqualTo(SET.getGuardsList());
   }
 
   @Test
   void aStrangersEntryInTheirPlaceHasTheFixturesReadWhateverItsCookie() {
-    assertThat(flows).map(flow -> new InstalledTables().partAt(flow.table(), flow.match())).containsOnly(TablePartition.FIXTURES);
+    assertThat(flows)
+        .map(flow -> new InstalledTables().partAt(flow.table(), flow.match()))
+        .containsOnly(TablePartition.FIXTURES);
   }
 }

@@ -1,21 +1,24 @@
 package dev.hitless.controller.core.guard;
 
-import dev.hitless.controller.core.switches.AgentSessions;
-import dev.hitless.policy.Fabric;
-import java.util.HashMap;
-import dev.hitless.ledger.state.Ledger;
 import dev.hitless.controller.core.cluster.LedgerReplica;
-import java.util.List;
-import java.util.Map;
-import java.util.function.Predicate;
-import java.util.SortedSet;
+import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.controller.core.switches.SurveyScheduler;
-import dev.hitless.policy.SwitchId;
 import dev.hitless.controller.core.switches.SwitchState;
-import java.util.TreeSet;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Guard;
 import dev.hitless.wire.agent.GuardSet;
-/** Which guards each switch has confirmed to this controller. That outlasts its agent, as they do. */
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * Which guards each switch has confirmed to this controller. That outlasts its agent, as they do.
+ */
 public final class GuardProgress {
   /** The ledger's guards, and those that each switch is known to have. */
   public record Snapshot(GuardSet wanted, Fabric fabric, Map<SwitchId, GuardSet> confirmed) {
@@ -59,7 +62,9 @@ public final class GuardProgress {
     } else if (!isBelieved(id)) {
       unbelieved.add(id);
     } else {
-      findings.guards().ifPresentOrElse(held -> confirmed.put(id, held), () -> confirmed.remove(id));
+      findings
+          .guards()
+          .ifPresentOrElse(held -> confirmed.put(id, held), () -> confirmed.remove(id));
     }
   }
 
@@ -85,7 +90,8 @@ public final class GuardProgress {
   }
 
   public Snapshot snapshot() {
-    return new Snapshot(replica.ledger().guards(), replica.ledger().fabric(), Map.copyOf(confirmed));
+    return new Snapshot(
+        replica.ledger().guards(), replica.ledger().fabric(), Map.copyOf(confirmed));
   }
 
   private boolean isBelieved(SwitchId id) {

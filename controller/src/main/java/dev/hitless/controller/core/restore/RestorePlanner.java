@@ -327,7 +327,7 @@ public final class RestorePlanner {
             .addAllWithout(shutOut)
             .addAllTrustedAgain(stillLinked)
             .addAllKeptClosed(keptClosed)
-.addAllFoundGuards(LostGuards.among(hellos.values(), ledger))
+            .addAllFoundGuards(LostGuards.among(hellos.values(), ledger))
             .setEpoch(target.epoch())
             .setVersion((int) target.version())
             .setTenantNumber((int) target.tenant())

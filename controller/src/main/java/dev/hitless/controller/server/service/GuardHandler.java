@@ -1,29 +1,30 @@
 package dev.hitless.controller.server.service;
 
-import dev.hitless.wire.ledger.AdminRecord;
+import com.google.protobuf.util.Timestamps;
 import dev.hitless.controller.core.Controller;
-import dev.hitless.controller.server.loop.CoreQueries;
-import dev.hitless.protocol.Feature;
 import dev.hitless.controller.core.guard.GuardProgress;
-import dev.hitless.protocol.GuardSpecs;
-import java.util.HashMap;
-import dev.hitless.policy.InvalidPolicyException;
-import dev.hitless.ledger.state.Ledger;
-import java.util.List;
-import java.util.Map;
-import dev.hitless.wire.api.Notice;
-import java.util.Objects;
 import dev.hitless.controller.server.access.Principal;
 import dev.hitless.controller.server.api.ProblemException;
+import dev.hitless.controller.server.loop.CoreQueries;
+import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
-import com.google.protobuf.util.Timestamps;
+import dev.hitless.protocol.Feature;
+import dev.hitless.protocol.GuardSpecs;
 import dev.hitless.wire.agent.Guard;
-import dev.hitless.wire.api.GuardSpec;
 import dev.hitless.wire.api.GuardList;
+import dev.hitless.wire.api.GuardSpec;
 import dev.hitless.wire.api.GuardStatus;
+import dev.hitless.wire.api.Notice;
 import dev.hitless.wire.api.RemoveGuardRequest;
+import dev.hitless.wire.ledger.AdminRecord;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
 /** Adds, lists and removes the provider's guards. */
 record GuardHandler(CoreQueries core) {
   private record View(GuardProgress.Snapshot progress, Map<Integer, String> names, long ageMs) {}
@@ -31,7 +32,10 @@ record GuardHandler(CoreQueries core) {
   Notice add(AdminCall call, GuardSpec spec) {
     return call.once(
         Notice.parser(),
-        () -> call.make(AdminRecord.newBuilder().setAddGuard(guardOf(spec, call.caller())), notice(spec.getName() + " is recorded.")));
+        () ->
+            call.make(
+                AdminRecord.newBuilder().setAddGuard(guardOf(spec, call.caller())),
+                notice(spec.getName() + " is recorded.")));
   }
 
   Notice remove(AdminCall call, RemoveGuardRequest request) {
@@ -39,10 +43,12 @@ record GuardHandler(CoreQueries core) {
     return call.once(
         Notice.parser(),
         () -> {
-          if (core.read(Ledger::guards).getGuardsList().stream().noneMatch(each -> each.getName().equals(name))) {
+          if (core.read(Ledger::guards).getGuardsList().stream()
+              .noneMatch(each -> each.getName().equals(name))) {
             throw ProblemException.notFound("there is no guard %.80s".formatted(name));
           }
-          return call.make(AdminRecord.newBuilder().setRemoveGuard(name), notice(name + " is removed."));
+          return call.make(
+              AdminRecord.newBuilder().setRemoveGuard(name), notice(name + " is removed."));
         });
   }
 
@@ -54,13 +60,23 @@ record GuardHandler(CoreQueries core) {
     var list = GuardList.newBuilder().setSwitchCount(progress.fabric().switches().size());
     progress.awaited().forEach(id -> list.addPendingSwitches(id.value()));
     for (Guard guard : progress.wanted().getGuardsList()) {
-      List<String> tenants = guard.getTenantsList().stream().map(view.names()::get).filter(Objects::nonNull).filter(caller::sees).toList();
+      List<String> tenants =
+          guard.getTenantsList().stream()
+              .map(view.names()::get)
+              .filter(Objects::nonNull)
+              .filter(caller::sees)
+              .toList();
       if (guard.getTenantsCount() == 0 || !tenants.isEmpty()) {
-        GuardStatus.Builder status = list.addGuardsBuilder().setAuthor(guard.getAuthor()).setAdded(Timestamps.fromMillis(guard.getAddedMs()));
-        GuardSpec.Builder spec = status.getGuardBuilder().setName(guard.getName()).setComment(guard.getComment());
+        GuardStatus.Builder status =
+            list.addGuardsBuilder()
+                .setAuthor(guard.getAuthor())
+                .setAdded(Timestamps.fromMillis(guard.getAddedMs()));
+        GuardSpec.Builder spec =
+            status.getGuardBuilder().setName(guard.getName()).setComment(guard.getComment());
         spec.addAllDeny(guard.getDenyList()).addAllTenants(tenants);
         if (guard.getExpiresMs() != 0) {
-          spec.setExpiresInSeconds(Math.clamp((guard.getExpiresMs() - view.ageMs()) / 1_000, 0, Integer.MAX_VALUE));
+          spec.setExpiresInSeconds(
+              Math.clamp((guard.getExpiresMs() - view.ageMs()) / 1_000, 0, Integer.MAX_VALUE));
         }
         progress.awaitedFor(guard).forEach(id -> status.addPendingSwitches(id.value()));
       }
@@ -75,12 +91,17 @@ record GuardHandler(CoreQueries core) {
     ledger.guards().getGuardsList().stream()
         .flatMap(guard -> guard.getTenantsList().stream())
         .map(TenantNumber::new)
-        .forEach(number -> names.put(number.value(), ledger.nameOf(number).map(TenantId::value).orElse(number.toString())));
+        .forEach(
+            number ->
+                names.put(
+                    number.value(),
+                    ledger.nameOf(number).map(TenantId::value).orElse(number.toString())));
     return new View(controller.guards(), names, ledger.ageMs());
   }
 
   private Guard guardOf(GuardSpec spec, Principal author) {
-    InvalidPolicyException.requireRange("the number of tenants", spec.getTenantsCount(), 0, GuardSpecs.MAX_TENANTS);
+    InvalidPolicyException.requireRange(
+        "the number of tenants", spec.getTenantsCount(), 0, GuardSpecs.MAX_TENANTS);
     long seconds = Integer.toUnsignedLong(spec.getExpiresInSeconds());
     if (spec.hasExpiresInSeconds()) {
       InvalidPolicyException.requireRange("expiresInSeconds", seconds, 1, Integer.MAX_VALUE);
@@ -96,14 +117,17 @@ record GuardHandler(CoreQueries core) {
             .build();
     GuardSpecs.requireValid(List.of(guard));
     if (!core.read(ledger -> ledger.has(Feature.PROVIDER_GUARDS))) {
-      throw ProblemException.invalid("a guard needs format level %d. Raise the level first".formatted(Feature.PROVIDER_GUARDS.since()));
+      throw ProblemException.invalid(
+          "a guard needs format level %d. Raise the level first"
+              .formatted(Feature.PROVIDER_GUARDS.since()));
     }
     return guard;
   }
 
   private int numberOf(String tenant) {
     if (tenant.contains("*")) {
-      throw ProblemException.invalid("a guard takes no pattern. Name its tenants, or none to cover all");
+      throw ProblemException.invalid(
+          "a guard takes no pattern. Name its tenants, or none to cover all");
     }
     var id = new TenantId(tenant);
     return core.read(ledger -> ledger.tenant(id).map(Tenant::number))

@@ -39,7 +39,7 @@ public final class OperatorApi {
     api.addFabric();
     api.addCluster();
     api.addQuarantine();
-api.addGuards();
+    api.addGuards();
     api.addAccess();
     return List.copyOf(api.endpoints);
   }
@@ -134,13 +134,13 @@ api.addGuards();
   }
 
   private void addGuards() {
-var guards = new GuardHandler(parts.desk());
-addChange(OperatorGrpc.getAddGuardMethod(), ADMINISTER, guards::add);
-add(OperatorGrpc.getListGuardsMethod(), READ, (caller, _) -> guards.list(caller));
-addChange(OperatorGrpc.getRemoveGuardMethod(), ADMINISTER, guards::remove);
-}
+    var guards = new GuardHandler(parts.desk());
+    addChange(OperatorGrpc.getAddGuardMethod(), ADMINISTER, guards::add);
+    add(OperatorGrpc.getListGuardsMethod(), READ, (caller, _) -> guards.list(caller));
+    addChange(OperatorGrpc.getRemoveGuardMethod(), ADMINISTER, guards::remove);
+  }
 
-private void addAccess() {
+  private void addAccess() {
     var issuer = new TokenIssuer(parts);
     var certificates = new CertificateHandler(parts);
     addChange(OperatorGrpc.getRevokeCertificateMethod(), ADMINISTER, certificates::revoke);

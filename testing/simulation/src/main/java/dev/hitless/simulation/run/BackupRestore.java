@@ -101,11 +101,11 @@ final class BackupRestore {
   }
 
   void playWithEverySwitchHeard() {
-restore(true);
-silent.clear();
-}
+    restore(true);
+    silent.clear();
+  }
 
-/** Only a switch that saw a restore, and is heard, can show the next one that it took place. */
+  /** Only a switch that saw a restore, and is heard, can show the next one that it took place. */
   private boolean hasWitness() {
     Ledger ledger = referee.ledger();
     return ledger.fabric().switches().stream()

@@ -1,34 +1,36 @@
 package dev.hitless.simulation.run;
 
-import dev.hitless.wire.ledger.AdminRecord;
-import dev.hitless.simulation.workload.Amendments;
-import java.util.ArrayList;
-import dev.hitless.policy.Attachment;
-import dev.hitless.simulation.engine.Check;
-import dev.hitless.simulation.cluster.ControllerProcess;
-import dev.hitless.simulation.engine.Engine;
-import java.util.EnumSet;
-import dev.hitless.policy.Fabric;
-import dev.hitless.openflow.flow.Flow;
-import dev.hitless.controller.core.guard.GuardProgress;
-import dev.hitless.simulation.reference.Item;
-import dev.hitless.ledger.state.Ledger;
-import java.util.LinkedHashSet;
-import java.util.List;
-import dev.hitless.policy.Match;
-import dev.hitless.wire.api.MatchSpec;
-import dev.hitless.simulation.fault.Nemesis;
-import dev.hitless.agent.core.pipeline.PipelineLayout;
-import java.util.Set;
-import dev.hitless.policy.SwitchId;
-import dev.hitless.simulation.cluster.SwitchNode;
-import dev.hitless.simulation.check.TenantHistory;
 import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 import static dev.hitless.simulation.engine.Engine.SECOND;
-import dev.hitless.wire.agent.Guard;
-import dev.hitless.simulation.cluster.Cluster;
-import dev.hitless.simulation.fault.Fault;
+
+import dev.hitless.agent.core.pipeline.PipelineLayout;
+import dev.hitless.controller.core.guard.GuardProgress;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.frame.Probe;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.simulation.check.TenantHistory;
+import dev.hitless.simulation.cluster.Cluster;
+import dev.hitless.simulation.cluster.ControllerProcess;
+import dev.hitless.simulation.cluster.SwitchNode;
+import dev.hitless.simulation.engine.Check;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.simulation.fault.Fault;
+import dev.hitless.simulation.fault.Nemesis;
+import dev.hitless.simulation.reference.Item;
+import dev.hitless.simulation.workload.Amendments;
+import dev.hitless.wire.agent.Guard;
+import dev.hitless.wire.api.MatchSpec;
+import dev.hitless.wire.ledger.AdminRecord;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
 /**
  * Guards come and go among commits and faults. From when a controller says that one is in force at
  * a switch until it ends, that switch must stamp no packet that it denies.
@@ -66,7 +68,7 @@ final class GuardTrial {
     settle("after the guards' storm");
     require(guards().stream().allMatch(this::isInForce), "a guard is still awaited");
     finale.restartWithNoController(engine.dice().oneOf(cluster.sites()));
-switch (engine.dice().between(0, 2)) {
+    switch (engine.dice().between(0, 2)) {
       case 0 -> new BackupRestore(finale).playWithEverySwitchHeard();
       case 1 -> overwrite(engine.dice().oneOf(cluster.sites()));
       default -> letOneExpire(lasting);
@@ -75,7 +77,9 @@ switch (engine.dice().between(0, 2)) {
     require(guards().contains(lasting) && isInForce(lasting), "the first guard has gone");
     guards().forEach(this::insistOnRemoving);
     settle("after all guards were removed");
-    require(cluster.sites().stream().allMatch(site -> entriesOn(site).isEmpty()), "a guard that was removed is still on a switch");
+    require(
+        cluster.sites().stream().allMatch(site -> entriesOn(site).isEmpty()),
+        "a guard that was removed is still on a switch");
   }
 
   private void storm() {
@@ -89,7 +93,10 @@ switch (engine.dice().between(0, 2)) {
         remove(guards().get(1));
       } else if (guards().size() < 3 && engine.dice().percent(40)) {
         Guard.Builder guard = next();
-        ledger().tenant(tenant.id()).filter(_ -> engine.dice().percent(50)).ifPresent(only -> guard.addTenants(only.number().value()));
+        ledger()
+            .tenant(tenant.id())
+            .filter(_ -> engine.dice().percent(50))
+            .ifPresent(only -> guard.addTenants(only.number().value()));
         add(guard);
       }
       engine.runFor(cluster.scenario().stormMicros() / 20);
@@ -101,9 +108,7 @@ switch (engine.dice().between(0, 2)) {
     finale.administrator().putWholeFabric();
   }
 
-  
-
-/** An entry under another cookie takes the place of a guard's. */
+  /** An entry under another cookie takes the place of a guard's. */
   private void overwrite(SwitchNode site) {
     List<Flow> before = entriesOn(site);
     Flow victim = before.getFirst();
@@ -122,7 +127,9 @@ switch (engine.dice().between(0, 2)) {
     require(engine.runUntil(() -> !guards().contains(brief), 30 * SECOND), "a guard never expires");
     require(engine.nowMicros() - begunMicros >= LIFE_MICROS, "a guard expired early");
     engine.runFor(2 * SECOND);
-    require(cluster.sites().stream().allMatch(site -> entriesOn(site).size() == 1), "a guard that has expired is still on a switch");
+    require(
+        cluster.sites().stream().allMatch(site -> entriesOn(site).size() == 1),
+        "a guard that has expired is still on a switch");
   }
 
   private void check() {
@@ -132,7 +139,10 @@ switch (engine.dice().between(0, 2)) {
         GuardProgress.Snapshot said = controller.core().guards();
         for (Guard guard : guards()) {
           List<SwitchId> awaited = said.awaitedFor(guard);
-          said.fabric().switches().stream().map(Fabric.Switch::id).filter(id -> !awaited.contains(id)).forEach(id -> promises.add(new Promise(id, guard)));
+          said.fabric().switches().stream()
+              .map(Fabric.Switch::id)
+              .filter(id -> !awaited.contains(id))
+              .forEach(id -> promises.add(new Promise(id, guard)));
         }
       }
     }
@@ -148,7 +158,9 @@ switch (engine.dice().between(0, 2)) {
         boolean covers = guard.getTenantsCount() == 0 || guard.getTenantsList().contains(sender);
         Check.GUARD_HOLDS.require(
             stampedTenant(entry, guard.getDeny(0).getDstPort()) == (covers ? 0 : sender),
-            () -> "%s %s a packet at %s".formatted(guard.getName(), covers ? "lets in" : "wrongly drops", entry));
+            () ->
+                "%s %s a packet at %s"
+                    .formatted(guard.getName(), covers ? "lets in" : "wrongly drops", entry));
       }
     }
   }
@@ -157,7 +169,16 @@ switch (engine.dice().between(0, 2)) {
   private int stampedTenant(Item entry, int port) {
     var place = (Attachment) entry.entry();
     byte[] frame =
-        new Probe(0, -1, place.vlan(), Amendments.address(100), Amendments.address(1), Match.TCP, SOURCE_PORT, port).toFrame(Probe.Part.WHOLE);
+        new Probe(
+                0,
+                -1,
+                place.vlan(),
+                Amendments.address(100),
+                Amendments.address(1),
+                Match.TCP,
+                SOURCE_PORT,
+                port)
+            .toFrame(Probe.Part.WHOLE);
     return cluster.site(entry.on()).forward(place.port(), frame).hits().stream()
         .filter(hit -> hit.table() == PipelineLayout.STAMPS && !hit.actions().isEmpty())
         .mapToInt(hit -> (int) hit.cookie())
@@ -166,20 +187,29 @@ switch (engine.dice().between(0, 2)) {
 
   private Guard.Builder next() {
     lastPort++;
-    return Guard.newBuilder().setName("guard-" + lastPort).addDeny(MatchSpec.newBuilder().setIpProto(Match.TCP).setSrcPort(SOURCE_PORT).setDstPort(lastPort));
+    return Guard.newBuilder()
+        .setName("guard-" + lastPort)
+        .addDeny(
+            MatchSpec.newBuilder()
+                .setIpProto(Match.TCP)
+                .setSrcPort(SOURCE_PORT)
+                .setDstPort(lastPort));
   }
 
   private Guard insistOn(Guard.Builder guard) {
     add(guard);
     require(
-        engine.runUntil(() -> guards().stream().anyMatch(each -> each.getName().equals(guard.getName())), 10 * SECOND),
+        engine.runUntil(
+            () -> guards().stream().anyMatch(each -> each.getName().equals(guard.getName())),
+            10 * SECOND),
         "a healthy cluster doesn't take a guard");
     return guards().getLast();
   }
 
   private void insistOnRemoving(Guard guard) {
     remove(guard);
-    require(engine.runUntil(() -> !guards().contains(guard), 10 * SECOND), "a guard can't be removed");
+    require(
+        engine.runUntil(() -> !guards().contains(guard), 10 * SECOND), "a guard can't be removed");
   }
 
   private void add(Guard.Builder guard) {
@@ -187,16 +217,23 @@ switch (engine.dice().between(0, 2)) {
   }
 
   private void remove(Guard guard) {
-    finale.administrator().sendToMember(AdminRecord.newBuilder().setRemoveGuard(guard.getName()).build());
+    finale
+        .administrator()
+        .sendToMember(AdminRecord.newBuilder().setRemoveGuard(guard.getName()).build());
   }
 
   private boolean isInForce(Guard guard) {
     return engine.runUntil(
-        () -> cluster.runningControllers().stream().allMatch(each -> each.core().guards().awaitedFor(guard).isEmpty()), 2 * SECOND);
+        () ->
+            cluster.runningControllers().stream()
+                .allMatch(each -> each.core().guards().awaitedFor(guard).isEmpty()),
+        2 * SECOND);
   }
 
   private static List<Flow> entriesOn(SwitchNode site) {
-    return site.flows().stream().filter(flow -> flow.table() == PipelineLayout.STAMPS && flow.cookie() == 0).toList();
+    return site.flows().stream()
+        .filter(flow -> flow.table() == PipelineLayout.STAMPS && flow.cookie() == 0)
+        .toList();
   }
 
   private void settle(String occasion) {

@@ -255,11 +255,16 @@ public final class Administrator {
     send(AdminRecord.newBuilder().setPutFabric(put).build());
   }
 
-  public void sendToMember(AdminRecord change) { send(dice.oneOf(cluster.members()), change); }
+  public void sendToMember(AdminRecord change) {
+    send(dice.oneOf(cluster.members()), change);
+  }
 
-private void send(AdminRecord change) { send(dice.oneOf(cluster.controllers()), change); }
+  private void send(AdminRecord change) {
+    send(dice.oneOf(cluster.controllers()), change);
+  }
 
-private void send(ControllerNode asked, AdminRecord change) { asked
+  private void send(ControllerNode asked, AdminRecord change) {
+    asked
         .process()
         .ifPresent(
             process ->
