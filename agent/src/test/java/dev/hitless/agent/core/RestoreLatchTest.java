@@ -8,6 +8,7 @@ import static dev.hitless.agent.Examples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.Examples;
+import dev.hitless.agent.core.pipeline.GuardEntries;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
 import dev.hitless.openflow.flow.Flow;
@@ -162,6 +163,26 @@ class RestoreLatchTest {
     agent.ask(Examples.survey(1, Rig.CAPACITY));
     assertThat(guarded.flows()).contains(SavedFlowsGuard.OPEN);
     assertThat(guarded.bundles).isEqualTo(before + 1);
+  }
+
+  @Test
+  void flowsFromBeforeAGuardForwardNothingWithoutIt() {
+    Order.Builder survey = Examples.survey(1, Rig.CAPACITY);
+    survey
+        .getSurveyBuilder()
+        .setRevision(9)
+        .getGuardsBuilder()
+        .setRevision(9)
+        .addGuardsBuilder()
+        .setName("smb")
+        .addDenyBuilder()
+        .setIpProto(6)
+        .setDstPort(445);
+    old.ask(survey);
+    restart();
+    old.reconnected().runUntil(_ -> !rig.flows().contains(SavedFlowsGuard.CLOSED));
+
+    assertThat(rig.flows()).contains(SavedFlowsGuard.OPEN).anyMatch(GuardEntries::isAt);
   }
 
   private void restart() {

@@ -157,6 +157,11 @@ final class DriftWatch {
     inheritedStrays.clear();
   }
 
+  boolean mayHaveWrongFixtures() {
+    return inherited.contains(0)
+        || unmended.values().stream().anyMatch(wrong -> wrong.tenant() == 0);
+  }
+
   boolean mayHaveInherited(int tenant) {
     return inherited.contains(tenant) || inherited.contains(0);
   }

@@ -300,6 +300,11 @@ public final class Referee implements Observer {
     }
   }
 
+  /** Whether a stranger has written among that switch's fixtures, and that may be unmended. */
+  public boolean mayHaveWrongFixtures(SwitchId id) {
+    return driftOn(id).mayHaveWrongFixtures();
+  }
+
   private DriftWatch driftOn(SwitchId id) {
     return Objects.requireNonNull(drifts.get(id));
   }

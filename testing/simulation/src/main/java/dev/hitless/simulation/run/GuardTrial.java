@@ -26,7 +26,6 @@ import dev.hitless.wire.agent.Guard;
 import dev.hitless.wire.api.MatchSpec;
 import dev.hitless.wire.ledger.AdminRecord;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -41,10 +40,6 @@ final class GuardTrial {
 
   private static final int UNGUARDED_PORT = 9;
   private static final long LIFE_MICROS = 3 * SECOND;
-
-  /** Until it is mended, a stranger's write may do anything. */
-  private static final Set<Fault> FAULTS =
-      EnumSet.complementOf(EnumSet.of(Fault.FLUSH_TABLES, Fault.RESTORE_SAVED_FLOWS));
 
   private record Promise(SwitchId on, Guard guard) {}
 
@@ -83,7 +78,7 @@ final class GuardTrial {
   }
 
   private void storm() {
-    var nemesis = new Nemesis(cluster, finale.administrator(), FAULTS);
+    var nemesis = new Nemesis(cluster, finale.administrator(), List.of(Fault.values()));
     cluster.setStormy(true);
     nemesis.start();
     for (int turn = 0; turn < 20; turn++) {
@@ -151,6 +146,10 @@ final class GuardTrial {
   }
 
   private void probe(Item entry) {
+    // Saved flows count as a stranger's here, since these switches have no latch.
+    if (finale.referee().mayHaveWrongFixtures(entry.on())) {
+      return;
+    }
     int sender = stampedTenant(entry, UNGUARDED_PORT);
     for (Promise promise : promises) {
       Guard guard = promise.guard();
