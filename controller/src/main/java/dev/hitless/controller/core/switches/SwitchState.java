@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * How one switch stands, by the ledger and by what this controller hears. It is a live view, and
@@ -62,6 +63,16 @@ public final class SwitchState {
     }
   }
 
+  /** By consequence. */
+  private static final Condition[][] CAUSES =
+      Stream.of(Consequence.values())
+          .map(
+              each ->
+                  Condition.ALL.stream()
+                      .filter(cause -> cause.consequences.contains(each))
+                      .toArray(Condition[]::new))
+          .toArray(Condition[][]::new);
+
   private final SwitchId id;
   private final AgentSessions sessions;
   private final Ledger ledger;
@@ -73,8 +84,8 @@ public final class SwitchState {
   }
 
   public boolean has(Consequence consequence) {
-    for (Condition condition : Condition.ALL) {
-      if (condition.consequences.contains(consequence) && is(condition)) {
+    for (Condition condition : CAUSES[consequence.ordinal()]) {
+      if (is(condition)) {
         return true;
       }
     }
