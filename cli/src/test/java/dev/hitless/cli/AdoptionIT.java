@@ -117,7 +117,7 @@ class AdoptionIT {
     await().atMost(PATIENCE).until(() -> log("server").contains("listening"));
     Process transfer = hosts.get(0).start("client", ECHO_CLIENT);
 
-    prepareAndImport();
+    Process agents = prepareAndImport();
     aPolicyThatDiffersMovesNothing();
     aMoveThatIsCutShortIsMadeAgain();
     assertThat(adopt("move", "lab").exitedWith(3)).contains("--accept unknown", "old controller");
@@ -156,19 +156,25 @@ class AdoptionIT {
     steeringComesBackAfterAWipeAndARestart();
     adopt("complete", "--undo").succeeded();
     assertThat(adopt("back", "shop").exitedWith(3)).contains("no flow matches");
+    aDeletedTenantIsShownAndGoesBack();
+    agents.destroyForcibly();
+    await()
+        .atMost(PATIENCE)
+        .until(() -> !hitless("switch", "list", "-o=json").out().contains("\"reachable\": true"));
+    assertThat(adopt("move", "shop").exitedWith(3)).contains("is not reachable");
     controller.destroyForcibly().onExit().join();
     everythingIsUndoneWithNoController();
   }
 
-  private void prepareAndImport() throws IOException {
-    assertThat(adopt("prepare", "--link-vlan=10").exitedWith(6)).contains("VLAN 10 is used by");
+  private Process prepareAndImport() throws IOException {
+    assertThat(adopt("prepare", "--link-vlan=10").exitedWith(3)).contains("VLAN 10 is used by");
     assertThat(adopt("prepare").succeeded()).contains("3 of 3 switches prepared");
     var agent =
         new ArrayList<>(
             List.of("agent", "--controller=127.0.0.1:" + ports.get(1), "--data-dir=agents"));
     ForeignFabric.SWITCHES.forEach(
         id -> agent.add("--switch=%s=unix:%s/%1$s/hitless.mgmt".formatted(id, scratch)));
-    server(agent);
+    Process agents = server(agent);
     await()
         .atMost(PATIENCE)
         .until(
@@ -187,6 +193,7 @@ class AdoptionIT {
         .contains("shop: imported as 8 rules", "lab: held back", "this flow expires");
     assertThat(scratch.resolve("lab.json")).doesNotExist();
     apply("lab.yaml", endpoints("lab", 2) + "rules: [allow: {from: any, to: any}]");
+    return agents;
   }
 
   private void aPolicyThatDiffersMovesNothing() throws IOException {
@@ -219,10 +226,16 @@ class AdoptionIT {
     awaitPings();
   }
 
+  private void aDeletedTenantIsShownAndGoesBack() {
+    hitless("delete", "lab", "--timeout=2m").succeeded();
+    assertThat(adopt("status").succeeded()).contains("lab: unattached, and steered at places");
+    assertThat(adopt("back", "lab", "--now").succeeded()).contains("lab: old");
+  }
+
   private void everythingIsUndoneWithNoController() throws IOException {
-    assertThat(adopt("prepare", "--undo", "leaf-1").exitedWith(6)).contains("still steers");
+    assertThat(adopt("prepare", "--undo", "leaf-1").exitedWith(3)).contains("still steers");
     assertThat(adopt("back", "*", "--now", "--switch=leaf-1,leaf-2").succeeded())
-        .contains("lab: old", "shop: old");
+        .contains("shop: old");
     adopt("prepare", "--undo", "leaf-1", "leaf-2", "spine").succeeded();
     for (String id : ForeignFabric.SWITCHES) {
       assertThat(fabric.ovs(id).vsctl("list-br")).isEqualTo("br0\n");

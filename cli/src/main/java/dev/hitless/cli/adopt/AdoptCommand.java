@@ -237,9 +237,7 @@ public final class AdoptCommand extends OperatorCommand {
           @Nullable List<String> names) {
     var status = new AdoptionStatus(this, shell.required(), allSwitches());
     List<String> tenants =
-        names == null
-            ? TenantNames.startingWith(session(), "")
-            : new TenantNames(names).resolve(session());
+        names == null ? status.allTenants() : new TenantNames(names).resolve(session());
     TenantReport.print(this, status.of(tenants), false);
     status.faults().forEach(fault -> err().println(Phrases.escaped(fault)));
     return (status.faults().isEmpty() ? Exit.OK : Exit.REFUSED).code();
@@ -260,8 +258,8 @@ public final class AdoptCommand extends OperatorCommand {
     var status = new AdoptionStatus(this, shell, allSwitches());
     var obstacles = new ArrayList<>(status.faults());
     for (TenantReport each : status.of(TenantNames.startingWith(session(), ""))) {
-      if (!each.state().equals(Stage.FINISHED.word())
-          && !each.state().equals(Stage.summary(List.of()))) {
+      if (!each.state().startsWith(Stage.FINISHED.word())
+          && !each.state().startsWith(Stage.summary(List.of()))) {
         obstacles.add(each.tenant() + " is not finished");
       }
     }
@@ -290,7 +288,7 @@ public final class AdoptCommand extends OperatorCommand {
             "failures",
             Values.of(failures.stream().map(Values::of).toList())),
         () -> "%s %s.".formatted(done + " of " + Phrases.count(switches.size(), "switch"), result));
-    return (failures.isEmpty() ? Exit.OK : Exit.PARTLY_DONE).code();
+    return (failures.isEmpty() ? Exit.OK : done == 0 ? Exit.REFUSED : Exit.PARTLY_DONE).code();
   }
 
   private List<SwitchId> allSwitches() {

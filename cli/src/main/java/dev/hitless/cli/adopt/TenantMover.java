@@ -62,7 +62,7 @@ final class TenantMover {
     var reports = new ArrayList<TenantReport>();
     for (List<String> batch : tenants.stream().gather(Gatherers.windowFixed(BATCH)).toList()) {
       var old = new OldFabric(fabric, shell::dump);
-      var links = new WorkingLinks(command.session(), fabric);
+      var links = new WorkingFabric(command.session(), fabric);
       reports.addAll(
           write(
               progress.map(
@@ -100,11 +100,16 @@ final class TenantMover {
   }
 
   private TenantReport check(
-      String tenant, OldFabric old, WorkingLinks links, Set<Finding.Kind> accepted) {
+      String tenant, OldFabric old, WorkingFabric links, Set<Finding.Kind> accepted) {
     boolean isToHitless = goal == Stage.MOVED || goal == Stage.FINISHED;
     TenantPolicy stored = command.session().policy(tenant, null, !isToHitless);
     Policy policy = PolicyReader.whole(ClusterSession.itemsOf(stored));
-    policy.edges().forEach(this::steeringOf);
+    // One that has been emptied or deleted may be steered anywhere.
+    List<SwitchId> edges =
+        isToHitless || policy.edgeCount() > 0
+            ? policy.edges()
+            : old.fabric().switches().stream().map(Fabric.Switch::id).toList();
+    Batches.inParallel(edges, this::steeringOf);
     Optional<String> fault =
         isToHitless ? faultOf(stored).or(() -> links.faultFor(policy)) : Optional.empty();
     if (fault.isPresent()) {
@@ -118,10 +123,8 @@ final class TenantMover {
                 .toList();
     TenantReport report = TenantReport.judged(tenant, "", findings, accepted);
     if (report.isDone()) {
-      policy
-          .edges()
-          .forEach(
-              edge -> placesOf(tenant, policy, edge).forEach(place -> plan(tenant, edge, place)));
+      edges.forEach(
+          edge -> placesOf(tenant, policy, edge).forEach(place -> plan(tenant, edge, place)));
     }
     return report;
   }

@@ -11,6 +11,7 @@ import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.wire.api.LinkStatus;
 import dev.hitless.wire.api.ListLinksRequest;
 import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.SwitchStatus;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,16 +21,20 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
-/** The links that carry the packets of hitless, as their agents have proven. */
-final class WorkingLinks {
+/** The switches and links that carry the packets of hitless, as their agents have proven. */
+final class WorkingFabric {
   private final Fabric fabric;
   private final Set<Port> ends = new HashSet<>();
+  private final Set<String> reachable = new HashSet<>();
 
   /** For each switch, the first of those that it can reach. */
   private final Map<SwitchId, SwitchId> parts = new HashMap<>();
 
-  WorkingLinks(ClusterSession session, Fabric fabric) {
+  WorkingFabric(ClusterSession session, Fabric fabric) {
     this.fabric = fabric;
+    session.switches().getSwitchesList().stream()
+        .filter(SwitchStatus::getReachable)
+        .forEach(each -> reachable.add(each.getId()));
     for (LinkStatus link :
         session
             .call(OperatorGrpc.getListLinksMethod(), ListLinksRequest.getDefaultInstance())
@@ -44,6 +49,9 @@ final class WorkingLinks {
   /** Why that policy would lose packets on its way, if it would. */
   Optional<String> faultFor(Policy policy) {
     for (SwitchId at : policy.switches()) {
+      if (!reachable.contains(at.value())) {
+        return Optional.of("the agent of " + at + " is not reachable");
+      }
       for (Rule rule : policy.sliceOn(at).rules()) {
         if (rule.action() instanceof Action.Towards to
             && !Objects.equals(parts.get(at), parts.get(to.target()))) {
