@@ -39,6 +39,7 @@ public final class OperatorApi {
     api.addFabric();
     api.addCluster();
     api.addQuarantine();
+    api.addGuards();
     api.addAccess();
     return List.copyOf(api.endpoints);
   }
@@ -130,6 +131,13 @@ public final class OperatorApi {
     addChange(OperatorGrpc.getReleaseSwitchesMethod(), ADMINISTER, calls::release);
     addChange(OperatorGrpc.getHoldClusterMethod(), ADMINISTER, (call, _) -> calls.hold(call));
     addChange(OperatorGrpc.getResumeClusterMethod(), ADMINISTER, (call, _) -> calls.resume(call));
+  }
+
+  private void addGuards() {
+    var guards = new GuardHandler(parts.desk());
+    addChange(OperatorGrpc.getAddGuardMethod(), ADMINISTER, guards::add);
+    add(OperatorGrpc.getListGuardsMethod(), READ, (caller, _) -> guards.list(caller));
+    addChange(OperatorGrpc.getRemoveGuardMethod(), ADMINISTER, guards::remove);
   }
 
   private void addAccess() {

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -39,7 +40,7 @@ class AccessTest {
   private static final String OPEN = "Ping";
   private static final String GENERAL =
       OPEN
-          + " ListTenants ListQueue Watch GetFabric GetSwitch ListTurnedAway ListSwitches ListLinks GetCluster GetActivity";
+          + " ListTenants ListQueue Watch GetFabric GetSwitch ListTurnedAway ListSwitches ListLinks ListGuards GetCluster GetActivity";
   private static final String READING = GENERAL + " GetCommit GetTenant GetHistory GetDiff";
 
   private final Map<String, String> secrets = new HashMap<>(Map.of("none", "", "forged", "x"));
@@ -68,6 +69,48 @@ class AccessTest {
   @AfterAll
   void stop() {
     cluster.close();
+  }
+
+  @Test
+  void anOperatorSeesTheGuardsOfItsTenantsAndLiftsNone() {
+    admin.commit("other", "{}").ok();
+    admin
+        .send(
+            "POST",
+            "/v1/guards",
+            "{'name': 'both', 'deny': [{}], 'tenants': ['acme-web', 'other']}")
+        .ok();
+    Rest own = admin.as(secrets.getOrDefault("own", ""));
+
+    assertThat(own.send("DELETE", "/v1/guards/both", "").status()).isEqualTo(403);
+    assertThat(own.get("/v1/guards").text()).contains("both", "acme-web").doesNotContain("other");
+    assertThat(admin.as(secrets.getOrDefault("foreign", "")).get("/v1/guards").text())
+        .doesNotContain("both");
+    assertThat(
+            admin.send("POST", "/v1/guards", "{'name': 'both', 'deny': [{'ipProto': 6}]}").status())
+        .isEqualTo(409);
+    admin.send("DELETE", "/v1/guards/both", "").ok();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'deny': []                                        | number of matches
+          'deny': [{}]                                      | every packet of every tenant
+          'deny': [{'ipProto': 6}, {'dstPort': 445}]        | deny[1]: dstPort needs ipProto
+          'deny': [{'inPort': 1}]                           | match inPort
+          'deny': [{}], 'tenants': ['acme-wbe']             | no tenant acme-wbe
+          'deny': [{}], 'tenants': ['acme-*']               | no pattern
+          'deny': [{'ipProto': 6}], 'expiresInSeconds': 0   | expiresInSeconds is 0
+          'deny': [{'ipProto': 6, 'srcPortRange': {'first': 1, 'last': 65534}, 'dstPortRange': {'first': 1, 'last': 65534}}] | more than 800 entries
+          """)
+  void aBadGuardIsRefused(String fields, String why) {
+    assertThat(admin.send("POST", "/v1/guards", "{'name': 'bad', " + fields + "}").text())
+        .contains(why);
+    assertThat(admin.get("/v1/guards").ok().get("guards")).isEmpty();
   }
 
   static Stream<Arguments> allowedCalls() {

@@ -46,6 +46,7 @@ public final class Simulation {
   private static final int QUEUE_TRIAL_EVERY = 5;
 
   private static final int UNDERLAY_TRIAL_EVERY = 5;
+  private static final int GUARD_TRIAL_EVERY = 10;
 
   /** One seed in so many begins at the level of the release before, and raises it in the storm. */
   private static final int RAISE_EVERY = 4;
@@ -89,6 +90,9 @@ public final class Simulation {
         var underlayEngine = new Engine(-seed, timeline);
         new Simulation(underlayEngine, false).playOverUnderlay();
         engine.coverage().addAll(underlayEngine.coverage());
+      }
+      if (seed % GUARD_TRIAL_EVERY == 2) {
+        new Simulation(new Engine(-seed, timeline), false).playWithGuards();
       }
       if (seed % QUEUE_TRIAL_EVERY == 0) {
         var queueEngine = new Engine(seed, timeline);
@@ -157,6 +161,21 @@ public final class Simulation {
     } else {
       trial.playChanges(finale);
     }
+    cluster.controllers().forEach(ControllerNode::crash);
+  }
+
+  private void playWithGuards() {
+    engine.note("guard trial", scenario::toString);
+    var settling = new Settling(cluster, referee, operators);
+    cluster.start();
+    administrator.putWholeFabric();
+    new Traffic(cluster, referee).start();
+    referee.histories().forEach(operators::submitAny);
+    settling.await("before the first guard");
+    var finale =
+        new Finale(
+            cluster, referee, operators, administrator, settling, referee.restores().backUp());
+    new GuardTrial(finale).play();
     cluster.controllers().forEach(ControllerNode::crash);
   }
 
