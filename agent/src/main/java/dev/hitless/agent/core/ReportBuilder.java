@@ -1,9 +1,9 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.core.pipeline.GuardEntries;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.Epoch;
-import dev.hitless.policy.RouteTable;
 import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.Release;
@@ -35,6 +35,7 @@ final class ReportBuilder {
         Hello.newBuilder()
             .setHighest(highest(tables, upkeep.settings()))
             .addAllLinkPorts(upkeep.linkPorts())
+            .addAllGuards(GuardEntries.read(upkeep.fixtures()))
             .setSwitch(claim.getSwitch())
             .setClaim(claim)
             .setDrainsLinks(upkeep.proofs().passesFrames())
@@ -85,7 +86,7 @@ final class ReportBuilder {
                 .setUnsurveyed(unsurveyed));
   }
 
-  static Report.Builder surveyed(Survey survey, InstalledTables tables, RouteTable routes) {
+  static Report.Builder surveyed(Survey survey, InstalledTables tables, DriftRepair upkeep) {
     if (!SwitchSettings.isSensible(survey)) {
       return declined(
           Declined.Cause.FAILED, "a survey's shard count, key, capacity or port is out of range");
@@ -93,7 +94,12 @@ final class ReportBuilder {
     List<Long> digests =
         tables.shardDigests(survey.getShardCount(), DigestKeys.read(survey.getDigestKey()));
     return Report.newBuilder()
-        .setSurveyed(Surveyed.newBuilder().addAllDigests(digests).setRoutesDigest(routes.digest()));
+        .setSurveyed(
+            Surveyed.newBuilder()
+                .addAllDigests(digests)
+                .setRoutesDigest(upkeep.routes().table().digest())
+                .setGuardsRevision(
+                    upkeep.settings().map(known -> known.guards().revision()).orElse(0L)));
   }
 
   static Report.Builder listed(ListSlices request, InstalledTables tables) {

@@ -7,6 +7,7 @@ import dev.hitless.openflow.flow.FragmentMode;
 import dev.hitless.policy.Stamp;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.GuardSpecs;
 import java.util.List;
 
 /**
@@ -33,7 +34,10 @@ public final class PipelineLayout {
   /** Port and VLAN give the tenant. */
   public static final int ATTACHMENTS = 1;
 
-  /** The tenant gives the version. A flip changes one entry here. */
+  /**
+   * The tenant gives the version. A flip changes one entry here. The {@link GuardEntries} lie above
+   * those.
+   */
   public static final int STAMPS = 2;
 
   /** Tenant and stamp give the generation. */
@@ -90,6 +94,9 @@ public final class PipelineLayout {
 
   /** The most entries that a table may hold on a switch of that capacity. */
   public static int limit(int table, int capacity) {
+    if (table == STAMPS) {
+      return Math.clamp((long) capacity + GuardSpecs.MAX_ENTRIES, 0, Integer.MAX_VALUE);
+    }
     return TENANT_TABLES.contains(table) ? capacity : FIXTURE_ROOM;
   }
 
