@@ -19,6 +19,7 @@ import dev.hitless.cli.change.RollbackCommand;
 import dev.hitless.cli.fabric.FabricCommand;
 import dev.hitless.cli.fabric.LinkCommand;
 import dev.hitless.cli.fabric.SwitchCommand;
+import dev.hitless.cli.guard.GuardCommand;
 import dev.hitless.cli.inspect.DiffCommand;
 import dev.hitless.cli.inspect.GetCommand;
 import dev.hitless.cli.inspect.HistoryCommand;
@@ -86,6 +87,7 @@ public final class Hitless {
               entry("switch", SwitchCommand.class),
               entry("link", LinkCommand.class),
               entry("fabric", FabricCommand.class),
+              entry("guard", GuardCommand.class),
               entry("adopt", AdoptCommand.class),
               entry("cluster", ClusterCommand.class),
               entry("token", TokenCommand.class),

@@ -100,6 +100,11 @@ final class BackupRestore {
     finale.settling().await("after a restore, with every switch in the fabric");
   }
 
+  void playWithEverySwitchHeard() {
+    restore(true);
+    silent.clear();
+  }
+
   /** Only a switch that saw a restore, and is heard, can show the next one that it took place. */
   private boolean hasWitness() {
     Ledger ledger = referee.ledger();
