@@ -18,12 +18,17 @@ def frame(vlan, number, dst, src="10.9.0.1", protocol=17, ports=(1024, 53), dscp
         body = struct.pack("!HHIIBBHHH", *ports, 0, 0, 0x50, tcp_flags, 1000, 0, 0) + payload
     else:
         body = struct.pack("!HHHH", *ports, 8 + len(payload), 0) + payload
+    addresses = bytes.fromhex("020000000001020000000099")
+    if ":" in dst:
+        ip = struct.pack("!IHBB", 6 << 28 | dscp << 22, len(body), protocol, 64)
+        ip += socket.inet_pton(socket.AF_INET6, src) + socket.inet_pton(socket.AF_INET6, dst)
+        return addresses + struct.pack("!3H", 0x8100, vlan, 0x86DD) + ip + body
     # What a fragment's `length` leaves over stays in the frame, as Ethernet padding.
     length, flags = 20 + fragment.get("length", len(body)), fragment.get("flags_and_offset", 0)
     ip = struct.pack("!BBHIBBH", 0x45, dscp << 2, length, flags, 64, protocol, 0)
     ip += socket.inet_aton(src) + socket.inet_aton(dst)
     checksum = -sum(struct.unpack("!10H", ip)) % 0xFFFF
-    ethernet = bytes.fromhex("020000000001020000000099") + struct.pack("!3H", 0x8100, vlan, 0x800)
+    ethernet = addresses + struct.pack("!3H", 0x8100, vlan, 0x800)
     return ethernet + ip[:10] + struct.pack("!H", checksum) + ip[12:] + body
 
 
@@ -40,7 +45,8 @@ def _parse(captured):
     number = int.from_bytes(captured.partition(_MARK)[2][:8], "big")
     is_tagged = captured[12:14] == b"\x81\x00"
     vlan = int.from_bytes(captured[14:16], "big") & 0xFFF if is_tagged else None
-    return number, {"vlan": vlan, "mac": captured[:6].hex(":"), "dscp": captured[19] >> 2}
+    dscp = int.from_bytes(captured[18:20], "big") >> (6 if captured[16:18] == b"\x86\xdd" else 2) & 0x3F
+    return number, {"vlan": vlan, "mac": captured[:6].hex(":"), "dscp": dscp}
 
 
 class EdgePort:

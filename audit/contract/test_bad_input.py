@@ -19,7 +19,7 @@ _BAD_RULES = [
     (rule({"ipSrc": "10.0.0.0/33"}), "10.0.0.0/33"),
     (rule({"ipSrc": "10.0.0.256"}), "10.0.0.256"),
     (rule({"ipSrc": "10.0.0"}), "10.0.0"),
-    (rule({"ipSrc": "::1"}), "::1"),
+    (rule({"ipSrc": "::1/129"}), "::1/129"),
     (rule({"ipSrc": ""}), "rules[1]"),
     (rule({"dstPort": 80}), "ipProto"),
     (rule({"ipProto": 1, "srcPort": 80}), "ipProto"),

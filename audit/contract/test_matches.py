@@ -53,7 +53,23 @@ class Matches(Case):
     def test_the_audit_knows_every_field(self) -> None:
         message = _PROTO.read_text().partition("message MatchSpec {")[2].partition("\n}")[0]
         names = [re.sub(r"_(.)", lambda part: part[1].upper(), name) for name in re.findall(r"(\w+) = \d+", message)]
-        self.assertCountEqual(names, [*_FIELDS, "srcGroup", "dstGroup", "reply", "related"])
+        self.assertCountEqual(names, [*_FIELDS, "srcGroup", "dstGroup", "reply", "related", "ipVersion"])
+
+    def test_a_rule_is_for_one_version_of_ip(self) -> None:
+        six: _Json = {"src": "2001:db8::1", "dst": "2001:db8::2"}
+        rules = [rule(action=self.deliver(setDscp=1))]
+        self.commit(rules, [self.attachment()])
+        self.send(**six)
+        self.arrival()
+        rules.append(rule({"ipVersion": 6}, self.deliver(setDscp=2)))
+        rules.append(rule({"ipDst": "2001:db8::2/127", "ipProto": 58, "icmpType": 128}, self.deliver(setDscp=3), 200))
+        self.commit(rules)
+        self.assert_holds(rules, [self.attachment()])
+        echo = {**six, "protocol": 58, "ports": (128 << 8, 0)}
+        packets: list[_Json] = [{}, six, echo, {**echo, "dst": "2001:db8::4"}]
+        self.assertEqual([1, 2, 3, 2], [self.arrival(**each)["dscp"] for each in packets])
+        for match, named in ({"ipVersion": 5}, "4 or 6"), ({"ipVersion": 4, "ipDst": "::1"}, "::1"):
+            self.assert_refused(self.post([rule(match)]), "INVALID", named)
 
     def test_only_the_answer_to_a_delivered_packet_is_a_reply(self) -> None:
         rules = [rule({"reply": True, "related": False}, self.deliver(setDscp=1), 200), rule(action=self.deliver(setDscp=2))]

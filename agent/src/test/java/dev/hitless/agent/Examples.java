@@ -51,13 +51,18 @@ public final class Examples {
 
   /** That host by DHCP, in 10.0.0.0/16, and those further addresses. */
   public static Addressing leasing(int host, String... more) {
-    var dhcp = new Subnet.Dhcp(List.of(address(53), address(54)), OptionalInt.of(1400));
+    var dhcp =
+        new Subnet.Dhcp(
+            List.of(new Prefix(address(53), 32), new Prefix(address(54), 32)),
+            OptionalInt.of(1400));
     return new Addressing(
         Stream.concat(Stream.of(new Prefix(address(host), 32)), Stream.of(more).map(Prefix::parse))
             .toList(),
         Optional.of(
             new Subnet(
-                Prefix.parse("10.0.0.0/16"), OptionalInt.of(address(254)), Optional.of(dhcp))));
+                Prefix.parse("10.0.0.0/16"),
+                Optional.of(new Prefix(address(254), 32)),
+                Optional.of(dhcp))));
   }
 
   /** Sends what is addressed to 10.0.0.0 plus {@code host} onto the link. */

@@ -107,7 +107,7 @@ record RandomNetwork(List<Host> hosts, List<Line> lines, Optional<String> throug
         .filter(target -> allows(source, target, packet));
   }
 
-  private Optional<Host> holderOf(int address) {
+  private Optional<Host> holderOf(Prefix address) {
     return hosts.stream()
         .filter(host -> host.address().contains(address))
         .max(Comparator.comparingInt(host -> host.address().length()));

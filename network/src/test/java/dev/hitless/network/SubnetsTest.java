@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.hitless.network.trace.Packet;
 import dev.hitless.network.trace.PacketPath;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Prefix;
@@ -99,7 +100,13 @@ class SubnetsTest {
         Clos.compile(
             FILE.replace("endpoints:", gateway) + "- allow: {from: any, to: any}\n", Clos.WHOLE);
 
-    assertThat(policy.sliceOn(new SwitchId("leaf-2")).attachments().getFirst().addressing().local())
+    assertThat(
+            policy
+                .sliceOn(new SwitchId("leaf-2"))
+                .attachments()
+                .getFirst()
+                .addressing()
+                .local(IpVersion.V4))
         .containsExactly(Prefix.parse("10.0.0.1"));
   }
 
@@ -108,7 +115,12 @@ class SubnetsTest {
     Policy policy = Clos.compile(FILE.replace("192.0.2.1", "10.0.2.3"), Clos.WHOLE);
 
     assertThat(
-            policy.sliceOn(new SwitchId("leaf-0")).attachments().getFirst().addressing().remote())
+            policy
+                .sliceOn(new SwitchId("leaf-0"))
+                .attachments()
+                .getFirst()
+                .addressing()
+                .remote(IpVersion.V4))
         .containsExactly(Prefix.parse("10.0.2.3"));
   }
 

@@ -134,7 +134,11 @@ public final class AffectedEdges {
     }
   }
 
+  /** A changed attachment concerns both versions of IP, so here a prefix of no length has both. */
   private static Optional<Prefix> common(Prefix one, Prefix other) {
+    if (one.length() == 0 || other.length() == 0) {
+      return Optional.of(one.length() == 0 ? other : one);
+    }
     return one.overlaps(other)
         ? Optional.of(one.length() > other.length() ? one : other)
         : Optional.empty();

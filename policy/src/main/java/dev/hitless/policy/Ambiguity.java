@@ -52,9 +52,7 @@ final class Ambiguity {
       } else if (!added.isWideAt(left.index()) && !result.isWideAt(right.index())) {
         return true;
       }
-      int one = added.extensionAt(left.index()).stage();
-      int other = result.extensionAt(right.index()).stage();
-      if (one != other && one != Match.ANY && other != Match.ANY) {
+      if (added.extensionAt(left.index()).isPlainlyApartFrom(result.extensionAt(right.index()))) {
         budget.spend(STEPS_TO_MOVE);
         return false;
       }

@@ -2,9 +2,15 @@ package dev.hitless.policy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** The values that a rule asks of one field: one number, a range, or the addresses of a prefix. */
-public record Condition(MatchField field, long first, long last) {
+/**
+ * The values that a rule asks of one field: one number, a range, or the addresses of a prefix.
+ *
+ * @param ipv6 a prefix that the two numbers can't hold. They are then 0
+ */
+public record Condition(MatchField field, long first, long last, @Nullable Prefix ipv6) {
   public Condition {
     if (first == last) {
       field.requireValue(field.jsonName(), first);
@@ -23,11 +29,18 @@ public record Condition(MatchField field, long first, long last) {
     }
   }
 
+  public Condition(MatchField field, long first, long last) {
+    this(field, first, last, null);
+  }
+
   public static Condition of(MatchField field, long value) {
     return new Condition(field, value, value);
   }
 
   public static Condition of(MatchField field, Prefix prefix) {
+    if (prefix.isIpv6()) {
+      return new Condition(field, 0, 0, prefix);
+    }
     long first = Integer.toUnsignedLong(prefix.address());
     return new Condition(field, first, first | Integer.toUnsignedLong(~prefix.mask()));
   }
@@ -41,6 +54,9 @@ public record Condition(MatchField field, long first, long last) {
   }
 
   boolean overlaps(Condition other) {
+    if (ipv6 != null || other.ipv6 != null) {
+      return prefix().overlaps(other.prefix());
+    }
     return field.form() == MatchField.Form.BIT || (first <= other.last && other.first <= last);
   }
 
@@ -73,14 +89,16 @@ public record Condition(MatchField field, long first, long last) {
     return blocks;
   }
 
-  Prefix prefix() {
-    return new Prefix((int) first, Integer.bitCount((int) mask()));
+  public Prefix prefix() {
+    return ipv6 != null ? ipv6 : new Prefix((int) first, Integer.bitCount((int) mask()));
   }
 
   // An enum's own hash differs from run to run, and the cores must iterate alike in every run.
   @Override
   public int hashCode() {
-    return (field.ordinal() * 31 + Long.hashCode(first)) * 31 + Long.hashCode(last);
+    return (field.ordinal() * 31 + Long.hashCode(first)) * 31
+        + Long.hashCode(last)
+        + Objects.hashCode(ipv6);
   }
 
   @Override
@@ -88,7 +106,8 @@ public record Condition(MatchField field, long first, long last) {
     return other instanceof Condition that
         && field == that.field
         && first == that.first
-        && last == that.last;
+        && last == that.last
+        && Objects.equals(ipv6, that.ipv6);
   }
 
   @Override

@@ -37,6 +37,7 @@ final class EntryEncoding {
   // Of a ternary's low word.
   private static final long IN_PORT_MASK = 0xffffL << 48;
   private static final long DSCP_MASK = 0xfc;
+  static final long IPV6 = 2;
 
   private EntryEncoding() {}
 
@@ -47,7 +48,9 @@ final class EntryEncoding {
         words[at + 1] = mac;
         words[at + 2] = 0;
       }
-      case Rule(int priority, Match match, Action action) -> {
+      case Rule(int priority, Match whole, Action action) -> {
+        Match match =
+            whole.ipSrc().isIpv6() ? whole.withoutWide().between(Prefix.ANY, Prefix.ANY) : whole;
         words[at] =
             (long) priority << 48
                 | orZero(match.inPort()) << 32
@@ -162,7 +165,8 @@ final class EntryEncoding {
             | caredIf(shape & 1, 0xffffL << 16)
             | caredIf(ipProto + 1, 0xff00)
             | caredIf(dscp + 1, DSCP_MASK)
-            | caredIf(laterFragment + 1, 1),
+            | caredIf(laterFragment + 1, 1)
+            | IPV6,
         third & ((1L << ACTION_BITS) - 1));
   }
 
@@ -178,6 +182,22 @@ final class EntryEncoding {
       }
     }
     return new Ternary(head.index(), head.high(), low, head.highMask(), lowMask, head.action());
+  }
+
+  /** Of each address it has the bits that most often tell subnets and hosts apart. */
+  static Ternary ofIpv6(Ternary rule, Prefix source, Prefix target) {
+    return new Ternary(
+        rule.index(),
+        telling(source.high(), source.low()) << 32 | telling(target.high(), target.low()),
+        rule.low() | IPV6,
+        telling(source.highMask(), source.lowMask()) << 32
+            | telling(target.highMask(), target.lowMask()),
+        rule.lowMask(),
+        rule.action());
+  }
+
+  private static long telling(long high, long low) {
+    return (high & 0xfff) << 20 | low & 0xf_ffff;
   }
 
   /** With a number for its value words, above the bits of its action. */
@@ -225,6 +245,8 @@ final class EntryEncoding {
   static int bitsThatKeepApart(Ternary rule, Ternary other) {
     if (rule.lowDisagreement(other) >>> 48 != 0) {
       return Integer.SIZE;
+    } else if ((other.low() & IPV6) != 0) {
+      return 0; // Its packed form has no addresses.
     }
     long addresses = rule.highDisagreement(other);
     int ipDst = bitsThatKeepApart((int) addresses, (int) other.high());

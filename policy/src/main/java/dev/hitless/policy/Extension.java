@@ -12,12 +12,17 @@ import java.util.List;
  *
  * <p>Its identity words are the field, the first value and the last of each wide condition. Its
  * value words are for what a put replaces, such as an action or an attachment's addresses.
+ *
+ * <p>A rule of IPv6 is the exception: its three words name no address, and its identity words begin
+ * with the length and the two halves of each of its prefixes.
  */
 final class Extension {
   static final Extension NONE = new Extension(new long[0], 0);
 
   private static final int WORDS_PER_CONDITION = 3;
   private static final int NEXT_STAGE_WORDS = 5;
+
+  private static final int IPV6_WORDS = 2 * WORDS_PER_CONDITION;
 
   private final long[] words;
   private final int identityWords;
@@ -35,14 +40,24 @@ final class Extension {
     if (entry instanceof Rule(int priority, Match match, Action.Towards to)) {
       return of(new Rule(priority, match, Action.DROP)).withName(to.target());
     }
-    if (!(entry instanceof Rule rule) || rule.match().wide().isEmpty()) {
+    if (!(entry instanceof Rule rule)
+        || (rule.match().wide().isEmpty() && !rule.match().ipSrc().isIpv6())) {
       return NONE;
     }
-    int identityWords = WORDS_PER_CONDITION * rule.match().wide().size();
+    List<Prefix> ipv6 =
+        rule.match().ipSrc().isIpv6()
+            ? List.of(rule.match().ipSrc(), rule.match().ipDst())
+            : List.of();
+    int identityWords = WORDS_PER_CONDITION * (ipv6.size() + rule.match().wide().size());
     long[] words =
         new long
             [identityWords + (rule.action() instanceof Action.NextStage ? NEXT_STAGE_WORDS : 0)];
     int at = 0;
+    for (Prefix prefix : ipv6) {
+      words[at++] = prefix.length() << Byte.SIZE | MatchField.IP_VERSION.ordinal();
+      words[at++] = prefix.high();
+      words[at++] = prefix.low();
+    }
     for (Condition condition : rule.match().wide()) {
       words[at++] = condition.field().ordinal();
       words[at++] = condition.first();
@@ -64,7 +79,10 @@ final class Extension {
       return new Attachment(port, vlan, mac, Addressing.fromWords(words));
     }
     return !isNone() && head instanceof Rule(int priority, Match match, Action action)
-        ? new Rule(priority, match.and(conditions()), extend(action))
+        ? new Rule(
+            priority,
+            (isIpv6Rule() ? match.between(ipv6Source(), ipv6Target()) : match).and(conditions()),
+            extend(action))
         : head;
   }
 
@@ -100,9 +118,31 @@ final class Extension {
     return new SwitchId(new String(letters.array(), StandardCharsets.US_ASCII).trim());
   }
 
+  boolean isIpv6Rule() {
+    return identityWords >= IPV6_WORDS && (words[0] & 0xff) == MatchField.IP_VERSION.ordinal();
+  }
+
+  Prefix ipv6Source() {
+    return prefixAt(0);
+  }
+
+  Prefix ipv6Target() {
+    return prefixAt(WORDS_PER_CONDITION);
+  }
+
+  private Prefix prefixAt(int at) {
+    return new Prefix(IpVersion.V6, words[at + 1], words[at + 2], (int) (words[at] >>> Byte.SIZE));
+  }
+
+  private int firstCondition() {
+    return isIpv6Rule() ? IPV6_WORDS : 0;
+  }
+
   /** Whether some condition admits several values. */
   boolean hasRange() {
-    for (int at = 0; at + WORDS_PER_CONDITION <= identityWords; at += WORDS_PER_CONDITION) {
+    for (int at = firstCondition();
+        at + WORDS_PER_CONDITION <= identityWords;
+        at += WORDS_PER_CONDITION) {
       if (words[at + 1] != words[at + 2]) {
         return true;
       }
@@ -120,6 +160,17 @@ final class Extension {
     return Match.ANY;
   }
 
+  /** Whether their stages or their IPv6 prefixes show that no packet matches both rules. */
+  boolean isPlainlyApartFrom(Extension other) {
+    int mine = stage();
+    int theirs = other.stage();
+    return (mine != theirs && mine != Match.ANY && theirs != Match.ANY)
+        || (isIpv6Rule()
+            && other.isIpv6Rule()
+            && !(ipv6Target().overlaps(other.ipv6Target())
+                && ipv6Source().overlaps(other.ipv6Source())));
+  }
+
   /** Its value words alone. */
   Extension value() {
     return identityWords == words.length
@@ -129,7 +180,9 @@ final class Extension {
 
   List<Condition> conditions() {
     var conditions = new ArrayList<Condition>();
-    for (int at = 0; at + WORDS_PER_CONDITION <= identityWords; at += WORDS_PER_CONDITION) {
+    for (int at = firstCondition();
+        at + WORDS_PER_CONDITION <= identityWords;
+        at += WORDS_PER_CONDITION) {
       InvalidPolicyException.requireRange(
           "a packed field", words[at], 0, MatchField.ALL.size() - 1);
       conditions.add(

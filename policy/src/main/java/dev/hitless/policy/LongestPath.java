@@ -20,7 +20,9 @@ final class LongestPath {
   /** Each link takes one off the time to live. */
   static final int MAX_LINKS = 254;
 
-  private static final Ternary ALL_PACKETS = new Ternary(0, 0, 0, 0, 0, 0);
+  private static final Ternary ALL_IPV4 = new Ternary(0, 0, 0, 0, EntryEncoding.IPV6, 0);
+  private static final Ternary ALL_IPV6 =
+      new Ternary(0, 0, EntryEncoding.IPV6, 0, EntryEncoding.IPV6, 0);
 
   /** Only its DSCP can change, so a packet that arrives alike twice loops, and is lost anyway. */
   private record Arrival(Port at, int dscp) {}
@@ -49,7 +51,12 @@ final class LongestPath {
   static OptionalInt of(Policy policy, Fabric fabric, WorkBudget budget) {
     var search = new LongestPath(policy, fabric, budget);
     try {
-      policy.edges().forEach(edge -> search.follow(edge, ALL_PACKETS));
+      for (SwitchId edge : policy.edges()) {
+        search.follow(edge, ALL_IPV4);
+        if (policy.sliceOn(edge).hasIpv6Rules()) {
+          search.follow(edge, ALL_IPV6);
+        }
+      }
       return OptionalInt.of(search.longest);
     } catch (WorkBudget.ExhaustedException _) {
       return OptionalInt.empty();

@@ -22,6 +22,8 @@ import java.util.StringJoiner;
  * The packets that a rule applies to: those that meet all its {@link #conditions}. What most rules
  * ask for has a component of its own, where {@link #ANY} matches every value.
  *
+ * @param ipSrc of the same IP version as {@code ipDst}, which is the only one that it matches.
+ *     Beside an IPv6 prefix, {@link Prefix#ANY} stands for all of IPv6
  * @param laterFragment {@link #LATER} for IP fragments other than the first, {@link #NOT_LATER} for
  *     all other packets. Naming any field of a transport header implies {@link #NOT_LATER}
  * @param opensConnection whether it applies only to TCP segments with SYN and without ACK
@@ -45,10 +47,24 @@ public record Match(
   public static final int ICMP = 1;
   public static final int TCP = 6;
   public static final int UDP = 17;
+  public static final int ICMPV6 = 58;
   public static final int SCTP = 132;
+
+  /** The protocol of every later fragment of IPv6, whatever its datagram's is. */
+  public static final int IPV6_FRAGMENT = 44;
+
+  /** All of IPv4. */
   public static final Match ALL = new Match(ANY, Prefix.ANY, Prefix.ANY, ANY, ANY, ANY, ANY);
 
   public Match {
+    if (ipSrc.version() != ipDst.version()) {
+      if (!ipSrc.equals(Prefix.ANY) && !ipDst.equals(Prefix.ANY)) {
+        throw new InvalidPolicyException(
+            "ipSrc %s and ipDst %s must be of one IP version".formatted(ipSrc, ipDst));
+      }
+      ipSrc = ipSrc.isIpv6() ? ipSrc : Prefix.ANY_IPV6;
+      ipDst = ipDst.isIpv6() ? ipDst : Prefix.ANY_IPV6;
+    }
     check(IN_PORT, inPort);
     check(IP_PROTO, ipProto);
     check(SRC_PORT, srcPort);
@@ -61,6 +77,12 @@ public record Match(
     for (int i = 0; i < wide.size(); i++) {
       MatchField field = wide.get(i).field();
       laterFragment = given(field, field.isInTransportHeader(), ipProto, laterFragment);
+      if ((field == MatchField.ICMP_TYPE || field == MatchField.ICMP_CODE)
+          && ipProto != ipSrc.version().icmp()) {
+        throw new InvalidPolicyException(
+            "in %s, %s needs ipProto %d"
+                .formatted(ipSrc.version(), field.jsonName(), ipSrc.version().icmp()));
+      }
     }
   }
 
@@ -112,23 +134,60 @@ public record Match(
     var byField = new EnumMap<MatchField, Condition>(MatchField.class);
     for (Condition condition : conditions) {
       MatchField field = condition.field();
-      if (byField.put(field, condition) != null) {
+      if (byField.put(field, condition) instanceof Condition earlier
+          && !(field == MatchField.IP_VERSION && earlier.equals(condition))) {
         throw new InvalidPolicyException(
             "give either %s or %s, not both".formatted(field.jsonName(), field.rangeName()));
       }
     }
     List<Condition> wide = byField.values().stream().filter(Match::isWide).toList();
     wide.forEach(condition -> byField.remove(condition.field()));
+    int named = number(byField, MatchField.IP_VERSION);
+    IpVersion version = named == IpVersion.V6.number() ? IpVersion.V6 : IpVersion.V4;
+    var match =
+        new Match(
+            number(byField, IN_PORT),
+            prefix(byField, IP_SRC, version),
+            prefix(byField, IP_DST, version),
+            number(byField, IP_PROTO),
+            number(byField, SRC_PORT),
+            number(byField, DST_PORT),
+            number(byField, DSCP),
+            number(byField, LATER_FRAGMENT),
+            byField.containsKey(OPENS_CONNECTION),
+            wide);
+    return named == ANY ? match : match.in(version);
+  }
+
+  public IpVersion version() {
+    return ipSrc.version();
+  }
+
+  /** The same for that version. Refuses a match with addresses of the other. */
+  public Match in(IpVersion wanted) {
+    if (wanted == version()) {
+      return this;
+    }
+    if (!ipSrc.equals(Prefix.ANY) || !ipDst.equals(Prefix.ANY)) {
+      throw new InvalidPolicyException(
+          "ipVersion is %d, but %s is %s"
+              .formatted(wanted.number(), ipSrc.length() > 0 ? ipSrc : ipDst, version()));
+    }
+    return between(wanted.any(), wanted.any());
+  }
+
+  /** The same with other addresses. */
+  public Match between(Prefix source, Prefix target) {
     return new Match(
-        number(byField, IN_PORT),
-        prefix(byField, IP_SRC),
-        prefix(byField, IP_DST),
-        number(byField, IP_PROTO),
-        number(byField, SRC_PORT),
-        number(byField, DST_PORT),
-        number(byField, DSCP),
-        number(byField, LATER_FRAGMENT),
-        byField.containsKey(OPENS_CONNECTION),
+        inPort,
+        source,
+        target,
+        ipProto,
+        srcPort,
+        dstPort,
+        dscp,
+        laterFragment,
+        opensConnection,
         wide);
   }
 
@@ -166,6 +225,7 @@ public record Match(
     addUnlessAny(all, DSCP, dscp);
     addUnlessAny(all, LATER_FRAGMENT, laterFragment);
     addUnlessAny(all, OPENS_CONNECTION, opensConnection ? 1 : ANY);
+    addUnlessAny(all, MatchField.IP_VERSION, ipSrc.isIpv6() ? IpVersion.V6.number() : ANY);
     all.sort(Comparator.comparing(Condition::field));
     return all;
   }
@@ -197,8 +257,16 @@ public record Match(
         && wide.stream().noneMatch(condition -> condition.field().isInTransportHeader());
   }
 
+  /** Whether no prefix shows that it is of IPv6, which so has to be written. */
+  public boolean namesVersion() {
+    return ipSrc.isIpv6() && ipSrc.length() + ipDst.length() == 0;
+  }
+
   /** Whether some packet matches both. */
   boolean overlaps(Match other) {
+    if (version() != other.version()) {
+      return false;
+    }
     List<Condition> theirs = other.conditions();
     for (Condition mine : conditions()) {
       if (theirs.stream().anyMatch(it -> it.field() == mine.field() && !it.overlaps(mine))) {
@@ -220,18 +288,7 @@ public record Match(
 
   /** Matches of one flow entry each, which don't overlap and together make up this one. */
   List<Match> asFlows() {
-    List<Match> flows =
-        List.of(
-            new Match(
-                inPort,
-                ipSrc,
-                ipDst,
-                ipProto,
-                srcPort,
-                dstPort,
-                dscp,
-                laterFragment,
-                opensConnection));
+    List<Match> flows = List.of(withoutWide());
     for (Condition condition : wide) {
       if (!condition.admitsAll()) {
         List<Condition> blocks = condition.blocks();
@@ -242,6 +299,11 @@ public record Match(
       }
     }
     return flows;
+  }
+
+  Match withoutWide() {
+    return new Match(
+        inPort, ipSrc, ipDst, ipProto, srcPort, dstPort, dscp, laterFragment, opensConnection);
   }
 
   /** Most are, and then need no sorting out. */
@@ -260,7 +322,9 @@ public record Match(
 
   private static boolean isWide(Condition condition) {
     MatchField field = condition.field();
-    return !field.isPacked() || (!condition.isSingle() && field.form() != MatchField.Form.PREFIX);
+    return field.isPacked()
+        ? !condition.isSingle() && field.form() != MatchField.Form.PREFIX
+        : field != MatchField.IP_VERSION;
   }
 
   private static int number(Map<MatchField, Condition> conditions, MatchField field) {
@@ -268,9 +332,12 @@ public record Match(
     return condition == null ? ANY : (int) condition.first();
   }
 
-  private static Prefix prefix(Map<MatchField, Condition> conditions, MatchField field) {
+  private static Prefix prefix(
+      Map<MatchField, Condition> conditions, MatchField field, IpVersion version) {
     Condition condition = conditions.get(field);
-    return condition == null ? Prefix.ANY : condition.prefix();
+    return condition == null || condition.prefix().equals(Prefix.ANY)
+        ? version.any()
+        : condition.prefix();
   }
 
   private static void addUnlessAny(List<Condition> all, MatchField field, int value) {
@@ -304,7 +371,8 @@ public record Match(
   public String toString() {
     var text = new StringJoiner(" ").setEmptyValue("any");
     for (Condition condition : conditions()) {
-      if (condition.field() != LATER_FRAGMENT || namesLaterFragment()) {
+      if ((condition.field() != LATER_FRAGMENT || namesLaterFragment())
+          && (condition.field() != MatchField.IP_VERSION || namesVersion())) {
         text.add(condition.toString());
       }
     }

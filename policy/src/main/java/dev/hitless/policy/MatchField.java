@@ -23,13 +23,15 @@ public enum MatchField {
   DSCP("dscp", 4, Form.NUMBER, 0, 63),
   LATER_FRAGMENT("laterFragment", 4, Form.TRUTH, 0, 1),
   OPENS_CONNECTION("opensConnection", 5, Form.TRUTH, 1, 1, TCP),
-  ICMP_TYPE("icmpType", 6, Form.NUMBER, 0, 255, ICMP),
-  ICMP_CODE("icmpCode", 6, Form.NUMBER, 0, 255, ICMP),
+  ICMP_TYPE("icmpType", 6, Form.NUMBER, 0, 255, ICMP, Match.ICMPV6),
+  ICMP_CODE("icmpCode", 6, Form.NUMBER, 0, 255, ICMP, Match.ICMPV6),
   STAGE("stage", 6, Form.NUMBER, 0, Action.Output.COPY_STAGE),
   SRC_GROUP("srcGroup", 6, Form.BIT, 0, Groups.COUNT - 1),
   DST_GROUP("dstGroup", 6, Form.BIT, 0, Groups.COUNT - 1),
   REPLY("reply", 6, Form.TRUTH, 0, 1),
-  RELATED("related", 6, Form.TRUTH, 0, 1);
+  RELATED("related", 6, Form.TRUTH, 0, 1),
+  /** A match that doesn't name it asks for 4. */
+  IP_VERSION("ipVersion", 6, Form.NUMBER, 4, 6);
 
   public static final List<MatchField> ALL = List.of(values());
 
@@ -93,6 +95,9 @@ public enum MatchField {
   }
 
   void requireValue(String name, long value) {
+    if (this == IP_VERSION && value != lowest && value != highest) {
+      throw new InvalidPolicyException("ipVersion is " + value + ", and must be 4 or 6");
+    }
     InvalidPolicyException.requireRange(name, value, lowest, highest);
   }
 
@@ -112,6 +117,7 @@ public enum MatchField {
   private static String describeProtocol(int number) {
     return switch (number) {
       case ICMP -> "1 (ICMP)";
+      case Match.ICMPV6 -> "58 (ICMPv6)";
       case TCP -> "6 (TCP)";
       case UDP -> "17 (UDP)";
       case SCTP -> "132 (SCTP)";

@@ -193,6 +193,16 @@ public final class Slice implements Iterable<Entry> {
             .anyMatch(each -> each.names(MatchField.REPLY) || each.names(MatchField.RELATED));
   }
 
+  public boolean hasIpv6Rules() {
+    return wide != null && Arrays.stream(wide.extensions).anyMatch(Extension::isIpv6Rule);
+  }
+
+  public boolean hasIpv6Addresses() {
+    return wide != null
+        && Arrays.stream(wide.extensions, 0, attachmentCount)
+            .anyMatch(each -> AddressingWords.hasIpv6(each.words()));
+  }
+
   boolean isWideAt(int index) {
     return !extensionAt(index).isNone();
   }
@@ -384,7 +394,11 @@ public final class Slice implements Iterable<Entry> {
   /** For a wide rule it may match more packets than the rule does. */
   Ternary ternary(int index) {
     Ternary head = EntryEncoding.ternary(words, index);
-    return isWideAt(index) ? EntryEncoding.narrowed(head, extensionAt(index).conditions()) : head;
+    Extension extension = extensionAt(index);
+    if (extension.isIpv6Rule()) {
+      head = EntryEncoding.ofIpv6(head, extension.ipv6Source(), extension.ipv6Target());
+    }
+    return extension.isNone() ? head : EntryEncoding.narrowed(head, extension.conditions());
   }
 
   /** The next index whose entry doesn't begin with the same bits; with no bits, simply the next. */

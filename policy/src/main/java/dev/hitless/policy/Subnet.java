@@ -10,9 +10,11 @@ import java.util.OptionalInt;
  * @param gateway the host's default route. Nothing need have this address: the edge answers for it
  * @param dhcp empty if the host is set up by other means
  */
-public record Subnet(Prefix prefix, OptionalInt gateway, Optional<Dhcp> dhcp) {
+public record Subnet(Prefix prefix, Optional<Prefix> gateway, Optional<Dhcp> dhcp) {
+  private static final int LOWEST_IPV6_MTU = 1_280;
+
   /** What a host is told beside its address and its route. */
-  public record Dhcp(List<Integer> dns, OptionalInt mtu) {
+  public record Dhcp(List<Prefix> dns, OptionalInt mtu) {
     public static final int MAX_DNS_SERVERS = 8;
     public static final int LOWEST_MTU = 576;
     public static final int HIGHEST_MTU = 65_535;
@@ -27,33 +29,50 @@ public record Subnet(Prefix prefix, OptionalInt gateway, Optional<Dhcp> dhcp) {
   }
 
   public Subnet {
-    InvalidPolicyException.requireRange("the length of a subnet's prefix", prefix.length(), 1, 30);
-    if (gateway.isPresent() && !isHostOf(prefix, gateway.getAsInt())) {
+    InvalidPolicyException.requireRange(
+        "the length of a subnet's prefix", prefix.length(), 1, prefix.version().bits() - 2);
+    if (gateway.isPresent() && !isHostOf(prefix, gateway.get())) {
       throw new InvalidPolicyException(
           "gateway %s is not a host's address in %s"
-              .formatted(Prefix.dotted(gateway.getAsInt()), prefix));
+              .formatted(gateway.get().toShortString(), prefix));
+    }
+    dhcp.ifPresent(options -> requireSuitable(options, prefix));
+  }
+
+  private static void requireSuitable(Dhcp dhcp, Prefix prefix) {
+    for (Prefix server : dhcp.dns()) {
+      if (server.version() != prefix.version()) {
+        throw new InvalidPolicyException(
+            "dns server %s must be %s, as %s is"
+                .formatted(server.toShortString(), prefix.version(), prefix));
+      }
+    }
+    if (prefix.isIpv6() && dhcp.mtu().isPresent()) {
+      InvalidPolicyException.requireRange(
+          "the mtu of IPv6", dhcp.mtu().getAsInt(), LOWEST_IPV6_MTU, Dhcp.HIGHEST_MTU);
     }
   }
 
-  /** Whether the address is in it, and neither its first nor its last. */
-  public boolean hasHost(int address) {
+  /** Whether that is one address in it, and neither its first nor its last. */
+  public boolean hasHost(Prefix address) {
     return isHostOf(prefix, address);
   }
 
-  private static boolean isHostOf(Prefix prefix, int address) {
-    return prefix.contains(address)
-        && address != prefix.address()
-        && (address | prefix.mask()) != -1;
+  private static boolean isHostOf(Prefix prefix, Prefix address) {
+    return address.isSingle()
+        && prefix.contains(address)
+        && !address.equals(prefix.first())
+        && !address.equals(prefix.last());
   }
 
   @Override
   public String toString() {
     var text = new StringBuilder("subnet=" + prefix);
-    gateway.ifPresent(address -> text.append(" gateway=").append(Prefix.dotted(address)));
+    gateway.ifPresent(address -> text.append(" gateway=").append(address.toShortString()));
     dhcp.ifPresent(
         options -> {
           text.append(" dhcp");
-          options.dns().forEach(server -> text.append(" dns=").append(Prefix.dotted(server)));
+          options.dns().forEach(server -> text.append(" dns=").append(server.toShortString()));
           options.mtu().ifPresent(bytes -> text.append(" mtu=").append(bytes));
         });
     return text.toString();

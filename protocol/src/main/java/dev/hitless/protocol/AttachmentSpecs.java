@@ -3,12 +3,14 @@ package dev.hitless.protocol;
 import dev.hitless.policy.Addressing;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Subnet;
 import dev.hitless.wire.api.AttachmentSpec;
 import dev.hitless.wire.api.DhcpSpec;
 import dev.hitless.wire.api.Items;
 import dev.hitless.wire.api.SubnetSpec;
+import java.util.ArrayList;
 import java.util.Optional;
 import java.util.OptionalInt;
 
@@ -60,32 +62,46 @@ final class AttachmentSpecs {
   private static Addressing addressing(AttachmentSpec spec) {
     if (spec.getAddressesCount() == 0
         && !spec.hasSubnet()
+        && !spec.hasSubnet6()
         && spec.getProxyArpCount() == 0
         && !spec.getLearnMac()) {
       return Addressing.NONE;
     }
+    var subnets = new ArrayList<Subnet>();
+    if (spec.hasSubnet()) {
+      subnets.add(subnet(spec.getSubnet(), IpVersion.V4));
+    }
+    if (spec.hasSubnet6()) {
+      subnets.add(subnet(spec.getSubnet6(), IpVersion.V6));
+    }
     return new Addressing(
         spec.getAddressesList().stream().map(Prefix::parse).toList(),
-        spec.hasSubnet() ? Optional.of(subnet(spec.getSubnet())) : Optional.empty(),
+        subnets,
         spec.getProxyArpList().stream().map(Prefix::parse).toList(),
         spec.getLearnMac());
   }
 
-  private static Subnet subnet(SubnetSpec spec) {
+  private static Subnet subnet(SubnetSpec spec, IpVersion version) {
     if (spec.getPrefix().isEmpty()) {
       throw new InvalidPolicyException("the subnet needs a prefix, such as 10.0.0.0/16");
     }
+    Prefix prefix = Prefix.parse(spec.getPrefix());
+    if (prefix.version() != version) {
+      throw new InvalidPolicyException(
+          "%s is %s, so give it as %s"
+              .formatted(prefix, prefix.version(), prefix.isIpv6() ? "subnet6" : "subnet"));
+    }
     return new Subnet(
-        Prefix.parse(spec.getPrefix()),
+        prefix,
         spec.hasGateway()
-            ? OptionalInt.of(Prefix.parseAddress("gateway", spec.getGateway()))
-            : OptionalInt.empty(),
+            ? Optional.of(Prefix.parseSingle("gateway", spec.getGateway()))
+            : Optional.empty(),
         spec.hasDhcp() ? Optional.of(dhcp(spec.getDhcp())) : Optional.empty());
   }
 
   private static Subnet.Dhcp dhcp(DhcpSpec spec) {
     return new Subnet.Dhcp(
-        spec.getDnsList().stream().map(server -> Prefix.parseAddress("dns", server)).toList(),
+        spec.getDnsList().stream().map(server -> Prefix.parseSingle("dns", server)).toList(),
         spec.hasMtu()
             ? OptionalInt.of(PolicyReader.number("mtu", spec.getMtu()))
             : OptionalInt.empty());
@@ -102,25 +118,26 @@ final class AttachmentSpecs {
     if (attachment.addressing().learnsMac()) {
       spec.setLearnMac(true);
     }
-    attachment.addressing().addresses().forEach(prefix -> spec.addAddresses(textOf(prefix)));
-    attachment.addressing().proxyArp().forEach(prefix -> spec.addProxyArp(textOf(prefix)));
-    attachment.addressing().subnet().ifPresent(subnet -> write(subnet, spec.getSubnetBuilder()));
+    attachment
+        .addressing()
+        .addresses()
+        .forEach(prefix -> spec.addAddresses(prefix.toShortString()));
+    attachment.addressing().proxyArp().forEach(prefix -> spec.addProxyArp(prefix.toShortString()));
+    for (Subnet subnet : attachment.addressing().subnets()) {
+      write(subnet, subnet.prefix().isIpv6() ? spec.getSubnet6Builder() : spec.getSubnetBuilder());
+    }
     return spec;
-  }
-
-  private static String textOf(Prefix prefix) {
-    return prefix.isSingle() ? Prefix.dotted(prefix.address()) : prefix.toString();
   }
 
   private static void write(Subnet subnet, SubnetSpec.Builder spec) {
     spec.setPrefix(subnet.prefix().toString());
-    subnet.gateway().ifPresent(gateway -> spec.setGateway(Prefix.dotted(gateway)));
+    subnet.gateway().ifPresent(gateway -> spec.setGateway(gateway.toShortString()));
     subnet
         .dhcp()
         .ifPresent(
             dhcp -> {
               var options = DhcpSpec.newBuilder();
-              dhcp.dns().forEach(server -> options.addDns(Prefix.dotted(server)));
+              dhcp.dns().forEach(server -> options.addDns(server.toShortString()));
               dhcp.mtu().ifPresent(options::setMtu);
               spec.setDhcp(options);
             });

@@ -70,6 +70,8 @@ public enum Feature {
   /** Rules can name SCTP's ports, and a first fragment that lacks them is dropped. */
   SCTP_PORTS(FormatLevel.THIRD_RELEASE),
 
+  /** Rules and attachments can name IPv6, and switches have the fixtures that it needs. */
+  IPV6(FormatLevel.THIRD_RELEASE),
   /** Controllers compile network files. */
   COMPILED_NETWORKS(FormatLevel.THIRD_RELEASE),
 

@@ -3,6 +3,7 @@ package dev.hitless.protocol;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Prefix;
@@ -86,6 +87,10 @@ final class MatchSpecs {
         && !Feature.SCTP_PORTS.isOnAt(level)) {
       return Optional.of("a port of SCTP needs format level " + Feature.SCTP_PORTS.since());
     }
+    if (!Feature.IPV6.isOnAt(level)
+        && (spec.getIpSrc().contains(":") || spec.getIpDst().contains(":"))) {
+      return Optional.of("an IPv6 prefix needs format level " + Feature.IPV6.since());
+    }
     for (WideField each : WIDE_FIELDS) {
       if (level < each.level() && spec.hasField(each.descriptor())) {
         return Optional.of(each.descriptor().getJsonName() + " needs format level " + each.level());
@@ -108,11 +113,12 @@ final class MatchSpecs {
           "opensConnection can only be true. Leave it out to match every packet");
     }
     int laterFragment = spec.getLaterFragment() ? Match.LATER : Match.NOT_LATER;
+    Prefix any = (spec.getIpVersion() == IpVersion.V6.number() ? IpVersion.V6 : IpVersion.V4).any();
     var packed =
         new Match(
             spec.hasInPort() ? PolicyReader.number("inPort", spec.getInPort()) : Match.ANY,
-            spec.hasIpSrc() ? Prefix.parse(spec.getIpSrc()) : Prefix.ANY,
-            spec.hasIpDst() ? Prefix.parse(spec.getIpDst()) : Prefix.ANY,
+            spec.hasIpSrc() ? Prefix.parse(spec.getIpSrc()) : any,
+            spec.hasIpDst() ? Prefix.parse(spec.getIpDst()) : any,
             spec.hasIpProto() ? PolicyReader.number("ipProto", spec.getIpProto()) : Match.ANY,
             spec.hasSrcPort() ? PolicyReader.number("srcPort", spec.getSrcPort()) : Match.ANY,
             spec.hasDstPort() ? PolicyReader.number("dstPort", spec.getDstPort()) : Match.ANY,
@@ -122,20 +128,24 @@ final class MatchSpecs {
     if (!isWide(spec)) {
       return packed;
     }
-    return packed.and(
-        WIDE_FIELDS.stream()
-            .filter(each -> spec.hasField(each.descriptor()))
-            .map(each -> each.read(spec))
-            .toList());
+    return (spec.hasIpVersion() ? packed.in(any.version()) : packed)
+        .and(
+            WIDE_FIELDS.stream()
+                .filter(each -> spec.hasField(each.descriptor()))
+                .map(each -> each.read(spec))
+                .toList());
   }
 
   static MatchSpec write(Match match) {
     var spec = MatchSpec.newBuilder();
     setUnlessAny(match.inPort(), spec::setInPort);
-    if (!match.ipSrc().equals(Prefix.ANY)) {
+    if (match.namesVersion()) {
+      spec.setIpVersion(IpVersion.V6.number());
+    }
+    if (match.ipSrc().length() > 0) {
       spec.setIpSrc(match.ipSrc().toString());
     }
-    if (!match.ipDst().equals(Prefix.ANY)) {
+    if (match.ipDst().length() > 0) {
       spec.setIpDst(match.ipDst().toString());
     }
     setUnlessAny(match.ipProto(), spec::setIpProto);

@@ -1,6 +1,7 @@
 package dev.hitless.agent.core;
 
 import dev.hitless.agent.core.hosts.DhcpServer;
+import dev.hitless.agent.core.hosts.Ipv6Router;
 import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
@@ -37,6 +38,7 @@ public final class Agent {
   private final ProgressCheck progress = new ProgressCheck(outbox, streams, cache);
   private final BridgeSafety bridge = new BridgeSafety(outbox, streams, suspicion);
   private final FragmentBans fragmentBans = new FragmentBans(outbox, tables);
+  private final Ipv6Router ipv6Router = new Ipv6Router(tables);
   private final Identification identification;
   private final CablingChecks proofs;
   private final DriftRepair upkeep;
@@ -143,14 +145,21 @@ public final class Agent {
         progress.check(switchWasHeard);
         proofs.onCheck();
         upkeep.macs().onCheck();
+        if (fence != null) {
+          ipv6Router
+              .after(Event.Checked.PERIOD_MS)
+              .forEach(frame -> upkeep.ports().send(frame.port(), frame.bytes()));
+        }
       }
       case Event.Woke _ -> proofs.awaitSurvey();
       case Event.PassesFrames(long secret) -> proofs.enable(secret);
       case Event.NeedsGuards _ -> upkeep.guard();
+      case Event.CarriesIpv6 carries -> upkeep.setIpv6(carries.fixtures());
       case Event.CachesFlows _ -> cache.enable();
       case Event.FlowCacheRevised revised -> cache.onRevised(revised);
       case Event.FrameArrived(PortFrame frame) when tables.edgePorts().contains(frame.port()) ->
           DhcpServer.answer(tables, frame)
+              .or(() -> ipv6Router.answer(frame))
               .or(() -> upkeep.macs().hear(frame))
               .ifPresent(answer -> upkeep.ports().send(frame.port(), answer));
       case Event.FrameArrived(PortFrame frame) -> proofs.onFrame(frame);

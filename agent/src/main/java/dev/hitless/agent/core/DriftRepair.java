@@ -6,6 +6,7 @@ import dev.hitless.agent.core.pipeline.BundleSplitter;
 import dev.hitless.agent.core.pipeline.CacheKeyEntry;
 import dev.hitless.agent.core.pipeline.CookiePages;
 import dev.hitless.agent.core.pipeline.FlowDiff;
+import dev.hitless.agent.core.pipeline.Ipv6Fixtures;
 import dev.hitless.agent.core.pipeline.MarkEntry;
 import dev.hitless.agent.core.pipeline.PerTenantSplitter;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
@@ -84,6 +85,7 @@ final class DriftRepair {
   private int nextInCycle;
   private boolean maySweep = true;
   private boolean needsGuards;
+  private Ipv6Fixtures ipv6 = Ipv6Fixtures.NONE;
 
   /**
    * A write of the agent's own may have been refused or broken off. Its slice then forwards
@@ -118,6 +120,14 @@ final class DriftRepair {
   /** They begin with a format level, since the release before would take them for damage. */
   void guard() {
     needsGuards = true;
+  }
+
+  void setIpv6(Ipv6Fixtures fixtures) {
+    ipv6 = fixtures;
+  }
+
+  Ipv6Fixtures ipv6() {
+    return ipv6;
   }
 
   /** Empty until the first survey. */
@@ -215,10 +225,13 @@ final class DriftRepair {
     if (needsGuards && Feature.CACHE_KEY.isOnAt(level)) {
       fixtures = CacheKeyEntry.addTo(fixtures);
     }
-    fixtures = TrackerFlows.addTo(fixtures, tables.zones().anyInUse());
+    if (Feature.IPV6.isOnAt(level)) {
+      fixtures = ipv6.addTo(fixtures);
+    }
+    fixtures = TrackerFlows.addTo(fixtures, tables.zones().anyInUse(), ipv6);
     fixtures = macs.addTo(fixtures);
     return identification.addTo(
-        MarkEntry.addTo(routes.addTo(proofs.addTo(ports.addTo(fixtures))), tables.mark()));
+        MarkEntry.addTo(routes.addTo(proofs.addTo(ports.addTo(fixtures)), ipv6), tables.mark()));
   }
 
   boolean isNews(SwitchSettings offered) {

@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.core.pipeline.Ipv6Fixtures;
 import dev.hitless.agent.core.ports.BridgeInterface;
 import dev.hitless.agent.core.ports.PortBindings;
 import dev.hitless.openflow.flow.FlowUpdate;
@@ -56,6 +57,9 @@ public sealed interface Event {
 
   /** The tracker must get no IP fragments in these zones, and may in all others. */
   record FragmentsBanned(Set<Integer> zones) implements Event {}
+
+  /** The switch can match IPv6, and takes these entries for it. */
+  record CarriesIpv6(Ipv6Fixtures fixtures) implements Event {}
 
   /** Some ports take no packets, because an agent has shut them for a restart of the switch. */
   record PortsShut() implements Event {}

@@ -2,6 +2,7 @@ package dev.hitless.agent.core;
 
 import com.google.protobuf.ByteString;
 import dev.hitless.agent.core.pipeline.BaseFlows;
+import dev.hitless.agent.core.pipeline.Ipv6Fixtures;
 import dev.hitless.agent.core.pipeline.LinkEntries;
 import dev.hitless.agent.core.pipeline.RouteEntries;
 import dev.hitless.openflow.flow.Flow;
@@ -71,13 +72,15 @@ final class InstalledRoutes {
   }
 
   /** Those fixtures, whose links' entries must be up to date, with the routes as they should be. */
-  List<Flow> addTo(List<Flow> fixtures) {
+  List<Flow> addTo(List<Flow> fixtures, Ipv6Fixtures ipv6) {
     var all = new ArrayList<>(fixtures);
     all.removeIf(RouteEntries::isAt);
     if (!table.isNone()) {
       var ports = new TreeSet<>(BaseFlows.linkPortsAmong(all));
 
-      all.addAll(RouteEntries.of(table, ports, LinkEntries.wrongAmong(all).keySet(), doubted));
+      all.addAll(
+          ipv6.withTwins(
+              RouteEntries.of(table, ports, LinkEntries.wrongAmong(all).keySet(), doubted)));
     }
     return all;
   }

@@ -3,6 +3,7 @@ package dev.hitless.agent.core;
 import dev.hitless.agent.core.pipeline.BaseFlows;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
 import dev.hitless.agent.core.pipeline.FlowDiff;
+import dev.hitless.agent.core.pipeline.Ipv6Fixtures;
 import dev.hitless.agent.core.pipeline.MarkEntry;
 import dev.hitless.agent.core.pipeline.PlacedSlice;
 import dev.hitless.agent.core.pipeline.StagedWriteSplitter;
@@ -12,9 +13,12 @@ import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.agent.core.tables.TablePartition;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Entry;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.SliceWrites;
@@ -193,6 +197,9 @@ final class OrderBatch {
           Declined.Cause.UNROUTED,
           "has no route yet to a switch that the change sends towards. See: hitless link list --down");
     }
+    if (upkeep.ipv6() == Ipv6Fixtures.NONE) {
+      desired.get().generations().forEach(OrderBatch::requireNoIpv6);
+    }
     OptionalInt zone =
         desired.get().rows().stream().anyMatch(row -> row.slice().tracksConnections())
             ? tables.zones().findFor(tenant, held.zone())
@@ -232,7 +239,8 @@ final class OrderBatch {
     replace(tenant, held, next, settings, write.getBackground());
     if (held.zone() != next.zone()) {
       FlowDiff.between(
-              TrackerFlows.fixtures(tracked), TrackerFlows.fixtures(tables.zones().anyInUse()))
+              TrackerFlows.fixtures(tracked, upkeep.ipv6()),
+              TrackerFlows.fixtures(tables.zones().anyInUse(), upkeep.ipv6()))
           .addTo(bundle);
       if (next.zone() != TrackerFlows.NO_ZONE) {
         newZones.add(next.zone());
@@ -240,6 +248,18 @@ final class OrderBatch {
     }
     whenApplied.add(() -> upkeep.ports().onWritten(held, next, write.getBackground()));
     return ReportBuilder.written();
+  }
+
+  private static void requireNoIpv6(Slice slice) {
+    if (slice.hasIpv6Addresses() || slice.hasIpv6Rules()) {
+      for (Entry entry : slice) {
+        if (entry instanceof Rule rule
+            ? rule.match().ipSrc().isIpv6()
+            : ((Attachment) entry).addressing().hasIpv6()) {
+          throw new InvalidPolicyException("can't match IPv6, which " + entry + " needs");
+        }
+      }
+    }
   }
 
   /** What is committed is written whatever becomes of its packets. */

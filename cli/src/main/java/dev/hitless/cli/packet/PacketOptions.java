@@ -9,13 +9,16 @@ import dev.hitless.network.source.Service;
 import dev.hitless.network.source.Spelling;
 import dev.hitless.network.trace.Packet;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.api.TenantPolicy;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -34,9 +37,7 @@ final class PacketOptions {
 
   private static final Pattern ATTACHMENT =
       Pattern.compile("([^:]+):([0-9]{1,5})(?::([0-9]{1,4}))?");
-  private static final String ADDRESS = "[0-9]+(\\.[0-9]+){3}";
-  // Set aside for documentation, so no endpoint inside a default route is likely to have it.
-  private static final String SOMEWHERE = "203.0.113.1";
+  private static final String ADDRESS = "[0-9]+(\\.[0-9]+){3}|[^/:]*:[^/]*";
 
   @Parameters(paramLabel = "TENANT")
   private String tenant;
@@ -97,6 +98,11 @@ final class PacketOptions {
           "The TCP segment that opens a connection: the default, unless --src-port is given.")
   private @Nullable Boolean syn;
 
+  @Option(
+      names = {"-6", "--ipv6"},
+      description = "Use the endpoints' IPv6 addresses.")
+  private boolean ipv6;
+
   String tenant() {
     return tenant;
   }
@@ -108,10 +114,11 @@ final class PacketOptions {
 
   /** Takes the tenant's network file; empty if it has none. */
   Sending resolve(String networkFile) {
-    int destination =
+    IpVersion version = version(networkFile);
+    Prefix destination =
         to.matches(ADDRESS)
-            ? Prefix.parse(to).address()
-            : hostIn(endpoint(to, networkFile), networkFile);
+            ? Prefix.parse(to)
+            : hostIn(endpoint(to, version, networkFile), networkFile);
     Matcher attachment = ATTACHMENT.matcher(from);
     if (attachment.matches()) {
       return new Sending(
@@ -119,31 +126,63 @@ final class PacketOptions {
           attachment.group(3) == null
               ? Attachment.UNTAGGED
               : Attachment.requireVlanId(Integer.parseInt(attachment.group(3))),
-          packet(Prefix.parse(SOMEWHERE).address(), destination));
+          packet(givenSource().orElse(somewhereIn(version)), destination));
     }
-    Endpoint sender = endpoint(from, networkFile);
+    Endpoint sender = endpoint(from, version, networkFile);
     return new Sending(
         new Port(sender.switchId(), sender.attachment().port()),
         sender.attachment().vlan(),
-        packet(source == null ? hostIn(sender, networkFile) : 0, destination));
+        packet(givenSource().orElseGet(() -> hostIn(sender, networkFile)), destination));
   }
 
-  private Packet packet(int defaultSource, int destination) {
+  private Optional<Prefix> givenSource() {
+    return Optional.ofNullable(source).map(text -> Prefix.parse(text).first());
+  }
+
+  /** That of the addresses that are given. Otherwise IPv4, unless an endpoint has only IPv6. */
+  private IpVersion version(String networkFile) {
+    var given = EnumSet.noneOf(IpVersion.class);
+    givenSource().ifPresent(address -> given.add(address.version()));
+    if (to.matches(ADDRESS)) {
+      given.add(Prefix.parse(to).version());
+    }
+    if (ipv6) {
+      given.add(IpVersion.V6);
+    }
+    if (given.size() > 1) {
+      throw CommandFailure.notSent("--src, --to and --ipv6 must agree in their version of IP");
+    } else if (!given.isEmpty()) {
+      return given.iterator().next();
+    }
+    boolean lacksIpv4 =
+        Stream.of(to, from)
+            .filter(name -> !ATTACHMENT.matcher(name).matches())
+            .anyMatch(name -> endpoints(name, networkFile).allMatch(it -> it.address().isIpv6()));
+    return lacksIpv4 ? IpVersion.V6 : IpVersion.V4;
+  }
+
+  /** Set aside for documentation, so no endpoint inside a default route is likely to have it. */
+  private static Prefix somewhereIn(IpVersion version) {
+    return Prefix.parse(version == IpVersion.V4 ? "203.0.113.1" : "3fff::1");
+  }
+
+  private Packet packet(Prefix origin, Prefix destination) {
     int srcPort = Objects.requireNonNullElse(chosenSrcPort, 49_152);
     if (Math.min(srcPort, dstPort) < 0 || Math.max(srcPort, dstPort) > 65_535) {
       throw CommandFailure.notSent("a port must be from 0 to 65535");
     }
     String name = protocol != null ? protocol : dstPort == 0 ? "icmp" : "tcp";
-    int number =
+    int named =
         Service.protocolNamed(name)
             .orElseThrow(
                 () -> CommandFailure.notSent(name + " is not tcp, udp, sctp, icmp or 0 to 255"));
+    int number = name.equalsIgnoreCase("icmp") ? destination.version().icmp() : named;
     if (Boolean.TRUE.equals(syn) && number != Match.TCP) {
       throw CommandFailure.notSent("--syn goes only with tcp");
     }
     int type = Objects.requireNonNullElse(icmpType, 8);
     int code = Objects.requireNonNullElse(icmpCode, 0);
-    boolean isIcmp = number == Match.ICMP;
+    boolean isIcmp = number == destination.version().icmp();
     if (!isIcmp && (icmpType != null || icmpCode != null)) {
       throw CommandFailure.notSent("--icmp-type and --icmp-code go only with icmp");
     } else if (Math.min(type, code) < 0 || Math.max(type, code) > 255) {
@@ -151,7 +190,7 @@ final class PacketOptions {
     }
     boolean hasPorts = Match.hasPorts(number);
     return new Packet(
-        source == null ? defaultSource : Prefix.parse(source).address(),
+        origin,
         destination,
         number,
         hasPorts ? srcPort : isIcmp ? type : 0,
@@ -172,14 +211,22 @@ final class PacketOptions {
     };
   }
 
-  private Endpoint endpoint(String name, String networkFile) {
+  private Endpoint endpoint(String name, IpVersion version, String networkFile) {
+    return endpoints(name, networkFile)
+        .filter(each -> each.address().version() == version)
+        .findFirst()
+        .orElseThrow(() -> CommandFailure.notSent(name + " has no address of " + version));
+  }
+
+  /** One for each of its addresses. */
+  private Stream<Endpoint> endpoints(String name, String networkFile) {
     if (networkFile.isEmpty()) {
       throw CommandFailure.notSent(
           "this version of %s has no network file to look up %s in. Use --from SWITCH:PORT:VLAN --to ADDRESS"
               .formatted(tenant, name));
     }
     List<Endpoint> endpoints = NetworkReader.endpointsOf(tenant, networkFile);
-    List<String> names = endpoints.stream().map(Endpoint::name).toList();
+    List<String> names = endpoints.stream().map(Endpoint::name).distinct().toList();
     if (!names.contains(name)) {
       throw CommandFailure.notSent(
           "%s has no endpoint %s. %s"
@@ -188,23 +235,21 @@ final class PacketOptions {
                   name,
                   Spelling.didYouMean(name, names).orElse("It has " + String.join(", ", names))));
     }
-    return endpoints.get(names.indexOf(name));
+    return endpoints.stream().filter(each -> each.name().equals(name));
   }
 
   /** An address that is this endpoint's, and no narrower one's. */
-  private int hostIn(Endpoint endpoint, String networkFile) {
+  private Prefix hostIn(Endpoint endpoint, String networkFile) {
     Prefix prefix = endpoint.address();
     List<Prefix> narrower =
         NetworkReader.endpointsOf(tenant, networkFile).stream()
             .map(Endpoint::address)
             .filter(other -> other.length() > prefix.length() && prefix.overlaps(other))
             .toList();
-    int usual = prefix.length() == 0 ? Prefix.parse(SOMEWHERE).address() : prefix.address() + 1;
+    Prefix usual = prefix.length() == 0 ? somewhereIn(prefix.version()) : prefix.first().next();
     // Every gap begins just after a narrower prefix, or where this one does.
     return Stream.of(
-            Stream.of(usual),
-            narrower.stream().map(other -> (other.address() | ~other.mask()) + 1),
-            Stream.of(prefix.address()))
+            Stream.of(usual), narrower.stream().map(Prefix::next), Stream.of(prefix.first()))
         .flatMap(hosts -> hosts)
         .filter(host -> prefix.contains(host) && narrower.stream().noneMatch(n -> n.contains(host)))
         .findFirst()

@@ -1,5 +1,6 @@
 package dev.hitless.cli.packet;
 
+import dev.hitless.agent.core.pipeline.Ipv6Matches;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.RuleFlows;
 import dev.hitless.cli.packet.PacketOptions.Sending;
@@ -67,16 +68,21 @@ public final class ProbeCommand extends OperatorCommand implements Callable<Inte
 
   private static Probe probe(Sending sending) {
     Packet packet = sending.packet();
-    return new Probe(
-        ThreadLocalRandom.current().nextLong(),
-        TRACED_TABLES,
-        sending.vlan() == Attachment.UNTAGGED ? 0 : sending.vlan(),
-        packet.ipSrc(),
-        packet.ipDst(),
-        packet.ipProto(),
-        packet.srcPort(),
-        packet.dstPort(),
-        packet.syn());
+    boolean ipv6 = packet.ipSrc().isIpv6();
+    var probe =
+        new Probe(
+            ThreadLocalRandom.current().nextLong(),
+            TRACED_TABLES,
+            sending.vlan() == Attachment.UNTAGGED ? 0 : sending.vlan(),
+            ipv6 ? 0 : packet.ipSrc().address(),
+            ipv6 ? 0 : packet.ipDst().address(),
+            packet.ipProto(),
+            packet.srcPort(),
+            packet.dstPort(),
+            packet.syn());
+    return ipv6
+        ? probe.inIpv6(Ipv6Matches.addressOf(packet.ipSrc()), Ipv6Matches.addressOf(packet.ipDst()))
+        : probe;
   }
 
   private static Probe.Part part(Sending sending) {

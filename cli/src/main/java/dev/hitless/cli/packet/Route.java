@@ -10,7 +10,6 @@ import dev.hitless.network.trace.Packet;
 import dev.hitless.network.trace.PacketPath;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
-import dev.hitless.policy.Match;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
@@ -91,7 +90,7 @@ record Route(String tenant, String packet, List<Step> hops, boolean delivered, S
   }
 
   static String describe(Packet packet) {
-    boolean isIcmp = packet.ipProto() == Match.ICMP;
+    boolean isIcmp = packet.isIcmp();
     return "ipProto=%d%s %s to %s%s%s"
         .formatted(
             packet.ipProto(),
@@ -149,7 +148,8 @@ record Route(String tenant, String packet, List<Step> hops, boolean delivered, S
     return value == null ? "" : value;
   }
 
-  private static String host(int address, int port) {
-    return Prefix.dotted(address) + (port == 0 ? "" : ":" + port);
+  private static String host(Prefix address, int port) {
+    String text = address.toShortString();
+    return port == 0 ? text : (address.isIpv6() ? "[" + text + "]" : text) + ":" + port;
   }
 }

@@ -181,6 +181,7 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
       case NO_ATTACHMENT -> Route.noAttachment(at);
       case FIRST_FRAGMENT_WITHOUT_PORTS -> Route.firstFragmentWithoutPorts(at);
       case FOREIGN_SOURCE -> Route.foreignSource(at);
+      case NEIGHBOUR_DISCOVERY -> "Dropped on " + at + ": neighbour discovery ends at the edge.";
       case PROTOCOL_ZERO -> Route.protocolZero(at);
       case NO_ROUTE ->
           "Lost after " + at + ": no path that works leads on. See: hitless link list --down";

@@ -17,25 +17,31 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * For seeded random files, policies and packets, the checker's model, trace, the built-in switch
  * and Open vSwitch meet the same rules and deliver alike, and that is what the file means.
  */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class AgreementTest {
   private static final int FIRST_SEED = Integer.getInteger("agreement.firstSeed", 1);
   private static final int PACKETS = 40;
 
   @TempDir private Path folder;
+  @Parameter private boolean withIpv6;
 
   @Test
   void onNetworkFiles() throws IOException {
-    compareFiles(400, Optional.empty());
+    compareFiles(withIpv6 ? 150 : 400, Optional.empty());
   }
 
   @Test
   void onRules() throws IOException {
-    compareRules(200, Optional.empty());
+    compareRules(withIpv6 ? 100 : 200, Optional.empty());
   }
 
   @Test
@@ -47,7 +53,7 @@ class AgreementTest {
     }
   }
 
-  private static void compareRules(int seeds, Optional<TracedOvs> ovs) throws IOException {
+  private void compareRules(int seeds, Optional<TracedOvs> ovs) throws IOException {
     int delivered = 0;
     for (int seed = FIRST_SEED; seed < FIRST_SEED + seeds; seed++) {
       Draw draw = drawFor(seed);
@@ -63,7 +69,7 @@ class AgreementTest {
     assertBothOftenHappen(delivered, seeds);
   }
 
-  private static void compareFiles(int seeds, Optional<TracedOvs> ovs) throws IOException {
+  private void compareFiles(int seeds, Optional<TracedOvs> ovs) throws IOException {
     int delivered = 0;
     Change previous = Change.NOTHING;
     for (int seed = FIRST_SEED; seed < FIRST_SEED + seeds; seed++) {
@@ -88,8 +94,8 @@ class AgreementTest {
   }
 
   /** Neighbouring seeds begin with nearly the same number. */
-  private static Draw drawFor(int seed) {
-    return new Draw(new Random(new SplittableRandom(seed).nextLong()));
+  private Draw drawFor(int seed) {
+    return new Draw(new Random(new SplittableRandom(seed).nextLong()), withIpv6);
   }
 
   private static void assertBothOftenHappen(int delivered, int seeds) {
@@ -98,14 +104,14 @@ class AgreementTest {
 
   private static void assertAsMeant(
       RandomFile.Meaning meaning, Network network, Sending sending, Optional<Judges.Exit> exit) {
-    Packet packet = sending.packet();
+    Packet packet = RandomFile.inIcmpsTerms(sending.packet());
     Optional<Judges.Exit> meant =
         meaning.receiver().map(host -> new Judges.Exit(host.port(), host.vlan()));
     boolean hasPorts = Match.hasPorts(packet.ipProto());
     boolean asksForSmaller =
         packet.ipProto() == Match.ICMP && packet.srcPort() == 3 && packet.dstPort() == 4;
     if (meaning.line() > 0) {
-      assertThat(DecidingLine.of(network, sending.entry(), packet).sentence())
+      assertThat(DecidingLine.of(network, sending.entry(), sending.packet()).sentence())
           .startsWith("Line " + meaning.line() + " ")
           .contains(meant.isPresent() ? "allows" : "denies");
     }

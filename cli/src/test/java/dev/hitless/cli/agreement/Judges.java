@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.JsonFormat;
 import dev.hitless.agent.core.pipeline.BaseFlows;
+import dev.hitless.agent.core.pipeline.Ipv6Fixtures;
+import dev.hitless.agent.core.pipeline.Ipv6Matches;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.PlacedSlice;
 import dev.hitless.agent.core.pipeline.RouteEntries;
 import dev.hitless.agent.core.pipeline.SliceFlows;
 import dev.hitless.agent.core.pipeline.TrackerFlows;
 import dev.hitless.checker.model.Json;
+import dev.hitless.checker.model.Prefix;
 import dev.hitless.checker.model.Validity;
 import dev.hitless.checker.model.Walk;
 import dev.hitless.checker.model.Walker;
@@ -66,6 +69,7 @@ final class Judges {
 
   private static final TenantNumber TENANT = new TenantNumber(7);
   private static final int ZONE = 9;
+  private static final Ipv6Fixtures IPV6 = Ipv6Fixtures.ADVERTISING;
 
   /** They give up on a loop at different points. */
   private static final int HOPS_COMPARED = 6;
@@ -143,12 +147,14 @@ final class Judges {
   private void load(Fabric.Switch on, LiveSlice slice) {
     var flows =
         new ArrayList<>(
-            BaseFlows.withSctp(
-                BaseFlows.of(new TreeSet<>(on.links().keySet()), portsOf(on), true)));
+            IPV6.addTo(
+                BaseFlows.withSctp(
+                    BaseFlows.of(new TreeSet<>(on.links().keySet()), portsOf(on), true))));
     flows.addAll(
-        RouteEntries.of(routesOf(on), new TreeSet<>(on.links().keySet()), Set.of(), Set.of()));
+        IPV6.withTwins(
+            RouteEntries.of(routesOf(on), new TreeSet<>(on.links().keySet()), Set.of(), Set.of())));
     boolean tracks = slice.generations().stream().anyMatch(Slice::tracksConnections);
-    flows.addAll(TrackerFlows.fixtures(tracks));
+    flows.addAll(TrackerFlows.fixtures(tracks, IPV6));
     flows.addAll(
         SliceFlows.of(
             TENANT,
@@ -213,13 +219,16 @@ final class Judges {
                 sending.entry().number(),
                 tagOf(sending.vlan())),
             new dev.hitless.checker.model.Packet(
-                packet.ipSrc(),
-                packet.ipDst(),
-                packet.ipProto(),
-                srcPort,
-                dstPort,
-                packet.part() == Packet.Part.LATER_FRAGMENT,
-                packet.syn()),
+                    0,
+                    0,
+                    packet.ipProto(),
+                    srcPort,
+                    dstPort,
+                    packet.part() == Packet.Part.LATER_FRAGMENT,
+                    packet.syn())
+                .between(
+                    Prefix.parse(packet.ipSrc().toString()),
+                    Prefix.parse(packet.ipDst().toString())),
             1,
             packet.state() == Packet.State.REPLY);
     return new Way(
@@ -230,18 +239,7 @@ final class Judges {
 
   private Way bySwitches(Sending sending) throws IOException {
     Packet packet = sending.packet();
-    byte[] frame =
-        new Probe(
-                0,
-                0,
-                tagOf(sending.vlan()),
-                packet.ipSrc(),
-                packet.ipDst(),
-                packet.ipProto(),
-                packet.srcPort(),
-                packet.dstPort(),
-                packet.syn())
-            .toFrame(Probe.Part.valueOf(packet.part().name()));
+    byte[] frame = frameOf(packet, tagOf(sending.vlan()));
     rememberOnlyTheRequestOf(sending);
     var priorities = new ArrayList<Integer>();
     Port in = sending.entry();
@@ -276,20 +274,40 @@ final class Judges {
         Objects.requireNonNull(builtIn.get(sending.entry().switchId())).connections();
     connections.flush(ZONE);
     if (reply.state() == Packet.State.REPLY) {
-      int portOrEcho = reply.ipProto() == Match.ICMP ? 8 : reply.dstPort();
+      int portOrEcho = !reply.isIcmp() ? reply.dstPort() : reply.ipSrc().isIpv6() ? 128 : 8;
       connections.commit(
           ZONE,
-          new Probe(
-                  0,
-                  0,
-                  0,
+          frameOf(
+              new Packet(
                   reply.ipDst(),
                   reply.ipSrc(),
                   reply.ipProto(),
                   portOrEcho,
-                  reply.srcPort())
-              .toFrame());
+                  reply.srcPort(),
+                  0,
+                  Packet.Part.WHOLE),
+              0));
     }
+  }
+
+  private static byte[] frameOf(Packet packet, int tag) {
+    var probe =
+        new Probe(
+            0,
+            0,
+            tag,
+            (int) (packet.ipSrc().high() >> 32),
+            (int) (packet.ipDst().high() >> 32),
+            packet.ipProto(),
+            packet.srcPort(),
+            packet.dstPort(),
+            packet.syn());
+    if (packet.ipSrc().isIpv6()) {
+      probe =
+          probe.inIpv6(
+              Ipv6Matches.addressOf(packet.ipSrc()), Ipv6Matches.addressOf(packet.ipDst()));
+    }
+    return probe.toFrame(Probe.Part.valueOf(packet.part().name()));
   }
 
   /** Frames and the checker have 0 for no tag. */

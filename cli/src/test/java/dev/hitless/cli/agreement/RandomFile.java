@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -24,13 +25,13 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine, bool
 
   record Host(String name, Port port, int vlan, Prefix address, List<String> groups) {
     String yaml() {
-      return "  %s: {switch: %s, port: %d, vlan: %d, mac: 02:00:00:00:00:0%<d, address: %s, groups: %s}\n"
+      return "  %s: {switch: %s, port: %d, vlan: %d, mac: 02:00:00:00:00:0%<d, address: '%s', groups: %s}\n"
           .formatted(name, port.switchId(), port.number(), vlan, address, groups);
     }
 
-    boolean isNamedBy(String item, int used) {
-      if (Character.isDigit(item.charAt(0))) {
-        return Prefix.parse(item).contains(used);
+    boolean isNamedBy(String item, Prefix used) {
+      if (item.contains("/")) {
+        return Prefix.parse(item.replace("'", "")).contains(used);
       }
       return item.equals("any")
           || groups.contains(item)
@@ -40,7 +41,7 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine, bool
   }
 
   record Side(List<String> in, List<String> except) {
-    boolean has(Host host, int address) {
+    boolean has(Host host, Prefix address) {
       return in.stream().anyMatch(item -> host.isNamedBy(item, address))
           && except.stream().noneMatch(item -> host.isNamedBy(item, address));
     }
@@ -107,10 +108,10 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine, bool
 
   /** Some name too many sets for one round of stages, and some nothing that needs stages. */
   static RandomFile of(Draw draw) {
-    var prefixes = new ArrayList<>(Draw.PREFIXES);
+    var prefixes = new ArrayList<>(draw.prefixes());
     Collections.shuffle(prefixes, draw.random());
     var hosts = new ArrayList<Host>();
-    for (Prefix address : prefixes.subList(0, draw.random().nextInt(2, prefixes.size()))) {
+    for (Prefix address : prefixes.subList(0, draw.random().nextInt(draw.withIpv6() ? 12 : 2, prefixes.size()))) {
       var port =
           new Port(
               new SwitchId(draw.of(Draw.LEAVES)), draw.random().nextInt(1, Judges.EDGE_PORTS + 1));
@@ -135,12 +136,13 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine, bool
     var items = new ArrayList<>(hosts.stream().map(Host::name).toList());
     if (!isLong) {
       items.addAll(List.of("any", "a*", "b*"));
+items.addAll(draw.withIpv6() ? List.of("any", "a*", "b*") : List.of());
     }
     if (!isPlain) {
       items.addAll(isLong ? List.of("empty", "none*") : List.of("empty", "red", "green", "blue"));
-      Draw.PREFIXES.stream()
-          .filter(each -> isLong ? each.length() > 24 : draw.oneIn(3))
-          .forEach(each -> items.add(each.toString()));
+      draw.prefixes().stream()
+          .filter(each -> isLong ? each.length() > each.version().bits() - 8 : draw.oneIn(3))
+          .forEach(each -> items.add(each.toString().replaceAll("^:.*", "'$0'")));
     }
     return new RandomFile(
         hosts,
@@ -192,22 +194,25 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine, bool
 
   Sending sending(Draw draw) {
     Host sender = draw.of(hosts);
+    Prefix any = sender.address().version().any();
+    List<Host> peers = hosts.stream().filter(host -> any.contains(host.address())).toList();
     return new Sending(
         sender.port(),
         sender.vlan(),
         draw.packet(
-            draw.oneIn(8) ? Prefix.ANY : sender.address(),
-            draw.oneIn(8) ? Prefix.ANY : draw.of(hosts).address()));
+            draw.oneIn(8) ? any : sender.address(),
+            draw.oneIn(8) ? any : draw.of(peers).address()));
   }
 
   /** Of the whole datagram. */
   Meaning meaningOf(Sending sending) {
-    Packet packet = sending.packet();
+    Packet packet = inIcmpsTerms(sending.packet());
     Host source = holderOf(packet.ipSrc()).orElse(null);
     Host target = holderOf(packet.ipDst()).orElse(null);
     if (source == null
         || target == null
         || source.equals(target)
+        || (sending.packet().ipProto() == Match.ICMPV6 && sending.packet().srcPort() == 136)
         || !source.port().equals(sending.entry())
         || source.vlan() != sending.vlan()) {
       return new Meaning(Optional.empty(), 0);
@@ -256,7 +261,31 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine, bool
     return new Meaning(Optional.empty(), 0);
   }
 
-  private Optional<Host> holderOf(int address) {
+  /** A file's ICMP also means the same messages of ICMPv6. */
+  static Packet inIcmpsTerms(Packet packet) {
+    if (packet.ipProto() != Match.ICMPV6) {
+      return packet;
+    }
+    int type = Map.of(1, 3, 2, 3, 128, 8, 129, 0).getOrDefault(packet.srcPort(), 99);
+    int code =
+        switch (packet.srcPort()) {
+          case 1 -> packet.dstPort() == 4 ? 3 : 99;
+          case 2 -> 4;
+          default -> packet.dstPort();
+        };
+    return new Packet(
+        packet.ipSrc(),
+        packet.ipDst(),
+        Match.ICMP,
+        type,
+        code,
+        0,
+        packet.part(),
+        false,
+        packet.state());
+  }
+
+  private Optional<Host> holderOf(Prefix address) {
     return hosts.stream()
         .filter(host -> host.address().contains(address))
         .max(Comparator.comparingInt(host -> host.address().length()));

@@ -8,6 +8,7 @@ import dev.hitless.policy.Condition;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Groups;
 import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Port;
@@ -23,7 +24,8 @@ import java.util.stream.IntStream;
 final class RandomRules {
   private static final int VLAN = 7;
   private static final Addressing ADDRESSES =
-      Addressing.of(Prefix.parse("10.1.1.0/25"), Prefix.parse("10.2.0.1"));
+      Addressing.of(
+          Prefix.parse("10.1.1.0/25"), Prefix.parse("10.2.0.1"), Prefix.parse("a01:104::/65"));
 
   private RandomRules() {}
 
@@ -48,10 +50,13 @@ final class RandomRules {
 
   static Sending sending(Draw draw) {
     int port = edgePort(draw);
+    Prefix from = draw.of(draw.prefixes());
     return new Sending(
         new Port(new SwitchId(draw.of(Draw.LEAVES)), port),
         vlanAt(port),
-        draw.packet(draw.of(Draw.PREFIXES), draw.of(Draw.PREFIXES)));
+        draw.packet(
+            from,
+            draw.of(draw.prefixes().stream().filter(from.version().any()::contains).toList())));
   }
 
   private static int vlanAt(int port) {
@@ -63,12 +68,12 @@ final class RandomRules {
   }
 
   private static Match match(Draw draw) {
-    Match match = Match.ALL;
+    Match match = Match.ALL.in(draw.withIpv6() && draw.oneIn(2) ? IpVersion.V6 : IpVersion.V4);
     for (MatchField field : MatchField.ALL) {
       try {
         match =
             draw.oneIn(field == MatchField.STAGE || field == MatchField.IP_PROTO ? 2 : 4)
-                ? match.and(List.of(condition(draw, field)))
+                ? match.and(List.of(condition(draw, field, match.version())))
                 : match;
       } catch (InvalidPolicyException _) {
         // It doesn't go with the fields so far.
@@ -77,13 +82,18 @@ final class RandomRules {
     return match;
   }
 
-  private static Condition condition(Draw draw, MatchField field) {
+  private static Condition condition(Draw draw, MatchField field, IpVersion version) {
     return switch (field) {
       case IN_PORT -> Condition.of(field, draw.of(List.of(1, 2, 49, 50)));
-      case IP_SRC, IP_DST -> Condition.of(field, draw.of(Draw.PREFIXES));
-      case IP_PROTO -> Condition.of(field, draw.of(Draw.PROTOCOLS));
+      case IP_SRC, IP_DST ->
+          Condition.of(
+              field, draw.of(draw.prefixes().stream().filter(version.any()::contains).toList()));
+      case IP_PROTO ->
+          Condition.of(field, draw.oneIn(7) ? version.icmp() : draw.of(Draw.PROTOCOLS));
       case SRC_PORT, DST_PORT -> new Condition(field, draw.of(Draw.PORTS), draw.of(Draw.PORTS));
-      case ICMP_TYPE -> Condition.of(field, draw.of(Draw.ICMP_TYPES));
+      case ICMP_TYPE ->
+          Condition.of(
+              field, draw.of(version == IpVersion.V4 ? Draw.ICMP_TYPES : List.of(0, 2, 129)));
       case ICMP_CODE -> Condition.of(field, draw.of(Draw.ICMP_CODES));
       case STAGE -> Condition.of(field, draw.of(List.of(0, 0, 1, 2)));
       case SRC_GROUP, DST_GROUP -> Condition.of(field, draw.of(List.of(0, 63, 64, 127)));

@@ -30,6 +30,8 @@ class MovingHostsIT {
     assertThat(told)
         .contains(
             "web boots on leaf-1, and DHCP gives it 10.0.1.1/16 via 10.0.0.1.",
+            "DHCPv6 gives it 2001:db8::101/128 via fe80::1.",
+            "SLAAC gives it 2001:db8::5054:ff:fe00:201/64 via fe80::1.",
             "db moves from leaf-2 to leaf-3.",
             "The rule is removed, which cuts the connection.",
             "Under a file that names no mac, the switches find the hosts, and TCP works too.");

@@ -4,14 +4,18 @@ import dev.hitless.network.source.Network;
 import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.policy.Addressing;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Prefix;
+import dev.hitless.policy.Subnet;
 import dev.hitless.policy.SwitchId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** What a network's endpoints become. Those that share a port and a VLAN share an attachment. */
 final class Attachments {
@@ -27,7 +31,7 @@ final class Attachments {
               new Place(each.switchId(), each.attachment().place()), _ -> new ArrayList<>())
           .add(each);
     }
-    var all = new TreeSet<>(PrefixTable.OUTER_FIRST);
+    var all = new TreeSet<Prefix>();
     network.endpoints().forEach(each -> all.add(each.address()));
     byPlace.forEach(
         (place, sharing) -> {
@@ -39,24 +43,30 @@ final class Attachments {
         });
   }
 
-  /** A host has one lease, so the first subnet with DHCP is its own. */
+  /** A host has one lease of each version, so the first subnet with DHCP is its own. */
   private static Addressing addressing(List<Endpoint> sharing, NavigableSet<Prefix> all) {
-    if (sharing.size() > Addressing.MAX_ADDRESSES) {
-      Endpoint extra = sharing.get(Addressing.MAX_ADDRESSES);
+    List<Prefix> own = sharing.stream().map(Endpoint::address).toList();
+    if (Addressing.weightOf(own) > Addressing.MAX_ADDRESSES) {
+      Endpoint extra = sharing.get(Math.min(Addressing.MAX_ADDRESSES, sharing.size() - 1));
       throw extra
           .line()
           .error(
-              "%s makes more than %,d addresses on one port and VLAN. Join some into a prefix",
+              "%s makes more than %,d addresses on one port and VLAN, where one of IPv6 counts as four. Join some into a prefix",
               extra.name(), Addressing.MAX_ADDRESSES);
     }
-    List<Prefix> own = sharing.stream().map(Endpoint::address).toList();
     return new Addressing(
         own,
-        sharing.stream()
-            .flatMap(each -> each.attachment().addressing().subnet().stream())
-            .min(Comparator.comparing(subnet -> subnet.dhcp().isEmpty())),
+        Stream.of(IpVersion.values())
+            .flatMap(version -> subnetOf(sharing, version).stream())
+            .toList(),
         othersWithin(own, all),
         sharing.getFirst().attachment().mac() == Attachment.NO_MAC);
+  }
+
+  private static Optional<Subnet> subnetOf(List<Endpoint> sharing, IpVersion version) {
+    return sharing.stream()
+        .flatMap(each -> each.attachment().addressing().subnet(version).stream())
+        .min(Comparator.comparing(subnet -> subnet.dhcp().isEmpty()));
   }
 
   /** A prefix around more than a switch answers for is no segment: its router needs the gateway. */
@@ -71,13 +81,13 @@ final class Attachments {
                     own.stream()
                         .noneMatch(mine -> mine.length() >= inner.length() && mine.overlaps(inner)))
             .toList();
-    return others.size() <= Addressing.MAX_PROXY_ARP ? others : List.of();
+    return Addressing.weightOf(others) <= Addressing.MAX_PROXY_ARP ? others : List.of();
   }
 
   private static Addressing belowLevel6(List<Endpoint> sharing) {
     for (Endpoint each : sharing) {
       boolean isUntagged = each.attachment().vlan() == Attachment.UNTAGGED;
-      if (isUntagged || each.attachment().addressing().subnet().isPresent()) {
+      if (isUntagged || !each.attachment().addressing().subnets().isEmpty()) {
         throw each.line()
             .error(
                 "%s %s, which needs format level 6. Raise the level first",

@@ -6,6 +6,7 @@ import dev.hitless.network.source.NetworkException;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
@@ -48,16 +49,22 @@ public final class Compiler {
     var effort = new Effort(network.start());
     var policy = new Entries(effort);
     Attachments.addTo(policy, network);
-    var forwarding = new Forwarding(placement, policy);
+    for (IpVersion version : network.versions()) {
+      addRules(network.in(version), version, new Forwarding(placement, policy), policy, effort);
+    }
+    return Moves.addTo(policy.asWholePolicy(), network, placement);
+  }
+
+  private static void addRules(
+      Network network, IpVersion version, Forwarding forwarding, Entries policy, Effort effort) {
     Optional<StagePlan> stages =
         network.isLevel6() && !PairRules.suit(network)
-            ? StagePlan.of(network, effort)
+            ? StagePlan.of(network, version, effort)
             : Optional.empty();
     if (stages.isPresent()) {
       GroupRules.add(network, stages.get(), forwarding, policy, effort);
     } else {
       new PairRules(network.withoutTracking(), forwarding, policy, effort).add();
     }
-    return Moves.addTo(policy.asWholePolicy(), network, placement);
   }
 }

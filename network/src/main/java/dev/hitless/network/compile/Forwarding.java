@@ -57,7 +57,9 @@ final class Forwarding {
     for (int i = 1; i < approach.size() && sendingToWaypoint.add(approach.get(i - 1).in()); i++) {
       Match arriving = from(approach.get(i - 1).in().number());
       Hop next = approach.get(i);
-      policy.put(next.out().switchId(), new Rule(TO_WAYPOINT, arriving, onto(next)));
+      policy.put(
+          next.out().switchId(),
+          new Rule(TO_WAYPOINT, arriving.in(target.address().version()), onto(next)));
     }
     List<Hop> departure = routes.path(turn, target.switchId());
 

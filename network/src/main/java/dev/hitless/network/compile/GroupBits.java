@@ -5,7 +5,6 @@ import dev.hitless.network.source.Selection;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.Groups;
 import dev.hitless.policy.MatchField;
-import dev.hitless.policy.Prefix;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +80,7 @@ final class GroupBits {
     if (table == null) {
       effort.spend((long) STEPS_PER_REGION * regions.count());
       var all = new PrefixTable<Groups>();
-      all.put(Prefix.ANY, IN_NO_SET);
+      all.put(regions.version().any(), IN_NO_SET);
       for (int region = 0; region < regions.count(); region++) {
         all.put(regions.prefix(region), of(region));
       }

@@ -16,6 +16,7 @@ import dev.hitless.policy.Action;
 import dev.hitless.policy.Action.NextStage;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.Groups;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Prefix;
@@ -236,12 +237,16 @@ final class GroupRules {
                     new NextStage(stage + 1, KEEP, groups)));
   }
 
-  /** Later fragments have no ports. The first decides, since no datagram is complete without it. */
+  /**
+   * Later fragments have no ports, and in IPv6 no protocol. The first decides, since no datagram is
+   * complete without it.
+   */
   private void judge(Part part, Clause clause, int priority, Action action) {
     Match sides =
         Match.of(
             List.of(
                 Condition.of(MatchField.STAGE, clausesStageOf(part)),
+                Condition.of(MatchField.IP_VERSION, regions.version().number()),
                 part.sources().conditionFor(clause.from(), MatchField.SRC_GROUP, MatchField.IP_SRC),
                 part.targets().conditionFor(clause.to(), MatchField.DST_GROUP, MatchField.IP_DST)));
     if (clause.tracked()) {
@@ -252,10 +257,12 @@ final class GroupRules {
     }
     Service service = clause.service();
     put(priority, sides.and(service.conditions()), action);
-    if (clause.allow() && service.namesHeader() && !service.equals(Service.FRAGMENTATION_NEEDED)) {
+    boolean isIpv6 = regions.version() == IpVersion.V6;
+    boolean missesLater = isIpv6 ? service.protocol() != ANY : service.namesHeader();
+    if (clause.allow() && missesLater && !service.asksForSmallerPackets()) {
       var later =
           List.of(
-              Condition.of(MatchField.IP_PROTO, service.protocol()),
+              Condition.of(MatchField.IP_PROTO, isIpv6 ? Match.IPV6_FRAGMENT : service.protocol()),
               Condition.of(MatchField.LATER_FRAGMENT, Match.LATER));
       put(priority, sides.and(later), action);
     }
@@ -343,6 +350,7 @@ final class GroupRules {
   }
 
   private void put(int priority, Match match, Action action) {
-    policy.put(senders.getFirst().switchId(), new Rule(priority, match, action));
+    policy.put(
+        senders.getFirst().switchId(), new Rule(priority, match.in(regions.version()), action));
   }
 }

@@ -6,6 +6,7 @@ import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.Entry;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Prefix;
@@ -32,10 +33,16 @@ final class Moves {
     var firstPlaces = new HashMap<Prefix, Endpoint>();
     var leaving = new TreeMap<SwitchId, Set<Action>>();
     var added = new Change.Builder();
+    List<IpVersion> versions = network.versions();
     for (Endpoint each : network.endpoints()) {
       if (firstPlaces.putIfAbsent(each.address(), each) instanceof Endpoint first) {
         leaving.computeIfAbsent(first.switchId(), _ -> new HashSet<>()).add(deliveryTo(first));
         passOn(first, each, placement, added);
+        for (IpVersion version : versions) {
+          added.put(
+              first.switchId(),
+              new Rule(Priorities.COPIES - 1, Match.of(COPIES).in(version), Action.DROP));
+        }
       }
     }
     if (leaving.isEmpty()) {
@@ -82,7 +89,7 @@ final class Moves {
               first.name());
     }
     PlacedNetwork.requireConnected(placement.routes(), second, on);
-    policy.put(on, new Rule(Priorities.COPIES - 1, Match.of(COPIES), Action.DROP));
+
     var bound = List.of(Condition.of(MatchField.IP_DST, first.address()));
     Match arriving = Match.of(COPIES);
     int priority = Priorities.COPIES;
@@ -92,7 +99,10 @@ final class Moves {
       policy.put(on, new Rule(priority, arriving.and(bound), onward));
       on = hop.in().switchId();
       arriving = Forwarding.from(hop.in().number());
-      priority = Priorities.TO_SECOND_PLACE;
+      priority =
+          first.address().isIpv6()
+              ? Priorities.TO_SECOND_PLACE_IN_IPV6
+              : Priorities.TO_SECOND_PLACE;
     }
     policy.put(on, new Rule(priority, arriving.and(bound), deliveryTo(second)));
   }

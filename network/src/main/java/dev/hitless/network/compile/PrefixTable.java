@@ -13,12 +13,8 @@ import java.util.function.Predicate;
 
 /** Values by prefix, of which the longest that holds an address counts. */
 final class PrefixTable<V> {
-  /** A prefix comes just before all that lie inside it. */
-  static final Comparator<Prefix> OUTER_FIRST =
-      Comparator.comparingLong(
-          each -> Integer.toUnsignedLong(each.address()) << Byte.SIZE | each.length());
 
-  private final NavigableMap<Prefix, V> values = new TreeMap<>(OUTER_FIRST);
+  private final NavigableMap<Prefix, V> values = new TreeMap<>();
 
   void put(Prefix prefix, V value) {
     values.put(prefix, value);
@@ -36,9 +32,9 @@ final class PrefixTable<V> {
         values.keySet().stream().sorted(Comparator.comparingInt(each -> -each.length())).toList();
     for (Prefix first : longestFirst) {
       for (Prefix half = first; half.length() > 0 && values.get(half) instanceof V value; ) {
-        int bit = Integer.lowestOneBit(half.mask());
-        var other = new Prefix(half.address() ^ bit, half.length());
-        var whole = new Prefix(half.address() & ~bit, half.length() - 1);
+        Prefix whole = half.withLength(half.length() - 1);
+        Prefix other =
+            (half.contains(whole.first()) ? whole.last() : whole).withLength(half.length());
         if (!value.equals(values.get(other)) || !mayResult.test(whole)) {
           break;
         }

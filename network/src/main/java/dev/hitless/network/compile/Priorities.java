@@ -4,6 +4,10 @@ package dev.hitless.network.compile;
 final class Priorities {
   static final int TO_DESTINATION = 100;
   static final int TO_SECOND_PLACE = 200;
+
+  /** Its longest prefixes reach beyond the one above. */
+  static final int TO_SECOND_PLACE_IN_IPV6 = 300;
+
   static final int TO_WAYPOINT = 500;
   static final int DENY_THE_REST = 900;
   static final int COPIES = 950;

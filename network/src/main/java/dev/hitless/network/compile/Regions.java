@@ -4,6 +4,7 @@ import dev.hitless.network.source.Effort;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.network.source.Selection;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Prefix;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
  * BitSet.
  */
 final class Regions {
+  private final Prefix all;
   private final List<Prefix> prefixes;
 
   /** By region: that of the endpoint's prefix which has its addresses, or -1. */
@@ -34,9 +36,11 @@ final class Regions {
   private final BitSet held = new BitSet();
   private final Effort effort;
 
-  Regions(Network network, Effort effort) {
+  /** The endpoints must all be of that version. */
+  Regions(Network network, IpVersion version, Effort effort) {
+    all = version.any();
     this.effort = effort;
-    var named = new TreeSet<>(PrefixTable.OUTER_FIRST);
+    var named = new TreeSet<Prefix>();
     network.endpoints().forEach(each -> named.add(each.address()));
     network.clauses().stream()
         .flatMap(each -> Stream.of(each.from(), each.to()))
@@ -46,7 +50,7 @@ final class Regions {
               named.addAll(side.included().prefixes());
               named.addAll(side.excepted().prefixes());
             });
-    prefixes = List.copyOf(named);
+    prefixes = named.stream().filter(all::contains).toList();
     holders = new int[prefixes.size()];
     Arrays.fill(holders, -1);
     network.endpoints().forEach(each -> endpoints.putIfAbsent(of(each.address()), each));
@@ -61,6 +65,10 @@ final class Regions {
     }
   }
 
+  IpVersion version() {
+    return all.version();
+  }
+
   int count() {
     return prefixes.size();
   }
@@ -71,12 +79,12 @@ final class Regions {
 
   /** Negative if the file doesn't name it. */
   int of(Prefix prefix) {
-    return Collections.binarySearch(prefixes, prefix, PrefixTable.OUTER_FIRST);
+    return Collections.binarySearch(prefixes, prefix);
   }
 
   /** The first region after those that make up that prefix. */
   int endOf(Prefix prefix) {
-    int last = of(new Prefix(prefix.address() | ~prefix.mask(), Integer.SIZE));
+    int last = of(prefix.last());
     return last < 0 ? -1 - last : last + 1;
   }
 
@@ -121,7 +129,9 @@ final class Regions {
     members
         .endpoints()
         .forEach(name -> byEndpoint.getOrDefault(name, List.of()).forEach(regions::set));
-    members.prefixes().forEach(prefix -> regions.set(of(prefix), endOf(prefix)));
+    members.prefixes().stream()
+        .filter(all::contains)
+        .forEach(prefix -> regions.set(of(prefix), endOf(prefix)));
     return regions;
   }
 
@@ -131,7 +141,7 @@ final class Regions {
    */
   Optional<Prefix> asOnePrefix(Selection side) {
     if (side.form() != Selection.Form.ONE_ENDPOINT_OR_PREFIX) {
-      return side.form() == Selection.Form.ANY ? Optional.of(Prefix.ANY) : Optional.empty();
+      return side.form() == Selection.Form.ANY ? Optional.of(all) : Optional.empty();
     }
     BitSet regions = of(side);
     int first = regions.nextSetBit(0);

@@ -4,6 +4,7 @@ import dev.hitless.network.source.Effort;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.Network.Clause;
 import dev.hitless.policy.Action;
+import dev.hitless.policy.IpVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -59,8 +60,8 @@ final class StagePlan {
   }
 
   /** Empty if there are too few stages for a file that can do without. */
-  static Optional<StagePlan> of(Network network, Effort effort) {
-    var plan = new StagePlan(new Regions(network, effort), effort);
+  static Optional<StagePlan> of(Network network, IpVersion version, Effort effort) {
+    var plan = new StagePlan(new Regions(network, version, effort), effort);
     plan.add(trackedReplies(network.clauses()), Kind.TRACKED_REPLIES);
     plan.add(requests(network.clauses()), Kind.REQUESTS);
     plan.add(replies(network.clauses()), Kind.STATELESS_REPLIES);

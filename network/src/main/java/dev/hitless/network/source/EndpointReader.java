@@ -51,7 +51,7 @@ final class EndpointReader {
             .map(id -> id.number(1, Attachment.HIGHEST_VLAN))
             .orElse(Attachment.UNTAGGED);
     List<Prefix> addresses = addresses(value);
-    long mac = macOf(value);
+    long mac = macOf(value, addresses);
     var endpoints = new ArrayList<Endpoint>();
     for (Prefix address : addresses) {
       var addressing = new Addressing(List.of(address), subnets.around(address));
@@ -79,8 +79,11 @@ final class EndpointReader {
   }
 
   /** No host takes TCP in a broadcast frame. Only the form of earlier releases may do without. */
-  private static long macOf(YamlValue value) {
-    boolean isOptional = value.find("vlan").isPresent() && value.find("address").isPresent();
+  private static long macOf(YamlValue value, List<Prefix> addresses) {
+    boolean isOptional =
+        value.find("vlan").isPresent()
+            && value.find("address").isPresent()
+            && addresses.stream().noneMatch(Prefix::isIpv6);
     return isOptional && value.find("mac").isEmpty()
         ? Attachment.NO_MAC
         : mac(value.require("mac", "52:54:00:00:01:0a"));

@@ -1,6 +1,7 @@
 package dev.hitless.network.source;
 
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.SwitchId;
@@ -42,7 +43,7 @@ public record Network(
       throw needOfStages
           .get()
           .error(
-              "groups, prefixes, port ranges, ICMP types, SCTP's ports, replies over UDP, second places and endpoints that share a port and addresses need format level 6. Raise the level first");
+              "IPv6, groups, prefixes, port ranges, ICMP types, SCTP's ports, replies over UDP, second places and endpoints that share a port and addresses need format level 6. Raise the level first");
     }
     List<Clause> stateless = withoutTracking().clauses;
     List<Clause> kept =
@@ -97,6 +98,26 @@ public record Network(
         isLevel6);
   }
 
+  /** The versions of IP that its endpoints use. */
+  public List<IpVersion> versions() {
+    return endpoints.stream().map(each -> each.address().version()).distinct().sorted().toList();
+  }
+
+  /** What it says about one version of IP. */
+  public Network in(IpVersion version) {
+    return new Network(
+        tenant,
+        endpoints.stream().filter(each -> each.address().version() == version).toList(),
+        clauses.stream().flatMap(each -> each.in(version)).toList(),
+        throughOneOf,
+        avoid,
+        asksForExplicitPaths,
+        warnings,
+        start,
+        needOfStages,
+        isLevel6);
+  }
+
   /** Addresses behind an attachment. Where endpoints' addresses nest, the longest prefix wins. */
   public record Endpoint(
       String name, SwitchId switchId, Attachment attachment, Prefix address, SourceLocation line) {}
@@ -118,6 +139,11 @@ public record Network(
     /** The same about the replies to its packets. Empty for a type of ICMP that has none. */
     public Optional<Clause> reversed(boolean allows) {
       return service.replies().map(back -> new Clause(allows, to, from, back, true, tracked, line));
+    }
+
+    private Stream<Clause> in(IpVersion version) {
+      return service.in(version).stream()
+          .map(each -> new Clause(allow, from, to, each, reply, tracked, line));
     }
 
     /** Itself, and what covers its replies by their ports alone. */

@@ -55,7 +55,13 @@ public final class NetworkReader {
             reader
                 .firstOfLevel6()
                 .or(() -> nestedOnOnePort(endpoints))
-                .or(() -> secondPlace(endpoints)),
+                .or(() -> secondPlace(endpoints))
+                .or(
+                    () ->
+                        endpoints.stream()
+                            .filter(each -> each.address().isIpv6())
+                            .map(Endpoint::line)
+                            .findFirst()),
             true);
     return reader.keepsEarlierRules(clauses) ? network.withoutTracking() : network;
   }
@@ -82,10 +88,7 @@ public final class NetworkReader {
   private static Optional<SourceLocation> nestedOnOnePort(List<Endpoint> endpoints) {
     var lastOnPort = new HashMap<Port, Prefix>();
     for (Endpoint each :
-        endpoints.stream()
-            .sorted(
-                Comparator.comparingLong(one -> Integer.toUnsignedLong(one.address().address())))
-            .toList()) {
+        endpoints.stream().sorted(Comparator.comparing(one -> one.address().first())).toList()) {
       Prefix before =
           lastOnPort.put(new Port(each.switchId(), each.attachment().port()), each.address());
       if (before != null && before.overlaps(each.address())) {

@@ -17,7 +17,7 @@ public final class Selection {
       return endpoints.size() + prefixes.size();
     }
 
-    private boolean has(Endpoint holder, int address) {
+    private boolean has(Endpoint holder, Prefix address) {
       return endpoints.contains(holder.name())
           || prefixes.stream().anyMatch(each -> each.contains(address));
     }
@@ -55,7 +55,7 @@ public final class Selection {
   }
 
   /** For an address, and the endpoint that has it. */
-  public boolean has(Endpoint holder, int address) {
+  public boolean has(Endpoint holder, Prefix address) {
     return included.has(holder, address) && !excepted.has(holder, address);
   }
 

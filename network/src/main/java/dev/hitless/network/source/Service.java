@@ -3,6 +3,7 @@ package dev.hitless.network.source;
 import static dev.hitless.policy.Match.ANY;
 
 import dev.hitless.policy.Condition;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import java.util.ArrayList;
@@ -25,17 +26,29 @@ public record Service(int protocol, int srcPort, int dstPort, int morePorts) {
   /** What a router answers to a packet that is too large. Without it the sender hangs. */
   public static final Service FRAGMENTATION_NEEDED = new Service(Match.ICMP, 3, 4);
 
+  private static final Service PACKET_TOO_BIG = new Service(Match.ICMPV6, 2, ANY);
+
   private static final Map<String, Integer> PROTOCOLS =
-      Map.of("icmp", Match.ICMP, "tcp", Match.TCP, "udp", Match.UDP, "sctp", Match.SCTP);
+      Map.of(
+          "icmp",
+          Match.ICMP,
+          "icmpv6",
+          Match.ICMPV6,
+          "tcp",
+          Match.TCP,
+          "udp",
+          Match.UDP,
+          "sctp",
+          Match.SCTP);
 
   /** Echoes and time stamps. */
-  private static final Map<Integer, Integer> ICMP_REPLIES = Map.of(8, 0, 13, 14);
+  private static final Map<Integer, Integer> ICMP_REPLIES = Map.of(8, 0, 13, 14, 128, 129);
 
   public Service(int protocol, int srcPort, int dstPort) {
     this(protocol, srcPort, dstPort, 0);
   }
 
-  /** Reads icmp, tcp, udp or sctp in any case, or an IP protocol number. */
+  /** Reads icmp, icmpv6, tcp, udp or sctp in any case, or an IP protocol number. */
   public static OptionalInt protocolNamed(String name) {
     Integer known = PROTOCOLS.get(name.toLowerCase(Locale.ROOT));
     if (known != null) {
@@ -44,6 +57,43 @@ public record Service(int protocol, int srcPort, int dstPort, int morePorts) {
     return name.matches("[0-9]{1,3}") && Integer.parseInt(name) <= 255
         ? OptionalInt.of(Integer.parseInt(name))
         : OptionalInt.empty();
+  }
+
+  /** Of either version. */
+  boolean isIcmp() {
+    return protocol == Match.ICMP || protocol == Match.ICMPV6;
+  }
+
+  public boolean asksForSmallerPackets() {
+    return equals(FRAGMENTATION_NEEDED) || equals(PACKET_TOO_BIG);
+  }
+
+  /** What it stands for in that version. In IPv6, ICMP means the same messages of ICMPv6. */
+  List<Service> in(IpVersion version) {
+    if (version == IpVersion.V4) {
+      return protocol == Match.ICMPV6 && namesHeader() ? List.of() : List.of(this);
+    } else if (protocol != Match.ICMP) {
+      return List.of(this);
+    }
+    return switch (srcPort) {
+      case ANY -> List.of(icmpv6(ANY, ANY));
+      case 0 -> List.of(icmpv6(129, dstPort));
+      case 8 -> List.of(icmpv6(128, dstPort));
+      case 11 -> List.of(icmpv6(3, dstPort));
+      case 12 -> dstPort == ANY ? List.of(icmpv6(4, ANY)) : List.of();
+      case 3 ->
+          switch (dstPort) {
+            case ANY -> List.of(icmpv6(1, ANY), PACKET_TOO_BIG);
+            case 3 -> List.of(icmpv6(1, 4));
+            case 4 -> List.of(PACKET_TOO_BIG);
+            default -> List.of();
+          };
+      default -> List.of();
+    };
+  }
+
+  private static Service icmpv6(int type, int code) {
+    return new Service(Match.ICMPV6, type, code);
   }
 
   /** The other must have no range. */
@@ -64,7 +114,7 @@ public record Service(int protocol, int srcPort, int dstPort, int morePorts) {
 
   public List<Condition> conditions() {
     var conditions = new ArrayList<Condition>();
-    boolean isIcmp = protocol == Match.ICMP;
+    boolean isIcmp = isIcmp();
     if (protocol != ANY) {
       conditions.add(Condition.of(MatchField.IP_PROTO, protocol));
     }
@@ -83,7 +133,7 @@ public record Service(int protocol, int srcPort, int dstPort, int morePorts) {
 
   /** Empty for a type of ICMP that nothing answers. */
   Optional<Service> replies() {
-    return protocol == Match.ICMP && srcPort != ANY
+    return isIcmp() && srcPort != ANY
         ? Optional.ofNullable(ICMP_REPLIES.get(srcPort))
             .map(type -> new Service(protocol, type, ANY))
         : Optional.of(new Service(protocol, dstPort, srcPort, morePorts));

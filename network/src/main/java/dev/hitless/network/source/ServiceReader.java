@@ -40,25 +40,44 @@ final class ServiceReader {
               "parameter-problem",
               "12"));
 
+  private static final SortedMap<String, String> ICMPV6_TYPES =
+      new TreeMap<>(
+          Map.of(
+              "destination-unreachable",
+              "1",
+              "port-unreachable",
+              "1/4",
+              "packet-too-big",
+              "2",
+              "time-exceeded",
+              "3",
+              "parameter-problem",
+              "4",
+              "echo-request",
+              "128",
+              "echo-reply",
+              "129"));
+
   private ServiceReader() {}
 
   static List<Service> read(YamlValue rule) {
     int protocol = rule.find("protocol").map(ServiceReader::protocol).orElse(ANY);
     Optional<YamlValue> ports = rule.find("ports");
     Optional<YamlValue> types = rule.find("icmpTypes");
+    var whole = new Service(protocol, ANY, ANY);
     if (ports.isPresent() && !Match.hasPorts(protocol)) {
       throw ports.get().line().error("ports need a protocol. Add \"protocol: tcp\", udp or sctp");
-    } else if (types.isPresent() && protocol != Match.ICMP) {
-      throw types.get().line().error("icmpTypes go only with \"protocol: icmp\"");
+    } else if (types.isPresent() && !whole.isIcmp()) {
+      throw types.get().line().error("icmpTypes go only with \"protocol: icmp\", or icmpv6");
     }
     return ports
         .or(() -> types)
         .map(
             list ->
                 list.atLeastOneItem().stream()
-                    .map(item -> protocol == Match.ICMP ? icmpType(item) : ports(protocol, item))
+                    .map(item -> whole.isIcmp() ? icmpType(protocol, item) : ports(protocol, item))
                     .toList())
-        .orElse(List.of(new Service(protocol, ANY, ANY)));
+        .orElse(List.of(whole));
   }
 
   private static int protocol(YamlValue value) {
@@ -67,7 +86,9 @@ final class ServiceReader {
             () ->
                 value
                     .line()
-                    .error("protocol is %s. Use tcp, udp, sctp, icmp or 0 to 255", value.text()));
+                    .error(
+                        "protocol is %s. Use tcp, udp, sctp, icmp, icmpv6 or 0 to 255",
+                        value.text()));
   }
 
   private static Service ports(int protocol, YamlValue item) {
@@ -85,18 +106,19 @@ final class ServiceReader {
             item.text(), LAST_PORT);
   }
 
-  private static Service icmpType(YamlValue item) {
-    Matcher written = TYPE_AND_CODE.matcher(ICMP_TYPES.getOrDefault(item.keyword(), item.text()));
+  private static Service icmpType(int protocol, YamlValue item) {
+    Map<String, String> names = protocol == Match.ICMP ? ICMP_TYPES : ICMPV6_TYPES;
+    Matcher written = TYPE_AND_CODE.matcher(names.getOrDefault(item.keyword(), item.text()));
     if (written.matches()) {
       int type = Integer.parseInt(written.group(1));
       int code = written.group(2) == null ? ANY : Integer.parseInt(written.group(2));
       if (Math.max(type, code) <= MatchField.ICMP_TYPE.highest()) {
-        return new Service(Match.ICMP, type, code);
+        return new Service(protocol, type, code);
       }
     }
     throw item.line()
         .error(
             "icmpTypes has %s. Write a type from 0 to 255, one with its code such as 3/4, or one of %s",
-            item.text(), String.join(", ", ICMP_TYPES.keySet()));
+            item.text(), String.join(", ", names.keySet()));
   }
 }

@@ -14,8 +14,7 @@ import org.yaml.snakeyaml.nodes.ScalarNode;
 final class SubnetReader {
   private record Named(YamlValue value, Subnet subnet) {}
 
-  private final NavigableMap<Integer, Named> byFirstAddress =
-      new TreeMap<>(Integer::compareUnsigned);
+  private final NavigableMap<Prefix, Named> byFirstAddress = new TreeMap<>();
 
   SubnetReader(YamlValue file) {
     file.find("subnets")
@@ -25,15 +24,12 @@ final class SubnetReader {
 
   /** The subnet that those addresses lie in. Only a single host is offered DHCP. */
   Optional<Subnet> around(Prefix addresses) {
-    return Optional.ofNullable(byFirstAddress.floorEntry(addresses.address()))
+    return Optional.ofNullable(byFirstAddress.floorEntry(addresses.first()))
         .map(entry -> entry.getValue().subnet())
-        .filter(
-            subnet ->
-                subnet.prefix().length() <= addresses.length()
-                    && subnet.prefix().overlaps(addresses))
+        .filter(subnet -> subnet.prefix().contains(addresses))
         .map(
             subnet ->
-                addresses.isSingle() && subnet.hasHost(addresses.address())
+                subnet.hasHost(addresses)
                     ? subnet
                     : new Subnet(subnet.prefix(), subnet.gateway(), Optional.empty()));
   }
@@ -41,7 +37,7 @@ final class SubnetReader {
   private void add(YamlValue value) {
     Subnet subnet = subnet(value);
     Prefix prefix = subnet.prefix();
-    Map.Entry<Integer, Named> below = byFirstAddress.floorEntry(prefix.address() | ~prefix.mask());
+    Map.Entry<Prefix, Named> below = byFirstAddress.floorEntry(prefix.last());
     if (below != null && below.getValue().subnet().prefix().overlaps(prefix)) {
       YamlValue other = below.getValue().value();
       throw value
@@ -50,12 +46,12 @@ final class SubnetReader {
               "%s shares addresses with %s (line %d). Renumber one",
               value.name(), other.name(), other.line().number());
     }
-    byFirstAddress.put(prefix.address(), new Named(value, subnet));
+    byFirstAddress.put(prefix.first(), new Named(value, subnet));
   }
 
   private static Subnet subnet(YamlValue value) {
     value.withKeys("prefix", "gateway", "dhcp");
-    OptionalInt gateway = value.find("gateway").stream().mapToInt(SubnetReader::address).findAny();
+    Optional<Prefix> gateway = value.find("gateway").map(SubnetReader::address);
     Optional<Subnet.Dhcp> dhcp = value.find("dhcp").flatMap(SubnetReader::dhcp);
     return value
         .require("prefix", "10.0.0.0/16")
@@ -88,7 +84,7 @@ final class SubnetReader {
                 .findAny()));
   }
 
-  private static int address(YamlValue value) {
-    return value.as(text -> Prefix.parseAddress(value.name(), text));
+  private static Prefix address(YamlValue value) {
+    return value.as(text -> Prefix.parseSingle(value.name(), text));
   }
 }

@@ -20,13 +20,14 @@ public final class DecidingLine {
   public record Finding(boolean allows, String sentence) {}
 
   /** For a fragment it is about the whole datagram. */
-  public static Finding of(Network network, Port entry, Packet packet) {
+  public static Finding of(Network whole, Port entry, Packet packet) {
+    Network network = whole.in(packet.version());
     Optional<Endpoint> sender = holderOf(network, packet.ipSrc());
     Optional<Endpoint> receiver = holderOf(network, packet.ipDst());
     if (sender.isEmpty() || receiver.isEmpty()) {
       return denied(
           "No endpoint of its network file has the address %s.",
-          Prefix.dotted(sender.isEmpty() ? packet.ipSrc() : packet.ipDst()));
+          (sender.isEmpty() ? packet.ipSrc() : packet.ipDst()).toShortString());
     }
     Endpoint from = sender.get();
     Endpoint to = receiver.get();
@@ -111,7 +112,7 @@ public final class DecidingLine {
     return new Finding(false, format.formatted(arguments));
   }
 
-  private static Optional<Endpoint> holderOf(Network network, int address) {
+  private static Optional<Endpoint> holderOf(Network network, Prefix address) {
     return network.endpoints().stream()
         .filter(each -> each.address().contains(address))
         .max(Comparator.comparingInt(each -> each.address().length()));

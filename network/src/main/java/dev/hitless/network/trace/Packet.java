@@ -1,18 +1,21 @@
 package dev.hitless.network.trace;
 
 import dev.hitless.policy.Condition;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Match;
+import dev.hitless.policy.Prefix;
 
 /**
  * The header fields that rules can match. The ports are the datagram's, whatever the part.
  *
+ * @param ipSrc one address, of the same version as {@code ipDst}
  * @param srcPort for ICMP, the type
  * @param dstPort for ICMP, the code
  * @param syn whether it is a TCP segment with SYN and without ACK
  */
 public record Packet(
-    int ipSrc,
-    int ipDst,
+    Prefix ipSrc,
+    Prefix ipDst,
     int ipProto,
     int srcPort,
     int dstPort,
@@ -37,8 +40,8 @@ public record Packet(
   }
 
   public Packet(
-      int ipSrc,
-      int ipDst,
+      Prefix ipSrc,
+      Prefix ipDst,
       int ipProto,
       int srcPort,
       int dstPort,
@@ -48,8 +51,38 @@ public record Packet(
     this(ipSrc, ipDst, ipProto, srcPort, dstPort, dscp, part, syn, State.NONE);
   }
 
-  public Packet(int ipSrc, int ipDst, int ipProto, int srcPort, int dstPort, int dscp, Part part) {
+  public Packet(
+      Prefix ipSrc, Prefix ipDst, int ipProto, int srcPort, int dstPort, int dscp, Part part) {
     this(ipSrc, ipDst, ipProto, srcPort, dstPort, dscp, part, false);
+  }
+
+  /** Of IPv4. */
+  public Packet(int ipSrc, int ipDst, int ipProto, int srcPort, int dstPort, int dscp, Part part) {
+    this(
+        new Prefix(ipSrc, Integer.SIZE),
+        new Prefix(ipDst, Integer.SIZE),
+        ipProto,
+        srcPort,
+        dstPort,
+        dscp,
+        part);
+  }
+
+  public IpVersion version() {
+    return ipSrc.version();
+  }
+
+  /** Whether it is of its own version's ICMP. */
+  public boolean isIcmp() {
+    return ipProto == version().icmp();
+  }
+
+  boolean isNeighbourDiscovery() {
+    return ipSrc.isIpv6()
+        && isIcmp()
+        && srcPort >= 133
+        && srcPort <= 137
+        && (part == Part.WHOLE || part == Part.FIRST_FRAGMENT);
   }
 
   /** The segment that would open a connection between the same ports. */
@@ -66,7 +99,8 @@ public record Packet(
   }
 
   boolean matches(Match match, Lookup lookup) {
-    return match.conditions().stream().allMatch(each -> each.admits(valueOf(each, lookup)));
+    return match.version() == version()
+        && match.conditions().stream().allMatch(each -> each.admits(valueOf(each, lookup)));
   }
 
   private long valueOf(Condition asked, Lookup lookup) {
@@ -75,9 +109,11 @@ public record Packet(
       case STAGE -> lookup.stage();
       case SRC_GROUP -> lookup.srcGroups().has((int) asked.first()) ? asked.first() : Match.ANY;
       case DST_GROUP -> lookup.dstGroups().has((int) asked.first()) ? asked.first() : Match.ANY;
-      case IP_SRC -> Integer.toUnsignedLong(ipSrc);
-      case IP_DST -> Integer.toUnsignedLong(ipDst);
-      case IP_PROTO -> ipProto;
+      case IP_VERSION -> version().number();
+      case IP_SRC -> asked.prefix().contains(ipSrc) ? asked.first() : Match.ANY;
+      case IP_DST -> asked.prefix().contains(ipDst) ? asked.first() : Match.ANY;
+      case IP_PROTO ->
+          ipSrc.isIpv6() && part == Part.LATER_FRAGMENT ? Match.IPV6_FRAGMENT : ipProto;
       case SRC_PORT -> srcPort;
       case DST_PORT -> dstPort;
       case DSCP -> dscp;

@@ -37,6 +37,7 @@ public record PacketPath(List<Stop> stops, Ending ending) {
     NO_RULE,
     NO_ATTACHMENT,
     FOREIGN_SOURCE,
+    NEIGHBOUR_DISCOVERY,
     FIRST_FRAGMENT_WITHOUT_PORTS,
     PROTOCOL_ZERO,
     NO_LINK,
@@ -67,6 +68,9 @@ public record PacketPath(List<Stop> stops, Ending ending) {
     }
     if (!attachment.get().addressing().admits(sent.ipSrc())) {
       return new PacketPath(List.of(new Stop(entry, Optional.empty())), Ending.FOREIGN_SOURCE);
+    }
+    if (sent.isNeighbourDiscovery() && !attachment.get().addressing().isNone()) {
+      return new PacketPath(List.of(new Stop(entry, Optional.empty())), Ending.NEIGHBOUR_DISCOVERY);
     }
     var stops = new ArrayList<Stop>();
     Packet packet = sent;

@@ -60,6 +60,7 @@ public final class SwitchClient implements AutoCloseable {
   private static final int HELLO_TIMEOUT_SECONDS = 30;
 
   private final Channel channel;
+  private volatile boolean offersIpv6;
   private final Exchanges exchanges;
 
   private SwitchClient(Channel channel, Exchanges exchanges) {
@@ -256,6 +257,11 @@ public final class SwitchClient implements AutoCloseable {
     return tableFeatures(Map.of());
   }
 
+  /** It is known once {@link #tableLimits} has completed. */
+  public boolean offersIpv6() {
+    return offersIpv6;
+  }
+
   /** Open vSwitch refuses this: its limits are set in its database. */
   public CompletableFuture<Void> setTableLimit(int table, int limit) {
     return tableFeatures(Map.of(table, limit)).thenAccept(_ -> {});
@@ -305,7 +311,10 @@ public final class SwitchClient implements AutoCloseable {
     Map<Integer, Integer> limits = new TreeMap<>();
     return stream(
             (out, xid) -> TableFeaturesCodec.writeRequest(out, xid, toSet),
-            part -> limits.putAll(TableFeaturesCodec.readLimits(part)))
+            part -> {
+              offersIpv6 = offersIpv6 || TableFeaturesCodec.offersIpv6(part.duplicate());
+              limits.putAll(TableFeaturesCodec.readLimits(part));
+            })
         .thenApply(_ -> limits);
   }
 

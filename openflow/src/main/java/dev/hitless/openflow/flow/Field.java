@@ -1,5 +1,6 @@
 package dev.hitless.openflow.flow;
 
+import java.util.List;
 import java.util.Locale;
 
 /**
@@ -14,12 +15,12 @@ public enum Field {
   ETH_TYPE(1, 48, 16, 5, Layer.ANY),
   /** {@link #VLAN_PRESENT} and the id, or 0 for an untagged frame. */
   VLAN_VID(4, 48, 13, 6, Layer.ANY),
-  IP_DSCP(4, 40, 6, 8, Layer.IPV4),
-  IP_PROTO(4, 32, 8, 10, Layer.IPV4),
+  IP_DSCP(4, 40, 6, 8, Layer.IP),
+  IP_PROTO(4, 32, 8, 10, Layer.IP),
   IPV4_SRC(3, 32, 32, 11, Layer.IPV4),
   IPV4_DST(3, 0, 32, 12, Layer.IPV4),
   /** Open vSwitch's extension: {@link #FRAGMENT} and {@link #LATER}, or 0 for a whole packet. */
-  IP_FRAG(4, 46, 2, 26, Layer.IPV4),
+  IP_FRAG(4, 46, 2, 26, Layer.IP),
   /** Open vSwitch's registers, which are 0 when a packet arrives. */
   REG2(5, 0, 32, 2, Layer.ANY),
   REG3(6, 0, 32, 3, Layer.ANY),
@@ -48,12 +49,29 @@ public enum Field {
   ARP_SPA(3, 32, 32, 22, Layer.ARP),
   ARP_TPA(3, 0, 32, 23, Layer.ARP),
   /** Open vSwitch's extension: what {@link FlowAction.Track} has found, or 0. */
-  CT_STATE(5, 32, 8, 105, Layer.ANY);
+  CT_STATE(5, 32, 8, 105, Layer.ANY),
+  /**
+   * On the wire, each of these halves is one field with the half after it. IPv6's rows come last.
+   */
+  IPV6_SRC(10, 0, 64, 26, Layer.IPV6),
+  IPV6_SRC_LOW(11, 0, 64, 26, Layer.IPV6),
+  IPV6_DST(12, 0, 64, 27, Layer.IPV6),
+  IPV6_DST_LOW(13, 0, 64, 27, Layer.IPV6),
+  ND_TARGET(14, 0, 64, 31, Layer.SOLICITATION),
+  ND_TARGET_LOW(15, 0, 64, 31, Layer.SOLICITATION),
+  /** The Ethernet address in the option of a neighbour solicitation. */
+  ND_SLL(16, 0, 48, 32, Layer.SOLICITATION),
+  /** And in that of an advertisement. */
+  ND_TLL(17, 0, 48, 33, Layer.ADVERTISEMENT);
 
   /** The header that a field is in. */
   enum Layer {
     ANY,
+    IP,
     IPV4,
+    IPV6,
+    SOLICITATION,
+    ADVERTISEMENT,
     PORTS,
     TCP,
     ICMP,
@@ -62,13 +80,17 @@ public enum Field {
 
   public static final int VLAN_PRESENT = 0x1000;
   public static final int ETH_TYPE_IPV4 = 0x0800;
+  public static final int ETH_TYPE_IPV6 = 0x86dd;
   public static final int ETH_TYPE_ARP = 0x0806;
   public static final int ARP_REQUEST = 1;
   public static final int ARP_REPLY = 2;
   public static final int IP_PROTO_ICMP = 1;
   public static final int IP_PROTO_TCP = 6;
   public static final int IP_PROTO_UDP = 17;
+  public static final int IP_PROTO_ICMPV6 = 58;
   public static final int IP_PROTO_SCTP = 132;
+  public static final int NEIGHBOUR_SOLICITATION = 135;
+  public static final int NEIGHBOUR_ADVERTISEMENT = 136;
   public static final int TCP_SYN = 0x02;
   public static final int TCP_ACK = 0x10;
   public static final int FRAGMENT = 1;
@@ -76,6 +98,9 @@ public enum Field {
   public static final int CT_NEW = 0x01;
   public static final int CT_RELATED = 0x04;
   public static final int CT_REPLY = 0x08;
+
+  private static final List<Field> ALL = List.of(values());
+  private static final List<Field> WITHOUT_IPV6 = List.copyOf(ALL.subList(0, IPV6_SRC.ordinal()));
 
   final int word;
   final int shift;
@@ -89,6 +114,24 @@ public enum Field {
     this.width = width;
     this.number = number;
     this.layer = layer;
+  }
+
+  /** Those that a match of that Ethernet type can have, in their order. */
+  public static List<Field> allOf(long ethType) {
+    return ethType == ETH_TYPE_IPV6 ? ALL : WITHOUT_IPV6;
+  }
+
+  /** Whether it is the first half of an IPv6 address. */
+  public boolean hasLowHalf() {
+    return this == IPV6_SRC || this == IPV6_DST || this == ND_TARGET;
+  }
+
+  public boolean isLowHalf() {
+    return this == IPV6_SRC_LOW || this == IPV6_DST_LOW || this == ND_TARGET_LOW;
+  }
+
+  public Field lowHalf() {
+    return ALL.get(ordinal() + 1);
   }
 
   /** Its number within its class of OXM fields. */
@@ -106,6 +149,7 @@ public enum Field {
     return switch (this) {
       case IN_PORT, CT_STATE -> Integer.BYTES;
       case ARP_OP -> Short.BYTES;
+      case IPV6_SRC, IPV6_DST, ND_TARGET -> 2 * Long.BYTES;
       default -> Math.ceilDiv(width, Byte.SIZE);
     };
   }
@@ -128,7 +172,9 @@ public enum Field {
         || this == ETH_DST
         || this == ETH_SRC
         || this == VLAN_VID
-        || this == IP_DSCP;
+        || this == IP_DSCP
+        || this == ND_SLL
+        || this == ND_TLL;
   }
 
   public boolean holds(long value) {
@@ -142,7 +188,10 @@ public enum Field {
   String format(long value) {
     return switch (this) {
       case METADATA, ETH_TYPE, VLAN_VID -> "0x" + Long.toHexString(value);
-      case ETH_DST, ETH_SRC -> "%012x".formatted(value).replaceAll("(..)(?!$)", "$1:");
+      case IPV6_SRC, IPV6_SRC_LOW, IPV6_DST, IPV6_DST_LOW, ND_TARGET, ND_TARGET_LOW ->
+          "%016x".formatted(value);
+      case ETH_DST, ETH_SRC, ND_SLL, ND_TLL ->
+          "%012x".formatted(value).replaceAll("(..)(?!$)", "$1:");
       case IPV4_SRC, IPV4_DST ->
           "%d.%d.%d.%d".formatted(value >> 24, value >> 16 & 255, value >> 8 & 255, value & 255);
       default -> Long.toString(value);

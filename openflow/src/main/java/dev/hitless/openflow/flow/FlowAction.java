@@ -137,6 +137,23 @@ public sealed interface FlowAction {
   }
 
   /**
+   * Turns a neighbour solicitation round, to come from the address that it asks for. On the wire it
+   * is a fixed run of Open vSwitch's actions.
+   *
+   * @param advertises whether it becomes a router's advertisement of that address, which only the
+   *     user-space datapath can write. Otherwise it becomes a solicitation of the one who asked
+   */
+  record AnswerSolicitation(boolean advertises) implements FlowAction {
+    @Override
+    public String toString() {
+      return "push:eth_src,pop:eth_dst,push:ipv6_src,pop:ipv6_dst,push:nd_target,pop:ipv6_src,"
+          + (advertises
+              ? "set_field:0xe0000000->nd_reserved,set_field:2->nd_options_type,set_field:136->icmpv6_type"
+              : "push:ipv6_dst,pop:nd_target");
+    }
+  }
+
+  /**
    * Open vSwitch's extension: sets some bits of an Ethernet address or of the metadata, at once.
    */
   record Load(Field field, int offset, int bits, long value) implements FlowAction {

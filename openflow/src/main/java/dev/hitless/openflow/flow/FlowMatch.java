@@ -21,11 +21,11 @@ public record FlowMatch(Bits values, Bits masks) {
   public boolean has(Field field) {
     return mask(field) != 0
         && switch (field.layer) {
-          case PORTS -> value(Field.IP_PROTO) != Field.IP_PROTO_ICMP;
-          case ICMP -> value(Field.IP_PROTO) == Field.IP_PROTO_ICMP;
-          case IPV4 -> value(Field.ETH_TYPE) != Field.ETH_TYPE_ARP;
+          case PORTS -> value(Field.IP_PROTO) != icmp();
+          case ICMP -> value(Field.IP_PROTO) == icmp();
+          case IP, IPV4 -> value(Field.ETH_TYPE) != Field.ETH_TYPE_ARP;
           case ARP -> value(Field.ETH_TYPE) == Field.ETH_TYPE_ARP;
-          case ANY, TCP -> true;
+          case ANY, TCP, IPV6, SOLICITATION, ADVERTISEMENT -> true;
         };
   }
 
@@ -57,8 +57,22 @@ public record FlowMatch(Bits values, Bits masks) {
               || hasHeaderOf(Field.IP_PROTO_SCTP);
       case TCP -> hasHeaderOf(Field.IP_PROTO_TCP);
       case ARP -> value(Field.ETH_TYPE) == Field.ETH_TYPE_ARP;
-      case ICMP -> hasHeaderOf(Field.IP_PROTO_ICMP);
+      case ICMP -> hasHeaderOf(icmp());
+      case IPV6 -> value(Field.ETH_TYPE) == Field.ETH_TYPE_IPV6;
+      case IP -> guarantees(Field.IPV4_SRC) || guarantees(Field.IPV6_SRC);
+      case SOLICITATION -> isIcmpv6(Field.NEIGHBOUR_SOLICITATION);
+      case ADVERTISEMENT -> isIcmpv6(Field.NEIGHBOUR_ADVERTISEMENT);
     };
+  }
+
+  private int icmp() {
+    return guarantees(Field.IPV6_SRC) ? Field.IP_PROTO_ICMPV6 : Field.IP_PROTO_ICMP;
+  }
+
+  private boolean isIcmpv6(int type) {
+    return guarantees(Field.IPV6_SRC)
+        && guarantees(Field.ICMP_TYPE)
+        && value(Field.ICMP_TYPE) == type;
   }
 
   private boolean hasHeaderOf(int ipProto) {

@@ -1,14 +1,14 @@
 package dev.hitless.openflow.frame;
 
-/** The Internet checksum of an IPv4 header. */
+/** The Internet checksum. */
 public final class Checksum {
   private static final int CHECKSUM_AT = 10;
 
   private Checksum() {}
 
   /**
-   * Replaces one byte of the header at {@code ip} and adjusts the checksum by the difference (RFC
-   * 1624), so that a header that arrived damaged still shows it.
+   * Replaces one byte of the IPv4 header at {@code ip} and adjusts the checksum by the difference
+   * (RFC 1624), so that a header that arrived damaged still shows it.
    */
   public static void replace(byte[] frame, int ip, int offset, int value) {
     int wordAt = ip + (offset & ~1);
@@ -20,15 +20,24 @@ public final class Checksum {
 
   /** Fills in the checksum of a new header, where it is still zero. */
   static void fill(byte[] frame, int ip) {
+    store(frame, ip, sum(frame, ip, ip + Headers.ipv4HeaderBytes(frame, ip)));
+  }
+
+  /** Of those bytes, taken in pairs. */
+  static long sum(byte[] frame, int from, int until) {
     long sum = 0;
-    for (int at = 0; at < Headers.ipv4HeaderBytes(frame, ip); at += 2) {
-      sum += Headers.read(frame, ip + at, 2);
+    for (int at = from; at < until; at++) {
+      sum += Byte.toUnsignedLong(frame[at]) << ((at - from) % 2 == 0 ? 8 : 0);
     }
-    store(frame, ip, sum);
+    return sum;
+  }
+
+  static int of(long sum) {
+    long folded = (sum & 0xffff) + (sum >>> 16);
+    return (int) ~(folded + (folded >>> 16)) & 0xffff;
   }
 
   private static void store(byte[] frame, int ip, long sum) {
-    long folded = (sum & 0xffff) + (sum >>> 16);
-    Headers.write(frame, ip + CHECKSUM_AT, 2, ~(folded + (folded >>> 16)));
+    Headers.write(frame, ip + CHECKSUM_AT, 2, of(sum));
   }
 }

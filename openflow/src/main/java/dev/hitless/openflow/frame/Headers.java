@@ -43,6 +43,9 @@ public final class Headers {
     }
     long type = read(frame, payloadAt(frame) - 2, 2);
     headers = headers.with(Field.ETH_TYPE, type < LOWEST_ETH_TYPE ? NO_ETH_TYPE : type);
+    if (type == Field.ETH_TYPE_IPV6) {
+      return withIpv6(headers, frame);
+    }
     int ip = ipv4At(frame);
     return ip == ABSENT ? Arp.addTo(headers, frame) : withIpv4(headers, frame, ip);
   }
@@ -115,10 +118,35 @@ public final class Headers {
             .with(Field.IPV4_SRC, read(frame, ip + 12, 4))
             .with(Field.IPV4_DST, read(frame, ip + 16, 4));
     int transport = ip + ipv4HeaderBytes(frame, ip);
-    long transportBytes = ip + read(frame, ip + 2, 2) - transport;
-    if (protocol == Field.IP_PROTO_ICMP
-        && transportBytes >= ICMP_BYTES
-        && (fragment & Field.LATER) == 0) {
+    return withTransport(
+        headers, Field.IP_PROTO_ICMP, frame, transport, ip + read(frame, ip + 2, 2) - transport);
+  }
+
+  private static Bits withIpv6(Bits ethernet, byte[] frame) {
+    if (!(Ipv6Packet.in(frame).orElse(null) instanceof Ipv6Packet packet)) {
+      return ethernet;
+    }
+    Bits headers =
+        ethernet
+            .with(Field.IP_FRAG, packet.fragment())
+            .with(Field.IP_DSCP, read(frame, packet.start(), 2) >> 6 & 0x3f)
+            .with(Field.IP_PROTO, packet.protocol());
+    headers = packet.source(frame).addTo(headers, Field.IPV6_SRC);
+    headers = packet.target(frame).addTo(headers, Field.IPV6_DST);
+    headers = NeighbourDiscovery.addTo(headers, frame, packet);
+    return withTransport(
+        headers,
+        Field.IP_PROTO_ICMPV6,
+        frame,
+        packet.transport(),
+        packet.end() - packet.transport());
+  }
+
+  private static Bits withTransport(
+      Bits headers, int icmp, byte[] frame, int transport, long transportBytes) {
+    long protocol = headers.get(Field.IP_PROTO);
+    long fragment = headers.get(Field.IP_FRAG);
+    if (protocol == icmp && transportBytes >= ICMP_BYTES && (fragment & Field.LATER) == 0) {
       return headers
           .with(Field.ICMP_TYPE, read(frame, transport, 1))
           .with(Field.ICMP_CODE, read(frame, transport + 1, 1));

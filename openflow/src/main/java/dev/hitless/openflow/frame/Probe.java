@@ -2,10 +2,11 @@ package dev.hitless.openflow.frame;
 
 import dev.hitless.openflow.flow.Field;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.OptionalLong;
 
 /**
- * An IPv4 packet that asks to be traced. The request is the last 24 bytes of the frame: a magic
+ * An IP packet that asks to be traced. The request is the last 24 bytes of the frame: a magic
  * number, the id, and the tables whose entries to record.
  *
  * @param tracedTables bit <i>t</i> stands for table <i>t</i>
@@ -13,6 +14,7 @@ import java.util.OptionalLong;
  * @param srcPort for ICMP, the type
  * @param dstPort for ICMP, the code
  * @param syn whether a TCP segment has that flag. It has no other
+ * @param ipv6 its source and destination in place of the others, or nothing
  */
 public record Probe(
     long id,
@@ -23,7 +25,8 @@ public record Probe(
     int ipProto,
     int srcPort,
     int dstPort,
-    boolean syn) {
+    boolean syn,
+    List<Ipv6Address> ipv6) {
   public static final int TTL = 64;
 
   /** "hitless?" in ASCII. */
@@ -49,6 +52,10 @@ public record Probe(
       this.flagsAndOffset = flagsAndOffset;
       this.payloadBytes = payloadBytes;
     }
+
+    private int ipv6ExtensionBytes() {
+      return this == WHOLE ? 0 : Ipv6Packet.EXTENSION_BYTES;
+    }
   }
 
   public Probe(
@@ -63,22 +70,43 @@ public record Probe(
     this(id, tracedTables, vlan, ipSrc, ipDst, ipProto, srcPort, dstPort, false);
   }
 
+  public Probe(
+      long id,
+      long tracedTables,
+      int vlan,
+      int ipSrc,
+      int ipDst,
+      int ipProto,
+      int srcPort,
+      int dstPort,
+      boolean syn) {
+    this(id, tracedTables, vlan, ipSrc, ipDst, ipProto, srcPort, dstPort, syn, List.of());
+  }
+
+  public Probe inIpv6(Ipv6Address source, Ipv6Address target) {
+    return new Probe(
+        id, tracedTables, vlan, 0, 0, ipProto, srcPort, dstPort, syn, List.of(source, target));
+  }
+
   public byte[] toFrame() {
     return toFrame(Part.WHOLE);
   }
 
   public byte[] toFrame(Part part) {
     int ip = Headers.ETHERNET_BYTES + (vlan == 0 ? 0 : Headers.TAG_BYTES);
-    ByteBuffer frame = ByteBuffer.allocate(ip + Headers.IPV4_BYTES + IP_PAYLOAD_BYTES);
+    int headerBytes =
+        ipv6.isEmpty() ? Headers.IPV4_BYTES : Ipv6Packet.HEADER_BYTES + part.ipv6ExtensionBytes();
+    ByteBuffer frame = ByteBuffer.allocate(ip + headerBytes + IP_PAYLOAD_BYTES);
     frame.put(ADDRESSES);
     if (vlan != 0) {
       frame.putShort((short) Headers.ETH_TYPE_VLAN).putShort((short) vlan);
     }
-    frame.putShort((short) Field.ETH_TYPE_IPV4);
-    frame.putShort((short) 0x4500).putShort((short) (Headers.IPV4_BYTES + part.payloadBytes));
-    frame.putInt(part.flagsAndOffset).put((byte) TTL).put((byte) ipProto).putShort((short) 0);
-    frame.putInt(ipSrc).putInt(ipDst);
-    if (ipProto == Field.IP_PROTO_ICMP) {
+    if (ipv6.isEmpty()) {
+      putIpv4Header(frame, part);
+    } else {
+      putIpv6Header(frame, part);
+    }
+    if (ipProto == (ipv6.isEmpty() ? Field.IP_PROTO_ICMP : Field.IP_PROTO_ICMPV6)) {
       frame.put((byte) srcPort).put((byte) dstPort);
     } else {
       frame.putShort((short) srcPort).putShort((short) dstPort);
@@ -92,8 +120,26 @@ public record Probe(
           .put((byte) (syn ? Field.TCP_SYN : 0));
     }
     frame.position(frame.limit() - MARKER_BYTES).putLong(MAGIC).putLong(id).putLong(tracedTables);
-    Checksum.fill(frame.array(), ip);
     return frame.array();
+  }
+
+  private void putIpv4Header(ByteBuffer frame, Part part) {
+    int ip = frame.putShort((short) Field.ETH_TYPE_IPV4).position();
+    frame.putShort((short) 0x4500).putShort((short) (Headers.IPV4_BYTES + part.payloadBytes));
+    frame.putInt(part.flagsAndOffset).put((byte) TTL).put((byte) ipProto).putShort((short) 0);
+    frame.putInt(ipSrc).putInt(ipDst);
+    Checksum.fill(frame.array(), ip);
+  }
+
+  private void putIpv6Header(ByteBuffer frame, Part part) {
+    frame.putShort((short) Field.ETH_TYPE_IPV6).putInt(6 << 28);
+    frame.putShort((short) (part.ipv6ExtensionBytes() + part.payloadBytes));
+    frame.put((byte) (part == Part.WHOLE ? ipProto : Ipv6Packet.FRAGMENT_HEADER)).put((byte) TTL);
+    ipv6.forEach(address -> frame.put(address.toBytes()));
+    if (part != Part.WHOLE) {
+      int offset = part.flagsAndOffset & Headers.OFFSET_BITS;
+      frame.putInt(ipProto << 24 | offset << 3 | (offset == 0 ? 1 : 0)).putInt(0);
+    }
   }
 
   /** The id of the probe that this frame is, if it is one. */

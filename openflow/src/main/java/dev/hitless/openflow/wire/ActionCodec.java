@@ -146,6 +146,10 @@ final class ActionCodec {
       }
       case FlowAction.ResubmitCopy copy -> HostActionCodec.write(out, copy);
       case FlowAction.Note note -> HostActionCodec.write(out, note);
+      case FlowAction.AnswerSolicitation answer -> {
+        HostActionCodec.write(out, answer);
+        return;
+      }
       case FlowAction.ReplyToArp reply -> {
         HostActionCodec.write(out, reply);
         return;

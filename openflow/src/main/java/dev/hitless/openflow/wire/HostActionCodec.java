@@ -4,6 +4,7 @@ import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.FlowAction;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.frame.Arp;
+import dev.hitless.openflow.frame.NeighbourDiscovery;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -36,12 +37,20 @@ final class HostActionCodec {
   private static final int NXM_ARP_THA = 1 << 16 | 18 << 9 | 6;
   private static final int OXM_ARP_SHA = 0x8000 << 16 | 24 << 9 | 6;
 
+  private static final int NXM_IPV6_SRC = 1 << 16 | 19 << 9 | 16;
+  private static final int NXM_IPV6_DST = 1 << 16 | 20 << 9 | 16;
+  private static final int NXM_ND_TARGET = 1 << 16 | 23 << 9 | 16;
+  private static final int ND_FLAGS = 0x1000 << 16 | 1 << 9 | 4;
+  private static final int ND_OPTION_TYPE = 0x1000 << 16 | 2 << 9 | 1;
+
+  private static final int STACK_BYTES = 24;
+  private static final int STACKED_FIELD_AT = 12;
   private static final int NOTE_AT = 16;
   private static final int MOVED_FIELD_AT = 16;
   private static final int ZONE_AT = 16;
   private static final int CLONED_AT = 16;
   private static final int COPY_TABLE_AT = 28;
-  private static final int ARP_REPLY_BYTES = 8 * 24 + 3 * 16;
+  private static final int ARP_REPLY_BYTES = 8 * STACK_BYTES + 3 * 16;
 
   private HostActionCodec() {}
 
@@ -67,6 +76,26 @@ final class HostActionCodec {
     setField(out, MatchCodec.header(Field.ARP_OP, 0, false), (long) Arp.REPLY << 48);
     setField(out, OXM_ARP_SHA, reply.mac() << 16);
     setField(out, MatchCodec.header(Field.ETH_SRC, 0, false), reply.mac() << 16);
+  }
+
+  static void write(ByteBuf out, FlowAction.AnswerSolicitation answer) {
+    stack(out, PUSH, NXM_ETH_SRC);
+    stack(out, POP, NXM_ETH_DST);
+    stack(out, PUSH, NXM_IPV6_SRC);
+    stack(out, POP, NXM_IPV6_DST);
+    stack(out, PUSH, NXM_ND_TARGET);
+    stack(out, POP, NXM_IPV6_SRC);
+    if (answer.advertises()) {
+      setField(out, ND_FLAGS, (long) NeighbourDiscovery.ROUTERS_ANSWER << 32);
+      setField(out, ND_OPTION_TYPE, (long) NeighbourDiscovery.TARGET_MAC << 56);
+      setField(
+          out,
+          MatchCodec.header(Field.ICMP_TYPE, Field.IP_PROTO_ICMPV6, false),
+          (long) Field.NEIGHBOUR_ADVERTISEMENT << 56);
+    } else {
+      stack(out, PUSH, NXM_IPV6_DST);
+      stack(out, POP, NXM_ND_TARGET);
+    }
   }
 
   static void write(ByteBuf out, FlowAction.Track track) {
@@ -147,12 +176,20 @@ final class HostActionCodec {
           run.readableBytes() > CLONED_AT + ZONE_AT
               ? guessClone(run.skipBytes(CLONED_AT).slice())
               : null;
-      case PUSH ->
-          run.readableBytes() < ARP_REPLY_BYTES
-              ? null
-              : new FlowAction.ReplyToArp(run.getLong(ARP_REPLY_BYTES - Long.BYTES) >>> 16);
+      case PUSH -> guessAnswer(run);
       default -> null;
     };
+  }
+
+  private static @Nullable FlowAction guessAnswer(ByteBuf run) {
+    if (run.readableBytes() > 7 * STACK_BYTES
+        && run.getInt(2 * STACK_BYTES + STACKED_FIELD_AT) == NXM_IPV6_SRC) {
+      return new FlowAction.AnswerSolicitation(
+          run.getUnsignedShort(6 * STACK_BYTES) == ActionCodec.SET_FIELD);
+    }
+    return run.readableBytes() < ARP_REPLY_BYTES
+        ? null
+        : new FlowAction.ReplyToArp(run.getLong(ARP_REPLY_BYTES - Long.BYTES) >>> 16);
   }
 
   private static @Nullable FlowAction guessClone(ByteBuf actions) {

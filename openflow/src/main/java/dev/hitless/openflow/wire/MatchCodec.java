@@ -17,8 +17,6 @@ final class MatchCodec {
   private static final int NICIRA_CLASS = 1;
   private static final int HAS_MASK = 0x100;
 
-  private static final Field[] FIELDS = Field.values();
-
   // TCP's flags are an extension of the Open Networking Foundation's in OpenFlow 1.4.
   private static final int TCP_FLAGS =
       0xffff << 16 | Field.TCP_OPENING.number() << 9 | HAS_MASK | 8;
@@ -31,18 +29,31 @@ final class MatchCodec {
 
   /** Those that have a header of four bytes. */
   static final Set<Field> PLAIN_FIELDS =
-      EnumSet.complementOf(EnumSet.of(Field.TCP_OPENING, Field.LAST_ERSPAN_INDEX));
+      EnumSet.complementOf(
+          EnumSet.of(
+              Field.TCP_OPENING,
+              Field.LAST_ERSPAN_INDEX,
+              Field.IPV6_SRC_LOW,
+              Field.IPV6_DST_LOW,
+              Field.ND_TARGET_LOW));
 
   /** The numbers of each one's two ports follow those of the one before. */
-  static final List<Integer> PROTOCOLS_WITH_PORTS =
+  private static final List<Integer> PROTOCOLS_WITH_PORTS =
       List.of(Field.IP_PROTO_TCP, Field.IP_PROTO_UDP, Field.IP_PROTO_SCTP);
+
+  /** Those that give some field another number. */
+  static final List<Integer> PROTOCOLS =
+      List.of(Field.IP_PROTO_TCP, Field.IP_PROTO_UDP, Field.IP_PROTO_SCTP, Field.IP_PROTO_ICMPV6);
+
+  /** From the numbers of ICMP's fields to those of ICMPv6's. */
+  private static final int TO_ICMPV6 = 10;
 
   /** With the lowest bit of the class before the number. */
   private static final @Nullable Field[] BY_NUMBER = new Field[256];
 
   static {
     for (Field field : PLAIN_FIELDS) {
-      for (int ipProto : PROTOCOLS_WITH_PORTS) {
+      for (int ipProto : PROTOCOLS) {
         BY_NUMBER[header(field, ipProto, false) >>> 9 & 0xff] = field;
       }
     }
@@ -53,13 +64,15 @@ final class MatchCodec {
   static void write(ByteBuf out, FlowMatch match) {
     int start = Structures.begin(out, OXM_MATCH);
     int ipProto = (int) match.value(Field.IP_PROTO);
-    for (Field field : FIELDS) {
+    for (Field field : Field.allOf(match.value(Field.ETH_TYPE))) {
       long mask = match.has(field) ? match.mask(field) : 0;
       if (mask != 0 && field == Field.TCP_OPENING) {
         out.writeInt(TCP_FLAGS).writeLong(ONF_OPENING);
       } else if (mask != 0 && field == Field.LAST_ERSPAN_INDEX) {
         out.writeInt(ERSPAN_INDEX).writeLong(NICIRA_LAST_INDEX);
-      } else if (mask != 0) {
+      } else if (field.hasLowHalf()) {
+        writeAddress(out, match, field);
+      } else if (mask != 0 && !field.isLowHalf()) {
         boolean masked = mask != field.fullMask();
         out.writeInt(header(field, ipProto, masked));
         writeValue(out, field, match.value(field));
@@ -70,6 +83,19 @@ final class MatchCodec {
     }
     Structures.end(out, start);
     Structures.pad(out, start);
+  }
+
+  private static void writeAddress(ByteBuf out, FlowMatch match, Field high) {
+    Field low = high.lowHalf();
+    if (match.has(high) || match.has(low)) {
+      boolean masked = (match.mask(high) & match.mask(low)) != -1;
+      out.writeInt(header(high, 0, masked))
+          .writeLong(match.value(high))
+          .writeLong(match.value(low));
+      if (masked) {
+        out.writeLong(match.mask(high)).writeLong(match.mask(low));
+      }
+    }
   }
 
   /** Takes a whole match with its padding off the buffer, without looking inside. */
@@ -106,6 +132,7 @@ final class MatchCodec {
       boolean masked = (header & HAS_MASK) != 0;
       OpenFlowError.BAD_MATCH_LENGTH.unless((header & 0xff) == field.bytes() * (masked ? 2 : 1));
       long value = readValue(oxms, field);
+      long low = field.hasLowHalf() ? oxms.readLong() : 0;
       long mask = masked ? readValue(oxms, field) & field.fullMask() : field.fullMask();
       int ipProto = (int) values.get(Field.IP_PROTO);
       OpenFlowError.BAD_PREREQUISITE.unless(
@@ -117,6 +144,13 @@ final class MatchCodec {
       OpenFlowError.REPEATED_FIELD.unless(masks.get(field) == 0);
       values = values.with(field, value);
       masks = masks.with(field, mask);
+      if (field.hasLowHalf()) {
+        long lowMask = masked ? oxms.readLong() : -1;
+        OpenFlowError.BAD_WILDCARDS.unless((low & ~lowMask) == 0);
+        OpenFlowError.REPEATED_FIELD.unless(masks.get(field.lowHalf()) == 0);
+        values = values.with(field.lowHalf(), low);
+        masks = masks.with(field.lowHalf(), lowMask);
+      }
     }
     return new FlowMatch(values, masks);
   }
@@ -161,6 +195,10 @@ final class MatchCodec {
   }
 
   private static int number(Field field, int ipProto) {
+    if (ipProto == Field.IP_PROTO_ICMPV6
+        && (field == Field.ICMP_TYPE || field == Field.ICMP_CODE)) {
+      return field.number() + TO_ICMPV6;
+    }
     boolean isPort = field == Field.SRC_PORT || field == Field.DST_PORT;
     return field.number() + (isPort ? 2 * Math.max(0, PROTOCOLS_WITH_PORTS.indexOf(ipProto)) : 0);
   }

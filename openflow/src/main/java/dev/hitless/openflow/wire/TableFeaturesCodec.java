@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
-/** Table features: of what a switch says there, only each table's limit is read. */
+/** Table features: of what a switch says there, only the limits and IPv6 are read. */
 public final class TableFeaturesCodec {
   private static final int TABLE_AT = 2;
   private static final int LIMIT_AT = 60;
@@ -45,6 +45,28 @@ public final class TableFeaturesCodec {
       limits.put((int) table.getUnsignedByte(TABLE_AT), limit);
     }
     return limits;
+  }
+
+  /** Whether the first table that a reply lists can match IPv6's addresses. */
+  public static boolean offersIpv6(ByteBuf message) {
+    ByteBuf in = Multipart.body(message);
+    if (!in.isReadable()) {
+      return false;
+    }
+    ByteBuf table = in.readSlice(in.getUnsignedShort(in.readerIndex()));
+    int wanted = MatchCodec.header(Field.IPV6_SRC, 0, false) >>> 9;
+    for (int at = LIMIT_AT + Integer.BYTES; at < table.capacity(); ) {
+      int length = Math.max(Integer.BYTES, table.getUnsignedShort(at + 2));
+      for (int item = Integer.BYTES;
+          table.getShort(at) == MATCH && item < length;
+          item += Integer.BYTES) {
+        if (table.getInt(at + item) >>> 9 == wanted) {
+          return true;
+        }
+      }
+      at += Structures.padded(length);
+    }
+    return false;
   }
 
   /** Describes one of a switch's tables, all of which can do the whole subset. */
@@ -93,7 +115,7 @@ public final class TableFeaturesCodec {
     for (Field field : MatchCodec.PLAIN_FIELDS) {
       if (listed.test(field)) {
         boolean masked = type == MATCH && field.maskable();
-        MatchCodec.PROTOCOLS_WITH_PORTS.stream()
+        MatchCodec.PROTOCOLS.stream()
             .map(ipProto -> MatchCodec.header(field, ipProto, masked))
             .distinct()
             .forEach(out::writeInt);

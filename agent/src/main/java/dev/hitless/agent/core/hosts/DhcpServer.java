@@ -11,6 +11,8 @@ import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.policy.Addressing;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.IpVersion;
+import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Subnet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -23,10 +25,10 @@ import java.util.stream.IntStream;
  */
 public final class DhcpServer {
   /** A host keeps its address for this long without any agent. */
-  private static final int LEASE_SECONDS = 7 * 24 * 3_600;
+  static final int LEASE_SECONDS = 7 * 24 * 3_600;
 
   /** It learns of a change within this. */
-  private static final int RENEWAL_SECONDS = 600;
+  static final int RENEWAL_SECONDS = 600;
 
   private DhcpServer() {}
 
@@ -47,7 +49,7 @@ public final class DhcpServer {
                 arrived.port(), vlan == 0 ? Attachment.UNTAGGED : vlan, Attachment.NO_MAC))
         .filter(at -> at.mac() == Attachment.NO_MAC || at.mac() == asked.get().clientMac())
         .map(Attachment::addressing)
-        .filter(addressing -> addressing.lease().isPresent())
+        .filter(addressing -> addressing.lease(IpVersion.V4).isPresent())
         .flatMap(
             addressing ->
                 reply(asked.get(), addressing)
@@ -58,7 +60,7 @@ public final class DhcpServer {
   }
 
   private static Optional<DhcpMessage> reply(DhcpMessage asked, Addressing addressing) {
-    int lease = addressing.lease().orElseThrow();
+    int lease = leaseOf(addressing);
     int server = serverOf(addressing);
     if (asked.clientAddress() == 0
         && asked.number(DhcpMessage.SERVER_ID).orElse(server) != server) {
@@ -95,25 +97,32 @@ public final class DhcpServer {
   }
 
   private static void describe(Addressing addressing, Map<Integer, byte[]> options) {
-    Subnet subnet = addressing.subnet().orElseThrow();
+    Subnet subnet = addressing.subnet(IpVersion.V4).orElseThrow();
     Subnet.Dhcp dhcp = subnet.dhcp().orElseThrow();
     options.put(DhcpMessage.SUBNET_MASK, Ints.toByteArray(subnet.prefix().mask()));
     subnet.gateway().stream()
-        .filter(gateway -> gateway != addressing.lease().orElseThrow())
+        .mapToInt(Prefix::address)
+        .filter(gateway -> gateway != leaseOf(addressing))
         .forEach(gateway -> options.put(DhcpMessage.ROUTER, Ints.toByteArray(gateway)));
     dhcp.dns()
         .forEach(
             server ->
-                options.merge(DhcpMessage.DNS_SERVERS, Ints.toByteArray(server), Bytes::concat));
+                options.merge(
+                    DhcpMessage.DNS_SERVERS, Ints.toByteArray(server.address()), Bytes::concat));
     dhcp.mtu().ifPresent(mtu -> options.put(DhcpMessage.MTU, Shorts.toByteArray((short) mtu)));
+  }
+
+  private static int leaseOf(Addressing addressing) {
+    return addressing.lease(IpVersion.V4).orElseThrow().address();
   }
 
   /** Any neighbour's address will do, since the edge takes all DHCP whatever its destination. */
   private static int serverOf(Addressing addressing) {
-    Subnet subnet = addressing.subnet().orElseThrow();
+    Subnet subnet = addressing.subnet(IpVersion.V4).orElseThrow();
     int first = subnet.prefix().address() + 1;
-    return IntStream.concat(subnet.gateway().stream(), IntStream.of(first, first + 1))
-        .filter(address -> address != addressing.lease().orElseThrow())
+    return IntStream.concat(
+            subnet.gateway().stream().mapToInt(Prefix::address), IntStream.of(first, first + 1))
+        .filter(address -> address != leaseOf(addressing))
         .findFirst()
         .orElseThrow();
   }

@@ -12,6 +12,7 @@ import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.policy.Addressing;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Prefix;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -63,7 +64,7 @@ public final class LearnedMacs {
     if (address == 0
         || !isAHosts(mac)
         || !(isArp || headers.get(Field.TCP_OPENING) == 1)
-        || addressing.filter(known -> known.admits(address)).isEmpty()) {
+        || addressing.filter(known -> known.admits(new Prefix(address, Integer.SIZE))).isEmpty()) {
       return Optional.empty();
     }
     var host = new Neighbour(others.port(), others.vlan(), new Prefix(address, Integer.SIZE));
@@ -80,7 +81,7 @@ public final class LearnedMacs {
     }
     boolean mayAnswer =
         !macs.containsKey(others)
-            || addressing.get().local().stream().anyMatch(host.address()::overlaps);
+            || addressing.get().local(IpVersion.V4).stream().anyMatch(host.address()::overlaps);
     // From 0.0.0.0, for which a host needs no route, and remembers nothing.
     return mayAnswer && asked.add(host)
         ? Optional.of(Arp.request(tag, PipelineLayout.GATEWAY_ADDRESS, 0, address))

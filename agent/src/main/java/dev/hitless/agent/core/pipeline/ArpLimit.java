@@ -9,7 +9,8 @@ import dev.hitless.policy.TenantNumber;
 import java.util.List;
 
 /**
- * The entries that pass an attachment's ARP replies through its meter, on their way out.
+ * The entries that pass an attachment's ARP replies through its meter, on their way out, and
+ * likewise the neighbour solicitations that are to be answered.
  *
  * <p>Open vSwitch saves no meters, and restores no flow of a bridge if one of them needs a meter.
  * So the metered entry has an unmetered twin, which matches no packet but is saved with the same
@@ -28,15 +29,38 @@ public final class ArpLimit {
 
   /** Whether only these entries can have that match. */
   public static boolean isAt(int table, FlowMatch match) {
-    return table == PipelineLayout.EGRESS && match.value(Field.ETH_TYPE) == Field.ETH_TYPE_ARP;
+    return table == PipelineLayout.EGRESS
+        && (match.value(Field.ETH_TYPE) == Field.ETH_TYPE_ARP
+            || (match.guarantees(Field.IPV6_SRC) && match.has(Field.IN_PORT)));
   }
 
   static List<Flow> of(TenantNumber tenant, Attachment at, int meter) {
-    FlowMatch arp =
-        AttachmentFlows.entering(at, Field.ETH_TYPE_ARP).with(Field.METADATA, 0, PASSED.applyTo(0));
-    FlowMatch replies = arp.with(Field.ARP_OP, Field.ARP_REPLY);
+    return of(
+        tenant,
+        AttachmentFlows.entering(at, Field.ETH_TYPE_ARP),
+        Field.ARP_OP,
+        Field.ARP_REPLY,
+        Field.ARP_REQUEST,
+        meter);
+  }
+
+  static List<Flow> ofIpv6(TenantNumber tenant, Attachment at, int meter) {
+    return of(
+        tenant,
+        AttachmentFlows.entering(at, Field.ETH_TYPE_IPV6),
+        Field.REG2,
+        Ipv6Fixtures.TO_ANSWER,
+        Ipv6Fixtures.TO_ANSWER + 1,
+        meter);
+  }
+
+  /** The field has one value in what is metered. No packet here has the other. */
+  private static List<Flow> of(
+      TenantNumber tenant, FlowMatch place, Field field, int metered, int unused, int meter) {
+    FlowMatch unpassed = place.with(Field.METADATA, 0, PASSED.applyTo(0));
+    FlowMatch replies = unpassed.with(field, metered);
     return List.of(
-        entry(tenant, PRIORITY + 1, arp.with(Field.ARP_OP, Field.ARP_REQUEST)),
+        entry(tenant, PRIORITY + 1, unpassed.with(field, unused)),
         entry(tenant, PRIORITY, replies.with(Field.LAST_ERSPAN_INDEX, 1), PASSED, AGAIN),
         entry(tenant, PRIORITY, replies, new FlowAction.Meter(meter), PASSED, AGAIN));
   }

@@ -44,6 +44,15 @@ public final class BaseFlows {
     return Stream.concat(flows.stream(), Stream.of(SHORT_SCTP)).toList();
   }
 
+  /** The entries that drop what no rule could judge. */
+  static List<Flow> malformed() {
+    return List.of(
+        dropFirstFragmentsWithoutPorts(Field.IP_PROTO_TCP),
+        dropFirstFragmentsWithoutPorts(Field.IP_PROTO_UDP),
+        SHORT_SCTP,
+        dropProtocolZero());
+  }
+
   public static List<Flow> turnbacks(SortedSet<Integer> ports) {
     return ports.stream().map(BaseFlows::turnback).toList();
   }

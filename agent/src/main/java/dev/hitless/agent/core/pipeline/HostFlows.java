@@ -7,6 +7,7 @@ import dev.hitless.openflow.flow.FlowMatch;
 import dev.hitless.openflow.frame.DhcpMessage;
 import dev.hitless.policy.Addressing;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.TenantNumber;
 import java.util.ArrayList;
@@ -38,25 +39,31 @@ public final class HostFlows {
   static List<Flow> of(TenantNumber tenant, Attachment at) {
     Addressing addressing = at.addressing();
     var flows = new ArrayList<Flow>();
-    for (Prefix source : addressing.addresses()) {
+    for (Prefix source : addressing.addresses(IpVersion.V4)) {
       flows.add(admitting(tenant, at, source));
       flows.add(
           answering(tenant, at, SOURCE, RuleFlows.narrow(arpRequests(at), Field.ARP_SPA, source)));
     }
-    addressing.local().forEach(target -> flows.add(ignoring(tenant, at, target)));
-    addressing.remote().forEach(target -> flows.add(answeringFor(tenant, at, target)));
+    addressing.local(IpVersion.V4).forEach(target -> flows.add(ignoring(tenant, at, target)));
+    addressing.remote(IpVersion.V4).forEach(target -> flows.add(answeringFor(tenant, at, target)));
     if (addressing.includesProbes()) {
       flows.add(ignoringProbes(tenant, at));
     }
-    if (addressing.lease().isPresent()) {
+    if (addressing.lease(IpVersion.V4).isPresent()) {
       flows.add(dhcp(tenant, at));
     }
     flows.addAll(ArpLimit.of(tenant, at, meter(at)));
+    if (addressing.hasIpv6()) {
+      flows.addAll(new Ipv6HostFlows(tenant, at).all());
+    }
     return flows;
   }
 
   /** Whether {@link #of} yields that entry for some addresses at that place. */
   static boolean isOneOf(TenantNumber tenant, Attachment at, Flow flow) {
+    if (Ipv6Matches.isIpv6(flow)) {
+      return new Ipv6HostFlows(tenant, at).mayHave(flow);
+    }
     Prefix source = RuleFlows.prefix(flow.match(), Field.IPV4_SRC);
     Prefix target = RuleFlows.prefix(flow.match(), Field.ARP_TPA);
     var addressed = new Attachment(at.port(), at.vlan(), at.mac(), Addressing.of(source, target));
@@ -124,7 +131,7 @@ public final class HostFlows {
   }
 
   /** Each attachment has its own, so that no host can use up another's answers. */
-  private static int meter(Attachment at) {
+  static int meter(Attachment at) {
     return FIRST_METER | at.place();
   }
 
@@ -132,8 +139,7 @@ public final class HostFlows {
     return AttachmentFlows.entering(at, Field.ETH_TYPE_ARP).with(Field.ARP_OP, Field.ARP_REQUEST);
   }
 
-  private static Flow entry(
-      TenantNumber tenant, int priority, FlowMatch match, List<FlowAction> actions) {
+  static Flow entry(TenantNumber tenant, int priority, FlowMatch match, List<FlowAction> actions) {
     return new Flow(
         PipelineLayout.ATTACHMENTS, priority, PipelineLayout.cookie(tenant), match, actions);
   }

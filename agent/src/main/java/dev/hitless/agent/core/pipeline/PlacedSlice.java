@@ -86,6 +86,27 @@ public record PlacedSlice(
     return new PlacedSlice(live, generations, zone, drops);
   }
 
+  public boolean hasIpv6Rules() {
+    for (Generation generation : generations) {
+      if (generation.slice().hasIpv6Rules()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The entries that let IPv6 in where there are no addresses. The ledger doesn't count them. */
+  public int ipv6Twins() {
+    return !hasIpv6Rules()
+        ? 0
+        : (int)
+            generations.stream()
+                .flatMap(each -> each.slice().attachments().stream())
+                .filter(each -> each.addressing().isNone())
+                .distinct()
+                .count();
+  }
+
   private boolean isLarge() {
     return generations.stream().map(Generation::slice).anyMatch(PlacedSlice::isLarge);
   }

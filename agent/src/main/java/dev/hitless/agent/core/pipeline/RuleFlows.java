@@ -16,6 +16,7 @@ import dev.hitless.openflow.flow.FlowMatch;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Action.Output;
 import dev.hitless.policy.Condition;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Prefix;
@@ -63,10 +64,11 @@ public final class RuleFlows {
     FlowMatch match =
         PipelineLayout.packetsOf(tenant)
             .with(Field.METADATA, 0, PipelineLayout.generationMetadata(lacking))
-            .with(Field.ETH_TYPE, Field.ETH_TYPE_IPV4);
+            .with(Field.ETH_TYPE, Ipv6Matches.ethTypeOf(packets.version()));
+    boolean isIpv6 = packets.version() == IpVersion.V6;
     match = narrow(match, Field.IN_PORT, packets.inPort());
-    match = narrow(match, Field.IPV4_SRC, packets.ipSrc());
-    match = narrow(match, Field.IPV4_DST, packets.ipDst());
+    match = narrow(match, isIpv6 ? Field.IPV6_SRC : Field.IPV4_SRC, packets.ipSrc());
+    match = narrow(match, isIpv6 ? Field.IPV6_DST : Field.IPV4_DST, packets.ipDst());
     match = narrow(match, Field.IP_PROTO, packets.ipProto());
     match = narrow(match, Field.SRC_PORT, packets.srcPort());
     match = narrow(match, Field.DST_PORT, packets.dstPort());
@@ -106,6 +108,11 @@ public final class RuleFlows {
   }
 
   static FlowMatch narrow(FlowMatch match, Field field, Prefix prefix) {
+    if (field.hasLowHalf()) {
+      return match
+          .with(field, prefix.high(), prefix.highMask())
+          .with(field.lowHalf(), prefix.low(), prefix.lowMask());
+    }
     return match.with(
         field, Integer.toUnsignedLong(prefix.address()), Integer.toUnsignedLong(prefix.mask()));
   }
@@ -172,11 +179,12 @@ public final class RuleFlows {
    */
   public static Rule read(Flow flow) {
     FlowMatch match = flow.match();
+    boolean isIpv6 = Ipv6Matches.isIpv6(flow);
     var packets =
         new Match(
                 number(match, Field.IN_PORT),
-                prefix(match, Field.IPV4_SRC),
-                prefix(match, Field.IPV4_DST),
+                prefix(match, isIpv6 ? Field.IPV6_SRC : Field.IPV4_SRC),
+                prefix(match, isIpv6 ? Field.IPV6_DST : Field.IPV4_DST),
                 number(match, Field.IP_PROTO),
                 number(match, Field.SRC_PORT),
                 number(match, Field.DST_PORT),
@@ -246,6 +254,10 @@ public final class RuleFlows {
   }
 
   static Prefix prefix(FlowMatch match, Field field) {
+    if (field.hasLowHalf()) {
+      int length = Long.bitCount(match.mask(field)) + Long.bitCount(match.mask(field.lowHalf()));
+      return new Prefix(IpVersion.V6, match.value(field), match.value(field.lowHalf()), length);
+    }
     return new Prefix((int) match.value(field), Long.bitCount(match.mask(field)));
   }
 }

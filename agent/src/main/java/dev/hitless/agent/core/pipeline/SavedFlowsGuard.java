@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  *
  * <p>Open vSwitch's flows are saved as text, which leaves out an ERSPAN index unless the entry also
  * names ERSPAN's version. So this entry drops nothing as the agent writes it, and all of IPv4 once
- * it has been saved and put back. See journal/saved-flows.md.
+ * it has been saved and put back. IPv6 has a twin of it. See journal/saved-flows.md.
  */
 public final class SavedFlowsGuard {
   /** Above all entries of its table that let a packet in. */
@@ -34,8 +34,12 @@ public final class SavedFlowsGuard {
   }
 
   private static List<Flow> with(Flow latch, List<Flow> fixtures) {
+    List<Flow> twins = List.of(Ipv6Matches.twinOf(OPEN), Ipv6Matches.twinOf(CLOSED));
     Stream<Flow> others =
-        fixtures.stream().filter(flow -> !flow.equals(OPEN) && !flow.equals(CLOSED));
+        fixtures.stream()
+            .filter(flow -> !flow.equals(OPEN) && !flow.equals(CLOSED))
+            .map(flow -> twins.contains(flow) ? Ipv6Matches.twinOf(latch) : flow)
+            .distinct();
     return Stream.concat(others, Stream.of(latch)).toList();
   }
 

@@ -49,7 +49,9 @@ public final class SliceFlows {
    * flow in both, so it is set aside while still packed, and the cost follows the change.
    */
   public static FlowDiff between(TenantNumber tenant, PlacedSlice before, PlacedSlice after) {
-    if (before.zone() != after.zone() || before.dropsFragments() != after.dropsFragments()) {
+    if (before.zone() != after.zone()
+        || (after.zone() != TrackerFlows.NO_ZONE && before.hasIpv6Rules() != after.hasIpv6Rules())
+        || before.dropsFragments() != after.dropsFragments()) {
       return FlowDiff.between(of(tenant, before), of(tenant, after));
     }
     if (isOnlyFlip(before.live(), after.live())
@@ -182,9 +184,13 @@ public final class SliceFlows {
       flows.accept(stamp(tenant, stamp));
     }
     var places = new HashSet<Integer>();
+    boolean hasIpv6 = stamped.hasIpv6Rules();
     for (Attachment attachment : stamped.attachments()) {
       places.add(attachment.place());
       AttachmentFlows.admitting(tenant, attachment).forEach(flows);
+      if (hasIpv6 && attachment.addressing().isNone()) {
+        flows.accept(new Ipv6HostFlows(tenant, attachment).admittingAll());
+      }
     }
     for (Generation generation : placement.generations()) {
       for (Attachment attachment : generation.slice().attachments()) {

@@ -53,13 +53,14 @@ public final class TrackerFlows {
   private TrackerFlows() {}
 
   /** A switch has them only while some tenant there has a zone. */
-  public static List<Flow> fixtures(boolean needed) {
-    return needed ? FIXTURES : List.of();
+  public static List<Flow> fixtures(boolean needed, Ipv6Fixtures ipv6) {
+    return needed ? ipv6.withTwins(FIXTURES) : List.of();
   }
 
-  public static List<Flow> addTo(List<Flow> others, boolean needed) {
+  public static List<Flow> addTo(List<Flow> others, boolean needed, Ipv6Fixtures ipv6) {
+    List<Flow> own = fixtures(true, ipv6);
     return Stream.concat(
-            others.stream().filter(flow -> !FIXTURES.contains(flow)), fixtures(needed).stream())
+            others.stream().filter(flow -> !own.contains(flow)), fixtures(needed, ipv6).stream())
         .toList();
   }
 
@@ -68,12 +69,17 @@ public final class TrackerFlows {
     if (placement.zone() == NO_ZONE) {
       return flows;
     }
+    boolean hasIpv6 = placement.hasIpv6Rules();
     return flow -> {
       Flow tracking = tracking(flow, placement.zone());
-      flows.accept(
-          placement.dropsFragments() && zoneOf(tracking) != NO_ZONE
-              ? withFragmentMask(tracking, Field.IP_FRAG.fullMask())
-              : tracking);
+      if (placement.dropsFragments() && zoneOf(tracking) != NO_ZONE) {
+        tracking = withFragmentMask(tracking, Field.IP_FRAG.fullMask());
+      }
+      flows.accept(tracking);
+      // Only an entry that names a version of IP can commit.
+      if (hasIpv6 && flow.table() == PipelineLayout.DELIVERY) {
+        flows.accept(Ipv6Matches.twinOf(tracking));
+      }
     };
   }
 

@@ -67,10 +67,11 @@ public sealed interface InstalledSlice {
 
   static InstalledSlice of(PlacedSlice placement) {
     LiveSlice live = placement.live();
-    if (live.isAbsent() || !live.isTidy() || placement.dropsFragments()) {
+    int twins = placement.ipv6Twins();
+    if (live.isAbsent() || !live.isTidy() || twins > 0 || placement.dropsFragments()) {
       LiveSlice.Size size = live.size();
       return new Layered(
-          placement, new Usage(size.rules(), size.attachments(), live.rows().size()));
+          placement, new Usage(size.rules(), size.attachments() + twins, live.rows().size()));
     }
     Generation only = placement.generations().getFirst();
     int floor = live.rows().getFirst().version().value();

@@ -7,6 +7,7 @@ import dev.hitless.policy.Attachment;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.wire.agent.Mark;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -132,6 +133,16 @@ public final class InstalledTables {
     LiveSlice live =
         holdings.getOrDefault(tenantByPlace.get(place.place()), InstalledSlice.NOTHING).live();
     return live.seenBy(live.stamp()).attachmentAt(place.port(), place.vlan());
+  }
+
+  /** The attachments with IPv6 addresses, as the versions that are stamped there have them. */
+  public Stream<Attachment> admittingIpv6() {
+    return holdings.values().stream()
+        .map(InstalledSlice::live)
+        .map(live -> live.seenBy(live.stamp()))
+        .filter(Slice::hasIpv6Addresses)
+        .flatMap(slice -> slice.attachments().stream())
+        .filter(each -> each.addressing().hasIpv6());
   }
 
   /** As {@link InstalledSlice#isCurrent}. What is damaged may be. */

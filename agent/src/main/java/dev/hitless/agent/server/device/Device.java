@@ -5,6 +5,7 @@ import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
 import dev.hitless.agent.core.pipeline.CookiePages;
 import dev.hitless.agent.core.pipeline.DropCause;
+import dev.hitless.agent.core.pipeline.Ipv6Fixtures;
 import dev.hitless.agent.core.pipeline.MarkEntry;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.openflow.connection.Endpoint;
@@ -160,6 +161,13 @@ public final class Device implements AutoCloseable {
 
   public DatapathId datapath() {
     return datapath;
+  }
+
+  public Ipv6Fixtures ipv6Fixtures() {
+    if (!client.offersIpv6()) {
+      return Ipv6Fixtures.NONE;
+    }
+    return vendor.writesAdvertisements() ? Ipv6Fixtures.ADVERTISING : Ipv6Fixtures.SOLICITING;
   }
 
   /** The built-in switch of the release before has neither packet-out nor packet-in. */

@@ -137,6 +137,11 @@ final class OpenVswitch implements Vendor {
   }
 
   @Override
+  public boolean writesAdvertisements() {
+    return !zoneLimits.datapath().startsWith("system@");
+  }
+
+  @Override
   public boolean stallsForwarding() {
     return true;
   }

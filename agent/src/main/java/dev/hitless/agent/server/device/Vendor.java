@@ -27,6 +27,11 @@ interface Vendor extends AutoCloseable {
     return CompletableFuture.completedFuture(null);
   }
 
+  /** Whether it can set the flags and the option of IPv6's neighbour advertisements. */
+  default boolean writesAdvertisements() {
+    return true;
+  }
+
   /** Whether it may stop forwarding while it answers a dump or commits a bundle. */
   default boolean stallsForwarding() {
     return false;

@@ -36,8 +36,10 @@ record ZoneLimits(Path controlSocket, String datapath) {
       control.send("dpctl/ct-set-limits", Stream.concat(Stream.of(datapath), limits).toArray());
       OpenFlowError.NO_TRACKER.unless(control.receive("dpctl/ct-set-limits").isPresent());
       // In user space, shorter fragments would never be reassembled. The kernel refuses this.
-      control.send("dpctl/ipf-set-min-frag", datapath, "v4", SHORTEST_FRAGMENT);
-      var _ = control.receive("dpctl/ipf-set-min-frag");
+      for (String version : List.of("v4", "v6")) {
+        control.send("dpctl/ipf-set-min-frag", datapath, version, SHORTEST_FRAGMENT);
+        var _ = control.receive("dpctl/ipf-set-min-frag");
+      }
     } catch (IOException e) {
       throw new CompletionException(e);
     }

@@ -180,6 +180,7 @@ final class SwitchSession {
       handle(new Event.NeedsGuards());
       handle(new Event.InterfacesChanged());
     }
+    handle(new Event.CarriesIpv6(device.ipv6Fixtures()));
     if (device.cachesFlows()) {
       handle(new Event.CachesFlows());
     }

@@ -7,6 +7,7 @@ import dev.hitless.policy.Condition;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
+import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.TenantNumber;
 import java.util.ArrayList;
@@ -20,9 +21,14 @@ class RuleFlowsTest {
   @ParameterizedTest
   @EnumSource(MatchField.class)
   void everyFieldIsWrittenToAnEntryAndReadBack(MatchField field) {
-    var conditions = new ArrayList<>(List.of(Condition.of(field, 1)));
+    var conditions =
+        new ArrayList<>(List.of(Condition.of(field, field == MatchField.IP_VERSION ? 6 : 1)));
     if (field.form() == MatchField.Form.NUMBER_OR_RANGE) {
       conditions.add(new Condition(field, 4, 7));
+    }
+    if (field.form() == MatchField.Form.PREFIX) {
+      Stream.of("2001:db8::/32", "2001:db8::8000:0/97", "::1")
+          .forEach(text -> conditions.add(Condition.of(field, Prefix.parse(text))));
     }
     for (Condition condition : conditions) {
       Match match =

@@ -120,6 +120,25 @@ class ConnectionTrackingTest {
   }
 
   @Test
+  void aFullZoneCostsOnlyItsOwnTenantsNewConnections() throws IOException {
+    ovs.appctl("time/stop");
+    for (int batch = 0; batch < 32_768; batch += 64) {
+      for (int port = batch + 1; port <= batch + 64; port++) {
+        client.send(new Probe(1, 0, 7, address(1), address(2), Match.UDP, port, SERVICE).toFrame());
+      }
+      for (int left = 64; left > 0; left--) {
+        server.receive();
+      }
+    }
+    request(7, 40_000);
+    request(8, 40_000);
+
+    assertThat(serverSends(7, reply(7, 1))).isTrue();
+    assertThat(serverSends(7, reply(7, 40_000))).isFalse();
+    assertThat(serverSends(8, reply(8, 40_000))).isTrue();
+  }
+
+  @Test
   void aReplyPassesInFragments() throws IOException {
     request(7, 1000);
 

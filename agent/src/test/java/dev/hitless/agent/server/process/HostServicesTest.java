@@ -33,7 +33,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -98,7 +97,7 @@ class HostServicesTest {
     var addressing =
         new Addressing(
             List.of(Prefix.ANY, Prefix.parse("10.0.0.0/24")),
-            Optional.empty(),
+            List.of(),
             List.of(Prefix.parse("10.0.0.3")),
             false);
     commit(2, SLICE.with(Slice.of(new Attachment(2, 20, MAC, addressing))));
@@ -221,8 +220,7 @@ class HostServicesTest {
 
   @Test
   void aSilentHostsMacIsFoundForTcpAndOutlastsTheAgent() throws Exception {
-    var learning =
-        new Addressing(List.of(Prefix.parse("10.0.0.2")), Optional.empty(), List.of(), true);
+    var learning = new Addressing(List.of(Prefix.parse("10.0.0.2")), List.of(), List.of(), true);
     Slice slice = SLICE.with(Slice.of(new Attachment(2, 20, Attachment.NO_MAC, learning)));
     commit(2, slice);
     byte[] segment = new Probe(1, 0, 0, address(1), address(2), Match.TCP, 1, 2).toFrame();

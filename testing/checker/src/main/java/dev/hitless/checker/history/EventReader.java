@@ -13,6 +13,7 @@ import dev.hitless.checker.model.Rule;
 import dev.hitless.checker.model.Stage;
 import java.io.Closeable;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
 import org.msgpack.core.MessagePack;
 import org.msgpack.core.MessageUnpacker;
 import org.msgpack.value.ValueType;
@@ -162,12 +164,19 @@ final class EventReader implements Closeable {
   }
 
   private Prefix prefix() throws IOException {
-    var prefix = new Prefix(number(), number());
+    var prefix = new Prefix(number(), number(), ipv6());
     return prefix.equals(Prefix.ANY) ? Prefix.ANY : prefix;
   }
 
+  private @Nullable BigInteger ipv6() throws IOException {
+    return in.hasNext() && in.getNextFormat().getValueType() == ValueType.BINARY
+        ? new BigInteger(in.readPayload(in.unpackBinaryHeader()))
+        : null;
+  }
+
   private Packet packet() throws IOException {
-    return new Packet(number(), number(), number(), number(), number(), flag(), flag());
+    return new Packet(
+        number(), number(), number(), number(), number(), flag(), flag(), ipv6(), ipv6());
   }
 
   private Attachment attachment() throws IOException {
@@ -177,7 +186,7 @@ final class EventReader implements Closeable {
   private Set<Prefix> sources() throws IOException {
     var sources = new Prefix[number()];
     for (int index = 0; index < sources.length; index++) {
-      sources[index] = new Prefix(number(), number());
+      sources[index] = new Prefix(number(), number(), ipv6());
     }
     return Set.of(sources);
   }

@@ -13,6 +13,7 @@ import dev.hitless.checker.model.Rule;
 import dev.hitless.checker.model.Stage;
 import java.io.Closeable;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 import org.msgpack.core.MessagePack;
 import org.msgpack.core.MessagePacker;
 
@@ -120,6 +122,7 @@ final class EventWriter implements Closeable {
     name(probe.tenant()).attachment(probe.entry());
     numbers(packet.ipSrc(), packet.ipDst(), packet.ipProto(), packet.srcPort(), packet.dstPort());
     flag(packet.laterFragment()).flag(packet.syn());
+    ipv6(packet.ipv6Src()).ipv6(packet.ipv6Dst());
     numbers(probe.sentNanos(), probe.endedNanos()).flag(probe.traced());
     numbers(probe.hops().size());
     for (Event.Hop hop : probe.hops()) {
@@ -156,13 +159,25 @@ final class EventWriter implements Closeable {
     Match match = rule.match();
     Action action = rule.action();
     name(rule.switchId()).numbers(rule.priority(), match.inPort());
-    numbers(match.ipSrc().address(), match.ipSrc().length());
-    numbers(match.ipDst().address(), match.ipDst().length());
+    prefix(match.ipSrc()).prefix(match.ipDst());
     numbers(match.ipProto(), match.srcPort(), match.dstPort(), match.dscp(), match.laterFragment());
     details(match.details());
     numbers(action.output(), action.vlan(), action.setDscp());
     stage(action.next());
     name(action.towards());
+  }
+
+  private EventWriter prefix(Prefix prefix) throws IOException {
+    return numbers(prefix.address(), prefix.length()).ipv6(prefix.ipv6());
+  }
+
+  /** Nothing else is written as bytes, so IPv4 needs no mark in its place. */
+  private EventWriter ipv6(@Nullable BigInteger address) throws IOException {
+    if (address != null) {
+      byte[] bytes = address.toByteArray();
+      out.packBinaryHeader(bytes.length).writePayload(bytes);
+    }
+    return this;
   }
 
   private void stage(Stage stage) throws IOException {
@@ -192,7 +207,7 @@ final class EventWriter implements Closeable {
         .numbers(
             attachment.port(), attachment.vlan(), attachment.mac(), attachment.sources().size());
     for (Prefix source : attachment.sources()) {
-      numbers(source.address(), source.length());
+      prefix(source);
     }
     return this;
   }

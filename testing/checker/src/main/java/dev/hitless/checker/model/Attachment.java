@@ -34,11 +34,14 @@ public record Attachment(String switchId, int port, int vlan, long mac, Set<Pref
   public int mostFlows() {
     return sources.isEmpty()
         ? 1
-        : 3 * (sources.size() + 1) + MAX_PROXY_ARP + (mac == BROADCAST ? 4 : 0);
+        : 3 * (sources.size() + 1)
+            + MAX_PROXY_ARP
+            + (mac == BROADCAST ? 4 : 0)
+            + (sources.stream().anyMatch(Prefix::isIpv6) ? 10 : 0);
   }
 
-  boolean admits(int source) {
-    return sources.isEmpty() || sources.stream().anyMatch(prefix -> prefix.contains(source));
+  boolean admits(Prefix source) {
+    return sources.isEmpty() || sources.stream().anyMatch(source::overlaps);
   }
 
   @Override

@@ -77,34 +77,46 @@ public final class Json {
     attachment.path("addresses").forEach(each -> sources.add(Prefix.parse(each.asText())));
     var remote = new ArrayList<Prefix>();
     attachment.path("proxyArp").forEach(each -> remote.add(Prefix.parse(each.asText())));
-    if (attachment.path("addresses").size() > 1_024
-        || remote.size() > (sources.isEmpty() ? 0 : Attachment.MAX_PROXY_ARP)
+    if (weight(attachment.path("addresses")) > 1_024
+        || weight(attachment.path("proxyArp")) > (sources.isEmpty() ? 0 : Attachment.MAX_PROXY_ARP)
         || remote.stream().anyMatch(Prefix::hasHostBits)
         || (truth(attachment, "learnMac") == 1
-            && (sources.isEmpty() || attachment.hasNonNull("mac")))
+            && (sources.isEmpty()
+                || sources.stream().anyMatch(Prefix::isIpv6)
+                || attachment.hasNonNull("mac")))
         || sources.stream().anyMatch(Prefix::hasHostBits)
-        || (attachment.hasNonNull("subnet") && !isSubnetFor(attachment.path("subnet"), sources))) {
+        || (attachment.hasNonNull("subnet") && !isSubnetFor(attachment.path("subnet"), 32, sources))
+        || (attachment.hasNonNull("subnet6")
+            && !isSubnetFor(attachment.path("subnet6"), 128, sources))) {
       throw new IllegalArgumentException(
           "the addresses or the subnet can't be as in " + attachment);
     }
     return Set.copyOf(sources);
   }
 
+  private static int weight(JsonNode prefixes) {
+    return StreamSupport.stream(prefixes.spliterator(), false)
+        .mapToInt(each -> each.asText().contains(":") ? 4 : 1)
+        .sum();
+  }
+
   /** A subnet changes the way of no probe, so only its validity counts. */
-  private static boolean isSubnetFor(JsonNode subnet, Set<Prefix> sources) {
+  private static boolean isSubnetFor(JsonNode subnet, int bits, Set<Prefix> sources) {
     Prefix prefix = prefix(subnet, "prefix");
     JsonNode dhcp = subnet.path("dhcp");
     int mtu = number(dhcp, "mtu");
     return !sources.isEmpty()
         && !prefix.hasHostBits()
         && prefix.length() >= 1
-        && prefix.length() <= 30
+        && prefix.bits() == bits
+        && prefix.length() <= bits - 2
         && (!subnet.hasNonNull("gateway") || prefix.hasHost(prefix(subnet, "gateway")))
         && (!subnet.hasNonNull("dhcp") || sources.stream().anyMatch(prefix::hasHost))
-        && (mtu == Match.ANY || (mtu >= 576 && mtu <= 65_535))
+        && (mtu == Match.ANY || (mtu >= (bits == 32 ? 576 : 1_280) && mtu <= 65_535))
         && dhcp.path("dns").size() <= 8
         && StreamSupport.stream(dhcp.path("dns").spliterator(), false)
-            .allMatch(server -> Prefix.parse(server.asText()).length() == 32);
+            .map(server -> Prefix.parse(server.asText()))
+            .allMatch(server -> server.bits() == bits && server.length() == bits);
   }
 
   private static long mac(JsonNode attachment) {
@@ -119,10 +131,21 @@ public final class Json {
   }
 
   private static Match match(JsonNode node) {
+    Prefix source = prefix(node, "ipSrc");
+    Prefix target = prefix(node, "ipDst");
+    int version = number(node, "ipVersion");
+    if (version == 6 || source.isIpv6() || target.isIpv6()) {
+      source = source.equals(Prefix.ANY) ? Prefix.ANY_IPV6 : source;
+      target = target.equals(Prefix.ANY) ? Prefix.ANY_IPV6 : target;
+    }
+    if (source.isIpv6() != target.isIpv6()
+        || (version != Match.ANY && version != (source.isIpv6() ? 6 : 4))) {
+      throw new IllegalArgumentException(node + " is of no one version of IP");
+    }
     return new Match(
         number(node, "inPort"),
-        prefix(node, "ipSrc"),
-        prefix(node, "ipDst"),
+        source,
+        target,
         number(node, "ipProto"),
         firstPort(node, "srcPort"),
         firstPort(node, "dstPort"),

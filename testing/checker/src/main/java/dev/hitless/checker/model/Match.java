@@ -7,6 +7,7 @@ import java.util.StringJoiner;
 /**
  * The packets that a rule sees. An absent number is {@link #ANY}.
  *
+ * @param ipSrc of the version of IP that it sees, as {@code ipDst} is
  * @param laterFragment 1 for true and 0 for false, which naming a port or the like implies
  */
 public record Match(
@@ -78,13 +79,13 @@ public record Match(
 
   /** No probe quotes a packet, so none is related. */
   boolean matches(Packet packet, int arrivalPort, int currentDscp, Stage stage, boolean reply) {
-    return ipDst.contains(packet.ipDst())
+    return ipDst.contains(packet.ipDst(), packet.ipv6Dst())
         && stage.meets(details.stage())
         && admits(details.reply(), reply ? 1 : 0)
         && admits(details.related(), 0)
-        && ipSrc.contains(packet.ipSrc())
+        && ipSrc.contains(packet.ipSrc(), packet.ipv6Src())
         && admits(inPort, arrivalPort)
-        && admits(ipProto, packet.ipProto())
+        && admits(ipProto, packet.protocolSeen())
         && srcPorts().has(packet.srcPort())
         && dstPorts().has(packet.dstPort())
         && admits(details.icmpType(), packet.srcPort())
@@ -190,7 +191,9 @@ public record Match(
   }
 
   private static int bit(Prefix prefix, int index) {
-    return index < prefix.length() ? prefix.address() >>> (31 - index) & 1 : ANY;
+    return prefix.bits() - 32 + index < prefix.length()
+        ? prefix.address() >>> (31 - index) & 1
+        : ANY;
   }
 
   private static boolean admits(int field, int value) {

@@ -1,26 +1,45 @@
 package dev.hitless.checker.model;
 
-import java.net.Inet4Address;
+import java.math.BigInteger;
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** An IPv4 prefix. */
-public record Prefix(int address, int length) {
+/**
+ * An IP prefix.
+ *
+ * @param address of IPv6, only the last 32 bits
+ * @param ipv6 the whole address, or null for IPv4
+ */
+public record Prefix(int address, int length, @Nullable BigInteger ipv6) {
   public static final Prefix ANY = new Prefix(0, 0);
+  public static final Prefix ANY_IPV6 = ofIpv6(BigInteger.ZERO, 0);
+
+  public Prefix(int address, int length) {
+    this(address, length, null);
+  }
+
+  public static Prefix ofIpv6(BigInteger address, int length) {
+    return new Prefix(address.intValue(), length, address);
+  }
 
   public static Prefix host(int address) {
     return new Prefix(address, 32);
   }
 
-  /** Reads {@code a.b.c.d} or {@code a.b.c.d/n}; anything else is an illegal argument. */
+  /** Reads an address, with or without a length; anything else is an illegal argument. */
   public static Prefix parse(String text) {
     int slash = text.indexOf('/');
-    byte[] octets =
-        Inet4Address.ofLiteral(slash < 0 ? text : text.substring(0, slash)).getAddress();
-    int length = slash < 0 ? 32 : Integer.parseInt(text, slash + 1, text.length(), 10);
-    if (length < 0 || length > 32) {
+    byte[] octets = InetAddress.ofLiteral(slash < 0 ? text : text.substring(0, slash)).getAddress();
+    int bits = text.contains(":") ? 128 : 32;
+    int length = slash < 0 ? bits : Integer.parseInt(text, slash + 1, text.length(), 10);
+    if (length < 0 || length > bits || 8 * octets.length != bits) {
       throw new IllegalArgumentException(text + " is not a prefix");
     }
-    return new Prefix(ByteBuffer.wrap(octets).getInt(), length);
+    return bits == 32
+        ? new Prefix(ByteBuffer.wrap(octets).getInt(), length)
+        : ofIpv6(new BigInteger(1, octets), length);
   }
 
   public static String dotted(int address) {
@@ -33,33 +52,68 @@ public record Prefix(int address, int length) {
         + (address & 255);
   }
 
+  public boolean isIpv6() {
+    return ipv6 != null;
+  }
+
+  /** Of one of its addresses. */
+  int bits() {
+    return isIpv6() ? 128 : 32;
+  }
+
+  /** For an address of IPv4. */
   public boolean contains(int other) {
-    return (other & mask()) == address;
+    return contains(other, null);
+  }
+
+  boolean contains(int other, @Nullable BigInteger otherIpv6) {
+    if (ipv6 == null || otherIpv6 == null) {
+      return ipv6 == null && otherIpv6 == null && (other & mask()) == address;
+    }
+    return ipv6.xor(otherIpv6).bitLength() <= 128 - length;
   }
 
   /** Whether that is one of its addresses, and neither the first nor the last. */
   boolean hasHost(Prefix host) {
-    return host.length == 32 && contains(host.address - 1) && contains(host.address + 1);
+    return host.length == bits() && Stream.of(-1, 1).map(host::plus).allMatch(this::overlaps);
+  }
+
+  private Prefix plus(int step) {
+    return ipv6 == null
+        ? new Prefix(address + step, length)
+        : ofIpv6(ipv6.add(BigInteger.valueOf(step)), length);
   }
 
   boolean overlaps(Prefix other) {
-    return contains(other.address) || other.contains(address);
+    return contains(other.address, other.ipv6) || other.contains(address, ipv6);
   }
 
   Prefix atMost(int bits) {
-    return length <= bits ? this : new Prefix(address & new Prefix(0, bits).mask(), bits);
+    return length <= bits ? this : cutTo(bits);
+  }
+
+  private Prefix cutTo(int bits) {
+    return ipv6 == null
+        ? new Prefix(address & new Prefix(0, bits).mask(), bits)
+        : ofIpv6(ipv6.shiftRight(128 - bits).shiftLeft(128 - bits), bits);
   }
 
   boolean hasHostBits() {
-    return (address & ~mask()) != 0;
+    return isIpv6() ? !equals(cutTo(length)) : (address & ~mask()) != 0;
   }
 
   private int mask() {
     return (int) (-1L << (32 - length));
   }
 
+  public String addressText() {
+    return ipv6 == null
+        ? dotted(address)
+        : "%032x".formatted(ipv6).replaceAll("(.{4})(?!$)", "$1:");
+  }
+
   @Override
   public String toString() {
-    return dotted(address) + "/" + length;
+    return addressText() + "/" + length;
   }
 }

@@ -1,5 +1,7 @@
 package dev.hitless.checker.model;
 
+import java.util.Objects;
+
 /** A rule as an operator writes it, with no trace of how a switch stores it. */
 public record Rule(String switchId, int priority, Match match, Action action) implements Entry {
   @Override
@@ -17,6 +19,8 @@ public record Rule(String switchId, int priority, Match match, Action action) im
         && match.ipDst().length() == m.ipDst().length()
         && match.ipSrc().address() == m.ipSrc().address()
         && match.ipSrc().length() == m.ipSrc().length()
+        && Objects.equals(match.ipDst().ipv6(), m.ipDst().ipv6())
+        && Objects.equals(match.ipSrc().ipv6(), m.ipSrc().ipv6())
         && match.inPort() == m.inPort()
         && match.ipProto() == m.ipProto()
         && match.srcPort() == m.srcPort()

@@ -9,6 +9,7 @@ public final class Validity {
   private static final int ICMP = 1;
   private static final int TCP = 6;
   private static final int UDP = 17;
+  private static final int ICMPV6 = 58;
   private static final int SCTP = 132;
   private static final int LAST_STAGE = 48;
   private static final int LAST_PORT = 65_000;
@@ -118,7 +119,7 @@ public final class Validity {
         && Math.max(match.srcPort(), match.dstPort()) <= 65_535
         && match.dscp() <= LAST_DSCP
         && Math.max(details.icmpType(), details.icmpCode()) <= 255
-        && (!details.namesIcmp() || match.ipProto() == ICMP)
+        && (!details.namesIcmp() || match.ipProto() == (match.ipSrc().isIpv6() ? ICMPV6 : ICMP))
         && (!details.opensConnection() || match.ipProto() == TCP)
         && ((!hasPorts && !details.namesTransportHeader()) || match.laterFragment() != 1)
         && (!hasPorts || List.of(TCP, UDP, SCTP).contains(match.ipProto()));

@@ -56,10 +56,10 @@ public final class Walker {
     Attachment entry = question.entry();
     int version = question.version();
     if (!(policy.at(entry, version) instanceof Attachment admitting)
-        || question.packet().ipProto() == 0) {
+        || question.packet().protocolSeen() == 0) {
       return new Walk(List.of(), Fate.NOT_ADMITTED, entry.switchId(), 0);
     }
-    if (!admitting.admits(question.packet().ipSrc())) {
+    if (!admits(admitting, question)) {
       return new Walk(List.of(), Fate.FOREIGN_SOURCE, entry.switchId(), 0);
     }
     var steps = new ArrayList<List<Rule>>();
@@ -114,6 +114,19 @@ public final class Walker {
     return new Walk(steps, Fate.LOOPS, at.switchId(), dscp);
   }
 
+  private boolean admits(Attachment at, Question question) {
+    Packet packet = question.packet();
+    if (!at.sources().isEmpty()) {
+      return at.admits(packet.source()) && !packet.isNeighbourDiscovery();
+    }
+    return !packet.isIpv6()
+        || policy.rulesOn(at.switchId()).stream()
+            .anyMatch(
+                each ->
+                    each.at(question.version()) instanceof Rule rule
+                        && rule.match().ipSrc().isIpv6());
+  }
+
   private List<Rule> winners(Arrival arrival, int version) {
     var winners = new ArrayList<Rule>(1);
     for (Timeline timeline : everMatching.computeIfAbsent(arrival, this::findMatching)) {
@@ -145,7 +158,7 @@ public final class Walker {
         .toList();
   }
 
-  /** A very large slice is narrowed down by the 33 prefixes that hold the packet's destination. */
+  /** A very large slice is narrowed down by the prefixes that hold the packet's destination. */
   private Stream<Timeline> mayMatch(String switchId, Packet packet) {
     List<Timeline> rules = policy.rulesOn(switchId);
     if (rules.size() <= FEW_RULES) {
@@ -156,8 +169,8 @@ public final class Walker {
             switchId,
             _ ->
                 rules.stream().collect(groupingBy(one -> ((Rule) one.identity()).match().ipDst())));
-    return IntStream.rangeClosed(0, 32)
-        .mapToObj(Prefix.host(packet.ipDst())::atMost)
+    return IntStream.rangeClosed(0, packet.target().bits())
+        .mapToObj(packet.target()::atMost)
         .flatMap(prefix -> filed.getOrDefault(prefix, List.of()).stream());
   }
 }

@@ -68,7 +68,9 @@ final class Replies {
       return EITHER;
     }
     Packet way = wayOf(probe.packet());
-    var back = new Packet(way.ipDst(), way.ipSrc(), way.ipProto(), way.dstPort(), way.srcPort());
+    var back =
+        new Packet(0, 0, way.ipProto(), way.dstPort(), way.srcPort())
+            .between(way.target(), way.source());
     if (firstSentNanos.getOrDefault(back, Long.MAX_VALUE) > probe.endedNanos()) {
       return NO;
     }
@@ -127,10 +129,11 @@ final class Replies {
   private static Packet wayOf(Packet packet) {
     boolean hasPorts = WITH_PORTS.contains(packet.ipProto());
     return new Packet(
-        packet.ipSrc(),
-        packet.ipDst(),
-        packet.ipProto(),
-        hasPorts ? packet.srcPort() : 0,
-        hasPorts ? packet.dstPort() : 0);
+            0,
+            0,
+            packet.ipProto(),
+            hasPorts ? packet.srcPort() : 0,
+            hasPorts ? packet.dstPort() : 0)
+        .between(packet.source(), packet.target());
   }
 }

@@ -5,23 +5,28 @@ import dev.hitless.client.Outcome;
 import dev.hitless.lab.LabException;
 import dev.hitless.lab.Waiting;
 import dev.hitless.lab.dataplane.Dataplane;
+import dev.hitless.lab.deploy.Lab;
 import dev.hitless.lab.deploy.OwnLab;
 import dev.hitless.lab.drive.Cluster;
 import dev.hitless.lab.drive.Loader;
 import dev.hitless.lab.layout.LabFile;
 import dev.hitless.lab.workload.Workload;
 import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.GetClusterRequest;
+import dev.hitless.wire.api.OperatorGrpc;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Two unmodified Linux machines get their addresses, and talk while one moves to another switch.
- * Each step is told, and throws {@link LabException} unless it goes as promised.
+ * Two unmodified Linux machines get their addresses, and talk over IPv4 and IPv6 while they move to
+ * other switches, the agents are replaced and the leader dies. Each step is told, and throws {@link
+ * LabException} unless it goes as promised.
  */
 public final class HostsTour {
   private static final int PATIENCE_MS = 120_000;
@@ -41,6 +46,7 @@ public final class HostsTour {
       tenant: shop
       subnets:
         main: {prefix: 10.0.0.0/16, gateway: 10.0.0.1, dhcp: {mtu: 1400}}
+        six: {prefix: 2001:db8::/64, gateway: 2001:db8::1, dhcp: {mtu: 1400}}
       endpoints:
       """;
 
@@ -57,26 +63,42 @@ public final class HostsTour {
       - allow: {from: web, to: db, replies: true}
       """;
 
-  private record Host(String name, String address, String mac, int port, List<String> switches) {
+  private record Host(
+      String name, String address, String ipv6, String mac, int port, List<String> switches) {
     String endpoints() {
       var text = new StringBuilder();
       for (String on : switches) {
         text.append(
-            "  %s: {switch: %s, port: %d, mac: %s, addresses: %s}\n"
-                .formatted(text.isEmpty() ? name : name + "-next", on, port, mac, address));
+            "  %s: {switch: %s, port: %d, mac: %s, addresses: [%s, %s]}\n"
+                .formatted(text.isEmpty() ? name : name + "-next", on, port, mac, address, ipv6));
       }
       return text.toString();
     }
   }
 
+  private final boolean usesDhcpv6 = Machine.hasDhcpv6Client();
   private final Host web =
-      new Host("web", "10.0.1.1", "52:54:00:00:01:01", 1, new ArrayList<>(List.of("leaf-1")));
+      new Host(
+          "web",
+          "10.0.1.1",
+          usesDhcpv6 ? "2001:db8::101" : "2001:db8::5054:ff:fe00:101",
+          "52:54:00:00:01:01",
+          1,
+          new ArrayList<>(List.of("leaf-1")));
   private final Host db =
-      new Host("db", "10.0.2.1", "52:54:00:00:02:01", 2, new ArrayList<>(List.of("leaf-2")));
+      new Host(
+          "db",
+          "10.0.2.1",
+          "2001:db8::5054:ff:fe00:201",
+          "52:54:00:00:02:01",
+          2,
+          new ArrayList<>(List.of("leaf-2")));
+  private final Lab lab;
   private final HitlessClient client;
   private final Consumer<String> tell;
 
-  private HostsTour(HitlessClient client, Consumer<String> tell) {
+  private HostsTour(Lab lab, HitlessClient client, Consumer<String> tell) {
+    this.lab = lab;
     this.client = client;
     this.tell = tell;
   }
@@ -95,7 +117,7 @@ public final class HostsTour {
       try (var cluster = new Cluster(lab);
           HitlessClient client = lab.client()) {
         new Loader(cluster, (_, _) -> {}).load(Workload.in(folder.resolve("workload")));
-        var tour = new HostsTour(client, tell);
+        var tour = new HostsTour(own.lab(), client, tell);
         try (var web = new Machine(lab, tour.web.mac(), folder);
             var db = new Machine(lab, tour.db.mac(), folder)) {
           tour.run(web, db);
@@ -121,21 +143,27 @@ public final class HostsTour {
 
   private void run(Machine webMachine, Machine dbMachine) throws IOException {
     apply(RULE);
-    boot(web, webMachine);
-    boot(db, dbMachine);
+    boot(web, webMachine, usesDhcpv6 ? "DHCPv6" : "SLAAC");
+    boot(db, dbMachine, "SLAAC");
     webMachine.tell("serve", "22");
     dbMachine.tell("serve", "5432");
-    webMachine.tell("talk", db.address(), "5432");
-    tell.accept("web connects to db's port 5432, and keeps asking over TCP and UDP.");
+    webMachine.tell("talk", "5432", db.address(), db.ipv6());
+    tell.accept(
+        "web connects to db's port 5432, and keeps asking over TCP and UDP, in IPv4 and IPv6.");
+    requireNo(
+        dbMachine.tell("connects", web.ipv6(), "22", "5432"),
+        "db can't connect to web's IPv6 address.");
     requireNo(
         dbMachine.tell("connects", web.address(), "22", "5432"),
         "db can't connect to web, not even from that port.");
 
     move(db, dbMachine, "leaf-3", webMachine);
+    upgradeAgents();
     move(web, webMachine, "leaf-2", webMachine);
+    killLeader();
     move(db, dbMachine, "leaf-2", webMachine);
     tell.accept(
-        "All %s questions were answered, over the one connection and over UDP."
+        "All %s questions were answered, over the same two connections and over UDP."
             .formatted(webMachine.tell("stop")));
 
     apply("");
@@ -147,17 +175,18 @@ public final class HostsTour {
     applyFile(WITHOUT_MACS.formatted(web.switches().getFirst(), db.switches().getFirst()));
     webMachine.tell("join vlan", "10");
     dbMachine.tell("join vlan", "10");
-    webMachine.tell("talk", db.address(), "5432");
+    webMachine.tell("talk", "5432", db.address());
     webMachine.tell("await", QUESTIONS_PER_STEP);
     webMachine.tell("stop");
     tell.accept("Under a file that names no mac, the switches find the hosts, and TCP works too.");
   }
 
-  private void boot(Host host, Machine machine) throws IOException {
+  private void boot(Host host, Machine machine, String how) throws IOException {
     machine.plugInto(host.switches().getFirst(), host.port());
     tell.accept(
         "%s boots on %s, and DHCP gives it %s."
             .formatted(host.name(), host.switches().getFirst(), machine.tell("lease")));
+    tell.accept("%s gives it %s.".formatted(how, machine.tell("start ipv6", how)));
   }
 
   private void move(Host host, Machine machine, String to, Machine asker) throws IOException {
@@ -171,6 +200,21 @@ public final class HostsTour {
     apply(RULE);
     asker.tell("await", QUESTIONS_PER_STEP);
     tell.accept("%s moves from %s to %s.".formatted(host.name(), from, to));
+  }
+
+  private void upgradeAgents() {
+    lab.agents().upgrade(lab.site().layout().switchIds(), lab.site().jvm());
+    tell.accept("Every agent is replaced.");
+  }
+
+  private void killLeader() {
+    var asking =
+        client.call(
+            OperatorGrpc.getGetClusterMethod(),
+            GetClusterRequest.getDefaultInstance(),
+            Duration.ofMillis(PATIENCE_MS));
+    lab.site().supervisor().kill(Waiting.result("ask who leads", asking).getLeader());
+    tell.accept("The leading controller is killed.");
   }
 
   private void requireNo(String answer, String claim) {

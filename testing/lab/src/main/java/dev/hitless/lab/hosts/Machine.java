@@ -17,7 +17,7 @@ import java.util.Objects;
  */
 final class Machine implements AutoCloseable {
   private static final String TRIAL =
-      "PATH=$PATH:/usr/sbin:/sbin; hash python3 ethtool && busybox udhcpc --help && ip link add name one type veth peer name other";
+      "hash python3 ethtool && test -e /proc/net/if_inet6 && busybox udhcpc --help && ip link add name one type veth peer name other";
 
   private final LabFile lab;
   private final Process program;
@@ -36,8 +36,17 @@ final class Machine implements AutoCloseable {
   }
 
   static boolean canBeMade() {
+    return succeeds(TRIAL);
+  }
+
+  static boolean hasDhcpv6Client() {
+    return succeeds("hash dhclient");
+  }
+
+  private static boolean succeeds(String command) {
     try {
-      return new ProcessBuilder("unshare", "--net", "sh", "-c", TRIAL)
+      return new ProcessBuilder(
+                  "unshare", "--net", "sh", "-c", "PATH=$PATH:/usr/sbin:/sbin; " + command)
               .redirectErrorStream(true)
               .redirectOutput(Redirect.DISCARD)
               .start()

@@ -4,6 +4,7 @@ import dev.hitless.checker.history.Event;
 import dev.hitless.checker.model.Attachment;
 import dev.hitless.checker.model.Entry;
 import dev.hitless.checker.model.Prefix;
+import dev.hitless.checker.model.Rule;
 import dev.hitless.lab.Parallel;
 import dev.hitless.lab.Progress;
 import dev.hitless.lab.Waiting;
@@ -32,6 +33,10 @@ public final class FinalTables implements FlowSink {
     final List<Attachment> served = new ArrayList<>();
     int stray;
 
+    // Beside an attachment's entries for IPv4, or for any version.
+    final List<Attachment> admittingIpv6 = new ArrayList<>();
+    int deliveringIpv6;
+
     void add(Entry entry) {
       if (entry instanceof Attachment at && !at.sources().isEmpty()) {
         sourcesByPlace.computeIfAbsent(at.identity(), _ -> new HashSet<>()).addAll(at.sources());
@@ -51,7 +56,13 @@ public final class FinalTables implements FlowSink {
       long attachments =
           sourcesByPlace.size() + entries.stream().filter(Attachment.class::isInstance).count();
 
+      boolean hasIpv6 =
+          entries.stream()
+              .anyMatch(each -> each instanceof Rule rule && rule.match().ipSrc().isIpv6());
       return stray
+          + (int)
+              admittingIpv6.stream().filter(place -> !hasIpv6 || !entries.contains(place)).count()
+          + (int) Math.max(0, deliveringIpv6 - (hasIpv6 ? attachments : 0))
           + (int) served.stream().filter(place -> !sourcesByPlace.containsKey(place)).count()
           + excess(Flows.VERSIONS, Math.min(1, entries.size() + attachments))
           + excess(Flows.STAMPS, Math.min(1, attachments))
@@ -95,13 +106,20 @@ public final class FinalTables implements FlowSink {
       return;
     }
     Slice slice = slices.computeIfAbsent(tenant, _ -> new Slice());
+    if (Flows.isIpv6(flow) && flow.table() == Flows.DELIVERY) {
+      slice.deliveringIpv6++;
+      return;
+    } else if (Flows.isIpv6(flow) && flow.table() == Flows.ATTACHMENTS && flow.priority() == 1) {
+      slice.admittingIpv6.add(Flows.place(switchId, flow));
+      return;
+    }
     Flows.entry(switchId, flow, labelled).ifPresent(slice::add);
     switch (flow.table()) {
       case Flows.STAMPS, Flows.VERSIONS, Flows.DELIVERY -> slice.flowsByTable[flow.table()]++;
-      case Flows.ATTACHMENTS -> {
+      case Flows.ATTACHMENTS, Flows.EGRESS -> {
         if (Flows.servesHost(flow)) {
           slice.served.add(Flows.place(switchId, flow));
-        } else if (flow.actions().isEmpty()) {
+        } else if (flow.actions().isEmpty() || flow.table() == Flows.EGRESS) {
           slice.stray++;
         }
       }

@@ -15,6 +15,8 @@ import dev.hitless.openflow.flow.FlowAction.GotoTable;
 import dev.hitless.openflow.flow.FlowAction.Output;
 import dev.hitless.openflow.flow.FlowAction.SetField;
 import dev.hitless.openflow.flow.FlowAction.WriteMetadata;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -31,7 +33,7 @@ public final class Flows {
   static final int VERSIONS = 3;
   public static final int RULES = 5;
   static final int DELIVERY = 6;
-  private static final int EGRESS = 7;
+  static final int EGRESS = 7;
 
   /** The tenant number of the entries that belong to nobody. */
   static final int NOBODY = 0;
@@ -47,7 +49,9 @@ public final class Flows {
 
   /** Whose packets the entry handles. Its cookie is believed only where it handles none. */
   public static int tenant(Flow flow) {
-    if (flow.match().has(Field.ETH_DST)) {
+    if (flow.match().value(Field.ETH_DST) == Attachment.BROADCAST) {
+      return NOBODY; // It has an address that was learnt.
+    } else if (flow.match().has(Field.ETH_DST)) {
       // The bit above a tenant's number is a label's.
       return (int) flow.match().value(Field.ETH_DST) & Integer.MAX_VALUE;
     }
@@ -70,7 +74,8 @@ public final class Flows {
     }
     if (flow.table() == ATTACHMENTS && !flow.actions().isEmpty() && !servesHost(flow)) {
 
-      Set<Prefix> sources = flow.priority() > 1 ? Set.of(prefix(flow, Field.IPV4_SRC)) : Set.of();
+      Set<Prefix> sources =
+          flow.priority() > 1 ? Set.of(prefix(flow, Field.IPV4_SRC, Field.IPV6_SRC)) : Set.of();
       return Optional.of(place(switchId, flow).withSources(sources));
     }
     return Optional.empty();
@@ -83,18 +88,22 @@ public final class Flows {
         (int) ingress.match().value(Field.VLAN_VID) & VLAN_ID);
   }
 
-  /** Whether an entry of the attachments' table is for ARP or DHCP, and lets nothing in. */
+  /** Whether an entry is for a host's questions or for the agent's copies, and lets nothing in. */
   static boolean servesHost(Flow flow) {
     return written(flow, Field.ETH_DST).isEmpty()
-        && (flow.match().has(Field.ARP_OP) || number(flow, Field.DST_PORT) == 67);
+        && flow.match().has(Field.IN_PORT)
+        && (flow.match().has(Field.ARP_OP)
+            || flow.match().has(Field.REG2)
+            || (isIpv6(flow) && flow.match().has(Field.ICMP_TYPE))
+            || number(flow, Field.DST_PORT) == (isIpv6(flow) ? 547 : 67));
   }
 
   static Rule rule(String switchId, Flow flow, List<String> labelled) {
     var match =
         new Match(
             number(flow, Field.IN_PORT),
-            prefix(flow, Field.IPV4_SRC),
-            prefix(flow, Field.IPV4_DST),
+            prefix(flow, Field.IPV4_SRC, Field.IPV6_SRC),
+            prefix(flow, Field.IPV4_DST, Field.IPV6_DST),
             number(flow, Field.IP_PROTO),
             number(flow, Field.SRC_PORT),
             number(flow, Field.DST_PORT),
@@ -202,7 +211,20 @@ public final class Flows {
     return flow.match().has(field) ? (int) flow.match().value(field) : Match.ANY;
   }
 
-  private static Prefix prefix(Flow flow, Field field) {
+  static boolean isIpv6(Flow flow) {
+    return number(flow, Field.ETH_TYPE) == Field.ETH_TYPE_IPV6;
+  }
+
+  private static Prefix prefix(Flow flow, Field field, Field inIpv6) {
+    if (isIpv6(flow)) {
+      ByteBuffer address = ByteBuffer.allocate(2 * Long.BYTES);
+      int length = 0;
+      for (Field half : List.of(inIpv6, inIpv6.lowHalf())) {
+        address.putLong(flow.match().value(half));
+        length += Long.bitCount(flow.match().mask(half));
+      }
+      return Prefix.ofIpv6(new BigInteger(1, address.array()), length);
+    }
     return flow.match().has(field)
         ? new Prefix((int) flow.match().value(field), Long.bitCount(flow.match().mask(field)))
         : Prefix.ANY;

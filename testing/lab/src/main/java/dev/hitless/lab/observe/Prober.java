@@ -4,9 +4,11 @@ import dev.hitless.checker.model.Packet;
 import dev.hitless.lab.Waiting;
 import dev.hitless.lab.dataplane.Tap;
 import dev.hitless.lab.workload.ProbeLine;
+import dev.hitless.openflow.frame.Ipv6Address;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.openflow.frame.Trace;
 import dev.hitless.openflow.frame.WallClock;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -135,9 +137,16 @@ public final class Prober {
             packet.srcPort(),
             packet.dstPort(),
             packet.syn());
+    if (packet.ipv6Src() != null && packet.ipv6Dst() != null) {
+      probe = probe.inIpv6(halvesOf(packet.ipv6Src()), halvesOf(packet.ipv6Dst()));
+    }
     byte[] frame =
         probe.toFrame(packet.laterFragment() ? Probe.Part.LATER_FRAGMENT : Probe.Part.WHOLE);
     return tap.send(line.entry().switchId(), line.entry().port(), frame);
+  }
+
+  private static Ipv6Address halvesOf(BigInteger address) {
+    return new Ipv6Address(address.shiftRight(Long.SIZE).longValue(), address.longValue());
   }
 
   private void giveUp(@Nullable Sent sent) {

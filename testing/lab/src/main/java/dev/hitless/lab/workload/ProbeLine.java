@@ -8,7 +8,8 @@ import dev.hitless.checker.model.Prefix;
 /** A packet to send again and again, and where it enters. */
 public record ProbeLine(String tenant, Attachment entry, Packet packet) {
   static ProbeLine parse(JsonNode line) {
-    boolean icmp = line.path("ipProto").asInt() == 1;
+    Prefix source = Prefix.parse(line.required("ipSrc").asText());
+    boolean icmp = line.path("ipProto").asInt() == (source.isIpv6() ? 58 : 1);
     return new ProbeLine(
         line.required("tenant").asText().intern(),
         new Attachment(
@@ -18,12 +19,13 @@ public record ProbeLine(String tenant, Attachment entry, Packet packet) {
                 ? Attachment.UNTAGGED
                 : line.required("vlan").asInt()),
         new Packet(
-            Prefix.parse(line.required("ipSrc").asText()).address(),
-            Prefix.parse(line.required("ipDst").asText()).address(),
-            line.path("ipProto").asInt(),
-            line.path(icmp ? "icmpType" : "srcPort").asInt(),
-            line.path(icmp ? "icmpCode" : "dstPort").asInt(),
-            line.path("laterFragment").asBoolean(),
-            line.path("opensConnection").asBoolean()));
+                0,
+                0,
+                line.path("ipProto").asInt(),
+                line.path(icmp ? "icmpType" : "srcPort").asInt(),
+                line.path(icmp ? "icmpCode" : "dstPort").asInt(),
+                line.path("laterFragment").asBoolean(),
+                line.path("opensConnection").asBoolean())
+            .between(source, Prefix.parse(line.required("ipDst").asText())));
   }
 }

@@ -9,6 +9,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -30,6 +31,9 @@ ip address add "$ip/$mask" dev eth0
 ip route add default via "$router"
 echo "$ip/$mask via $router"
 """
+ON_IPV6_LEASE = """#!/bin/sh
+[ "$reason" != BOUND6 ] || ip address add "$new_ip6_address/$new_ip6_prefixlen" dev eth0
+"""
 
 
 def spawn(work: Callable[..., object], *arguments: object) -> None:
@@ -39,6 +43,34 @@ def spawn(work: Callable[..., object], *arguments: object) -> None:
 def run(*command: str) -> str:
     done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True, check=True)
     return done.stdout.strip()
+
+
+def script_in(folder: Path, text: str) -> str:
+    script = folder / f"on-lease-{os.getpid()}"
+    script.write_text(text)
+    script.chmod(0o700)
+    return str(script)
+
+
+def await_word(index: int, *command: str) -> str:
+    deadline = time.monotonic() + PATIENCE_S
+    while len(words := run("ip", "-6", "-oneline", *command).split()) <= index:
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"nothing came of: ip {' '.join(command)}")
+        time.sleep(0.1)
+    return words[index]
+
+
+def start_ipv6(folder: Path, by_dhcp: bool) -> str:
+    """Linux asks for a router by itself, once it has a link-local address."""
+    Path("/proc/sys/net/ipv6/conf/eth0/addr_gen_mode").write_text("0")
+    router = await_word(2, "route", "show", "default")
+    with contextlib.ExitStack() as cleanup:
+        if by_dhcp:
+            files = ["-sf", script_in(folder, ON_IPV6_LEASE), "-lf", str(folder / "leases"), "-cf", os.devnull]
+            client = subprocess.Popen(["dhclient", "-6", "-d", "-q", "--no-pid", *files, "eth0"], stdout=sys.stderr)
+            cleanup.callback(client.kill)
+        return f"{await_word(3, 'address', 'show', 'scope', 'global', '-tentative')} via {router}"
 
 
 class Cable:
@@ -99,14 +131,14 @@ def answer(datagrams: socket.socket) -> None:
 
 
 def serve(port: int) -> None:
-    datagrams = socket.socket(type=socket.SOCK_DGRAM)
+    datagrams = socket.socket(socket.AF_INET6, socket.SOCK_DGRAM)
     datagrams.bind(("", port))
     spawn(answer, datagrams)
-    spawn(accept, socket.create_server(("", port), reuse_port=True))
+    spawn(accept, socket.create_server(("", port), family=socket.AF_INET6, dualstack_ipv6=True, reuse_port=True))
 
 
 def connects(address: str, port: int, own_port: int) -> bool:
-    with socket.socket() as attempt:
+    with socket.socket(socket.AF_INET6 if ":" in address else socket.AF_INET) as attempt:
         attempt.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
         attempt.bind(("", own_port))
         attempt.settimeout(1)
@@ -120,7 +152,7 @@ class Conversation:
         self.asked = 0
         self._stream = socket.create_connection(peer, PATIENCE_S)
         self._answers = self._stream.makefile("rb")
-        self._datagrams = socket.socket(type=socket.SOCK_DGRAM)
+        self._datagrams = socket.socket(self._stream.family, socket.SOCK_DGRAM)
         self._datagrams.settimeout(PATIENCE_S)
         self._datagrams.connect(peer)
         self._stopping = threading.Event()
@@ -173,22 +205,22 @@ def main(mac: str, folder: Path) -> None:
             case ["join vlan", vlan]:
                 cable.join_vlan(int(vlan))
             case ["lease"]:
-                script = folder / f"on-lease-{os.getpid()}"
-                script.write_text(ON_LEASE)
-                script.chmod(0o700)
-                result = run("busybox", "udhcpc", "-fqn", "-t", "20", "-O", "mtu", "-s", str(script))
+                result = run("busybox", "udhcpc", "-fqn", "-t", "20", "-O", "mtu", "-s", script_in(folder, ON_LEASE))
+            case ["start ipv6", how]:
+                result = start_ipv6(folder, how == "DHCPv6")
             case ["serve", port]:
                 serve(int(port))
             case ["connects", address, port, own_port]:
                 result = connects(address, int(port), int(own_port))
-            case ["talk", address, port]:
-                conversations.append(Conversation((address, int(port))))
+            case ["talk", port, *addresses]:
+                conversations = [Conversation((address, int(port))) for address in addresses]
             case ["await", count]:
-                conversations[-1].await_more(int(count))
+                for each in conversations:
+                    each.await_more(int(count))
             case ["stop"]:
-                result = conversations[-1].stop()
+                result = sum(each.stop() for each in conversations)
             case ["is answered"]:
-                result = conversations[-1].is_answered()
+                result = any(each.is_answered() for each in conversations)
         print(result, flush=True)
 
 

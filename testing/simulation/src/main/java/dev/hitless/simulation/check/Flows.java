@@ -174,6 +174,7 @@ final class Flows {
     Field field =
         switch (named) {
           case IN_PORT -> Field.IN_PORT;
+          case IP_VERSION -> Field.ETH_TYPE;
           case STAGE -> Field.REG2;
           case REPLY, RELATED -> Field.CT_STATE;
           case SRC_GROUP -> Field.REG3;
@@ -195,6 +196,9 @@ final class Flows {
       return Stream.empty();
     }
     long first = flow.match().value(field);
+    if (field == Field.ETH_TYPE) {
+      return Stream.of(Condition.of(named, first == Field.ETH_TYPE_IPV6 ? 6 : 4));
+    }
     if (field == Field.CT_STATE) {
       int bit = named == MatchField.REPLY ? Field.CT_REPLY : Field.CT_RELATED;
       return Stream.of(Condition.of(named, Long.signum(first & bit)))

@@ -2,6 +2,7 @@ package dev.hitless.simulation.ports;
 
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
+import dev.hitless.agent.core.pipeline.Ipv6Fixtures;
 import dev.hitless.agent.core.ports.BridgeInterface;
 import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.openflow.wire.FlowDump;
@@ -32,6 +33,8 @@ final class Bridge {
   final SortedMap<Integer, String> bindings = new TreeMap<>();
   final Map<String, Integer> pins = new TreeMap<>();
   final List<PortFrame> sentByAgent = new ArrayList<>();
+  Ipv6Fixtures ipv6 = Ipv6Fixtures.NONE;
+
   private FlowTables tables = new FlowTables(CAPACITY);
   private Roles<Object> roles = new Roles<>();
   private Event.DiskRead disk = EMPTY_DISK;

@@ -56,7 +56,7 @@ public final class ConnectionTrial {
   private static final Subnet SUBNET =
       new Subnet(
           new Prefix(0, 24),
-          OptionalInt.empty(),
+          Optional.empty(),
           Optional.of(new Subnet.Dhcp(List.of(), OptionalInt.empty())));
 
   private record Terms(int version, boolean allowsReplies, int lease) {

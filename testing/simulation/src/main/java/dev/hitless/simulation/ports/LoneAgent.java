@@ -100,6 +100,7 @@ final class LoneAgent {
     due.clear();
     agent = next;
     bridge.connect(next);
+    tell(new Event.CarriesIpv6(bridge.ipv6));
     tell(new Event.InterfacesChanged());
     next.start(new DatapathId(1), dice.anyLong()).forEach(effect -> carryOut(next, effect));
     due.add(() -> tell(new Event.StreamOpened(1, "c1")));

@@ -29,7 +29,6 @@ import dev.hitless.wire.agent.Report;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -151,7 +150,7 @@ public final class MacTrial {
   }
 
   private static void add(int port, Prefix addresses, List<Entry> entries) {
-    var addressing = new Addressing(List.of(addresses), Optional.empty(), List.of(), true);
+    var addressing = new Addressing(List.of(addresses), List.of(), List.of(), true);
     entries.add(new Attachment(port, VLAN, Attachment.NO_MAC, addressing));
     entries.add(
         new Rule(

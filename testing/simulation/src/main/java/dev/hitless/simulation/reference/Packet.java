@@ -59,6 +59,8 @@ public record Packet(
               ? asked.first()
               : ABSENT;
       case IN_PORT -> inPort;
+      // Ipv6Trial has the other.
+      case IP_VERSION -> 4;
       case IP_SRC -> Integer.toUnsignedLong(ipSrc);
       case IP_DST -> Integer.toUnsignedLong(ipDst);
       case IP_PROTO -> ipProto;

@@ -20,6 +20,7 @@ import dev.hitless.simulation.fault.Nemesis;
 import dev.hitless.simulation.gate.GateTrial;
 import dev.hitless.simulation.ports.ConnectionTrial;
 import dev.hitless.simulation.ports.InterfaceTrial;
+import dev.hitless.simulation.ports.Ipv6Trial;
 import dev.hitless.simulation.ports.MacTrial;
 import dev.hitless.simulation.scenario.Scenario;
 import dev.hitless.simulation.workload.Administrator;
@@ -84,6 +85,7 @@ public final class Simulation {
       new InterfaceTrial(new Engine(seed, timeline)).play();
       new ConnectionTrial(new Engine(seed, timeline)).play();
       new MacTrial(new Engine(seed, timeline)).play();
+      new Ipv6Trial(new Engine(seed, timeline)).play();
       if (seed % UNDERLAY_TRIAL_EVERY == 1) {
         var underlayEngine = new Engine(-seed, timeline);
         new Simulation(underlayEngine, false).playOverUnderlay();

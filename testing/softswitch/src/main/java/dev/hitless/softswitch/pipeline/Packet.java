@@ -5,6 +5,9 @@ import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.frame.Arp;
 import dev.hitless.openflow.frame.Checksum;
 import dev.hitless.openflow.frame.Headers;
+import dev.hitless.openflow.frame.Ipv6Packet;
+import dev.hitless.openflow.frame.NeighbourDiscovery;
+import java.util.EnumSet;
 import java.util.List;
 
 /** A frame on its way through the tables, and its headers, kept in step as actions edit it. */
@@ -25,7 +28,10 @@ final class Packet {
   Packet(int inPort, byte[] arrived) {
     frame = arrived.clone();
     headers = Headers.of(frame).with(Field.IN_PORT, inPort);
-    int ip = Headers.ipv4At(frame);
+    int ip =
+        isIpv6()
+            ? Ipv6Packet.in(frame).map(Ipv6Packet::start).orElse(Headers.ABSENT)
+            : Headers.ipv4At(frame);
     ipFromEnd = ip == Headers.ABSENT ? Headers.ABSENT : frame.length - ip;
   }
 
@@ -41,6 +47,10 @@ final class Packet {
 
   byte[] copyOfFrame() {
     return frame.clone();
+  }
+
+  private boolean isIpv6() {
+    return headers.get(Field.ETH_TYPE) == Field.ETH_TYPE_IPV6;
   }
 
   boolean isFragment() {
@@ -89,8 +99,11 @@ final class Packet {
           Headers.write(frame, TAG_CONTROL_AT, 2, control & ~VLAN_ID_BITS | value & VLAN_ID_BITS);
         }
       }
+      case ND_SLL, ND_TLL -> NeighbourDiscovery.setMac(frame, value);
       case IP_DSCP -> {
-        if (ipFromEnd != Headers.ABSENT) {
+        if (ipFromEnd != Headers.ABSENT && isIpv6()) {
+          Headers.write(frame, ip(), 2, Headers.read(frame, ip(), 2) & ~(0x3f << 6) | value << 6);
+        } else if (ipFromEnd != Headers.ABSENT) {
           Checksum.replace(frame, ip(), TOS_AT, (int) value << 2 | frame[ip() + TOS_AT] & ECN_BITS);
         }
       }
@@ -100,20 +113,36 @@ final class Packet {
 
   void replyToArp(long mac) {
     Arp.reply(frame, mac);
+    readAgain(List.of(Field.ETH_DST, Field.ETH_SRC, Field.ARP_OP, Field.ARP_SPA, Field.ARP_TPA));
+  }
+
+  void answerSolicitation(boolean advertises) {
+    NeighbourDiscovery.answer(frame, advertises);
+    readAgain(List.of(Field.ETH_DST, Field.ICMP_TYPE));
+    readAgain(EnumSet.range(Field.IPV6_SRC, Field.ND_TLL));
+  }
+
+  private void readAgain(Iterable<Field> fields) {
     Bits reply = Headers.of(frame);
-    for (Field field :
-        List.of(Field.ETH_DST, Field.ETH_SRC, Field.ARP_OP, Field.ARP_SPA, Field.ARP_TPA)) {
+    for (Field field : fields) {
       headers = headers.with(field, reply.get(field));
     }
   }
 
   /** False if the packet may go no further. */
   boolean decrementTtl() {
-    int ttl = ipFromEnd == Headers.ABSENT ? 0 : Byte.toUnsignedInt(frame[ip() + TTL_AT]);
+    int ttl =
+        ipFromEnd == Headers.ABSENT
+            ? 0
+            : Byte.toUnsignedInt(frame[ip() + (isIpv6() ? Ipv6Packet.HOP_LIMIT_AT : TTL_AT)]);
     if (ttl <= 1) {
       return false;
     }
-    Checksum.replace(frame, ip(), TTL_AT, ttl - 1);
+    if (isIpv6()) {
+      frame[ip() + Ipv6Packet.HOP_LIMIT_AT]--;
+    } else {
+      Checksum.replace(frame, ip(), TTL_AT, ttl - 1);
+    }
     return true;
   }
 

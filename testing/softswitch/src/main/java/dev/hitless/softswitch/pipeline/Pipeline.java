@@ -144,6 +144,8 @@ public final class Pipeline {
         }
         case FlowAction.ResubmitCopy(int reg2, int next) -> sendCopy(reg2, next);
         case FlowAction.ReplyToArp(long mac) -> packet.replyToArp(mac);
+        case FlowAction.AnswerSolicitation(boolean advertises) ->
+            packet.answerSolicitation(advertises);
         case FlowAction.Load load -> load(load);
         case FlowAction.ChooseLive choice ->
             load(
@@ -178,7 +180,11 @@ public final class Pipeline {
     Bits headers = packet.headers();
     long ports =
         packet.isFragment() ? 0 : headers.get(Field.SRC_PORT) ^ headers.get(Field.DST_PORT);
-    long addresses = headers.get(Field.IPV4_SRC) ^ headers.get(Field.IPV4_DST);
+    long addresses =
+        headers.get(Field.IPV4_SRC)
+            ^ headers.get(Field.IPV4_DST)
+            ^ headers.get(Field.IPV6_SRC_LOW)
+            ^ headers.get(Field.IPV6_DST_LOW);
     long hash = HashCommon.murmurHash3(addresses << 32 | ports << 16 | choice.basis());
     return choice.ports().stream()
         .filter(isLive::test)

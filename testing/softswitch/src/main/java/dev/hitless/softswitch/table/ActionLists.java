@@ -39,6 +39,7 @@ final class ActionLists {
   private static final int COMMIT_CONNECTION = -6;
   private static final int SET_IN_PORT_FROM_SOURCE = -7;
   private static final int RESUBMIT_COPY = -8;
+  private static final int ANSWER_SOLICITATION = -9;
   private static final int TO_CONTROLLER = -19;
 
   // These two are followed by words as a note is.
@@ -78,6 +79,8 @@ final class ActionLists {
                 prepend(RESUBMIT_COPY, (long) reg2 << Integer.SIZE | table, list);
             case FlowAction.Meter(int id) -> prepend(METER, id, list);
             case FlowAction.ToController(int meter) -> prepend(TO_CONTROLLER, meter, list);
+            case FlowAction.AnswerSolicitation(boolean advertises) ->
+                prepend(ANSWER_SOLICITATION, advertises ? 1 : 0, list);
             case FlowAction.ReplyToArp(long mac) -> prepend(REPLY_TO_ARP, mac, list);
             case FlowAction.Note(List<Long> words) -> prependWords(NOTE, words, list);
             case FlowAction.Load(Field field, int offset, int bits, long value) ->
@@ -158,6 +161,7 @@ final class ActionLists {
           new FlowAction.ResubmitCopy((int) (operand >>> Integer.SIZE), (int) operand);
       case TO_CONTROLLER -> new FlowAction.ToController((int) operand);
       case METER -> new FlowAction.Meter((int) operand);
+      case ANSWER_SOLICITATION -> new FlowAction.AnswerSolicitation(operand == 1);
       case REPLY_TO_ARP -> new FlowAction.ReplyToArp(operand);
       case NOTE -> new FlowAction.Note(words(cell).toList());
       case LOAD -> {

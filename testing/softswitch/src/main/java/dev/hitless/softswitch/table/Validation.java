@@ -14,9 +14,7 @@ public final class Validation {
   private static final int MAX_ACTIONS = 64;
 
   /** An entry must fit in one item of a dump. */
-  private static final int MAX_NOTED_WORDS = 1_300;
-
-  private static final Field[] FIELDS = Field.values();
+  private static final int MAX_NOTED_WORDS = 1_340;
 
   private Validation() {}
 
@@ -39,7 +37,7 @@ public final class Validation {
   }
 
   private static void checkMatch(FlowMatch match) {
-    for (Field field : FIELDS) {
+    for (Field field : Field.allOf(match.value(Field.ETH_TYPE))) {
       OpenFlowError.BAD_PREREQUISITE.unless(!match.has(field) || match.guarantees(field));
     }
   }
@@ -91,6 +89,8 @@ public final class Validation {
         }
         case FlowAction.ReplyToArp _ ->
             OpenFlowError.MATCH_INCONSISTENT.unless(i <= 1 && match.guarantees(Field.ARP_OP));
+        case FlowAction.AnswerSolicitation _ ->
+            OpenFlowError.MATCH_INCONSISTENT.unless(i <= 1 && match.guarantees(Field.ND_TARGET));
         case FlowAction.Load _ -> {}
         case FlowAction.ChooseLive(List<Integer> ports, _) -> {
           noted += ports.size();
