@@ -148,6 +148,11 @@ final class OpenVswitch implements Vendor {
   }
 
   @Override
+  public boolean writesAdvertisements() {
+    return !isInKernel();
+  }
+
+  @Override
   public boolean stallsForwarding() {
     return true;
   }
