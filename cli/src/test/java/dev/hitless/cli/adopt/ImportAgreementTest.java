@@ -89,8 +89,8 @@ class ImportAgreementTest {
     List<Integer> ports = List.of(22, 80, 1000, 40_000);
     var packet =
         new Packet(
-            Prefix.parse(source).address(),
-            Prefix.parse(target).address(),
+            Prefix.parse(source),
+            Prefix.parse(target),
             protocol.equals("tcp") ? Match.TCP : Match.UDP,
             any(random, ports),
             any(random, ports),
