@@ -150,7 +150,12 @@ final class GracePeriods {
 
   /** Of the versions that no drain has served, or is serving. */
   int unservedCount() {
-    return (int) periods.values().stream().filter(each -> !each.served).count();
+    return unservedCountSince(Long.MIN_VALUE);
+  }
+
+  int unservedCountSince(long timeMs) {
+    return (int)
+        periods.values().stream().filter(each -> !each.served && each.beganMs >= timeMs).count();
   }
 
   boolean hasUndrainedBefore(Version version) {
@@ -231,6 +236,16 @@ final class GracePeriods {
   long firstEndMs() {
     return periods.values().stream().mapToLong(each -> each.beganMs).min().orElse(out.nowMs())
         + longestMs();
+  }
+
+  /** Likewise for the last of those that end within so long after the first. */
+  long lastEndWithinMs(long spanMs) {
+    long firstMs = firstEndMs();
+    return periods.values().stream()
+        .mapToLong(each -> each.beganMs + longestMs())
+        .filter(endMs -> endMs <= firstMs + spanMs)
+        .max()
+        .orElse(firstMs);
   }
 
   /** The versions that may go. The timer wakes the rollout for the next. */
