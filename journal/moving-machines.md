@@ -20,6 +20,19 @@ collection, drains and table space need no change, and a rule that must match an
 
 The second place is an endpoint whose name ends in `-next`. Any two endpoints with one address would have done, but a mistyped address would then send one machine's packets to another.
 
+## A connection that was tracked backwards
+
+The tour moves the client, and then the server onto the client's new switch. Once it also replaced the agents in between, it **failed**: the connection hung for good. The client's new switch had first met
+the connection by the copy of a reply, and so took the server for its opener. That does no harm until the server arrives, whose packets are then no replies. Before, the tour had been quick enough for that switch to remember the connection from the server's earlier stay.
+
+| option | verdict |
+|---|---|
+| Don't commit a reply on delivery | Only its first switch knows it for one, and the tag has no bit left |
+| Let a known connection pass in either direction | It would outlive its rule |
+| **A packet that the tracker takes for a reply, and that passes only as a request, is committed again with `force`** | Chosen. It also mends what a restart of the client's switch leaves |
+
+Only the rules know why a packet passes, so this is an action, `reopen`. It costs a file with tracked replies two entries on each edge, and its requests one more lookup.
+
 ## What is left
 
 - A connection that its client leaves idle through the whole move is unknown at the new switch until the client sends. The machine's replies before that are dropped.

@@ -104,6 +104,8 @@ def network_file(number: int) -> str:
     lines = [
         f"tenant: {GROUPED.name}",
         "subnets: {six: {prefix: 2001:db8::/64, dhcp: true}}",
+        # The underlay's BFD would take all of an emulated guest's time.
+        "paths: {explicit: true}",
         "endpoints:",
         *endpoints,
         "rules:",

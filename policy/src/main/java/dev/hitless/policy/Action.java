@@ -23,7 +23,8 @@ public sealed interface Action {
    *
    * @param setSrcGroups the groups that its source is in from now on, or {@link #KEEP}
    */
-  record NextStage(int stage, Groups setSrcGroups, Groups setDstGroups) implements Action {
+  record NextStage(int stage, Groups setSrcGroups, Groups setDstGroups, boolean reopens)
+      implements Action {
     /** Open vSwitch looks a packet up again 64 times at most, and other tables need a few. */
     public static final int HIGHEST = 48;
 
@@ -33,10 +34,16 @@ public sealed interface Action {
       InvalidPolicyException.requireRange("nextStage", stage, 1, HIGHEST);
     }
 
+    /** One that {@code reopens} makes the sender of a reply the one who opened its connection. */
+    public NextStage(int stage, Groups setSrcGroups, Groups setDstGroups) {
+      this(stage, setSrcGroups, setDstGroups, false);
+    }
+
     @Override
     public String toString() {
       return describe("srcGroups=", setSrcGroups)
           + describe("dstGroups=", setDstGroups)
+          + (reopens ? "reopen " : "")
           + "nextStage="
           + stage;
     }

@@ -21,6 +21,7 @@ final class Extension {
 
   private static final int WORDS_PER_CONDITION = 3;
   private static final int NEXT_STAGE_WORDS = 5;
+  private static final long REOPENS = 1L << Integer.SIZE;
 
   private static final int IPV6_WORDS = 2 * WORDS_PER_CONDITION;
 
@@ -63,8 +64,10 @@ final class Extension {
       words[at++] = condition.first();
       words[at++] = condition.last();
     }
-    if (rule.action() instanceof Action.NextStage(int stage, Groups srcGroups, Groups dstGroups)) {
-      words[at++] = stage;
+    if (rule.action()
+        instanceof
+        Action.NextStage(int stage, Groups srcGroups, Groups dstGroups, boolean reopens)) {
+      words[at++] = stage | (reopens ? REOPENS : 0);
       for (Groups each : List.of(srcGroups, dstGroups)) {
         words[at++] = each.low();
         words[at++] = each.high();
@@ -98,7 +101,8 @@ final class Extension {
     return new Action.NextStage(
         (int) words[at],
         new Groups(words[at + 1], words[at + 2]),
-        new Groups(words[at + 3], words[at + 4]));
+        new Groups(words[at + 3], words[at + 4]),
+        (words[at] & REOPENS) != 0);
   }
 
   /** The value words hold its letters, and then zeros. */

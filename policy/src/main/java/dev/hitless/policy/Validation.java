@@ -178,6 +178,11 @@ public final class Validation {
     for (Rule rule : edit.put().rules()) {
       checkLink(on, rule);
       checkCopy(on, rule);
+      if (rule.action() instanceof Action.NextStage next
+          && next.reopens()
+          && !rule.match().wide().contains(Condition.of(MatchField.REPLY, 1))) {
+        throw invalid(on, rule, "can reopen only what it matches with \"reply\": true");
+      }
       checkTarget(fabric, on, rule);
     }
     checkDraining(fabric, on, edit, policy);

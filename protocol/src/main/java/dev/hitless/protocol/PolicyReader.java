@@ -110,15 +110,21 @@ public final class PolicyReader {
 
   private static Action nextStage(ActionSpec spec) {
     ActionSpec rest =
-        spec.toBuilder().clearNextStage().clearSetSrcGroups().clearSetDstGroups().build();
+        spec.toBuilder()
+            .clearNextStage()
+            .clearSetSrcGroups()
+            .clearSetDstGroups()
+            .clearReopen()
+            .build();
     if (!spec.hasNextStage() || !rest.equals(ActionSpec.getDefaultInstance())) {
       throw new InvalidPolicyException(
-          "setSrcGroups and setDstGroups go with nextStage, and nothing else does");
+          "reopen, setSrcGroups and setDstGroups go with nextStage, and nothing else does");
     }
     return new Action.NextStage(
         number("nextStage", spec.getNextStage()),
         spec.hasSetSrcGroups() ? groups(spec.getSetSrcGroups()) : Action.NextStage.KEEP,
-        spec.hasSetDstGroups() ? groups(spec.getSetDstGroups()) : Action.NextStage.KEEP);
+        spec.hasSetDstGroups() ? groups(spec.getSetDstGroups()) : Action.NextStage.KEEP,
+        spec.getReopen());
   }
 
   private static Groups groups(GroupList list) {
@@ -143,7 +149,10 @@ public final class PolicyReader {
   }
 
   private static Action action(ActionSpec spec) {
-    if (spec.hasNextStage() || spec.hasSetSrcGroups() || spec.hasSetDstGroups()) {
+    if (spec.hasNextStage()
+        || spec.hasSetSrcGroups()
+        || spec.hasSetDstGroups()
+        || spec.getReopen()) {
       return nextStage(spec);
     } else if (spec.hasTowards()) {
       return towards(spec);

@@ -56,7 +56,10 @@ public final class PolicyWriter {
   private static ActionSpec action(Action action) {
     var spec = ActionSpec.newBuilder();
     switch (action) {
-      case Action.NextStage(int stage, Groups srcGroups, Groups dstGroups) -> {
+      case Action.NextStage(int stage, Groups srcGroups, Groups dstGroups, boolean reopens) -> {
+        if (reopens) {
+          spec.setReopen(true);
+        }
         spec.setNextStage(stage);
         setUnlessKept(srcGroups, spec::setSetSrcGroups);
         setUnlessKept(dstGroups, spec::setSetDstGroups);

@@ -83,7 +83,7 @@ final class PolicyWalk {
             : null;
     Consumer<Visit> goOn = next -> lookUp(next, header, packets, fates);
     switch (action) {
-      case Action.NextStage(int stage, Groups src, Groups dst) ->
+      case Action.NextStage(int stage, Groups src, Groups dst, _) ->
           goOn.accept(
               new Visit(
                   visit.at(),

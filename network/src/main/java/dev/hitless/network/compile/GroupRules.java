@@ -37,6 +37,7 @@ final class GroupRules {
   private static final int STEPS_TO_KEEP = 100;
 
   private final Regions regions;
+  private final int stageOfRequests;
   private final Entries policy;
   private final Effort effort;
   private final List<Endpoint> senders;
@@ -47,6 +48,7 @@ final class GroupRules {
 
   private GroupRules(StagePlan plan, List<Endpoint> senders, Entries policy, Effort effort) {
     this.regions = plan.regions();
+    stageOfRequests = plan.stageOfRequests();
     this.policy = policy;
     this.effort = effort;
     this.senders = senders;
@@ -153,6 +155,9 @@ final class GroupRules {
       priority += Math.floorMod(step.outcome().ordinal() - priority, Outcome.values().length);
       judge(part, step.clause(), priority, actionOf(part, step.outcome()));
     }
+    if (part.kind() == Kind.REQUESTS && stageOfRequests != StagePlan.LAST_STAGE) {
+      correctTracker();
+    }
     if (part.kind() == Kind.STATELESS_REPLIES) {
       var opening =
           List.of(
@@ -163,6 +168,23 @@ final class GroupRules {
     if (index + 1 < parts.size()) {
       put(Priorities.UNDECIDED, at(clausesStage, Match.ALL), onTo(index + 1));
     }
+  }
+
+  /**
+   * A switch that first met a connection by a reply, as after its client has moved, has it the
+   * wrong way round.
+   */
+  private void correctTracker() {
+    Match mistaken =
+        Match.of(List.of(Condition.of(MatchField.REPLY, 1), Condition.of(MatchField.RELATED, 0)));
+    put(
+        Priorities.UNDECIDED,
+        at(stageOfRequests, mistaken),
+        new NextStage(StagePlan.LAST_STAGE, KEEP, KEEP, true));
+    put(
+        Priorities.UNDECIDED - 1,
+        at(stageOfRequests, Match.ALL),
+        new NextStage(StagePlan.LAST_STAGE, KEEP, KEEP));
   }
 
   private boolean sharesGroups(int index) {
@@ -187,7 +209,9 @@ final class GroupRules {
 
   private Action actionOf(Part part, Outcome outcome) {
     return switch (outcome) {
-      case ALLOW -> new NextStage(StagePlan.LAST_STAGE, KEEP, KEEP);
+      case ALLOW ->
+          new NextStage(
+              part.kind() == Kind.REQUESTS ? stageOfRequests : StagePlan.LAST_STAGE, KEEP, KEEP);
       case DROP -> Action.DROP;
       case NEXT_KIND ->
           onTo(

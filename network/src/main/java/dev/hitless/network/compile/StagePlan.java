@@ -81,6 +81,14 @@ final class StagePlan {
             MAX_PARTS, GroupBits.MAX_SETS);
   }
 
+  /** Where allowed requests go: a stage of their own, if replies are tracked and one is left. */
+  int stageOfRequests() {
+    return parts.size() < MAX_PARTS
+            && parts.stream().anyMatch(part -> part.kind() == Kind.TRACKED_REPLIES)
+        ? LAST_STAGE - 1
+        : LAST_STAGE;
+  }
+
   Regions regions() {
     return regions;
   }

@@ -235,6 +235,14 @@ public sealed interface FlowAction {
     }
   }
 
+  /** Open vSwitch's extension: remembers a tracked packet's connection anew, as opened by it. */
+  record ReopenConnection() implements FlowAction {
+    @Override
+    public String toString() {
+      return "clone(ct(commit,force,zone=ct_zone))";
+    }
+  }
+
   /** Open vSwitch's extension: clears {@link Field#CT_STATE}. */
   record ClearState() implements FlowAction {
     @Override

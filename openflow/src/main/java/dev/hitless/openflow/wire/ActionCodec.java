@@ -139,6 +139,7 @@ final class ActionCodec {
               .writeInt(METER_PROPERTY)
               .writeInt(meter);
       case FlowAction.Track track -> HostActionCodec.write(out, track);
+      case FlowAction.ReopenConnection _ -> HostActionCodec.writeReopening(out);
       case FlowAction.ClearState _ -> HostActionCodec.writeClearState(out);
       case FlowAction.SetInPortFromSource _ -> HostActionCodec.writeInPortFromSource(out);
       case FlowAction.CommitConnection commit -> {

@@ -24,6 +24,7 @@ final class HostActionCodec {
   private static final int CLONE = 42;
   private static final int CLEAR_CONNTRACK = 43;
   private static final int COMMIT_FLAG = 1;
+  private static final int FORCE_FLAG = 2;
   private static final int NO_TABLE = 0xff;
 
   // The headers of fields: class, number and bytes.
@@ -106,18 +107,26 @@ final class HostActionCodec {
   }
 
   static void write(ByteBuf out, FlowAction.CommitConnection commit) {
+    commitCopy(out, COMMIT_FLAG, commit.zone());
+    writeClearState(out);
+  }
+
+  static void writeReopening(ByteBuf out) {
+    commitCopy(out, COMMIT_FLAG | FORCE_FLAG, FlowAction.CommitConnection.SAME_ZONE);
+  }
+
+  private static void commitCopy(ByteBuf out, int flags, int zone) {
     Runnable conntrack =
         () -> {
-          out.writeShort(COMMIT_FLAG);
-          if (commit.zone() == FlowAction.CommitConnection.SAME_ZONE) {
+          out.writeShort(flags);
+          if (zone == FlowAction.CommitConnection.SAME_ZONE) {
             out.writeInt(NXM_CT_ZONE).writeShort(Short.SIZE - 1);
           } else {
-            out.writeInt(0).writeShort(commit.zone());
+            out.writeInt(0).writeShort(zone);
           }
           out.writeByte(NO_TABLE);
         };
     extension(out, CLONE, () -> extension(out.writeZero(6), CONNTRACK, conntrack));
-    writeClearState(out);
   }
 
   static void writeClearState(ByteBuf out) {
@@ -208,6 +217,9 @@ final class HostActionCodec {
   }
 
   private static FlowAction guessCommit(ByteBuf conntrack) {
+    if ((conntrack.getShort(ZONE_AT - 6) & FORCE_FLAG) != 0) {
+      return new FlowAction.ReopenConnection();
+    }
     boolean fromField = conntrack.getInt(ZONE_AT - 4) != 0;
     return new FlowAction.CommitConnection(
         fromField ? FlowAction.CommitConnection.SAME_ZONE : conntrack.getUnsignedShort(ZONE_AT));

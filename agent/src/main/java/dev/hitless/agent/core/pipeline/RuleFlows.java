@@ -132,6 +132,9 @@ public final class RuleFlows {
 
   private static List<FlowAction> actionsOf(Action.NextStage next) {
     var actions = new ArrayList<FlowAction>(4);
+    if (next.reopens()) {
+      actions.add(new FlowAction.ReopenConnection());
+    }
     GroupRegisters.SOURCE.addWrites(next.setSrcGroups(), actions);
     GroupRegisters.DESTINATION.addWrites(next.setDstGroups(), actions);
     actions.add(new SetField(STAGE, next.stage()));
@@ -197,7 +200,8 @@ public final class RuleFlows {
           new Action.NextStage(
               (int) ActionValues.field(flow, STAGE, 0),
               GroupRegisters.SOURCE.writtenBy(flow),
-              GroupRegisters.DESTINATION.writtenBy(flow));
+              GroupRegisters.DESTINATION.writtenBy(flow),
+              flow.actions().getFirst() instanceof FlowAction.ReopenConnection);
       return new Rule(flow.priority(), packets, next);
     }
     if (flow.actions().isEmpty()) {

@@ -17,6 +17,7 @@ import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.Entry;
+import dev.hitless.policy.Groups;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Rule;
@@ -120,6 +121,20 @@ class ConnectionTrackingTest {
     assertThat(ovs.appctl("bridge/dump-flows", "br0")).doesNotContain("ct(");
     commit(7, true);
     assertThat(serverSends(7, reply(7, 1000))).as("its zone was emptied").isFalse();
+  }
+
+  @Test
+  void aRequestTurnsRoundAConnectionThatTheTrackerHasBackwards() throws IOException {
+    server.send(reply(7, LAST_PORT));
+    client.receive();
+
+    request(7, LAST_PORT);
+
+    server.send(reply(7, LAST_PORT));
+    client.receive();
+    assertThat(ovs.appctl("dpctl/dump-conntrack"))
+        .contains("orig=(src=10.0.0.1,")
+        .doesNotContain("orig=(src=10.0.0.2,");
   }
 
   @Test
@@ -311,6 +326,13 @@ class ConnectionTrackingTest {
             fromServer.and(List.of(udp, Condition.of(MatchField.DST_PORT, LAST_PORT))),
             toClient));
     if (allowsReplies) {
+      Match mistaken =
+          Match.of(
+              List.of(
+                  Condition.of(MatchField.IN_PORT, 1),
+                  Condition.of(MatchField.STAGE, 0),
+                  Condition.of(MatchField.REPLY, 1)));
+      entries.add(new Rule(2, mistaken, new Action.NextStage(1, Groups.NONE, Groups.NONE, true)));
       Match sctp = fromServer.and(List.of(Condition.of(MatchField.IP_PROTO, Match.SCTP)));
       entries.add(new Rule(1, sctp.and(List.of(Condition.of(MatchField.REPLY, 1))), toClient));
       entries.add(

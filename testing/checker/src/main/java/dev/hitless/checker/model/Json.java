@@ -57,6 +57,11 @@ public final class Json {
     }
     for (JsonNode node : part.path("rules")) {
       Action action = withActions ? action(node.path("action")) : Action.DROP;
+      if (withActions
+          && truth(node.path("action"), "reopen") == 1
+          && !(action.goesOn() && truth(node.path("match"), "reply") == 1)) {
+        throw new IllegalArgumentException(node + " can't reopen");
+      }
       entries.add(
           new Rule(switchId(node), number(node, "priority"), match(node.path("match")), action));
     }
@@ -220,7 +225,9 @@ public final class Json {
             number(node, "nextStage"), groups(node, "setSrcGroups"), groups(node, "setDstGroups"));
     if (!next.equals(Stage.UNNAMED)) {
       if (node.size()
-          > Stream.of("nextStage", "setSrcGroups", "setDstGroups").filter(node::has).count()) {
+          > Stream.of("reopen", "nextStage", "setSrcGroups", "setDstGroups")
+              .filter(node::has)
+              .count()) {
         throw new IllegalArgumentException("the action " + node + " does more than go on");
       }
       return new Action(Action.NONE, Action.NONE, Action.NONE, next);

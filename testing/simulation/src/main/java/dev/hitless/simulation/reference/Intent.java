@@ -120,7 +120,7 @@ public final class Intent {
       }
       stages.add(byPriority.lastEntry().getValue());
       if (!(stages.getLast().stream().findFirst().orElse(null)
-          instanceof Rule(_, _, Action.NextStage(int stage, Groups sources, Groups targets)))) {
+          instanceof Rule(_, _, Action.NextStage(int stage, Groups sources, Groups targets, _)))) {
         return stages;
       }
       state =

@@ -142,6 +142,8 @@ public final class Pipeline {
                   packet.copyOfFrame());
           packet.set(Field.CT_STATE, 0);
         }
+        case FlowAction.ReopenConnection _ ->
+            tables.connections().reopen(trackedZone, packet.copyOfFrame());
         case FlowAction.ClearState _ -> packet.set(Field.CT_STATE, 0);
         case FlowAction.ResubmitCopy(int reg2, int next) -> sendCopy(reg2, next);
         case FlowAction.ReplyToArp(long mac) -> packet.replyToArp(mac);

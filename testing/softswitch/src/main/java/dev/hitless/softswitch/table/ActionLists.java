@@ -39,6 +39,7 @@ final class ActionLists {
   private static final int COMMIT_CONNECTION = -6;
   private static final int SET_IN_PORT_FROM_SOURCE = -7;
   private static final int CLEAR_STATE = -10;
+  private static final int REOPEN_CONNECTION = -11;
   private static final int RESUBMIT_COPY = -8;
   private static final int ANSWER_SOLICITATION = -9;
   private static final int TO_CONTROLLER = -19;
@@ -75,6 +76,7 @@ final class ActionLists {
             case FlowAction.Track(int zone, int table) ->
                 prepend(TRACK, (long) zone << Integer.SIZE | table, list);
             case FlowAction.CommitConnection(int zone) -> prepend(COMMIT_CONNECTION, zone, list);
+            case FlowAction.ReopenConnection _ -> prepend(REOPEN_CONNECTION, 0, list);
             case FlowAction.ClearState _ -> prepend(CLEAR_STATE, 0, list);
             case FlowAction.SetInPortFromSource _ -> prepend(SET_IN_PORT_FROM_SOURCE, 0, list);
             case FlowAction.ResubmitCopy(int reg2, int table) ->
@@ -158,6 +160,7 @@ final class ActionLists {
       case SET_IN_PORT -> new FlowAction.SetInPort((int) operand);
       case TRACK -> new FlowAction.Track((int) (operand >>> Integer.SIZE), (int) operand);
       case COMMIT_CONNECTION -> new FlowAction.CommitConnection((int) operand);
+      case REOPEN_CONNECTION -> new FlowAction.ReopenConnection();
       case CLEAR_STATE -> new FlowAction.ClearState();
       case SET_IN_PORT_FROM_SOURCE -> new FlowAction.SetInPortFromSource();
       case RESUBMIT_COPY ->

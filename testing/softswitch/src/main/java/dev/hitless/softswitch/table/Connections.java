@@ -43,6 +43,13 @@ public final class Connections {
     }
   }
 
+  public void reopen(int zone, byte[] frame) {
+    if (zones.get(zone) instanceof Set<ConnectionKey> known) {
+      ConnectionKey.of(frame).ifPresent(key -> known.remove(key.reversed()));
+    }
+    commit(zone, frame);
+  }
+
   public void flush(int zone) {
     zones.remove(zone);
   }

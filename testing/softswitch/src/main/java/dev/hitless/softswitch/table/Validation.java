@@ -76,7 +76,7 @@ public final class Validation {
         case FlowAction.SetInPortFromSource _,
             FlowAction.ClearState _,
             FlowAction.ToController _ -> {}
-        case FlowAction.CommitConnection _ ->
+        case FlowAction.CommitConnection _, FlowAction.ReopenConnection _ ->
             OpenFlowError.MATCH_INCONSISTENT.unless(match.guarantees(Field.IP_PROTO));
         case FlowAction.Track(_, int next) -> {
           OpenFlowError.MATCH_INCONSISTENT.unless(match.guarantees(Field.IP_PROTO));
