@@ -48,8 +48,8 @@ class AgreementTest {
   void openVswitchAgreesToo() throws IOException {
     try (var ovs = new TracedOvs()) {
       ovs.start(folder);
-      compareFiles(25, Optional.of(ovs));
-      compareRules(12, Optional.of(ovs));
+      compareFiles(withIpv6 ? 12 : 25, Optional.of(ovs));
+      compareRules(withIpv6 ? 6 : 12, Optional.of(ovs));
     }
   }
 

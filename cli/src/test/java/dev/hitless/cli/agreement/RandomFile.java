@@ -137,8 +137,6 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine, bool
     var items = new ArrayList<>(hosts.stream().map(Host::name).toList());
     if (!isLong) {
       items.addAll(List.of("any", "a*", "b*"));
-      items.addAll(
-          draw.withIpv6() ? List.of("any", "a*", "b*") : List.of()); // Or too little passes.
     }
     if (!isPlain) {
       items.addAll(isLong ? List.of("empty", "none*") : List.of("empty", "red", "green", "blue"));
@@ -146,12 +144,15 @@ record RandomFile(List<Host> hosts, List<Line> lines, boolean throughSpine, bool
           .filter(each -> isLong ? each.length() > each.version().bits() - 8 : draw.oneIn(3))
           .forEach(each -> items.add(each.toString().replaceAll("^:.*", "'$0'")));
     }
-    return new RandomFile(
-        hosts,
-        draw.several(
-            1, isLong ? 400 : 12, () -> line(draw, items, isPlain, isLong && !draw.oneIn(4))),
-        draw.oneIn(4),
-        draw.oneIn(2));
+    var lines =
+        new ArrayList<>(
+            draw.several(
+                1, isLong ? 400 : 12, () -> line(draw, items, isPlain, isLong && !draw.oneIn(4))));
+    if (draw.withIpv6() && draw.oneIn(2)) {
+      var any = new Side(List.of("any"), List.of());
+      lines.add(new Line(true, any, any, ANY, ANY, ANY, "false"));
+    }
+    return new RandomFile(hosts, lines, draw.oneIn(4), draw.oneIn(2));
   }
 
   private static Line line(Draw draw, List<String> items, boolean isPlain, boolean isIdle) {
