@@ -287,7 +287,7 @@ public record Match(
   }
 
   /** Matches of one flow entry each, which don't overlap and together make up this one. */
-  List<Match> asFlows() {
+  public List<Match> asFlows() {
     List<Match> flows = List.of(withoutWide());
     for (Condition condition : wide) {
       if (!condition.admitsAll()) {

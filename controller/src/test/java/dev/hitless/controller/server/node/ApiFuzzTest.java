@@ -9,6 +9,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
 import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.GuardSpec;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.PutFabricRequest;
 import io.grpc.CallOptions;
@@ -58,6 +59,11 @@ class ApiFuzzTest {
       {"tenant": "acme", "requestId": "r", "rollbackTo": 1, "baseVersion": 2, "validateOnly": true,
        "confirmWithinMs": 50}""";
 
+  private static final String GUARD =
+      """
+      {"name": "smb", "tenants": ["acme"], "comment": "why", "expiresInSeconds": 60,
+       "deny": [{"ipProto": 6, "ipDst": "10.0.0.0/8", "dstPortRange": {"first": 137, "last": 139}}]}""";
+
   private TestCluster cluster;
   private Channel channel;
 
@@ -89,6 +95,9 @@ class ApiFuzzTest {
             "POST /v1/fabric/edits\n{\"putSwitches\": [{\"id\": \"new\", \"capacity\": 9}]}",
             "POST /v1/switches/dead/evict\n{}",
             "POST /v1/tokens\n{\"name\": \"ci\", \"role\": \"OPERATOR\", \"tenants\": [\"acme\"]}",
+            "POST /v1/guards\n" + GUARD,
+            "GET /v1/guards\n",
+            "DELETE /v1/guards/smb\n",
             "DELETE /v1/tokens/ci\n")
         .map(text -> text.getBytes(ISO_8859_1));
   }
@@ -138,6 +147,8 @@ class ApiFuzzTest {
                 "Commit\n" + binary(COMMIT, CommitRequest.newBuilder()),
                 "Commit\n" + binary(ROLLBACK, CommitRequest.newBuilder()),
                 "GetTenant\n\n\4acme",
+                "AddGuard\n" + binary(GUARD, GuardSpec.newBuilder()),
+                "RemoveGuard\n\n\3smb",
                 "GetDiff\n\n\4acme",
                 "PutFabric\n" + binary(TestCluster.FABRIC, PutFabricRequest.newBuilder())),
             empty.sorted())
