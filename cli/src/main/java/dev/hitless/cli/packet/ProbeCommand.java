@@ -1,7 +1,7 @@
 package dev.hitless.cli.packet;
 
-import dev.hitless.agent.core.pipeline.Ipv6Matches;
 import dev.hitless.agent.core.pipeline.GuardEntries;
+import dev.hitless.agent.core.pipeline.Ipv6Matches;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.RuleFlows;
 import dev.hitless.cli.guard.GuardCommand;
