@@ -6,13 +6,14 @@ import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Edit;
 import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.Parallel;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.Items;
 import java.math.BigInteger;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -114,19 +115,17 @@ public final class Fingerprints {
 
   /** Leaves out the deletes that a replace or a put makes idle. */
   private static byte[] hash(Change change) {
-    var edits = new TreeMap<SwitchId, Edit>();
-    change
-        .edits()
-        .forEach(
-            (id, edit) -> {
-              Slice delete =
-                  change.replace()
-                      ? Slice.EMPTY
-                      : identities(edit.delete().withoutIdentities(edit.put()));
-              if (!delete.isEmpty() || !edit.put().isEmpty()) {
-                edits.put(id, new Edit(delete, edit.put()));
-              }
-            });
+    SortedMap<SwitchId, Edit> edits =
+        Parallel.bySwitch(
+            change.edits(),
+            change.replace() ? 0 : change.entryCount(),
+            (_, edit) ->
+                new Edit(
+                    change.replace()
+                        ? Slice.EMPTY
+                        : identities(edit.delete().withoutIdentities(edit.put())),
+                    edit.put()));
+    edits.values().removeIf(Edit::isEmpty);
     return hash(PackedChanges.pack(new Change(edits, false)));
   }
 
