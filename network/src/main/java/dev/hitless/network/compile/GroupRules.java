@@ -16,6 +16,7 @@ import dev.hitless.policy.Action;
 import dev.hitless.policy.Action.NextStage;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.Groups;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Prefix;
@@ -36,6 +37,7 @@ final class GroupRules {
   private static final int STEPS_TO_KEEP = 100;
 
   private final Regions regions;
+  private final int stageOfRequests;
   private final Entries policy;
   private final Effort effort;
   private final List<Endpoint> senders;
@@ -46,6 +48,7 @@ final class GroupRules {
 
   private GroupRules(StagePlan plan, List<Endpoint> senders, Entries policy, Effort effort) {
     this.regions = plan.regions();
+    stageOfRequests = plan.stageOfRequests();
     this.policy = policy;
     this.effort = effort;
     this.senders = senders;
@@ -152,6 +155,9 @@ final class GroupRules {
       priority += Math.floorMod(step.outcome().ordinal() - priority, Outcome.values().length);
       judge(part, step.clause(), priority, actionOf(part, step.outcome()));
     }
+    if (part.kind() == Kind.REQUESTS && stageOfRequests != StagePlan.LAST_STAGE) {
+      correctTracker();
+    }
     if (part.kind() == Kind.STATELESS_REPLIES) {
       var opening =
           List.of(
@@ -162,6 +168,23 @@ final class GroupRules {
     if (index + 1 < parts.size()) {
       put(Priorities.UNDECIDED, at(clausesStage, Match.ALL), onTo(index + 1));
     }
+  }
+
+  /**
+   * A switch that first met a connection by a reply, as after its client has moved, has it the
+   * wrong way round.
+   */
+  private void correctTracker() {
+    Match mistaken =
+        Match.of(List.of(Condition.of(MatchField.REPLY, 1), Condition.of(MatchField.RELATED, 0)));
+    put(
+        Priorities.UNDECIDED,
+        at(stageOfRequests, mistaken),
+        new NextStage(StagePlan.LAST_STAGE, KEEP, KEEP, true));
+    put(
+        Priorities.UNDECIDED - 1,
+        at(stageOfRequests, Match.ALL),
+        new NextStage(StagePlan.LAST_STAGE, KEEP, KEEP));
   }
 
   private boolean sharesGroups(int index) {
@@ -186,7 +209,9 @@ final class GroupRules {
 
   private Action actionOf(Part part, Outcome outcome) {
     return switch (outcome) {
-      case ALLOW -> new NextStage(StagePlan.LAST_STAGE, KEEP, KEEP);
+      case ALLOW ->
+          new NextStage(
+              part.kind() == Kind.REQUESTS ? stageOfRequests : StagePlan.LAST_STAGE, KEEP, KEEP);
       case DROP -> Action.DROP;
       case NEXT_KIND ->
           onTo(
@@ -236,12 +261,16 @@ final class GroupRules {
                     new NextStage(stage + 1, KEEP, groups)));
   }
 
-  /** Later fragments have no ports. The first decides, since no datagram is complete without it. */
+  /**
+   * Later fragments have no ports, and in IPv6 no protocol. The first decides, since no datagram is
+   * complete without it.
+   */
   private void judge(Part part, Clause clause, int priority, Action action) {
     Match sides =
         Match.of(
             List.of(
                 Condition.of(MatchField.STAGE, clausesStageOf(part)),
+                Condition.of(MatchField.IP_VERSION, regions.version().number()),
                 part.sources().conditionFor(clause.from(), MatchField.SRC_GROUP, MatchField.IP_SRC),
                 part.targets().conditionFor(clause.to(), MatchField.DST_GROUP, MatchField.IP_DST)));
     if (clause.tracked()) {
@@ -252,10 +281,12 @@ final class GroupRules {
     }
     Service service = clause.service();
     put(priority, sides.and(service.conditions()), action);
-    if (clause.allow() && service.namesHeader() && !service.equals(Service.FRAGMENTATION_NEEDED)) {
+    boolean isIpv6 = regions.version() == IpVersion.V6;
+    boolean missesLater = isIpv6 ? service.protocol() != ANY : service.namesHeader();
+    if (clause.allow() && missesLater && !service.asksForSmallerPackets()) {
       var later =
           List.of(
-              Condition.of(MatchField.IP_PROTO, service.protocol()),
+              Condition.of(MatchField.IP_PROTO, isIpv6 ? Match.IPV6_FRAGMENT : service.protocol()),
               Condition.of(MatchField.LATER_FRAGMENT, Match.LATER));
       put(priority, sides.and(later), action);
     }
@@ -343,6 +374,7 @@ final class GroupRules {
   }
 
   private void put(int priority, Match match, Action action) {
-    policy.put(senders.getFirst().switchId(), new Rule(priority, match, action));
+    policy.put(
+        senders.getFirst().switchId(), new Rule(priority, match.in(regions.version()), action));
   }
 }

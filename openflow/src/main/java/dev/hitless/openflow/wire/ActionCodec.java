@@ -139,6 +139,7 @@ final class ActionCodec {
               .writeInt(METER_PROPERTY)
               .writeInt(meter);
       case FlowAction.Track track -> HostActionCodec.write(out, track);
+      case FlowAction.ReopenConnection _ -> HostActionCodec.writeReopening(out);
       case FlowAction.ClearState _ -> HostActionCodec.writeClearState(out);
       case FlowAction.SetInPortFromSource _ -> HostActionCodec.writeInPortFromSource(out);
       case FlowAction.CommitConnection commit -> {
@@ -147,6 +148,10 @@ final class ActionCodec {
       }
       case FlowAction.ResubmitCopy copy -> HostActionCodec.write(out, copy);
       case FlowAction.Note note -> HostActionCodec.write(out, note);
+      case FlowAction.AnswerSolicitation answer -> {
+        HostActionCodec.write(out, answer);
+        return;
+      }
       case FlowAction.ReplyToArp reply -> {
         HostActionCodec.write(out, reply);
         return;

@@ -86,12 +86,17 @@ public final class TrackerFlows {
     if (placement.zone() == NO_ZONE) {
       return flows;
     }
+    boolean hasIpv6 = placement.hasIpv6Rules();
     return flow -> {
       Flow tracking = tracking(flow, placement.zone());
-      flows.accept(
-          placement.dropsFragments() && zoneOf(tracking) != NO_ZONE
-              ? withFragmentMask(tracking, Field.IP_FRAG.fullMask())
-              : tracking);
+      if (placement.dropsFragments() && zoneOf(tracking) != NO_ZONE) {
+        tracking = withFragmentMask(tracking, Field.IP_FRAG.fullMask());
+      }
+      flows.accept(tracking);
+      // Only an entry that names a version of IP can commit.
+      if (hasIpv6 && flow.table() == PipelineLayout.DELIVERY) {
+        flows.accept(Ipv6Matches.twinOf(tracking));
+      }
     };
   }
 
