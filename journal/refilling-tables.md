@@ -35,7 +35,22 @@ Limiting the listings in flight would have kept the controllers responsive and t
 tenant numbers for each switch, beside the digests (`812bb5b`). The same test then had all tables full 104 s after the loss, with the
 deciding threads a quarter busy. What the sets cost in memory and in each commit was not measured.
 
+## Tenant by tenant
+
+The goal for 0.3.0 is 60 s for all switches, and 500,000 entries a second allow 80 at best. The default is now 2,000,000, and refills also wait while a controller has 40,000 orders unanswered, so that slow agents set the pace.
+
+The order changed too. Switch after switch, a tenant was read from the store once for each of its ten switches, and hardly any path was whole before the end. Now a tenant that is refilled on one switch is refilled on all its blank ones,
+also on those that have been surveyed and not yet listed. That scatters the writes, so they go out in bursts, of up to 250 ms when every switch is blank, in which those for one switch share a message.
+
+`WorkloadBenchmark` timed it on 2,400 switches with a quarter of the tenants (442,000 slices, 10 million rules), with one controller and agents that are only maps. There was one run of each.
+
+| | stepped clock, s | deciding thread for each slice, µs |
+|---|---|---|
+| Before | 18.2 | 23.8 |
+| After | 5.2 | 18.0 |
+
+So the rate gives the time, and the order a quarter of the CPU. At full size that comes to 21 s at the limit, and 11 s of each of three deciding threads. **Real agents and switches were not in this measurement.**
+
 ## What remains
 
-The 5 s hold for as many switches as can be written in that time, not for any number. At full size the limit decides again,
-and the deciding threads have room for a higher one, which was not tried. See [the runs](runs/many-machines.md).
+The 5 s hold for as many switches as can be written in that time, not for any number. See [the runs](runs/many-machines.md).

@@ -38,3 +38,5 @@ The third row is a fault that the profile showed. Controllers say nothing on a s
 What is left is the JVM's start and its compiler, 144 handshakes, and each takeover's syncs and round trips. The digests that the first survey asks for are now summed before the old agent is demoted, and not in the gap.
 
 The simulation runs a tenth of its seeds once more with agents that are replaced all the time. It catches `handover-misses-later-writes`. It also caught a real one at its first seed: a slice had gained a field (`hidesOldEntries`) that the copy left out, and packets met two versions. A test now counts the fields.
+
+**A longer rehearsal gained nothing.** With 8 or 16 varied rules in each of the warm-up's slices in place of one, a fresh JVM's first change of 100 rules took 3 to 6 ms of CPU against 5 to 8, and its tenth 2 to 5 either way. That is within the noise, so it stays as it was.

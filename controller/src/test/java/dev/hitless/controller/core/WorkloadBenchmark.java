@@ -10,6 +10,7 @@ import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.ledger.store.RocksStore;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.protocol.PolicyReader;
@@ -37,7 +38,7 @@ import java.util.zip.GZIPInputStream;
 /**
  * The deciding threads' processor time for a workload of the lab, with real stores and no network.
  * Arguments: the workload's folder, an empty folder, the controllers, and the commits each second.
- * The first half of the commits only warms up.
+ * The first half of the commits only warms up. At the end every switch comes back blank.
  */
 final class WorkloadBenchmark {
   private static final int LOADED_AT_ONCE = 1_024;
@@ -91,7 +92,27 @@ final class WorkloadBenchmark {
     int rate = Integer.parseInt(arguments[3]);
     benchmark.run("warming up", commits.subList(0, commits.size() / 2), rate);
     benchmark.run("committing", commits.subList(commits.size() / 2, commits.size()), rate);
+    benchmark.refill();
     benchmark.stores.values().forEach(RocksStore::close);
+  }
+
+  private void refill() {
+    int slices = slicesHeld();
+    for (SwitchId id : bench.agents.keySet()) {
+      bench.disconnect(id);
+      bench.agent(id).slices.clear();
+    }
+    Map<String, Long> before = totals();
+    long beganMs = bench.nowMs();
+    bench.agents.keySet().forEach(bench::connect);
+    while (slicesHeld() < slices * 0.99) {
+      step();
+    }
+    print("refilling slices", slices, beganMs, before);
+  }
+
+  private int slicesHeld() {
+    return bench.agents.values().stream().mapToInt(agent -> agent.slices.size()).sum();
   }
 
   private void run(String stage, List<Call> commits, int perSecond) {
@@ -107,13 +128,16 @@ final class WorkloadBenchmark {
                 map.owners().get(shard), commits.get(sent).toBuilder().setRequestId(stage + sent)));
       }
     }
-    System.out.printf("%s, %d in %d ms, for each:", stage, commits.size(), bench.nowMs() - beganMs);
+    print(stage, commits.size(), beganMs, before);
+  }
+
+  private void print(String stage, int count, long beganMs, Map<String, Long> before) {
+    System.out.printf("%s, %d in %d ms, for each:", stage, count, bench.nowMs() - beganMs);
     totals()
         .forEach(
             (name, total) ->
                 System.out.printf(
-                    " %s %.1f;",
-                    name, (total - before.getOrDefault(name, 0L)) / (double) commits.size()));
+                    " %s %.1f;", name, (total - before.getOrDefault(name, 0L)) / (double) count));
     System.out.println();
   }
 

@@ -119,7 +119,10 @@ class AgentServerTest {
     Peer peer = site.surveyed(3, CAPACITY);
     peer.ask(write(3, 7, settled(1, forwarding(0, 5)))).join();
 
-    while (site.witnessed().stream().noneMatch(line -> line.matches("serving \\d+ 3 0"))) {
+    for (int tries = 1;
+        site.witnessed().stream().noneMatch(line -> line.matches("serving \\d+ 3 0"));
+        tries++) {
+      assertThat(tries).isLessThanOrEqualTo(3);
       site.startAgent(openflow);
       peer = site.surveyed(3, CAPACITY);
     }
