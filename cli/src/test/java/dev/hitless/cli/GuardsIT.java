@@ -20,11 +20,14 @@ class GuardsIT {
         new ExampleLab(scratch, " --dataplane " + System.getProperty("guards.dataplane", "ovs"))) {
       apply(lab, "shop", 10);
       browse(lab, "shop", 80).succeeded();
+      browse(lab, "shop -6", 80).succeeded();
       assertThat(
               lab.run("guard add worm --protocol tcp,udp --ports 79-81 --expires 7d --timeout 2m")
                   .succeeded())
           .startsWith("worm is in force");
       browse(lab, "shop", 80).exitedWith(DROPPED);
+      browse(lab, "shop -6", 80).exitedWith(DROPPED);
+      lab.run("trace shop -6 --from office --to web-1 --port 80").exitedWith(DROPPED);
       assertThat(lab.run("trace shop --from office --to web-1 --port 80").exitedWith(DROPPED))
           .contains("Dropped on leaf-4 by the guard worm");
 
@@ -57,6 +60,9 @@ class GuardsIT {
         ExampleLab.example("shop.yaml")
             .replace("tenant: shop", "tenant: " + tenant)
             .replace("vlan: 10", "vlan: " + vlan);
+    file =
+        file.replace("address: 10.0.1.1,", "addresses: [10.0.1.1, 2001:db8::1],")
+            .replace("address: 10.0.9.0/24,", "addresses: [10.0.9.0/24, 2001:db8::9],");
     lab.run("apply --timeout 2m -f " + lab.write(tenant + ".yaml", file)).succeeded();
   }
 

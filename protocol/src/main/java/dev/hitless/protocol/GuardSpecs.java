@@ -3,6 +3,7 @@ package dev.hitless.protocol;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.wire.agent.Guard;
@@ -41,7 +42,10 @@ public final class GuardSpecs {
 
   private GuardSpecs() {}
 
-  /** Throws {@link InvalidPolicyException}, which names the match. */
+  /**
+   * One that says nothing of the IP version makes a match for each. Throws {@link
+   * InvalidPolicyException}, which names a bad one.
+   */
   public static List<Match> matches(List<MatchSpec> deny) {
     InvalidPolicyException.requireRange(
         "the number of matches in deny", deny.size(), 1, MAX_ENTRIES);
@@ -55,8 +59,18 @@ public final class GuardSpecs {
           }
         }
         matches.add(match);
+        if (!spec.hasIpVersion()
+            && !spec.hasIpSrc()
+            && !spec.hasIpDst()
+            && !spec.hasIcmpType()
+            && !spec.hasIcmpCode()) {
+          MatchSpec.Builder twin = spec.toBuilder().setIpVersion(IpVersion.V6.number());
+          matches.add(
+              MatchSpecs.read(
+                  (match.ipProto() == Match.ICMP ? twin.setIpProto(Match.ICMPV6) : twin).build()));
+        }
       } catch (InvalidPolicyException e) {
-        throw new InvalidPolicyException("deny[%d]: %s".formatted(matches.size(), e.reason()));
+        throw new InvalidPolicyException("deny[%d]: %s".formatted(deny.indexOf(spec), e.reason()));
       }
     }
     return matches;

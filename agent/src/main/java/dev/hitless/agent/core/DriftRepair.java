@@ -225,7 +225,7 @@ final class DriftRepair {
     if (needsGuards && Feature.CACHE_KEY.isOnAt(level)) {
       fixtures = CacheKeyEntry.addTo(fixtures);
     }
-    fixtures = settings == null ? fixtures : settings.guards().addTo(fixtures);
+    fixtures = settings == null ? fixtures : settings.guards().addTo(fixtures, ipv6);
     fixtures =
         Stream.concat(
                 fixtures.stream().filter(flow -> !TrackerFlows.isFixture(flow)),

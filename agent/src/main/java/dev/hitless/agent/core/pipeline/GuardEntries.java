@@ -44,8 +44,11 @@ public record GuardEntries(long revision, List<Flow> flows) {
     return new GuardEntries(set.getRevision(), flows);
   }
 
-  public List<Flow> addTo(List<Flow> fixtures) {
-    return flows.isEmpty() ? fixtures : Stream.concat(fixtures.stream(), flows.stream()).toList();
+  /** A switch that knows no IPv6 lets none in. */
+  public List<Flow> addTo(List<Flow> fixtures, Ipv6Fixtures ipv6) {
+    Stream<Flow> known =
+        flows.stream().filter(flow -> ipv6 != Ipv6Fixtures.NONE || !Ipv6Matches.isIpv6(flow));
+    return flows.isEmpty() ? fixtures : Stream.concat(fixtures.stream(), known).toList();
   }
 
   /** No entry of a tenant's has such a place. */
