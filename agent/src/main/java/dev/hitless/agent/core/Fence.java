@@ -141,7 +141,12 @@ final class Fence {
   }
 
   private void decline(OrderQueue inbox, OpenFlowError error) {
-    streams.send(inbox, List.of(ReportBuilder.refused(error).setId(inbox.take().getId()).build()));
+    decline(inbox, error, "");
+  }
+
+  private void decline(OrderQueue inbox, OpenFlowError error, String cause) {
+    streams.send(
+        inbox, List.of(ReportBuilder.refused(error, cause).setId(inbox.take().getId()).build()));
   }
 
   private OrderBatch fill(List<OrderQueue> inboxes) {
@@ -193,6 +198,7 @@ final class Fence {
 
   /** The switch refused what was admitted, so its tables may not be as remembered. */
   private void takeBack(OrderBatch batch, OpenFlowError error) {
+    String cause = batch.itemBehind(error).map(item -> ", for " + item).orElse("");
     batch.undo();
     batch.taken().reversed().forEach(taken -> taken.inbox().putBack(taken.order()));
     upkeep.sweep();
@@ -204,7 +210,7 @@ final class Fence {
       stagesWereRefused = true;
     } else if (batch.taken().size() == 1) {
       stagesWereRefused &= batch.staging().isEmpty();
-      decline(batch.taken().getFirst().inbox(), error);
+      decline(batch.taken().getFirst().inbox(), error, cause);
     } else {
       suspects = batch.taken().size();
     }

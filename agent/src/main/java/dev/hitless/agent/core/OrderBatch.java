@@ -13,13 +13,12 @@ import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.agent.core.tables.TablePartition;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Entry;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.LiveSlice;
-import dev.hitless.policy.Rule;
-import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.SliceWrites;
@@ -145,6 +144,14 @@ final class OrderBatch {
     whenApplied.forEach(Runnable::run);
   }
 
+  /** Call it before {@link #undo}. */
+  Optional<Entry> itemBehind(OpenFlowError error) {
+    return replaced.stream()
+        .flatMap(
+            each -> MissingFeatures.itemBehind(error, tables.of(each.tenant()).live()).stream())
+        .findFirst();
+  }
+
   void undo() {
     tables.setMark(markBefore);
     replaced.reversed().forEach(change -> tables.put(change.tenant(), change.old()));
@@ -199,7 +206,7 @@ final class OrderBatch {
           "has no route yet to a switch that the change sends towards. See: hitless link list --down");
     }
     if (upkeep.ipv6() == Ipv6Fixtures.NONE) {
-      desired.get().generations().forEach(OrderBatch::requireNoIpv6);
+      MissingFeatures.requireNoIpv6(desired.get());
     }
     OptionalInt zone =
         desired.get().rows().stream().anyMatch(row -> row.slice().tracksConnections())
@@ -249,18 +256,6 @@ final class OrderBatch {
     }
     whenApplied.add(() -> upkeep.ports().onWritten(held, next, write.getBackground()));
     return ReportBuilder.written();
-  }
-
-  private static void requireNoIpv6(Slice slice) {
-    if (slice.hasIpv6Addresses() || slice.hasIpv6Rules()) {
-      for (Entry entry : slice) {
-        if (entry instanceof Rule rule
-            ? rule.match().ipSrc().isIpv6()
-            : ((Attachment) entry).addressing().hasIpv6()) {
-          throw new InvalidPolicyException("can't match IPv6, which " + entry + " needs");
-        }
-      }
-    }
   }
 
   /** What is committed is written whatever becomes of its packets. */

@@ -61,7 +61,7 @@ final class QuarantineRelease {
               new ClusterId(order.getRelease().getClusterId()),
               () -> replace(current, new Epoch(order.getEpoch()), onEpoch));
         },
-        error -> decline.accept(ReportBuilder.refused(error)));
+        error -> decline.accept(ReportBuilder.refused(error, "")));
   }
 
   private void replace(Epoch stray, Epoch next, Consumer<Epoch> onEpoch) {

@@ -70,9 +70,10 @@ final class ReportBuilder {
     return Report.newBuilder().setDeclined(Declined.newBuilder().setCause(cause).setDetail(detail));
   }
 
-  static Report.Builder refused(OpenFlowError error) {
+  static Report.Builder refused(OpenFlowError error, String cause) {
     boolean full = error.equals(OpenFlowError.TABLE_FULL);
-    return declined(full ? Declined.Cause.FULL : Declined.Cause.FAILED, "answered: " + error);
+    return declined(
+        full ? Declined.Cause.FULL : Declined.Cause.FAILED, "answered: " + error + cause);
   }
 
   static Report.Builder echoed(Epoch epoch, Mark mark, int used, int capacity, boolean unsurveyed) {

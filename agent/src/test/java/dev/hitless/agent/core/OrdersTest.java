@@ -11,11 +11,21 @@ import static dev.hitless.agent.Examples.tagged;
 import static dev.hitless.agent.Examples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.agent.Examples;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.openflow.flow.OpenFlowError;
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Condition;
+import dev.hitless.policy.Entry;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.MatchField;
+import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
 import dev.hitless.softswitch.pipeline.Pipeline;
 import dev.hitless.wire.agent.Declined.Cause;
@@ -24,6 +34,7 @@ import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +56,37 @@ class OrdersTest {
     assertThat(List.of(first, third)).allMatch(id -> agent.answer(id).hasWritten());
     assertThat(agent.answer(tooLarge).getDeclined().getDetail())
         .isEqualTo("has room for 40 more rules and needs 60");
+  }
+
+  @Test
+  void aSwitchThatLacksAFeatureNamesTheItemAndKeepsWhatItHad() {
+    Slice before = forwarding(0, 3);
+    agent.ask(write(1, 7, settled(1, before)));
+    Set<Flow> flows = rig.flows();
+    var ipv6 = new Rule(9, Match.ALL.in(IpVersion.V6), Action.DROP);
+
+    assertThat(
+            agent
+                .ask(write(1, 7, settled(2, before.with(Slice.of(ipv6)))))
+                .getDeclined()
+                .getDetail())
+        .isEqualTo("can't match IPv6, which " + ipv6 + " needs");
+    Map.<OpenFlowError, Entry>of(
+            OpenFlowError.NO_METERS, new Attachment(1, 5, 1, Examples.leasing(1)),
+            OpenFlowError.NO_TRACKER,
+                new Rule(9, Match.of(List.of(Condition.of(MatchField.REPLY, 1))), Action.DROP))
+        .forEach(
+            (error, item) -> {
+              long id = agent.send(1, write(1, 7, settled(2, before.with(Slice.of(item)))));
+              agent.runUntil(Effect.Apply.class::isInstance);
+              agent.pending = null;
+              agent.tell(new Event.Refused(error));
+              agent.settle();
+              assertThat(agent.answer(id).getDeclined().getDetail())
+                  .endsWith(error + ", for " + item);
+            });
+
+    assertThat(rig.flows()).isEqualTo(flows);
   }
 
   @Test

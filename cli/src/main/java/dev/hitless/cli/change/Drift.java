@@ -40,6 +40,13 @@ final class Drift {
         OperatorGrpc.getCommitMethod(), request.clone().setValidateOnly(true).build());
   }
 
+  /** Has a file's difference left out if it is large, since that takes seconds to send and read. */
+  static CommitStatus dryRun(
+      ClusterSession session, CommitRequest.Builder request, int mostListed) {
+    return dryRun(
+        session, request.hasNetwork() ? request.clone().setMostListed(mostListed) : request);
+  }
+
   /** The tenant, if its latest version has both the rules and the file that the request brings. */
   static Optional<TenantPolicy> ifNone(
       ClusterSession session, CommitRequest.Builder request, CommitStatus dryRun) {
@@ -93,7 +100,7 @@ final class Drift {
               && !busyTenants(
                       session, QueueRequest.newBuilder().setTenant(request.getTenant()).build())
                   .test(request.getTenant())
-          ? unchanged(session, request, dryRun(session, request))
+          ? unchanged(session, request, dryRun(session, request, 0))
           : Optional.empty();
     } catch (CompletionException _) {
       return Optional.empty();

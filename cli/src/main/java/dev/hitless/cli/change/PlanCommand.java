@@ -75,7 +75,10 @@ public final class PlanCommand extends OperatorCommand implements Runnable {
   }
 
   private boolean planOne(CommitRequest.Builder request) {
-    CommitStatus checked = Drift.dryRun(session(), request);
+    CommitStatus checked =
+        all || saved != null || wantsJson()
+            ? Drift.dryRun(session(), request)
+            : Drift.dryRun(session(), request, MOST_LISTED);
     ChangeFile.warn(this, checked.getWarningsList());
     print(checked, () -> describe(checked));
     if (session().has(Feature.LINKS_START_CLOSED)) {
@@ -84,7 +87,11 @@ public final class PlanCommand extends OperatorCommand implements Runnable {
               .call(
                   OperatorGrpc.getListLinksMethod(),
                   ListLinksRequest.newBuilder().setDown(true).build());
-      DownLinkWarnings.of(checked.getPlan().getDifference().getPut().getRulesList(), down)
+      CommitStatus listed =
+          checked.getPlan().hasDifference() || down.getLinksCount() == 0
+              ? checked
+              : Drift.dryRun(session(), request);
+      DownLinkWarnings.of(listed.getPlan().getDifference().getPut().getRulesList(), down)
           .forEach(err()::println);
     }
     if (saved != null) {
@@ -127,6 +134,10 @@ public final class PlanCommand extends OperatorCommand implements Runnable {
   }
 
   private String rules(Plan plan) {
+    if (!plan.hasDifference()) {
+      return "Rules change on %s. To list them, add --all.%n"
+          .formatted(Phrases.count(plan.getSwitchesCount(), "switch"));
+    }
     int put = size(plan.getDifference().getPut());
     int deleted = size(plan.getDifference().getDelete());
     return all || put + deleted <= MOST_LISTED

@@ -3,6 +3,7 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
+import dev.hitless.network.apply.CopyMark;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Match;
@@ -18,6 +19,8 @@ import dev.hitless.wire.peer.PeakUse;
 import dev.hitless.wire.peer.Preview;
 import dev.hitless.wire.peer.Stage;
 import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The owner compiles a network file on a worker, against the version that it replaces. */
@@ -113,6 +116,35 @@ class NetworkCommitTest {
     send(file(FILE));
     submit(put(SHOP, BLOCK));
     assertThat(send(file(FILE.replace("443", "80"))).getCommitted().getVersion()).isEqualTo(3);
+    assertThat(slice().contains(BLOCK)).isTrue();
+  }
+
+  @Test
+  void filesThatQueueShareAWaveAndEachIsCheckedAgainstTheOneBefore() {
+    send(file(FILE));
+    send(put(SHOP, BLOCK));
+    bench.holdsJobs = true;
+    submit(file(FILE.replace("443", "1")));
+    bench.runUntil(() -> !bench.heldJobs.isEmpty());
+    List<CallId> sharing =
+        Stream.of("2", "3", "4").map(port -> submit(file(FILE.replace("443", port)))).toList();
+    CallId outdated = submit(file(CopyMark.addTo(FILE, FILE.replace("443", "1"), 1)));
+    bench.run(10);
+    bench.holdsJobs = false;
+    bench.heldJobs.forEach(Runnable::run);
+
+    var versions = new TreeSet<Integer>();
+    bench.runUntil(
+        () -> {
+          versions.add(bench.ledger().tenantOrUnborn(SHOP).version().value());
+          return bench.isAnswered(outdated);
+        });
+
+    assertThat(versions).containsExactly(2, 3, 6);
+    assertThat(sharing)
+        .map(each -> bench.await(each).getCommitted().getVersion())
+        .containsExactly(4, 5, 6);
+    assertThat(bench.await(outdated).getRefused().getReason()).isEqualTo(Refusal.Reason.CONFLICT);
     assertThat(slice().contains(BLOCK)).isTrue();
   }
 

@@ -21,7 +21,7 @@ final class EndpointReader {
     for (YamlValue value : file.require("endpoints", "{}").entries().values()) {
       endpoints.addAll(endpoints(value, subnets));
     }
-    requireDistinct(endpoints);
+    requireDistinct(endpoints, file.effort());
     var names = new HashMap<Prefix, String>();
     return endpoints.stream()
         .map(
@@ -95,7 +95,7 @@ final class EndpointReader {
             () -> value.line().error("mac is %s. Write it like 02:00:00:00:01:0a", value.text()));
   }
 
-  private static void requireDistinct(List<Endpoint> endpoints) {
+  private static void requireDistinct(List<Endpoint> endpoints, Effort effort) {
     var byAddress = new HashMap<Prefix, Endpoint>();
     var byPort = new HashMap<Port, List<Endpoint>>();
     for (Endpoint later : endpoints) {
@@ -109,6 +109,7 @@ final class EndpointReader {
       List<Endpoint> neighbours =
           byPort.computeIfAbsent(
               new Port(later.switchId(), later.attachment().port()), _ -> new ArrayList<>());
+      effort.spend(2L * neighbours.size());
       neighbours.forEach(earlier -> requireDistinctOnOnePort(earlier, later));
       neighbours.add(later);
     }

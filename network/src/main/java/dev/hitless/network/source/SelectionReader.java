@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reads a network's groups, and the {@code from} and {@code to} of its rules. */
@@ -174,13 +175,20 @@ final class SelectionReader {
     return true;
   }
 
+  private static boolean overlapsAny(Prefix prefix, NavigableSet<Prefix> others) {
+    return !others.subSet(prefix, true, prefix.last(), true).isEmpty()
+        || IntStream.range(0, prefix.length())
+            .mapToObj(prefix::withLength)
+            .anyMatch(others::contains);
+  }
+
   /** One for each pattern or prefix that no packet can come from or go to. */
   List<String> warnings(List<Endpoint> all) {
+    var held = new TreeSet<Prefix>();
+    all.forEach(endpoint -> held.add(endpoint.address()));
     Stream<String> ofPrefixes =
         prefixes.entrySet().stream()
-            .filter(
-                each ->
-                    all.stream().noneMatch(endpoint -> endpoint.address().overlaps(each.getKey())))
+            .filter(each -> !overlapsAny(each.getKey(), held))
             .limit(MAX_WARNINGS)
             .map(
                 each ->

@@ -47,10 +47,9 @@ public final class NetworkCompiler {
     }
   }
 
-  /** Against the tenant's committed policy. */
-  public static FileCommit compile(Call call, Fabric fabric, Tenant tenant, Archive archive) {
+  public static FileCommit compile(Call call, Fabric fabric, Tenant tenant, TenantState state) {
     Compile how = call.getCompile();
-    TenantState state = stateOf(tenant, archive);
+
     if (how.getAgain() && state.file().isEmpty()) {
       throw new Refused(
           Refusal.Reason.INVALID,
@@ -88,7 +87,8 @@ public final class NetworkCompiler {
     }
   }
 
-  private static TenantState stateOf(Tenant tenant, Archive archive) {
+  /** As it is committed. */
+  public static TenantState stateOf(Tenant tenant, Archive archive) {
     Stream<StoredFile.Past> newestFirst =
         Stream.iterate(
                 tenant.version(),

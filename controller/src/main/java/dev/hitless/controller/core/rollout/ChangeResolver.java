@@ -29,7 +29,10 @@ final class ChangeResolver {
   private final Outbox out;
   private final Call call;
 
-  /** It names many switches, each of which misses the caches. One job drafts and examines it. */
+  /**
+   * It is a network file, or names many switches, each of which misses the caches. One job drafts
+   * and examines it.
+   */
   private final boolean wide;
 
   private final BooleanSupplier isWanted;
@@ -55,7 +58,7 @@ final class ChangeResolver {
     this.workers = workers;
     this.out = out;
     this.call = call;
-    wide = call.getChange().getEditsCount() > tuning.window() / 4;
+    wide = call.hasCompile() || call.getChange().getEditsCount() > tuning.window() / 4;
     this.isWanted = isWanted;
     this.onNews = onNews;
   }

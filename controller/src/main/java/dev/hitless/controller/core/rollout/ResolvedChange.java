@@ -6,6 +6,7 @@ import dev.hitless.ledger.state.Blocker;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.network.apply.FileCommit;
+import dev.hitless.network.apply.TenantState;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.InvalidPolicyException;
@@ -24,6 +25,7 @@ import dev.hitless.wire.peer.Call;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * What a request comes to against one policy and fabric. All of it is worked out from immutable
@@ -37,6 +39,12 @@ sealed interface ResolvedChange {
 
   /** Some twenty milliseconds, which a change that turns out not to fit may waste. */
   int STEPS_WITH_THE_DRAFT = 2_000_000;
+
+  /** A fifth of a second, for which a network file may wait while later ones join its wave. */
+  int STEPS_WITH_A_FILE = 20_000_000;
+
+  int STEPS_PER_COMPILED_ENTRY = 400;
+  int STEPS_PER_CHARACTER = 50;
 
   /**
    * What a draft was worked out against.
@@ -151,19 +159,35 @@ sealed interface ResolvedChange {
    */
   static List<ResolvedChange> inTurn(
       Call first, List<Call> later, Basis basis, Tenant tenant, Archive archive) {
-    var budget = new WorkBudget(STEPS_WITH_THE_DRAFT);
+    var budget = new WorkBudget(first.hasCompile() ? STEPS_WITH_A_FILE : STEPS_WITH_THE_DRAFT);
+    Call previous = first;
     var drafts =
         new ArrayList<>(List.of(of(first, basis, tenant, archive).examinedIfValid(budget)));
     for (Call call : later) {
       if (!(drafts.getLast() instanceof Edits last
           && last.examined()
-          && isAffordable(call, last.result(), budget))) {
+          && (previous.hasCompile() && call.hasCompile()
+              ? budget.trySpend(stepsToCompile(call, last))
+              : isAffordable(call, last.result(), budget)))) {
         break;
       }
       var next = new Basis(last.result(), last.result().version().plus(1), basis.fabric());
-      drafts.add(of(call, next, tenant, archive).examinedIfValid(budget));
+      var afterFile =
+          new TenantState(
+              last.result(),
+              last.provenance().getSource(),
+              last.result(),
+              previous.getConfirmWithinMs() != 0);
+      drafts.add(of(call, next, tenant, archive, () -> afterFile).examinedIfValid(budget));
+      previous = call;
     }
     return drafts;
+  }
+
+  /** A tenant's next file is usually as large as its last. */
+  private static long stepsToCompile(Call call, Edits lastFile) {
+    return (long) STEPS_PER_COMPILED_ENTRY * lastFile.asked().entryCount()
+        + (long) STEPS_PER_CHARACTER * call.getProvenance().getSource().length();
   }
 
   /** A flaw is left to be found again, since table space is judged first. */
@@ -192,11 +216,16 @@ sealed interface ResolvedChange {
    * the archive.
    */
   static ResolvedChange of(Call call, Basis basis, Tenant tenant, Archive archive) {
+    return of(call, basis, tenant, archive, () -> NetworkCompiler.stateOf(tenant, archive));
+  }
+
+  private static ResolvedChange of(
+      Call call, Basis basis, Tenant tenant, Archive archive, Supplier<TenantState> state) {
     try {
       Provenance provenance = call.getProvenance();
       Change asked;
       if (call.hasCompile()) {
-        FileCommit file = NetworkCompiler.compile(call, basis.fabric(), tenant, archive);
+        FileCommit file = NetworkCompiler.compile(call, basis.fabric(), tenant, state.get());
         asked = file.policy();
         provenance =
             provenance.toBuilder().setSource(file.source()).addAllWarnings(file.warnings()).build();

@@ -63,7 +63,9 @@ final class CommitHandler {
         Feature.AUDIT_IN_RECORDS.isOnAt(level) && !request.getValidateOnly()
             ? AuditedCall.withCaller(unnamed)
             : unnamed;
-    return () -> commit(caller, call, began);
+    long mostListed =
+        request.hasMostListed() ? Integer.toUnsignedLong(request.getMostListed()) : Long.MAX_VALUE;
+    return () -> commit(caller, call, began, mostListed);
   }
 
   /** A refusal for the level is final, so it can't rest on a replica that may be behind. */
@@ -74,7 +76,7 @@ final class CommitHandler {
         : known;
   }
 
-  private CommitStatus commit(Principal caller, Call call, long began) {
+  private CommitStatus commit(Principal caller, Call call, long began, long mostListed) {
     // No refusal, since a controller of the first release may have made this very commit.
     if (health.level() == FormatLevel.FIRST_RELEASE
         && CoreQueries.await(currentLevel.next(), LATENESS) == FormatLevel.FIRST_RELEASE) {
@@ -87,7 +89,7 @@ final class CommitHandler {
           .setState(CommitState.VALIDATED)
           .addAllWarnings(answer.getPreview().getWarningsList())
           .setVersion(answer.getPreview().getBaseVersion())
-          .setPlan(plan(answer.getPreview(), Duration.ofMillis(call.getTimeoutMs())))
+          .setPlan(plan(answer.getPreview(), mostListed, Duration.ofMillis(call.getTimeoutMs())))
           .build();
     }
     if (answer.hasTimeSpent()) {
@@ -180,16 +182,20 @@ final class CommitHandler {
     return tag.isEmpty() ? status : status.setVersionTag(tag);
   }
 
-  private static Plan plan(Preview preview, Duration timeout) {
-    if (preview.getSerializedSize() > LARGE_PREVIEW_BYTES) {
-      LargeResponseLimit.awaitTurn(() -> timeout);
+  private static Plan plan(Preview preview, long mostListed, Duration timeout) {
+    var plan = Plan.newBuilder();
+    if (preview.getPeaksList().stream()
+            .mapToLong(use -> (long) use.getAdded() + use.getRemoved())
+            .sum()
+        <= mostListed) {
+      if (preview.getSerializedSize() > LARGE_PREVIEW_BYTES) {
+        LargeResponseLimit.awaitTurn(() -> timeout);
+      }
+      plan.setDifference(
+          PolicyWriter.difference(PackedChanges.unpack(preview.getDifference()))
+              .setFromVersion(preview.getBaseVersion())
+              .setToVersion(preview.getVersion()));
     }
-    var plan =
-        Plan.newBuilder()
-            .setDifference(
-                PolicyWriter.difference(PackedChanges.unpack(preview.getDifference()))
-                    .setFromVersion(preview.getBaseVersion())
-                    .setToVersion(preview.getVersion()));
     for (PeakUse use : preview.getPeaksList()) {
       plan.addSwitches(
           TableUse.newBuilder()

@@ -83,8 +83,8 @@ final class LineWriter implements Closeable {
     json.writeStartObject();
     json.writeStringField("tenant", tenant);
     fields(probe.entry());
-    json.writeStringField("ipSrc", Prefix.dotted(packet.ipSrc()));
-    json.writeStringField("ipDst", Prefix.dotted(packet.ipDst()));
+    json.writeStringField("ipSrc", packet.source().addressText());
+    json.writeStringField("ipDst", packet.target().addressText());
     json.writeNumberField("ipProto", packet.ipProto());
     json.writeNumberField("srcPort", packet.srcPort());
     json.writeNumberField("dstPort", packet.dstPort());
