@@ -23,6 +23,7 @@ import dev.hitless.wire.api.ReplaceSwitchRequest;
 import dev.hitless.wire.api.ResumeClusterRequest;
 import dev.hitless.wire.api.RevokeCertificateRequest;
 import dev.hitless.wire.api.RevokeTokenRequest;
+import dev.hitless.wire.api.UpgradeLease;
 import io.grpc.MethodDescriptor;
 
 /** What an attempt at a call may do, and so when another is safe. */
@@ -40,7 +41,7 @@ enum RetrySafety {
     return switch (request) {
       case CommitRequest commit when commit.getValidateOnly() -> NONE;
       case CommitRequest commit -> commit.getRequestId().isEmpty() ? UNREPEATABLE : REPEATABLE;
-      case CancelCommitRequest _, RaiseLevelRequest _ -> REPEATABLE;
+      case CancelCommitRequest _, RaiseLevelRequest _, UpgradeLease _ -> REPEATABLE;
       case ForceStartRequest start when start.getAcceptRisk() -> UNREPEATABLE;
       case FinishRestoreRequest restore when restore.getConfirm() -> BY_REQUEST_ID;
       case QueueRequest _ when isCancellation(method) -> BY_REQUEST_ID;

@@ -3,6 +3,7 @@ package dev.hitless.agent.core;
 import dev.hitless.agent.core.pipeline.Ipv6Fixtures;
 import dev.hitless.agent.core.ports.BridgeInterface;
 import dev.hitless.agent.core.ports.PortBindings;
+import dev.hitless.agent.core.tables.TableCopy;
 import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.flow.RoleState;
@@ -14,6 +15,7 @@ import dev.hitless.wire.agent.BridgeFlaw;
 import dev.hitless.wire.agent.Order;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** What an {@link Agent} is told. */
@@ -90,6 +92,15 @@ public sealed interface Event {
    */
   record FlowCacheRevised(long waitNumber, boolean keysHoldStamps) implements Event {}
 
+  /** Another agent seems to serve the switch. If so, this comes before {@link Agent#start}. */
+  record HasPredecessor() implements Event {}
+
+  /**
+   * A new agent, whose flow monitor already runs, wants the tables. No other asks until it has its
+   * answer.
+   */
+  record SuccessorAsked() implements Event {}
+
   record FrameArrived(PortFrame frame) implements Event {}
 
   /**
@@ -114,6 +125,8 @@ public sealed interface Event {
   record Monitoring() implements Reply {}
 
   record FlowsRead(FlowDump dump) implements Reply {}
+
+  record TablesCopied(Optional<TableCopy> copy) implements Reply {}
 
   /** With what each port is bound to, as {@link PortBindings} has that. */
   record InterfacesRead(List<BridgeInterface> interfaces, Map<Integer, String> bindings)

@@ -1,5 +1,6 @@
 package dev.hitless.cli.admin;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
 import dev.hitless.cli.admin.ClusterSnapshot.Node;
@@ -10,6 +11,8 @@ import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.Release;
 import dev.hitless.wire.api.ClusterStatus;
 import dev.hitless.wire.api.ControllerStatus;
+import dev.hitless.wire.api.UpgradeLease;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -38,6 +41,9 @@ final class RollingUpgrade {
     /** Empty if no controller answers. */
     Optional<ClusterSnapshot> look(boolean withSwitches);
 
+    /** Returns the start ids that were last left as due. Throws if another run has the lease. */
+    List<Integer> lease(UpgradeLease.Builder wanted);
+
     /** Returns what went wrong. */
     List<String> run(String command, List<String> names);
 
@@ -64,7 +70,7 @@ final class RollingUpgrade {
       due =
           in.apply(start).stream()
               .filter(node -> !command.isBlank() && !node.release().isEmpty())
-              .filter(node -> options.all || !node.release().equals(options.release))
+              .filter(RollingUpgrade.this::isDue)
               .map(Node::name)
               .toList();
     }
@@ -96,6 +102,7 @@ final class RollingUpgrade {
   private final UpgradeOptions options;
   private final Outside outside;
   private final ClusterSnapshot start;
+  private final Set<Integer> leftEarlier;
   private final Group controllers;
   private final Group agents;
 
@@ -106,6 +113,8 @@ final class RollingUpgrade {
     this.options = options;
     this.outside = outside;
     this.start = start;
+    var asking = UpgradeLease.newBuilder().setKeepDue(true);
+    leftEarlier = options.resume ? Set.copyOf(outside.lease(asking)) : Set.of();
     controllers = new Group(ClusterSnapshot::controllers, options.controllerCommand);
     agents = new Group(ClusterSnapshot::agents, options.agentCommand);
   }
@@ -127,6 +136,35 @@ final class RollingUpgrade {
     if (options.dryRun) {
       return start;
     }
+    leaseFor(stepMs());
+    try {
+      return restartAll();
+    } finally {
+      leaseFor(0);
+    }
+  }
+
+  private boolean isDue(Node node) {
+    return !node.release().equals(options.release)
+        || (options.resume ? leftEarlier.contains(node.startId()) : options.all);
+  }
+
+  /** A step is a command and a return, each of which may take the time-out. */
+  private int stepMs() {
+    return (int) Math.min(2L * options.timeoutMs, Duration.ofHours(1).toMillis());
+  }
+
+  /** A node that restarts gets another start id, so this list never names one that is done. */
+  private void leaseFor(int ms) {
+    var lease = UpgradeLease.newBuilder().setForMs(ms);
+    for (Group group : List.of(controllers, agents)) {
+      group.due.forEach(
+          name -> lease.addDueStartIds(requireNonNull(group.atStart.get(name)).startId()));
+    }
+    outside.lease(lease);
+  }
+
+  private ClusterSnapshot restartAll() throws InterruptedException {
     ClusterSnapshot now = awaitWell();
     for (String name : controllers.due) {
       if (!controllers.restarted.contains(name) && !controllers.lost.contains(name)) {
@@ -157,6 +195,9 @@ final class RollingUpgrade {
           "no agent answers for %s. Mend that, or give --skip-unreachable"
               .formatted(Phrases.some(down)));
     }
+    if (options.resume && leftEarlier.isEmpty()) {
+      reasons.add("the controllers remember no upgrade to resume. Give --all without --resume");
+    }
     List<String> voters =
         cluster.getControllersList().stream()
             .filter(ControllerStatus::getVoter)
@@ -177,6 +218,7 @@ final class RollingUpgrade {
   private ClusterSnapshot restart(Group group, List<String> names, String heading)
       throws InterruptedException {
     long beganMs = outside.nowMs();
+    leaseFor(stepMs());
     group.restarted.addAll(names);
     outside.say(
         "%s, %d of %d: restarting %s"

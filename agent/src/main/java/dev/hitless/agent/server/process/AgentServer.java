@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import dev.hitless.agent.server.disk.WriteLog;
 import dev.hitless.agent.server.metrics.Sample;
 import dev.hitless.agent.server.stream.ConnectWait;
+import dev.hitless.agent.server.stream.HandshakeQueue;
 import dev.hitless.agent.server.stream.HostResolver;
 import dev.hitless.agent.server.stream.ReconnectPacer;
 import dev.hitless.openflow.connection.Endpoint;
@@ -35,7 +36,7 @@ final class AgentServer implements AutoCloseable {
    */
   static final Duration LINGER = Duration.ofSeconds(1);
 
-  private static final int AGENTS_PER_THREAD = 12;
+  private static final int AGENTS_PER_THREAD = 8;
   private static final int MAX_THREADS = 6;
 
   /** A new epoch reaches all agents at once, and a file system syncs many files in one go. */
@@ -59,11 +60,13 @@ final class AgentServer implements AutoCloseable {
         Executors.newFixedThreadPool(
             Math.min(MAX_DISK_THREADS, assignments.size()), new DefaultThreadFactory("disk", true));
     var redialer = new ReconnectPacer(loops, assignments.size());
+    var handshakes = new ConcurrentHashMap<EventLoop, HandshakeQueue>();
     facilities =
         new SharedResources(
             disk,
             workers,
             redialer,
+            loop -> handshakes.computeIfAbsent(loop, HandshakeQueue::new),
             new HostResolver(InetAddress::getAllByName),
             new ConnectWait(),
             witness,

@@ -11,6 +11,7 @@ import dev.hitless.agent.server.process.FakeController.Peer;
 import dev.hitless.agent.server.stream.ConnectWait;
 import dev.hitless.agent.server.stream.ControllerAddress;
 import dev.hitless.agent.server.stream.ControllerList;
+import dev.hitless.agent.server.stream.HandshakeQueue;
 import dev.hitless.agent.server.stream.HostResolver;
 import dev.hitless.agent.server.stream.ReconnectPacer;
 import dev.hitless.openflow.connection.Endpoint;
@@ -87,6 +88,7 @@ final class Site implements AutoCloseable {
             own(Executors.newCachedThreadPool()),
             linkLoops,
             new ReconnectPacer(linkLoops, 1),
+            HandshakeQueue::new,
             new HostResolver(InetAddress::getAllByName),
             new ConnectWait(),
             witness,
@@ -140,6 +142,10 @@ final class Site implements AutoCloseable {
   <T extends AutoCloseable> T own(T resource) {
     started.add(resource);
     return resource;
+  }
+
+  Path handoverSocket() {
+    return new FenceFile(folder.resolve("disk")).handoverSocket();
   }
 
   @Override

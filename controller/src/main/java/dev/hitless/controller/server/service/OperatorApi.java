@@ -111,6 +111,11 @@ public final class OperatorApi {
         OperatorGrpc.getRaiseLevelMethod(),
         ADMINISTER,
         (_, request) -> cluster.raiseLevel(request));
+    add(
+        OperatorGrpc.getLeaseUpgradeMethod(),
+        ADMINISTER,
+        (_, lease) ->
+            parts.own().upgradeLeases.takeEverywhere(lease, new PeerQueryClient(parts.peers())));
     addChange(OperatorGrpc.getBackUpMethod(), ADMINISTER, backups::backUp);
     add(OperatorGrpc.getReadBackupMethod(), INSPECT, (_, request) -> backups.read(request));
     add(

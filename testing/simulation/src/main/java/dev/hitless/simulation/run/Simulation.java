@@ -8,6 +8,7 @@ import dev.hitless.simulation.check.Referee;
 import dev.hitless.simulation.check.RestoreWatch;
 import dev.hitless.simulation.cluster.Cluster;
 import dev.hitless.simulation.cluster.ControllerNode;
+import dev.hitless.simulation.cluster.SwitchNode;
 import dev.hitless.simulation.cluster.Tripwire;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Coverage;
@@ -45,6 +46,8 @@ public final class Simulation {
   private static final int GATE_TRIALS = 5;
 
   private static final int QUEUE_TRIAL_EVERY = 5;
+
+  private static final int HANDOVER_TRIAL_EVERY = 10;
 
   private static final int UNDERLAY_TRIAL_EVERY = 5;
   private static final int GUARD_TRIAL_EVERY = 10;
@@ -92,6 +95,11 @@ public final class Simulation {
         var underlayEngine = new Engine(-seed, timeline);
         new Simulation(underlayEngine, false).playOverUnderlay();
         engine.coverage().addAll(underlayEngine.coverage());
+      }
+      if (seed % HANDOVER_TRIAL_EVERY == 2) {
+        var handoverEngine = new Engine(~seed, timeline);
+        new Simulation(handoverEngine, false).playWithHandovers();
+        engine.coverage().addAll(handoverEngine.coverage());
       }
       if (seed % GUARD_TRIAL_EVERY == 2) {
         new Simulation(new Engine(-seed, timeline), false).playWithGuards();
@@ -163,6 +171,23 @@ public final class Simulation {
     } else {
       trial.playChanges(finale);
     }
+    cluster.controllers().forEach(ControllerNode::crash);
+  }
+
+  /** The same storm, while agents are replaced all the time and hand their tables over. */
+  private void playWithHandovers() {
+    engine.note("handover trial", scenario::toString);
+    cluster.sites().forEach(SwitchNode::beginHandingOver);
+    cluster.start();
+    administrator.putFirstFabric();
+    new Traffic(cluster, referee).start();
+    long endMicros = engine.nowMicros() + scenario.stormMicros();
+    engine.repeat(
+        () -> engine.dice().spread(SECOND / 5, SECOND),
+        () -> engine.nowMicros() < endMicros && cluster.isStormy(),
+        () -> cluster.sites().forEach(SwitchNode::startAgent));
+    storm();
+    new Settling(cluster, referee, operators).await("after the faults stopped");
     cluster.controllers().forEach(ControllerNode::crash);
   }
 
