@@ -19,6 +19,7 @@ class Ipv6RulesTest {
   @CsvSource({
     "::/0, ::/0",
     "::1, ::1/128",
+    "::ffff:0:0/96, ::ffff:0:0/96",
     "2001:0DB8:0:0:1:0:0:1, 2001:db8::1:0:0:1/128",
     "1:0:0:2:0:0:0:0/64, 1:0:0:2::/64",
     "10:0:20:0:30:0:40:0, 10:0:20:0:30:0:40:0/128",
@@ -34,7 +35,10 @@ class Ipv6RulesTest {
     "::/129, is not an IPv6",
     "1::2::3, is not an IPv6",
     "fe80::1%eth0, is not an IPv6",
-    "::ffff:10.0.0.1, is not an IPv6",
+    "1:2:3:4:5:6:7, is not an IPv6",
+    "1:2:3:4::5:6:7:8, is not an IPv6",
+    ":::, is not an IPv6",
+    "12345::, is not an IPv6",
     "10.0.0.1:80, is not an IPv6"
   })
   void aMistakeIsRefused(String written, String why) {

@@ -148,7 +148,8 @@ public final class Agent {
         progress.check(switchWasHeard);
         proofs.onCheck();
         upkeep.macs().onCheck();
-        if (fence != null && upkeep.ports().knowsInterfaces()) { ipv6Router
+        if (fence != null && upkeep.ports().knowsInterfaces()) {
+          ipv6Router
               .after(Event.Checked.PERIOD_MS)
               .forEach(frame -> upkeep.ports().send(frame.port(), frame.bytes()));
         }

@@ -142,9 +142,11 @@ final class EdgePorts {
   }
 
   /** Until then, a port's number may be another tenant's interface. */
-boolean knowsInterfaces() { return !hasInterfaces || bridge != null; }
+  boolean knowsInterfaces() {
+    return !hasInterfaces || bridge != null;
+  }
 
-/** Out of an interface that serves the port, if it has any. */
+  /** Out of an interface that serves the port, if it has any. */
   void send(int port, byte[] frame) {
     Stream<Integer> numbers =
         bridge == null || !isOn(bridge)

@@ -16,6 +16,9 @@ public record Prefix(int address, int length, @Nullable BigInteger ipv6) {
   public static final Prefix ANY = new Prefix(0, 0);
   public static final Prefix ANY_IPV6 = ofIpv6(BigInteger.ZERO, 0);
 
+  /** Java reads an address of ::ffff:0:0/96 as one of IPv4. */
+  private static final BigInteger MAPPED = BigInteger.valueOf(0xffffL << 32);
+
   public Prefix(int address, int length) {
     this(address, length, null);
   }
@@ -34,12 +37,13 @@ public record Prefix(int address, int length, @Nullable BigInteger ipv6) {
     byte[] octets = InetAddress.ofLiteral(slash < 0 ? text : text.substring(0, slash)).getAddress();
     int bits = text.contains(":") ? 128 : 32;
     int length = slash < 0 ? bits : Integer.parseInt(text, slash + 1, text.length(), 10);
-    if (length < 0 || length > bits || 8 * octets.length != bits) {
+    if (length < 0 || length > bits) {
       throw new IllegalArgumentException(text + " is not a prefix");
     }
     return bits == 32
         ? new Prefix(ByteBuffer.wrap(octets).getInt(), length)
-        : ofIpv6(new BigInteger(1, octets), length);
+        : ofIpv6(
+            new BigInteger(1, octets).or(octets.length == 4 ? MAPPED : BigInteger.ZERO), length);
   }
 
   public static String dotted(int address) {
