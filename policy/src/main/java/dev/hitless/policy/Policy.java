@@ -1,4 +1,6 @@
 package dev.hitless.policy;
+import org.jspecify.annotations.Nullable;
+import java.util.Iterator;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +14,8 @@ import java.util.stream.Stream;
 public final class Policy {
   public static final Policy NONE = new Builder().build(Version.NONE);
 
+  private static final int MIN_HASHED_SWITCHES = 32;
+
   private final Version version;
   // Parallel, and ordered by switch: a map would cost more than the rules of a typical slice.
   private final SwitchId[] switches;
@@ -19,8 +23,8 @@ public final class Policy {
   private final int[] changedAt;
   private final int edgeCount;
 
-  /** Only a guess at the next search, so threads may overwrite each other's. */
-  private int lastFound;
+  /** For a wide policy, a hash table of indexes plus one. Absent until it is searched. */
+  private volatile int @Nullable [] slots;
 
   private Policy(Version version, SwitchId[] switches, Slice[] slices, int[] changedAt) {
     this.version = version;
@@ -68,20 +72,34 @@ public final class Policy {
     return new Version(changedAt[indexOf(switchId)]);
   }
 
-  /**
-   * Work on a wide change goes through the switches in order, and asks about each several times.
-   */
+  /** Negative if it has nothing there. */
   private int indexOf(SwitchId switchId) {
-    int guess = lastFound;
-    for (int index = guess; index <= guess + 1 && index < switches.length; index++) {
-      if (switches[index].equals(switchId)) {
-        lastFound = index;
-        return index;
-      }
+    if (switches.length < MIN_HASHED_SWITCHES) {
+      return Arrays.binarySearch(switches, switchId);
     }
-    int index = Arrays.binarySearch(switches, switchId);
-    lastFound = Math.max(index, 0);
-    return index;
+    int[] table = slots();
+    return table[slotOf(switchId, table)] - 1;
+  }
+
+  private int[] slots() {
+    int[] table = slots;
+    if (table == null) {
+      table = new int[4 * Integer.highestOneBit(switches.length)];
+      for (int index = 0; index < switches.length; index++) {
+        table[slotOf(switches[index], table)] = index + 1;
+      }
+      slots = table;
+    }
+    return table;
+  }
+
+  /** Its own, or else a free one. */
+  private int slotOf(SwitchId switchId, int[] table) {
+    int slot = switchId.hashCode() * 0x9e3779b9 >>> Integer.numberOfLeadingZeros(table.length - 1);
+    while (table[slot] != 0 && !switches[table[slot] - 1].equals(switchId)) {
+      slot = (slot + 1) & (table.length - 1);
+    }
+    return slot;
   }
 
   public int ruleCount() {
@@ -166,19 +184,29 @@ public final class Policy {
   public Policy after(Change difference, Version next) {
     var result = new Builder();
     int mine = 0;
-    for (var edit : difference.edits().entrySet()) {
-      SwitchId id = edit.getKey();
+    Iterator<Slice> edited =
+        InParallel.map(List.copyOf(difference.edits().entrySet()), edit -> edit.getValue().applyTo(sliceOn(edit.getKey()))).iterator();
+    for (SwitchId id : difference.edits().keySet()) {
       for (; mine < switches.length && switches[mine].compareTo(id) < 0; mine++) {
         result.add(switches[mine], slices[mine], changedAt[mine]);
       }
-      Slice before =
-          mine < switches.length && switches[mine].equals(id) ? slices[mine++] : Slice.EMPTY;
-      result.add(id, edit.getValue().applyTo(before), next.value());
+      mine += mine < switches.length && switches[mine].equals(id) ? 1 : 0;
+      result.add(id, edited.next(), next.value());
     }
     for (; mine < switches.length; mine++) {
       result.add(switches[mine], slices[mine], changedAt[mine]);
     }
-    return result.build(next);
+    return sharingSwitches(result.build(next));
+  }
+
+  /** A switch is looked for in each live version in turn, which then reads the same memory. */
+  private Policy sharingSwitches(Policy next) {
+    if (switches.length < MIN_HASHED_SWITCHES || !Arrays.equals(switches, next.switches)) {
+      return next;
+    }
+    var sharing = new Policy(next.version, switches, next.slices, next.changedAt);
+    sharing.slots = slots();
+    return sharing;
   }
 
   /** The same slices under a later version, which is then the floor of each. */

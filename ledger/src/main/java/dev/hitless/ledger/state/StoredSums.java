@@ -1,4 +1,7 @@
 package dev.hitless.ledger.state;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Queue;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -24,6 +27,8 @@ import java.util.stream.Stream;
  * out. A record may change thousands of maps a little, so it stores one list of the new values. The
  * map that has waited longest is then stored whole, at a pace that follows those lists, and the
  * lists that no map needs any more are deleted.
+ *
+ * <p>Within a record, different maps may be changed by different threads.
  */
 final class StoredSums {
   /** The lists take at most so many times less room than the maps, and a start reads both. */
@@ -68,7 +73,7 @@ final class StoredSums {
     long set(int key, long value) {
       long before = put(key, value);
       if (before != value && !isRecounting) {
-        list(this, key, value);
+        unlisted.add(new NewValue(this, key, value));
       }
       return before;
     }
@@ -78,8 +83,11 @@ final class StoredSums {
     }
   }
 
+  private record NewValue(Sums sums, int key, long value) {}
+
   private final Store store;
-  private final Map<String, Sums> byName = new HashMap<>();
+  private final Queue<NewValue> unlisted = new ConcurrentLinkedQueue<>();
+  private final Map<String, Sums> byName = new ConcurrentHashMap<>();
   private final List<Sums> byNumber = new ArrayList<>();
   private final Deque<Sums> outdated = new ArrayDeque<>();
   private final ByteArrayOutputStream list = new ByteArrayOutputStream();
@@ -141,6 +149,9 @@ final class StoredSums {
   }
 
   void endRecord() {
+    for (NewValue each = unlisted.poll(); each != null; each = unlisted.poll()) {
+      list(each.sums(), each.key(), each.value());
+    }
     unchecked(toList::flush);
     if (list.size() == 0) {
       return;

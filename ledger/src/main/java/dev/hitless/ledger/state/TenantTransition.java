@@ -1,4 +1,5 @@
 package dev.hitless.ledger.state;
+import dev.hitless.policy.InParallel;
 
 import com.google.protobuf.ByteString;
 import dev.hitless.policy.Fabric;
@@ -158,12 +159,19 @@ final class TenantTransition {
     tenants.stored.saveSlices(tenant.id(), wave.result(), wave.touched());
     Tenant committed = tenant.committing(wave, ledger.fabric(), ledger.cutOffs(), this::windowOf);
     var touched = new HashSet<>(wave.touched());
+    var switches = new ArrayList<>(wave.touched());
     for (SwitchId edge : wave.result().edges()) {
       if (!touched.contains(edge)) {
-        tenants.on(edge).restamp(tenant.number(), committed.sliceOn(edge));
+        switches.add(edge);
       }
     }
-    wave.touched().forEach(id -> tenants.on(id).commit(id, tenant, committed));
+    InParallel.forEach(switches, id -> {
+      if (touched.contains(id)) {
+        tenants.on(id).commit(id, tenant, committed);
+      } else {
+        tenants.on(id).restamp(tenant.number(), committed.sliceOn(id));
+      }
+    });
     return committed;
   }
 

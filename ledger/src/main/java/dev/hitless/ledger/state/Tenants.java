@@ -1,4 +1,6 @@
 package dev.hitless.ledger.state;
+import java.util.concurrent.ConcurrentHashMap;
+import dev.hitless.policy.InParallel;
 
 import static java.util.Objects.requireNonNull;
 
@@ -50,7 +52,7 @@ final class Tenants {
   private final Map<TenantId, Tenant> unfinishedByName = new HashMap<>();
   private final Map<TenantNumber, Tenant> unfinishedByNumber = new HashMap<>();
   private final SortedSet<TenantId> unfinishedNames = new TreeSet<>();
-  private final Map<SwitchId, SwitchTotals> holdings = new HashMap<>();
+  private final Map<SwitchId, SwitchTotals> holdings = new ConcurrentHashMap<>();
 
   private int shards;
   private DigestKey key = new DigestKey(0, 0);
@@ -243,7 +245,7 @@ final class Tenants {
 
   /** Moves the switches' sums from one state of a tenant to the next, which differ only there. */
   Tenant recount(Tenant before, Tenant after, Collection<SwitchId> switches) {
-    switches.forEach(each -> on(each).recount(each, before, after));
+    InParallel.forEach(switches, each -> on(each).recount(each, before, after));
     return after;
   }
 

@@ -1,4 +1,6 @@
 package dev.hitless.controller.core.rollout;
+import java.util.Iterator;
+import dev.hitless.policy.InParallel;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreCounters;
@@ -94,7 +96,7 @@ final class SliceWriter {
     bystanders.follow(next);
     current = SliceProgress.Proof.of(next);
     if (changed.isPresent() && fabric == replica.ledger().fabric()) {
-      changed.get().forEach(id -> target(id).follow(next, current));
+      InParallel.forEach(changed.get().stream().map(this::target).toList(), target -> target.follow(next, current));
       targets.values().forEach(target -> target.prove(current));
       return;
     }
@@ -105,7 +107,7 @@ final class SliceWriter {
     }
     fabric = replica.ledger().fabric();
     targets.keySet().removeIf(id -> fabric.find(id).isEmpty());
-    targets.values().forEach(target -> target.follow(next, current));
+    InParallel.forEach(targets.values(), target -> target.follow(next, current));
   }
 
   private SliceProgress target(SwitchId id) {
@@ -140,17 +142,20 @@ final class SliceWriter {
               id -> sessions.reaches(id) && find(id).map(SliceProgress::isSatisfied).orElse(true))
           .forEach(id -> suspect(id, false));
     }
-    var round = new Round();
+    var due = new ArrayList<SliceProgress>();
     for (SliceProgress target : targets.values()) {
       if (isOwed(target)
           && !isPinnedShut(target.id)
           && timer.reached(target.retryAtMs())
           && !mayWait(target)) {
-        send(target, round);
+        due.add(target);
       } else if ((!target.isSatisfied() || isPinnedShut(target.id)) && !target.isWriting()) {
         sessions.upgrades().whenOver(target.id, onNews);
       }
     }
+    var round = new Round();
+    Iterator<Write> writes = InParallel.map(due, this::writeFor).iterator();
+    due.forEach(target -> send(target, writes.next(), round));
   }
 
   private boolean isOwed(SliceProgress target) {
@@ -171,21 +176,25 @@ final class SliceWriter {
     return pin != null && !pin.isWidened();
   }
 
-  private void send(SliceProgress target, Round round) {
+  private Write writeFor(SliceProgress target) {
     var held = new ArrayList<Slice>();
-    if (target.needsWhole()) {
-      LiveSlice.Size size = target.desired().size();
-      out.count(CoreCounters.Name.ENTRIES_SENT_WHOLE, size.rules() + size.attachments());
-    } else {
+    if (!target.needsWhole()) {
       // Every live version was prepared before it was committed, so a healthy switch has them all.
       tenant.live().forEach(policy -> held.add(policy.sliceOn(target.id).asFlows()));
     }
-    boolean clears = target.needsClearing();
-    LiveSlice next = clears ? LiveSlice.ABSENT : target.desired();
-    var write =
+    LiveSlice next = target.needsClearing() ? LiveSlice.ABSENT : target.desired();
+    return
         SliceWrites.describe(tenant.number(), next, held, target.key)
             .setCommitted(SliceWrites.nameOf(tenant.stamp()))
-            .setBackground(target.isSuspect() && !tenant.isUnfinished());
+            .setBackground(target.isSuspect() && !tenant.isUnfinished()).build();
+  }
+
+  private void send(SliceProgress target, Write write, Round round) {
+    if (target.needsWhole()) {
+      LiveSlice.Size size = target.desired().size();
+      out.count(CoreCounters.Name.ENTRIES_SENT_WHOLE, size.rules() + size.attachments());
+    }
+    boolean clears = target.needsClearing();
     long digest = target.desiredDigest();
     SliceProgress.Proof proof = current;
     target.onSent(proof);
