@@ -1,14 +1,14 @@
 package dev.hitless.policy;
-import org.jspecify.annotations.Nullable;
-import java.util.Iterator;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One version of a tenant's attachments and rules. Immutable; versions share unchanged slices. */
 public final class Policy {
@@ -185,7 +185,10 @@ public final class Policy {
     var result = new Builder();
     int mine = 0;
     Iterator<Slice> edited =
-        InParallel.map(List.copyOf(difference.edits().entrySet()), edit -> edit.getValue().applyTo(sliceOn(edit.getKey()))).iterator();
+        InParallel.map(
+                List.copyOf(difference.edits().entrySet()),
+                edit -> edit.getValue().applyTo(sliceOn(edit.getKey())))
+            .iterator();
     for (SwitchId id : difference.edits().keySet()) {
       for (; mine < switches.length && switches[mine].compareTo(id) < 0; mine++) {
         result.add(switches[mine], slices[mine], changedAt[mine]);

@@ -38,7 +38,8 @@ class WideCommitTest {
         }
       }
       var commit = Bench.commitOf(TENANT, "r" + version, change.build(true), Stage.IN_FORCE);
-      assertThat(bench.await(bench.call(bench.controllers.firstKey(), commit)).hasCommitted()).isTrue();
+      assertThat(bench.await(bench.call(bench.controllers.firstKey(), commit)).hasCommitted())
+          .isTrue();
       bench.run(2_500);
 
       Tenant tenant = bench.ledger().tenantOrUnborn(TENANT);

@@ -1,8 +1,8 @@
 package dev.hitless.ledger.state;
-import dev.hitless.policy.InParallel;
 
 import com.google.protobuf.ByteString;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.InParallel;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.Feature;
@@ -165,13 +165,15 @@ final class TenantTransition {
         switches.add(edge);
       }
     }
-    InParallel.forEach(switches, id -> {
-      if (touched.contains(id)) {
-        tenants.on(id).commit(id, tenant, committed);
-      } else {
-        tenants.on(id).restamp(tenant.number(), committed.sliceOn(id));
-      }
-    });
+    InParallel.forEach(
+        switches,
+        id -> {
+          if (touched.contains(id)) {
+            tenants.on(id).commit(id, tenant, committed);
+          } else {
+            tenants.on(id).restamp(tenant.number(), committed.sliceOn(id));
+          }
+        });
     return committed;
   }
 

@@ -1,6 +1,4 @@
 package dev.hitless.ledger.state;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.hitless.policy.InParallel;
 
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +6,7 @@ import com.google.common.collect.Collections2;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.InParallel;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 

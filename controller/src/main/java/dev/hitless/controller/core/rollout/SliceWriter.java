@@ -1,6 +1,4 @@
 package dev.hitless.controller.core.rollout;
-import java.util.Iterator;
-import dev.hitless.policy.InParallel;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreCounters;
@@ -12,6 +10,7 @@ import dev.hitless.ledger.state.Pin;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.InParallel;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
@@ -26,6 +25,7 @@ import dev.hitless.wire.agent.SliceList;
 import dev.hitless.wire.ledger.Refusal;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,7 +96,9 @@ final class SliceWriter {
     bystanders.follow(next);
     current = SliceProgress.Proof.of(next);
     if (changed.isPresent() && fabric == replica.ledger().fabric()) {
-      InParallel.forEach(changed.get().stream().map(this::target).toList(), target -> target.follow(next, current));
+      InParallel.forEach(
+          changed.get().stream().map(this::target).toList(),
+          target -> target.follow(next, current));
       targets.values().forEach(target -> target.prove(current));
       return;
     }
@@ -183,10 +185,10 @@ final class SliceWriter {
       tenant.live().forEach(policy -> held.add(policy.sliceOn(target.id).asFlows()));
     }
     LiveSlice next = target.needsClearing() ? LiveSlice.ABSENT : target.desired();
-    return
-        SliceWrites.describe(tenant.number(), next, held, target.key)
-            .setCommitted(SliceWrites.nameOf(tenant.stamp()))
-            .setBackground(target.isSuspect() && !tenant.isUnfinished()).build();
+    return SliceWrites.describe(tenant.number(), next, held, target.key)
+        .setCommitted(SliceWrites.nameOf(tenant.stamp()))
+        .setBackground(target.isSuspect() && !tenant.isUnfinished())
+        .build();
   }
 
   private void send(SliceProgress target, Write write, Round round) {
