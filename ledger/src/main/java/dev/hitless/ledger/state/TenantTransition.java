@@ -1,4 +1,5 @@
 package dev.hitless.ledger.state;
+import java.util.ArrayList;
 
 import com.google.protobuf.ByteString;
 import dev.hitless.policy.Fabric;
