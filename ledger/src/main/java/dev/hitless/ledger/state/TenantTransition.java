@@ -1,5 +1,4 @@
 package dev.hitless.ledger.state;
-import java.util.ArrayList;
 
 import com.google.protobuf.ByteString;
 import dev.hitless.policy.Fabric;
@@ -19,6 +18,7 @@ import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.TenantRecord;
 import dev.hitless.wire.ledger.TrailEntry;
 import dev.hitless.wire.ledger.Verdict;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
