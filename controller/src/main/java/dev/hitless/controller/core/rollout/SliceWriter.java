@@ -1,4 +1,5 @@
 package dev.hitless.controller.core.rollout;
+import dev.hitless.wire.agent.Write;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreCounters;
