@@ -1,5 +1,4 @@
 package dev.hitless.controller.core.rollout;
-import dev.hitless.wire.agent.Write;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreCounters;
@@ -23,6 +22,7 @@ import dev.hitless.wire.agent.ListSlices;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.SliceList;
+import dev.hitless.wire.agent.Write;
 import dev.hitless.wire.ledger.Refusal;
 import java.util.ArrayList;
 import java.util.Collection;
