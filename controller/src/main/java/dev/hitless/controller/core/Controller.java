@@ -12,6 +12,7 @@ import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.event.StreamId;
+import dev.hitless.controller.core.guard.GuardProgress;
 import dev.hitless.controller.core.health.ClusterHealth;
 import dev.hitless.controller.core.health.CoreProgress;
 import dev.hitless.controller.core.identity.AgentIdentityCheck;
@@ -78,6 +79,7 @@ public final class Controller {
   private final SuspectSliceRecorder doubtKeeper;
   private final RestoreDriver restorer;
   private final Underlay underlay;
+  private final GuardProgress guards;
   private final UnderlayQuestions underlayQuestions;
   private final int restoreMargin;
   private final List<SurveyScheduler.Findings> findings = new ArrayList<>();
@@ -106,6 +108,7 @@ public final class Controller {
     doubtKeeper = new SuspectSliceRecorder(replica, switches, out);
     restorer = new RestoreDriver(replica, switches, out, tuning);
     underlay = new Underlay(replica, switches, post, workers, out, tuning);
+    guards = new GuardProgress(replica, switches);
     restoreMargin = tuning.restoreMargin();
   }
 
@@ -163,6 +166,7 @@ public final class Controller {
       rollouts.flush();
     } while (post.hasLocal());
     // Background work goes last, so that it is behind the commits on every stream.
+    guards.flush();
     underlay.flush();
     restorer.flush();
     reconciler.flush();
@@ -231,6 +235,7 @@ public final class Controller {
     claimants.onReport(stream, report);
     findings.forEach(reconciler::onFindings);
     findings.forEach(administrator::onFindings);
+    findings.forEach(guards::onFindings);
     findings.forEach(found -> underlay.onSurveyed(found.switchId(), found.routesDigest()));
     findings.clear();
   }
@@ -332,6 +337,10 @@ public final class Controller {
   /** For operators: the links that are not as the fabric says. */
   public List<String> linkAlarms() {
     return switches.linkAlarms();
+  }
+
+  public GuardProgress.Snapshot guards() {
+    return guards.snapshot();
   }
 
   public LinkStates links() {
