@@ -1,4 +1,6 @@
 package dev.hitless.policy;
+import java.util.function.Consumer;
+import java.util.Collection;
 
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -23,6 +25,7 @@ public final class Parallel {
   private static final int MAX_PIECES = 128;
 
   private static final int ENTRIES_PER_PIECE = 1_000;
+  private static final int SWITCHES_PER_PIECE = 80;
 
   private record Part<R>(List<R> results, @Nullable RuntimeException failure) {}
 
@@ -53,6 +56,16 @@ public final class Parallel {
       all.addAll(part.results());
     }
     return all;
+  }
+
+  /** Likewise for one step of a commit, with an item for each switch. */
+  public static <T, R> List<R> map(List<T> switches, Function<T, R> function) {
+    return map(switches, SWITCHES_PER_PIECE, function);
+  }
+
+  /** Likewise. The work for one switch must change nothing that the work for another reads. */
+  public static <T> void forEach(Collection<T> switches, Consumer<T> work) {
+    map(List.copyOf(switches), each -> { work.accept(each); return each; });
   }
 
   /** Likewise for each switch's part of a change that has so many entries in all. */

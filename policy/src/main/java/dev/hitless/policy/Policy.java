@@ -187,7 +187,7 @@ public final class Policy {
     var result = new Builder();
     int mine = 0;
     Iterator<Slice> edited =
-        InParallel.map(
+        Parallel.map(
                 List.copyOf(difference.edits().entrySet()),
                 edit -> edit.getValue().applyTo(sliceOn(edit.getKey())))
             .iterator();

@@ -2,7 +2,7 @@ package dev.hitless.ledger.state;
 
 import com.google.protobuf.ByteString;
 import dev.hitless.policy.Fabric;
-import dev.hitless.policy.InParallel;
+import dev.hitless.policy.Parallel;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.Feature;
@@ -166,7 +166,7 @@ final class TenantTransition {
         switches.add(edge);
       }
     }
-    InParallel.forEach(
+    Parallel.forEach(
         switches,
         id -> {
           if (touched.contains(id)) {

@@ -6,7 +6,7 @@ import com.google.common.collect.Collections2;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Fabric;
-import dev.hitless.policy.InParallel;
+import dev.hitless.policy.Parallel;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
@@ -245,7 +245,7 @@ final class Tenants {
 
   /** Moves the switches' sums from one state of a tenant to the next, which differ only there. */
   Tenant recount(Tenant before, Tenant after, Collection<SwitchId> switches) {
-    InParallel.forEach(switches, each -> on(each).recount(each, before, after));
+    Parallel.forEach(switches, each -> on(each).recount(each, before, after));
     return after;
   }
 

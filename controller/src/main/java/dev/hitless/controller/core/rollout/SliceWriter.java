@@ -10,7 +10,7 @@ import dev.hitless.ledger.state.Pin;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.Fabric;
-import dev.hitless.policy.InParallel;
+import dev.hitless.policy.Parallel;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
@@ -97,7 +97,7 @@ final class SliceWriter {
     bystanders.follow(next);
     current = SliceProgress.Proof.of(next);
     if (changed.isPresent() && fabric == replica.ledger().fabric()) {
-      InParallel.forEach(
+      Parallel.forEach(
           changed.get().stream().map(this::target).toList(),
           target -> target.follow(next, current));
       targets.values().forEach(target -> target.prove(current));
@@ -110,7 +110,7 @@ final class SliceWriter {
     }
     fabric = replica.ledger().fabric();
     targets.keySet().removeIf(id -> fabric.find(id).isEmpty());
-    InParallel.forEach(targets.values(), target -> target.follow(next, current));
+    Parallel.forEach(targets.values(), target -> target.follow(next, current));
   }
 
   private SliceProgress target(SwitchId id) {
@@ -157,7 +157,7 @@ final class SliceWriter {
       }
     }
     var round = new Round();
-    Iterator<Write> writes = InParallel.map(due, this::writeFor).iterator();
+    Iterator<Write> writes = Parallel.map(due, this::writeFor).iterator();
     due.forEach(target -> send(target, writes.next(), round));
   }
 
