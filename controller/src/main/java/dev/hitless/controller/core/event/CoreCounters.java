@@ -25,6 +25,7 @@ public final class CoreCounters {
     DRAFTS_OUTDATED(
         "Times that a large change had to be checked again, against a newer policy or fabric"),
     WAVES_SHARED("Waves of more than one commit"),
+    WRITES_JOINED("Writes that waited to share a message with another"),
     WAVES_QUEUED("Waves that waited for their turn in the queue"),
     WAVES_ABORTED("Waves that began and were undone"),
     WAVES_INHERITED("Open waves taken over from another controller"),

@@ -21,6 +21,9 @@ public final class FairQueue {
   /** A wave is wide if one of its commits takes more than this part of the window. */
   private static final int WIDE_FRACTION = 8;
 
+  /** One would hold two waves of 500 switches, which lets out too few once waves take 200 ms. */
+  private static final int WIDE_WINDOWS = 3;
+
   /** So that the many small commits of one tenant, which share a wave, can't fill the window. */
   private static final int MIN_NARROW_WAVES = 4;
 
@@ -168,7 +171,7 @@ public final class FairQueue {
     this.out = out;
     this.window = window;
     narrow = new TenantQueue(window);
-    wide = new TenantQueue(window);
+    wide = new TenantQueue(WIDE_WINDOWS * window);
   }
 
   public Place newPlace(TenantId tenant) {

@@ -175,8 +175,8 @@ final class Rollout {
   void advance() {
     timer.reset();
     follow();
-    delivery.send();
     collector.hasten(waiters.awaitedCollection());
+    delivery.send(collector.isAwaited(tenant));
     collector.observe(tenant);
     alarms.checkPins(tenant, isPinnedFull());
     alarms.checkLeftovers(tenant, backlog.size() > 0);
@@ -449,6 +449,7 @@ final class Rollout {
     backlog.abandon();
     waiters.abandon();
     collector.abandon();
+    delivery.abandon();
     if (proposal != null) {
       proposal.abandon();
     }

@@ -1,4 +1,5 @@
 package dev.hitless.controller.core.rollout;
+import dev.hitless.policy.Slice;
 
 import dev.hitless.ledger.state.Pin;
 import dev.hitless.ledger.state.Tenant;
@@ -17,6 +18,7 @@ import java.util.Set;
 final class SliceProgress {
   private static final long FIRST_RETRY_MS = 4;
   private static final int MAX_DOUBLINGS = 7;
+  private static final int MAX_ROUTINE_ENTRIES = 2_000;
 
   /**
    * What a write proves once it is confirmed.
@@ -39,6 +41,8 @@ final class SliceProgress {
   private LiveSlice desired = LiveSlice.ABSENT;
   private long desiredDigest;
   private boolean edge;
+  private long freedEntries;
+  private boolean freesAttachments;
   private Proof proven;
 
   /** Until it confirms a write, an earlier rollout may have sent it any stamp up to this one. */
@@ -81,12 +85,36 @@ final class SliceProgress {
     if (digest != desiredDigest) {
       desiredDigest = digest;
       retryAtMs = 0;
+      before.rows().forEach(row -> noteIfGone(row.slice()));
     }
     edge = tenant.pins().containsKey(id);
     for (LiveSlice.Row row : desired.rows()) {
       edge |= row.slice().attachmentCount() > 0 && !tenant.version().isBefore(row.version());
     }
     prove(current);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Taking an equal slice for gone only hurries the write.
+  private void noteIfGone(Slice old) {
+    for (LiveSlice.Row row : desired.rows()) {
+      if (row.slice() == old) {
+        return;
+      }
+    }
+    freedEntries += old.size();
+    freesAttachments |=
+        old.attachmentCount() > 0
+            && (desired.isAbsent() || !old.attachments().equals(desired.rows().getLast().slice().attachments()));
+  }
+
+  /** The next write removes at most so many. */
+  long freedEntries() {
+    return freedEntries;
+  }
+
+  /** Whether the next write is small, repairs nothing, and frees no port and VLAN. */
+  boolean isRoutine() {
+    return !suspect && !needsWhole && failures == 0 && !freesAttachments && freedEntries < MAX_ROUTINE_ENTRIES;
   }
 
   /** The tenant has a new state, in which this switch should hold what it should before. */
@@ -182,6 +210,8 @@ final class SliceProgress {
   void onSent(Proof sent) {
     stampOnItsWay = sent.stamp();
     writing = true;
+    freedEntries = 0;
+    freesAttachments = false;
     suspect = false;
     confirmedDigest = OptionalLong.empty();
   }

@@ -1,4 +1,5 @@
 package dev.hitless.controller.core.rollout;
+import java.util.function.Consumer;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreCounters;
@@ -48,6 +49,7 @@ final class SliceWriter {
   /** The writes that were sent together. To look at all switches after each would be quadratic. */
   private static final class Round {
     int unanswered;
+    boolean waited;
   }
 
   private final LedgerReplica replica;
@@ -57,6 +59,9 @@ final class SliceWriter {
   private final Runnable onNews;
   private final Map<SwitchId, SliceProgress> targets = new LinkedHashMap<>();
   private final UnaffectedEdges bystanders;
+  private final WriteDelay delay;
+  private final Consumer<SwitchId> onOtherWrite = this::join;
+  private boolean abandoned;
   private Tenant tenant;
   private Fabric fabric = Fabric.EMPTY;
   private SliceProgress.Proof current;
@@ -83,6 +88,7 @@ final class SliceWriter {
     this.tenant = tenant;
     this.current = SliceProgress.Proof.of(tenant);
     bystanders = new UnaffectedEdges(replica, tuning);
+    delay = new WriteDelay(replica, sessions.waitingWrites(), out, tuning, timer);
     follow(tenant);
   }
 
@@ -133,32 +139,71 @@ final class SliceWriter {
     target.follow(tenant, current);
   }
 
-  /** Rule 11: one write per slice is in flight, and each is computed as it is sent. */
-  void send() {
+  /** Rule 11: one write per slice is in flight, and each is computed as it is sent.
+   *
+   * @param hurried whether something waits for a collection
+   */
+  void send(boolean hurried) {
     if (sessions.doubtsLedger()) {
       return;
     }
-    if (tenant.collected().isBefore(tenant.version())) {
+    List<SwitchId> doubted = tenant.collected().isBefore(tenant.version()) ? sessions.doubts().about(tenant) : List.of();
       // An answer waits for these, so they don't wait their turn among the repairs.
-      sessions.doubts().about(tenant).stream()
+      doubted.stream()
           .filter(
               id -> sessions.reaches(id) && find(id).map(SliceProgress::isSatisfied).orElse(true))
           .forEach(id -> suspect(id, false));
-    }
+    delay.begin(hurried || !doubted.isEmpty() || !tenant.pins().isEmpty());
     var due = new ArrayList<SliceProgress>();
     for (SliceProgress target : targets.values()) {
-      if (isOwed(target)
-          && !isPinnedShut(target.id)
-          && timer.reached(target.retryAtMs())
-          && !mayWait(target)) {
-        due.add(target);
+      if (isDue(target)) {
+        if (!isAwaited(target) && delay.delay(target, tenant)) {
+          sessions.waitingWrites().add(target.id, onOtherWrite);
+        } else {
+          due.add(target);
+        }
       } else if ((!target.isSatisfied() || isPinnedShut(target.id)) && !target.isWriting()) {
         sessions.upgrades().whenOver(target.id, onNews);
       }
     }
+    if (!due.isEmpty()) {
+      sessions.waitingWrites().onRound(out.nowMs());
+    }
     var round = new Round();
     Iterator<Write> writes = Parallel.map(due, this::writeFor).iterator();
     due.forEach(target -> send(target, writes.next(), round));
+  }
+
+  private boolean isDue(SliceProgress target) {
+    return isOwed(target)
+        && !isPinnedShut(target.id)
+        && timer.reached(target.retryAtMs())
+        && !mayWait(target);
+  }
+
+  private boolean isAwaited(SliceProgress target) {
+    return target.isEdge() && inForceAt(target).isBefore(tenant.version());
+  }
+
+  /** Another write is leaving for that switch. */
+  private void join(SwitchId id) {
+    SliceProgress target = targets.get(id);
+    if (target != null
+        && !abandoned
+        && !sessions.doubtsLedger()
+        && isDue(target)
+        && tenant.revision() == replica.ledger().tenantOrUnborn(tenant.id()).revision()) {
+      out.count(CoreCounters.Name.WRITES_JOINED);
+      var round = new Round();
+      round.waited = true;
+      send(target, writeFor(target), round);
+    }
+  }
+
+  /** Nothing more is sent. */
+  void abandon() {
+    abandoned = true;
+    targets.keySet().forEach(id -> sessions.waitingWrites().remove(id, onOtherWrite));
   }
 
   private boolean isOwed(SliceProgress target) {
@@ -203,6 +248,7 @@ final class SliceWriter {
     target.onSent(proof);
     writing++;
     round.unanswered++;
+    sessions.waitingWrites().onWrite(target.id);
     out.count(CoreCounters.Name.WRITES_SENT);
     sessions.send(
         target.id,
@@ -231,7 +277,7 @@ final class SliceWriter {
           }
           if (--round.unanswered > 0 && answer.filter(Report::hasWritten).isPresent()) {
             timer.reached(out.nowMs() + GATHER_MS);
-          } else {
+          } else if (!round.waited || !target.isSatisfied() || !delay.isUnderWay()) {
             onNews.run();
           }
         });

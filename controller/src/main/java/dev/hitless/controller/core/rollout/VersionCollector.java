@@ -49,7 +49,7 @@ final class VersionCollector {
   private static final long BURST_MS = 2_500;
 
   /** Each collection costs writes, so those that nobody waits for are made several at a time. */
-  private static final long RESTING_GAP_MS = 2_000;
+  private static final long RESTING_GAP_MS = 1_600;
 
   private final LedgerReplica replica;
   private final AgentSessions sessions;
@@ -94,6 +94,10 @@ final class VersionCollector {
     wantedBefore = wantedBefore.max(version);
     return news;
   }
+
+  boolean isAwaited(Tenant tenant) {
+ return tenant.collected().isBefore(wantedBefore);
+}
 
   void observe(Tenant tenant) {
     unstamped.keepOnly(tenant.live());

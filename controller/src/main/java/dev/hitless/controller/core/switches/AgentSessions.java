@@ -58,6 +58,7 @@ public final class AgentSessions {
   private final LinkStates linkStates;
   private final LinkDrains drains;
   private final LinkDrains restoreDrains;
+  private final WaitingWrites waitingWrites = new WaitingWrites();
   private final SwitchDowntimes silences = new SwitchDowntimes();
   private final Map<SwitchId, AgentSession> lines = new LinkedHashMap<>();
   private final Map<StreamId, AgentSession> byStream = new HashMap<>();
@@ -243,6 +244,10 @@ public final class AgentSessions {
   public LinkStates linkStates() {
     return linkStates;
   }
+
+  public WaitingWrites waitingWrites() {
+ return waitingWrites;
+}
 
   public SwitchDowntimes silences() {
     return silences;
@@ -545,6 +550,7 @@ public final class AgentSessions {
   }
 
   public void flush() {
+    waitingWrites.flush();
     linkStates.flush();
     silences.advance(out.nowMs(), replica.isInTouch() && !doubtsLedger() && !quarantines.isHeld());
     upgrades.expire(out.nowMs() - replica.lagMs());

@@ -1,0 +1,75 @@
+package dev.hitless.controller.core.rollout;
+
+import dev.hitless.controller.core.cluster.LedgerReplica;
+import dev.hitless.controller.core.event.CoreSettings;
+import dev.hitless.controller.core.event.Outbox;
+import dev.hitless.controller.core.switches.WaitingWrites;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.Policy;
+import java.util.List;
+
+/** Decides which of a tenant's writes join the {@link WaitingWrites}, and until when. */
+final class WriteDelay {
+  /** A version's last flip may wait this long, and then its collection. */
+  private static final long MAX_MS = 500;
+
+  /** An owner is busy from one round of writes a second for so much of its window. */
+  private static final int WINDOW_PER_ROUND = 4;
+
+  private static final int ROOM_PER_FREED_ENTRY = 2;
+
+  private final LedgerReplica replica;
+  private final WaitingWrites waiting;
+  private final Outbox out;
+  private final WakeUpTimer timer;
+  private final int busyRounds;
+  private boolean allowed;
+  private long untilMs;
+
+  WriteDelay(LedgerReplica replica, WaitingWrites waiting, Outbox out, CoreSettings tuning, WakeUpTimer timer) {
+    this.replica = replica;
+    this.waiting = waiting;
+    this.out = out;
+    this.timer = timer;
+    busyRounds = tuning.window() / WINDOW_PER_ROUND;
+  }
+
+  /** Before each look at the tenant's switches. */
+  void begin(boolean hurried) {
+    boolean ending = hurried || (untilMs != 0 && !isUnderWay());
+    untilMs = ending ? 0 : untilMs;
+    allowed = !ending && waiting.roundsPerSecond(out.nowMs()) >= busyRounds;
+  }
+
+  /** For a write that no version's coming into force depends on. Returns whether it is to wait. */
+  boolean delay(SliceProgress target, Tenant tenant) {
+    if (!allowed
+        || !target.isRoutine()
+        || tenant.leftovers().contains(target.id)
+        || (target.isEdge() && isFarBehind(target, tenant))
+        || isNearlyFull(target)) {
+      return false;
+    }
+    untilMs = untilMs == 0 ? out.nowMs() + MAX_MS : untilMs;
+    return isUnderWay();
+  }
+
+  /** If so, the rollout is woken at its end. */
+  boolean isUnderWay() {
+    return !timer.reached(untilMs);
+  }
+
+  /** It would soon be pinned. */
+  private static boolean isFarBehind(SliceProgress edge, Tenant tenant) {
+    List<Policy> live = tenant.live();
+    return live.size() < 2
+        || edge.proven().stamp().max(tenant.inForce()).isBefore(live.get(live.size() - 2).version());
+  }
+
+  /** The ledger gives others the room of a collected version at once. */
+  private boolean isNearlyFull(SliceProgress target) {
+    return target.freedEntries() > 0
+        && replica.ledger().freeEntries(target.id) < ROOM_PER_FREED_ENTRY * target.freedEntries();
+  }
+}
