@@ -42,6 +42,19 @@ class DecliningSwitchTest extends ThreeSwitches {
   }
 
   @Test
+  void aSwitchThatDeclinesEverySurveyRaisesOneAlarmAtEachController() {
+    bench.disconnect(CORE);
+    bench.agent(CORE).declinesSurveys = true;
+    bench.connect(CORE);
+
+    bench.run(30_000);
+
+    assertThat(bench.alarms)
+        .hasSize(3)
+        .allMatch(each -> each.startsWith("switch core refuses its links"));
+  }
+
+  @Test
   void aSwitchThatDeclinesTheUndoTooStopsNoOtherCommit() {
     bench.agent(CORE).declinesWrites = true;
     CallId declined = submitPatiently();

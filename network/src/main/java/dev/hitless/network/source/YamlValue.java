@@ -59,7 +59,10 @@ record YamlValue(String name, SourceLocation line, Node node, Effort effort) {
       }
     } catch (MarkedYAMLException e) {
       throw new SourceLocation(file, e.getProblemMark().getLine() + 1)
-          .error("not valid YAML: %s. Check the indentation, quotes and brackets", e.getProblem());
+          .error(
+              "not valid YAML: %s. Check the indentation, quotes and brackets%s",
+              e.getProblem(),
+              e.getProblem().endsWith("found ':'") ? ". An address such as ::/0 needs quotes" : "");
     } catch (YAMLException e) {
       throw new SourceLocation(file, 1).error("not valid YAML: %s", e.getMessage());
     }

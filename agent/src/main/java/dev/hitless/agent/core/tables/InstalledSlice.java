@@ -65,12 +65,13 @@ public sealed interface InstalledSlice {
         : this;
   }
 
-  static InstalledSlice of(PlacedSlice placement) {
+  static Intact of(PlacedSlice placement) {
     LiveSlice live = placement.live();
-    if (live.isAbsent() || !live.isTidy() || placement.dropsFragments()) {
+    int twins = placement.ipv6Twins();
+    if (live.isAbsent() || !live.isTidy() || twins > 0 || placement.dropsFragments()) {
       LiveSlice.Size size = live.size();
       return new Layered(
-          placement, new Usage(size.rules(), size.attachments(), live.rows().size()));
+          placement, new Usage(size.rules(), size.attachments() + twins, live.rows().size()));
     }
     Generation only = placement.generations().getFirst();
     int floor = live.rows().getFirst().version().value();
@@ -87,7 +88,7 @@ public sealed interface InstalledSlice {
 
   static InstalledSlice read(TenantNumber tenant, List<Flow> flows) {
     return SliceReader.read(tenant, flows)
-        .map(InstalledSlice::of)
+        .<InstalledSlice>map(InstalledSlice::of)
         .orElseGet(() -> new Damaged(flows));
   }
 

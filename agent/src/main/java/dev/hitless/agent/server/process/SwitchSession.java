@@ -4,9 +4,11 @@ import dev.hitless.agent.core.Agent;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.pipeline.LinkFrames;
+import dev.hitless.agent.core.tables.TableCopy;
 import dev.hitless.agent.core.tables.TablePartition;
 import dev.hitless.agent.server.device.Device;
 import dev.hitless.agent.server.disk.FenceFile;
+import dev.hitless.agent.server.disk.HandoverSocket;
 import dev.hitless.agent.server.metrics.Sample;
 import dev.hitless.agent.server.metrics.SessionMeters;
 import dev.hitless.agent.server.stream.ConnectionContext;
@@ -25,6 +27,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -74,6 +77,7 @@ final class SwitchSession {
   private final ScheduledFuture<?> rereads;
   private final ScheduledFuture<?> checks;
   private final RepairLog repairs;
+  private final HandoverSocket handover;
   private final SessionMeters meters = new SessionMeters();
   private final CompletableFuture<Void> serving = new CompletableFuture<>();
   private final CompletableFuture<Void> waiting = new CompletableFuture<>();
@@ -81,6 +85,8 @@ final class SwitchSession {
   private final Semaphore waitingFrames = new Semaphore(MAX_WAITING_FRAMES);
   private final Semaphore waitingHostFrames = new Semaphore(MAX_WAITING_FRAMES);
   private CompletableFuture<Void> lastCheck = CompletableFuture.completedFuture(null);
+  private @Nullable Thread handingOver;
+  private CompletableFuture<Optional<TableCopy>> wantedCopy = new CompletableFuture<>();
   private long lastRequestNanos;
   private long lastCheckNanos = System.nanoTime();
   private long replyCount;
@@ -116,6 +122,7 @@ final class SwitchSession {
             assignment.trust(),
             loop,
             facilities.redialer(),
+            facilities.handshakes().apply(loop),
             facilities.names(),
             assignment.revoked(),
             facilities.disk());
@@ -136,6 +143,7 @@ final class SwitchSession {
             ThreadLocalRandom.current().nextLong(Event.Checked.PERIOD_MS),
             Event.Checked.PERIOD_MS,
             TimeUnit.MILLISECONDS);
+    handover = new HandoverSocket(assignment.fence().handoverSocket(), loop);
     repairs = new RepairLog(assignment.id(), loop);
     device.demoted().thenRunAsync(() -> handle(new Event.Demoted()), loop);
     device.closed().thenRunAsync(() -> end(new End.SwitchLost()), loop);
@@ -172,6 +180,22 @@ final class SwitchSession {
     return ended;
   }
 
+  /** Before {@link #takeOver}, if another agent seems to serve the switch. */
+  void expectPredecessor() {
+    handle(new Event.HasPredecessor());
+  }
+
+  /** On any thread. */
+  private CompletableFuture<Optional<TableCopy>> copyTables() {
+    var copy = new CompletableFuture<Optional<TableCopy>>();
+    loop.execute(
+        () -> {
+          wantedCopy = copy;
+          handle(new Event.SuccessorAsked());
+        });
+    return copy;
+  }
+
   /** Completes when the agent serves, has to wait for a controller, or never will serve. */
   CompletableFuture<Void> takeOver() {
     lookAtPorts();
@@ -183,6 +207,7 @@ final class SwitchSession {
       handle(new Event.NeedsGuards());
       handle(new Event.InterfacesChanged());
     }
+    handle(new Event.CarriesIpv6(device.ipv6Fixtures()));
     if (device.cachesFlows()) {
       handle(new Event.CachesFlows());
     }
@@ -280,6 +305,7 @@ final class SwitchSession {
       case Effect.AwaitFlowCache(long number) ->
           device.awaitFlowCache(number).whenCompleteAsync(this::finish, loop);
       case Effect.Send(long stream, List<Report> reports) -> links.send(stream, reports);
+      case Effect.TellSuccessor(var copy) -> wantedCopy.complete(copy);
       case Effect.RunBfd(Set<Integer> ports) -> device.runBfd(ports);
       case Effect.SendFrames(List<PortFrame> frames) -> device.send(frames);
       case Effect.EndStream(long stream, String why) -> {
@@ -300,6 +326,7 @@ final class SwitchSession {
     FenceFile fence = assignment.fence();
     return switch (request) {
       case Effect.Monitor _ -> device.monitor(event -> loop.execute(() -> handle(event)));
+      case Effect.AskPredecessor _ -> handover.ask().thenApply(Event.TablesCopied::new);
       case Effect.ReadFlows(FlowFilter filter) -> device.read(filter);
       case Effect.RequestRole(Role role, long generation) -> device.requestRole(role, generation);
       case Effect.Apply apply -> device.apply(apply);
@@ -351,6 +378,7 @@ final class SwitchSession {
     switch (fact) {
       case Effect.Serving _ -> {
         serving.complete(null);
+        handingOver = handover.serve(this::copyTables);
         device.pinDatapathId();
         device.watchCarriers(event -> loop.execute(() -> handle(event)));
       }
@@ -390,6 +418,9 @@ final class SwitchSession {
     closed = true;
     rereads.cancel(false);
     checks.cancel(false);
+    if (handingOver != null) {
+      handingOver.interrupt();
+    }
     if (linger.isZero()) {
       links.close();
     } else {

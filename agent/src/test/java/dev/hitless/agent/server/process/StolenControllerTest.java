@@ -13,6 +13,7 @@ import dev.hitless.agent.server.stream.ConnectionContext;
 import dev.hitless.agent.server.stream.ControllerAddress;
 import dev.hitless.agent.server.stream.ControllerConnections;
 import dev.hitless.agent.server.stream.ControllerList;
+import dev.hitless.agent.server.stream.HandshakeQueue;
 import dev.hitless.agent.server.stream.HostResolver;
 import dev.hitless.agent.server.stream.ReconnectPacer;
 import dev.hitless.knownbug.KnownBug;
@@ -460,6 +461,7 @@ class StolenControllerTest {
                 site.trust(),
                 loops.next(),
                 new ReconnectPacer(loops, 100),
+                new HandshakeQueue(loops.next()),
                 new HostResolver(InetAddress::getAllByName),
                 disk(),
                 Runnable::run),

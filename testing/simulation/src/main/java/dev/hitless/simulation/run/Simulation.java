@@ -8,6 +8,7 @@ import dev.hitless.simulation.check.Referee;
 import dev.hitless.simulation.check.RestoreWatch;
 import dev.hitless.simulation.cluster.Cluster;
 import dev.hitless.simulation.cluster.ControllerNode;
+import dev.hitless.simulation.cluster.SwitchNode;
 import dev.hitless.simulation.cluster.Tripwire;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Coverage;
@@ -20,6 +21,7 @@ import dev.hitless.simulation.fault.Nemesis;
 import dev.hitless.simulation.gate.GateTrial;
 import dev.hitless.simulation.ports.ConnectionTrial;
 import dev.hitless.simulation.ports.InterfaceTrial;
+import dev.hitless.simulation.ports.Ipv6Trial;
 import dev.hitless.simulation.ports.MacTrial;
 import dev.hitless.simulation.scenario.Scenario;
 import dev.hitless.simulation.workload.Administrator;
@@ -44,6 +46,8 @@ public final class Simulation {
   private static final int GATE_TRIALS = 5;
 
   private static final int QUEUE_TRIAL_EVERY = 5;
+
+  private static final int HANDOVER_TRIAL_EVERY = 10;
 
   private static final int UNDERLAY_TRIAL_EVERY = 5;
   private static final int GUARD_TRIAL_EVERY = 10;
@@ -86,10 +90,16 @@ public final class Simulation {
       new InterfaceTrial(new Engine(seed, timeline)).play();
       new ConnectionTrial(new Engine(seed, timeline)).play();
       new MacTrial(new Engine(seed, timeline)).play();
+      new Ipv6Trial(new Engine(seed, timeline)).play();
       if (seed % UNDERLAY_TRIAL_EVERY == 1) {
         var underlayEngine = new Engine(-seed, timeline);
         new Simulation(underlayEngine, false).playOverUnderlay();
         engine.coverage().addAll(underlayEngine.coverage());
+      }
+      if (seed % HANDOVER_TRIAL_EVERY == 2) {
+        var handoverEngine = new Engine(~seed, timeline);
+        new Simulation(handoverEngine, false).playWithHandovers();
+        engine.coverage().addAll(handoverEngine.coverage());
       }
       if (seed % GUARD_TRIAL_EVERY == 2) {
         new Simulation(new Engine(-seed, timeline), false).playWithGuards();
@@ -161,6 +171,23 @@ public final class Simulation {
     } else {
       trial.playChanges(finale);
     }
+    cluster.controllers().forEach(ControllerNode::crash);
+  }
+
+  /** The same storm, while agents are replaced all the time and hand their tables over. */
+  private void playWithHandovers() {
+    engine.note("handover trial", scenario::toString);
+    cluster.sites().forEach(SwitchNode::beginHandingOver);
+    cluster.start();
+    administrator.putFirstFabric();
+    new Traffic(cluster, referee).start();
+    long endMicros = engine.nowMicros() + scenario.stormMicros();
+    engine.repeat(
+        () -> engine.dice().spread(SECOND / 5, SECOND),
+        () -> engine.nowMicros() < endMicros && cluster.isStormy(),
+        () -> cluster.sites().forEach(SwitchNode::startAgent));
+    storm();
+    new Settling(cluster, referee, operators).await("after the faults stopped");
     cluster.controllers().forEach(ControllerNode::crash);
   }
 

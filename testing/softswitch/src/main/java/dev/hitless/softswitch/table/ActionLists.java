@@ -39,7 +39,9 @@ final class ActionLists {
   private static final int COMMIT_CONNECTION = -6;
   private static final int SET_IN_PORT_FROM_SOURCE = -7;
   private static final int CLEAR_STATE = -10;
+  private static final int REOPEN_CONNECTION = -11;
   private static final int RESUBMIT_COPY = -8;
+  private static final int ANSWER_SOLICITATION = -9;
   private static final int TO_CONTROLLER = -19;
 
   // These two are followed by words as a note is.
@@ -74,12 +76,15 @@ final class ActionLists {
             case FlowAction.Track(int zone, int table) ->
                 prepend(TRACK, (long) zone << Integer.SIZE | table, list);
             case FlowAction.CommitConnection(int zone) -> prepend(COMMIT_CONNECTION, zone, list);
+            case FlowAction.ReopenConnection _ -> prepend(REOPEN_CONNECTION, 0, list);
             case FlowAction.ClearState _ -> prepend(CLEAR_STATE, 0, list);
             case FlowAction.SetInPortFromSource _ -> prepend(SET_IN_PORT_FROM_SOURCE, 0, list);
             case FlowAction.ResubmitCopy(int reg2, int table) ->
                 prepend(RESUBMIT_COPY, (long) reg2 << Integer.SIZE | table, list);
             case FlowAction.Meter(int id) -> prepend(METER, id, list);
             case FlowAction.ToController(int meter) -> prepend(TO_CONTROLLER, meter, list);
+            case FlowAction.AnswerSolicitation(boolean advertises) ->
+                prepend(ANSWER_SOLICITATION, advertises ? 1 : 0, list);
             case FlowAction.ReplyToArp(long mac) -> prepend(REPLY_TO_ARP, mac, list);
             case FlowAction.Note(List<Long> words) -> prependWords(NOTE, words, list);
             case FlowAction.Load(Field field, int offset, int bits, long value) ->
@@ -155,12 +160,14 @@ final class ActionLists {
       case SET_IN_PORT -> new FlowAction.SetInPort((int) operand);
       case TRACK -> new FlowAction.Track((int) (operand >>> Integer.SIZE), (int) operand);
       case COMMIT_CONNECTION -> new FlowAction.CommitConnection((int) operand);
+      case REOPEN_CONNECTION -> new FlowAction.ReopenConnection();
       case CLEAR_STATE -> new FlowAction.ClearState();
       case SET_IN_PORT_FROM_SOURCE -> new FlowAction.SetInPortFromSource();
       case RESUBMIT_COPY ->
           new FlowAction.ResubmitCopy((int) (operand >>> Integer.SIZE), (int) operand);
       case TO_CONTROLLER -> new FlowAction.ToController((int) operand);
       case METER -> new FlowAction.Meter((int) operand);
+      case ANSWER_SOLICITATION -> new FlowAction.AnswerSolicitation(operand == 1);
       case REPLY_TO_ARP -> new FlowAction.ReplyToArp(operand);
       case NOTE -> new FlowAction.Note(words(cell).toList());
       case LOAD -> {
