@@ -1,14 +1,14 @@
 package dev.hitless.policy;
-import java.util.function.Consumer;
-import java.util.Collection;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,12 @@ public final class Parallel {
 
   /** Likewise. The work for one switch must change nothing that the work for another reads. */
   public static <T> void forEach(Collection<T> switches, Consumer<T> work) {
-    map(List.copyOf(switches), each -> { work.accept(each); return each; });
+    map(
+        List.copyOf(switches),
+        each -> {
+          work.accept(each);
+          return each;
+        });
   }
 
   /** Likewise for each switch's part of a change that has so many entries in all. */

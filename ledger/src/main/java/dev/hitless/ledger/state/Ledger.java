@@ -650,7 +650,8 @@ public final class Ledger {
 
   /** In the fullest of its tables. */
   public int freeEntries(SwitchId switchId) {
-    return fabric().find(switchId).map(Fabric.Switch::capacity).orElse(0) - tenants.on(switchId).room.fullest();
+    return fabric().find(switchId).map(Fabric.Switch::capacity).orElse(0)
+        - tenants.on(switchId).room.fullest();
   }
 
   /** Whether old versions take more room in one of its tables than is left there. */

@@ -1,11 +1,11 @@
 package dev.hitless.controller.core.rollout;
-import dev.hitless.policy.Slice;
 
 import dev.hitless.ledger.state.Pin;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.agent.Declined;
@@ -104,7 +104,8 @@ final class SliceProgress {
     freedEntries += old.size();
     freesAttachments |=
         old.attachmentCount() > 0
-            && (desired.isAbsent() || !old.attachments().equals(desired.rows().getLast().slice().attachments()));
+            && (desired.isAbsent()
+                || !old.attachments().equals(desired.rows().getLast().slice().attachments()));
   }
 
   /** The next write removes at most so many. */
@@ -114,7 +115,11 @@ final class SliceProgress {
 
   /** Whether the next write is small, repairs nothing, and frees no port and VLAN. */
   boolean isRoutine() {
-    return !suspect && !needsWhole && failures == 0 && !freesAttachments && freedEntries < MAX_ROUTINE_ENTRIES;
+    return !suspect
+        && !needsWhole
+        && failures == 0
+        && !freesAttachments
+        && freedEntries < MAX_ROUTINE_ENTRIES;
   }
 
   /** The tenant has a new state, in which this switch should hold what it should before. */

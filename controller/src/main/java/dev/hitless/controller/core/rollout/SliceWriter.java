@@ -1,5 +1,4 @@
 package dev.hitless.controller.core.rollout;
-import java.util.function.Consumer;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreCounters;
@@ -11,8 +10,8 @@ import dev.hitless.ledger.state.Pin;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.Fabric;
-import dev.hitless.policy.Parallel;
 import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Parallel;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
@@ -32,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -139,7 +139,8 @@ final class SliceWriter {
     target.follow(tenant, current);
   }
 
-  /** Rule 11: one write per slice is in flight, and each is computed as it is sent.
+  /**
+   * Rule 11: one write per slice is in flight, and each is computed as it is sent.
    *
    * @param hurried whether something waits for a collection
    */
@@ -147,12 +148,12 @@ final class SliceWriter {
     if (sessions.doubtsLedger()) {
       return;
     }
-    List<SwitchId> doubted = tenant.collected().isBefore(tenant.version()) ? sessions.doubts().about(tenant) : List.of();
-      // An answer waits for these, so they don't wait their turn among the repairs.
-      doubted.stream()
-          .filter(
-              id -> sessions.reaches(id) && find(id).map(SliceProgress::isSatisfied).orElse(true))
-          .forEach(id -> suspect(id, false));
+    List<SwitchId> doubted =
+        tenant.collected().isBefore(tenant.version()) ? sessions.doubts().about(tenant) : List.of();
+    // An answer waits for these, so they don't wait their turn among the repairs.
+    doubted.stream()
+        .filter(id -> sessions.reaches(id) && find(id).map(SliceProgress::isSatisfied).orElse(true))
+        .forEach(id -> suspect(id, false));
     delay.begin(hurried || !doubted.isEmpty() || !tenant.pins().isEmpty());
     var due = new ArrayList<SliceProgress>();
     for (SliceProgress target : targets.values()) {

@@ -96,8 +96,8 @@ final class VersionCollector {
   }
 
   boolean isAwaited(Tenant tenant) {
- return tenant.collected().isBefore(wantedBefore);
-}
+    return tenant.collected().isBefore(wantedBefore);
+  }
 
   void observe(Tenant tenant) {
     unstamped.keepOnly(tenant.live());

@@ -4,7 +4,6 @@ import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.switches.WaitingWrites;
-import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Policy;
 import java.util.List;
@@ -27,7 +26,12 @@ final class WriteDelay {
   private boolean allowed;
   private long untilMs;
 
-  WriteDelay(LedgerReplica replica, WaitingWrites waiting, Outbox out, CoreSettings tuning, WakeUpTimer timer) {
+  WriteDelay(
+      LedgerReplica replica,
+      WaitingWrites waiting,
+      Outbox out,
+      CoreSettings tuning,
+      WakeUpTimer timer) {
     this.replica = replica;
     this.waiting = waiting;
     this.out = out;
@@ -64,7 +68,10 @@ final class WriteDelay {
   private static boolean isFarBehind(SliceProgress edge, Tenant tenant) {
     List<Policy> live = tenant.live();
     return live.size() < 2
-        || edge.proven().stamp().max(tenant.inForce()).isBefore(live.get(live.size() - 2).version());
+        || edge.proven()
+            .stamp()
+            .max(tenant.inForce())
+            .isBefore(live.get(live.size() - 2).version());
   }
 
   /** The ledger gives others the room of a collected version at once. */

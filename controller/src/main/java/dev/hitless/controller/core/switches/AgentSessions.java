@@ -246,8 +246,8 @@ public final class AgentSessions {
   }
 
   public WaitingWrites waitingWrites() {
- return waitingWrites;
-}
+    return waitingWrites;
+  }
 
   public SwitchDowntimes silences() {
     return silences;

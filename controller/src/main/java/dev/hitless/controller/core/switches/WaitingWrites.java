@@ -10,8 +10,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Lets a write that nobody waits for leave with its switch's next one. The two share a message and a
- * bundle, which are most of what a write costs. See journal/writes-that-wait.md.
+ * Lets a write that nobody waits for leave with its switch's next one. The two share a message and
+ * a bundle, which are most of what a write costs. See journal/writes-that-wait.md.
  */
 public final class WaitingWrites {
   private static final long SECOND_MS = 1_000;
@@ -22,7 +22,9 @@ public final class WaitingWrites {
   private int rounds;
   private int roundsBefore;
 
-  /** The writer is called once, after the next write to that switch, and only then makes its own. */
+  /**
+   * The writer is called once, after the next write to that switch, and only then makes its own.
+   */
   public void add(SwitchId id, Consumer<SwitchId> writer) {
     writers.computeIfAbsent(id, _ -> new LinkedHashSet<>()).add(writer);
   }
