@@ -21,7 +21,7 @@ public final class FairQueue {
   /** A wave is wide if one of its commits takes more than this part of the window. */
   private static final int WIDE_FRACTION = 8;
 
-  /** One would hold two waves of 500 switches, which lets out too few once waves take 200 ms. */
+  /** A wide wave makes events wait by itself, so that doesn't stop their window widening this far. */
   private static final int WIDE_WINDOWS = 3;
 
   /** So that the many small commits of one tenant, which share a wave, can't fill the window. */
@@ -141,7 +141,8 @@ public final class FairQueue {
 
     /** Its wave has been committed or aborted, or it has nothing to begin. */
     public void leave() {
-      line.window.onWaveEnded(this, out.nowMs(), isCrowded() && !isBehind.getAsBoolean());
+      boolean mayWiden = !isBehind.getAsBoolean() || (line == wide && line.window.size() < (long) WIDE_WINDOWS * window);
+      line.window.onWaveEnded(this, out.nowMs(), isCrowded() && mayWiden);
       stopWaiting();
       state = State.IDLE;
       hold(0);
@@ -171,7 +172,7 @@ public final class FairQueue {
     this.out = out;
     this.window = window;
     narrow = new TenantQueue(window);
-    wide = new TenantQueue(WIDE_WINDOWS * window);
+    wide = new TenantQueue(window);
   }
 
   public Place newPlace(TenantId tenant) {

@@ -48,6 +48,10 @@ final class InFlightLimit {
             || nowMs - begunMs.firstEntry().getValue() < MAX_WAVE_AGE_MS);
   }
 
+  long size() {
+ return size;
+}
+
   boolean isUnused() {
     return used == 0;
   }

@@ -19,6 +19,7 @@ class FairQueueTest {
 
   private final Outbox out = new Outbox();
   private boolean behind;
+  private int cost = COST;
   private final FairQueue queue = new FairQueue(WINDOW, out, () -> behind);
   private final Map<TenantId, FairQueue.Place> places = new HashMap<>();
   private List<FairQueue.Place> underWay = new ArrayList<>();
@@ -44,6 +45,17 @@ class FairQueueTest {
   }
 
   @Test
+  void wideWavesGetAFewWindowsThoughTheyMakeTheOwnerFallBehind() {
+    cost = WINDOW / 2;
+    behind = true;
+    places.values().forEach(FairQueue.Place::leave);
+    underWay.clear();
+    places.values().forEach(this::ask);
+
+    assertThat(underWayAfterWavesOf(200)).isBetween(5, 7);
+  }
+
+  @Test
   void neitherQuickNorVerySlowWavesWidenIt() {
     assertThat(underWayAfterWavesOf(20)).isEqualTo(NARROWEST);
     assertThat(underWayAfterWavesOf(600)).isEqualTo(NARROWEST);
@@ -66,8 +78,8 @@ class FairQueueTest {
   }
 
   private void ask(FairQueue.Place place) {
-    if (place.ask(new LinkedHashSet<>(List.of("token")), 1, COST)) {
-      place.begin(COST);
+    if (place.ask(new LinkedHashSet<>(List.of("token")), 1, cost)) {
+      place.begin(cost);
       underWay.add(place);
     }
   }

@@ -1,0 +1,108 @@
+package dev.hitless.controller.core;
+
+import static dev.hitless.controller.core.Bench.LEAF;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.controller.core.event.CallId;
+import dev.hitless.controller.core.event.CoreCounters;
+import dev.hitless.controller.core.event.CoreSettings;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Entry;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
+import dev.hitless.wire.peer.Stage;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+/** One owner, which commits on another switch keep busy while an old version is collected. */
+class WaitingWritesTest {
+  private static final SwitchId BUSY = new SwitchId("busy");
+  private static final TenantId TENANT = new TenantId("acme");
+
+  private final Bench bench =
+      new Bench(new Fabric.Builder().add(LEAF, 100, false).add(BUSY, 10_000, false).build(), CoreSettings.DEFAULT, 0);
+  private int requests;
+
+  @Test
+  void aCollectionLeavesWithTheNextWriteToItsSwitch() {
+    replaceAndCollect(rule(1), Stage.IN_FORCE);
+    runBusily(100);
+    assertThat(holdsOldVersion()).isTrue();
+
+    bench.await(commit(new TenantId("other"), LEAF, rule(1), Stage.IN_FORCE));
+
+    assertThat(holdsOldVersion()).isFalse();
+    assertThat(bench.total(CoreCounters.Name.WRITES_JOINED)).isOne();
+    bench.runUntil(() -> !tenant().isUnfinished());
+  }
+
+  @Test
+  void itLeavesAloneAfterHalfASecond() {
+    replaceAndCollect(rule(1), Stage.IN_FORCE);
+
+    runBusily(520);
+
+    assertThat(holdsOldVersion()).isFalse();
+  }
+
+  @Test
+  void itDoesNotWaitIfACallerDoes() {
+    replaceAndCollect(rule(1), Stage.COLLECTED);
+
+    runBusily(10);
+
+    assertThat(holdsOldVersion()).isFalse();
+  }
+
+  @Test
+  void norIfAnotherTenantMayNowTakeItsAttachment() {
+    replaceAndCollect(new Attachment(1, 10, Attachment.NO_MAC), Stage.IN_FORCE);
+
+    runBusily(10);
+
+    assertThat(holdsOldVersion()).isFalse();
+  }
+
+  private void replaceAndCollect(Entry old, Stage wait) {
+    bench.await(commit(TENANT, LEAF, old, Stage.IN_FORCE));
+    commit(TENANT, LEAF, rule(2), wait);
+    bench.runUntil(() -> tenant().live().size() == 2);
+    runBusilyUntil(() -> tenant().live().size() == 1);
+  }
+
+  private void runBusily(long forMs) {
+    long untilMs = bench.nowMs() + forMs;
+    runBusilyUntil(() -> bench.nowMs() >= untilMs);
+  }
+
+  private void runBusilyUntil(BooleanSupplier done) {
+    while (!done.getAsBoolean()) {
+      assertThat(requests).isLessThan(9_000);
+      commit(new TenantId("t" + requests), BUSY, rule(1), Stage.IN_FORCE);
+      bench.run(2);
+    }
+  }
+
+  private boolean holdsOldVersion() {
+    return !tenant().sliceOn(LEAF).equals(bench.agent(LEAF).slices.get(tenant().number().value()));
+  }
+
+  private Tenant tenant() {
+    return bench.ledger().tenantOrUnborn(TENANT);
+  }
+
+  private CallId commit(TenantId tenant, SwitchId on, Entry only, Stage wait) {
+    Change change = new Change.Builder().put(on, only).build(true);
+    return bench.call(bench.controllers.firstKey(), Bench.commitOf(tenant, "r" + ++requests, change, wait));
+  }
+
+  private static Rule rule(int priority) {
+    return new Rule(priority, Match.ALL, Action.DROP);
+  }
+}
