@@ -26,7 +26,10 @@ class WaitingWritesTest {
   private static final TenantId TENANT = new TenantId("acme");
 
   private final Bench bench =
-      new Bench(new Fabric.Builder().add(LEAF, 100, false).add(BUSY, 10_000, false).build(), CoreSettings.DEFAULT, 0);
+      new Bench(
+          new Fabric.Builder().add(LEAF, 100, false).add(BUSY, 10_000, false).build(),
+          CoreSettings.DEFAULT,
+          0);
   private int requests;
 
   @Test
@@ -99,7 +102,8 @@ class WaitingWritesTest {
 
   private CallId commit(TenantId tenant, SwitchId on, Entry only, Stage wait) {
     Change change = new Change.Builder().put(on, only).build(true);
-    return bench.call(bench.controllers.firstKey(), Bench.commitOf(tenant, "r" + ++requests, change, wait));
+    return bench.call(
+        bench.controllers.firstKey(), Bench.commitOf(tenant, "r" + ++requests, change, wait));
   }
 
   private static Rule rule(int priority) {

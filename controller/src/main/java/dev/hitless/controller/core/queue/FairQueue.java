@@ -21,7 +21,9 @@ public final class FairQueue {
   /** A wave is wide if one of its commits takes more than this part of the window. */
   private static final int WIDE_FRACTION = 8;
 
-  /** A wide wave makes events wait by itself, so that doesn't stop their window widening this far. */
+  /**
+   * A wide wave makes events wait by itself, so that doesn't stop their window widening this far.
+   */
   private static final int WIDE_WINDOWS = 3;
 
   /** So that the many small commits of one tenant, which share a wave, can't fill the window. */
@@ -141,7 +143,9 @@ public final class FairQueue {
 
     /** Its wave has been committed or aborted, or it has nothing to begin. */
     public void leave() {
-      boolean mayWiden = !isBehind.getAsBoolean() || (line == wide && line.window.size() < (long) WIDE_WINDOWS * window);
+      boolean mayWiden =
+          !isBehind.getAsBoolean()
+              || (line == wide && line.window.size() < (long) WIDE_WINDOWS * window);
       line.window.onWaveEnded(this, out.nowMs(), isCrowded() && mayWiden);
       stopWaiting();
       state = State.IDLE;

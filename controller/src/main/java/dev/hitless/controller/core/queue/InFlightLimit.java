@@ -49,8 +49,8 @@ final class InFlightLimit {
   }
 
   long size() {
- return size;
-}
+    return size;
+  }
 
   boolean isUnused() {
     return used == 0;
