@@ -16,6 +16,10 @@ Each row has the changes above it, and is one run on crowded cores.
 | Before | 1,647 | 1,660 | 925 | 45.6 | 69.1 | 64.9 |
 | The store is written behind | 1,158 | 1,449 | 771 | 45.6 | 69.1 | 64.9 |
 | Fewer drains, and less memory read for each switch | 1,197 | 1,219 | 184 | 56.1 | 4.1 | 55.6 |
+| A due version waits for those that are due within 2 s | 1,162 | 1,169 | 247 | 50.7 | 5.5 | 51.2 |
+| Less inlining | 1,142 | 1,128 | 225 | 50.7 | 5.5 | 51.2 |
+| A wide record's switches are shared among threads | 1,022 | 1,159 | 256 | 50.7 | 5.5 | 51.2 |
+| [Writes that wait](writes-that-wait.md) | 1,167 | 1,566 | 167 | 49.0 | 4.1 | 37.3 |
 
 **The store is written behind.** Another thread takes the ended batches 50 ms later, and encodes headers and slices only then. So a key that several records write is encoded once. It uses 8% of what the benchmark's main thread does.
 [An earlier attempt](cheaper-applying.md) moved only large batches, and no encoding. A checkpoint first writes what is waiting, so a backup still holds every applied record.
@@ -33,6 +37,28 @@ Slices with one or two generations keep their entries. Seed 7119 found a bug in 
 
 **Blocks of 4 KiB.** Reading a tenant that is not cached unpacks a block of each of RocksDB's files. With nine files of made-up slices that took 122 µs with blocks of 16 KiB, and takes 67. A single key went from 14 µs to 7.5. The files are 8% larger.
 
+**Less inlining.** In a small lab, the optimising compiler was still the controllers' largest user of CPU two minutes after their start, and `peak` restarts every process. With smaller limits on inlining it took 12 s in the benchmark where it had taken 30, and the warm code was no slower.
+
+**Sharing the switches among threads.** Editing slices, counting the sums, and working out writes are independent for each switch, so a wide record's go through `Parallel`. The thread waits for them, so nothing else changes.
+Four crowded cores show little of the gain, since the caller does the parts that no other thread has begun.
+
+**The wide waves' window** held two waves, and widened only while no event had waited 10 ms, which a wide wave causes by itself. At 500 commits a second wide commits queued for 2.1 s, and small ones for 21 ms. It now widens threefold regardless.
+Starting it that wide let a greedy tenant ahead of the others in seed 7855.
+
+## On 32 cores
+
+One run each of `aae30065`, which lacks the waiting writes and the wider window. Both kept every promise, and moved no shard.
+
+| | |
+|---|---|
+| `steady --scale 1 --seed 9301 --seconds 60 --rate 500`, only the tenants that commit, 20,000 probes a second | 488 done each second. p50 800 ms, p99 6.6 s |
+| Its cores | Agents 7.2, switches 7.5, controllers 7.7, the lab 3.0. The three deciding threads took 1.4, and forwarding 4.4 |
+| `ramp --scale 0.1 --seed 9302 --seconds 10 --rate 4000` | p99 96 ms at 1,500 a second, and 398 ms at 2,000. 2,557 were done of 3,000, and 2,030 of 4,000, where the lab gave up |
+
+So at 500 the machine was full, and no longer the deciding threads. In `ramp` it is still they. The same `steady` without the limits on inlining **failed**, at 268 a second, but it waited 719 processor-seconds for its host, against 54.
+
 ## Tried and dropped
+
+Counting the sums on a thread of their own was reasoned and not built. Every begin reads the room, so it would need an upper bound on what is still to be counted, and every replica must decide alike.
 
 G1 with large pages and compressed pointers was 2% slower in the first half of the benchmark and 17% faster in the second, which is within the noise. On four crowded cores its pauses had a median of 36 ms.

@@ -1,0 +1,21 @@
+# Writes that nobody waits for leave with the next one
+<!-- topic: Speed -->
+
+**The problem.** Once [the deciding threads kept up](deciding-thread.md), 500 commits a second filled all 32 cores instead. Agents, their switches' control threads and the controllers' port took 11.7 of them.
+Most of that is messages, wake-ups and bundles. Yet with 7,200 streams each has under four writes a second, so two writes hardly ever shared a message.
+
+| option | verdict |
+|---|---|
+| Hold every order for 20 ms | It would merge under a tenth of them, and delay every commit. Worked out |
+| The sender holds the orders that are in no hurry | A slice has one write on its way (rule 11), so a held one would block its tenant's next commit. Reasoned |
+| **The core doesn't make such a write until its switch gets another** | Chosen. It is computed when it is sent, and a later commit simply replaces it |
+
+Two kinds of write are in no hurry: collections that nothing waits for, and flips at edges that can't meet the change. They wait for at most 500 ms, and only while their owner sends over 150 rounds of writes a second.
+Those that free an attachment, or much of a table's remaining room, go at once, since the ledger may give that to another tenant. So does a flip that is two versions behind, whose edge would soon be pinned.
+
+**The gain.** In `WorkloadBenchmark` a commit takes 37.3 messages to agents where it took 51.2, and 49.0 writes where it took 50.7. Each message saved is also an answer and a bundle.
+
+**The cost.** There are 4.6 records for each commit in place of 4.3. The owners' time rose from 1,159 to 1,566 µs in one run each, while applying, which hardly changed, rose by a seventh. The profile puts 4% in the new code.
+Old rules can stay a second longer, so versions that fall due together are now gathered for 1.6 s, and not 2.
+
+A planted bug that took away the timer of the wait was not caught by 100 seeds. `WaitingWritesTest` has that case. The one that is kept sends a waiting write after its shard has moved.
