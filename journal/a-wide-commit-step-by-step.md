@@ -47,6 +47,37 @@ Larger changes stay on one thread, where the limits on a token's share hold. Unl
 
 **A few watches look every 10 ms**, and a hundred or more every 100 ms as before.
 
+## What they gained
+
+The same workload on seed 8804, which has 13 wide commits and about 480 small ones. One run of each row, in this order, on one machine. All kept every promise. Row 1 is `10315167`, and the others are `6daab931`, which also has
+[the store written behind and orders sent by another thread](deciding-thread.md). The host grew quieter as they ran, which favours the later rows.
+
+| | waited for the host, s | `small`: p50; p99 | `wide`: p50 | a follower's append | parse and pack; draft | forwarding, cores | an agents' pause |
+|---|---|---|---|---|---|---|---|
+| 1. Before | 83 | 33; 91 | 158 | 5.9 | 14; 8.4 | 4.4 | 19 |
+| 2. The changes above, and early commits | 6 | 28; 69 | 137 | 4.0 | 13; 6.5 | 3.3 | 18 |
+| 3. Row 2, and agents and switches collect on four threads and promote early | 31 | 27; 64 | 127 | 4.1 | 11; 7.6 | 3.2 | 5 |
+| 4. Row 2, with only the early promotion, and controllers optimise sooner | 13 | 25; 68 | 115 | 3.6 | 11; 4.9 | 3.2 | 11 |
+| 5. Controllers optimise sooner and have large pages. Agents have ZGC, and switches four threads | 2 | 24; 56 | 119 | 3.4 | 10; 4.5 | 3.0 | under 1 |
+| 6. Controllers have G1 and large pages. Agents and switches have four threads | 1 | 23; 57 | 103 | 3.4 | 13; 5.2 | 2.9 | 9 |
+
+We took row 3's collector for a lab's processes of over 50 switches, and row 4's thresholds for controllers. **The two were not timed together.** The collector changes nothing for an agent that has a process to itself: it takes out a pause that only the lab's packing makes.
+The thresholds cost about one more core of compiling, among the three controllers, during these 25 s.
+
+**The musts are missed:** a p99 of 100 ms for `wide`, and of 20 for `small`. In rows 4 to 6 the slowest commit took 200 to 270 ms in the first five seconds, and 90 to 98 in the last five. So each controller's first few wide commits take twice as long as its later ones.
+
 ## What failed
 
-The other five runs each changed one thing: the quick compiler only, G1 with large pages, 50 s of warm-up, 500 probes a second, and lower thresholds for both compilers. They waited 460 to 900 s for the host, and their median wide commits took 280 to 530 ms. They say nothing of those options.
+**Several cores gained little.** We expected reading to take a third of the time, and it took four fifths. Our guess is that half-compiled code counts its steps in memory that all threads share. That was not tested.
+
+G1 had the best row, on the quietest host. But it stopped a controller for 16 ms with few tenants loaded, and for 88 ms on a busy host. It needs a run at full size, in a surge, before it can be taken. ZGC for agents ended their pauses and made no round shorter.
+
+In the first series, five more runs each changed one thing: the quick compiler only, G1 with large pages, 50 s of warm-up, 500 probes a second, and lower thresholds for both compilers. They waited 460 to 900 s for the host, and their median wide commits took 280 to 530 ms. They say nothing of those options.
+
+## Not built
+
+| option | why not |
+|---|---|
+| Send a prepare's content beside the begin, and release it afterwards | An agent turns the content into flow entries in under 1 ms. The round's cost is its 500 messages, and this would send 1,000 |
+| One round trip to the switch | Open vSwitch needs the barrier before the commit, so it would only flatter the lab |
+| Packed rules from the client | Given up for the parallel reading. Since that gained so little, it is worth building: encoding, sending and parsing take 9 ms |

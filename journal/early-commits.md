@@ -20,6 +20,8 @@ knows that it is committed. The offer takes the place of the later notice, so no
 
 **Requests don't wait for replies**, on a stream that keeps their order. At most two with entries are under way, since each costs the follower a sync.
 
+A follower's append then took 4.0 ms, where it had taken 5.9 just before on the same machine. The leader's own, which this doesn't shorten, took 3.4 and 3.7. The gain between sites was not timed.
+
 ## Why it is safe
 
 Raft commits an entry when a majority has it, and got it in the entry's own term. The leader normally is the first to know, but nothing needs that.

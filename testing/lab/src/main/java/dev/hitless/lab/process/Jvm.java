@@ -26,6 +26,17 @@ public record Jvm(
     List<String> controllerOptions) {
   private static final String MAIN_CLASS = "dev.hitless.cli.Hitless";
   private static final int FEW_AGENTS = 50;
+
+  /** A pause stops all the switches of a process, and every wide commit has some of them. */
+  private static final List<String> SHORT_PAUSES =
+      List.of(
+          "-XX:-UseSerialGC",
+          "-XX:+UseParallelGC",
+          "-XX:-UseAdaptiveSizePolicy",
+          "-XX:ParallelGCThreads=4",
+          "-XX:InitialTenuringThreshold=1",
+          "-XX:MaxTenuringThreshold=1");
+
   private static final long MEBIBYTE = 1 << 20;
 
   /**
@@ -52,6 +63,9 @@ public record Jvm(
           case AGENT -> agentFlags(load);
           case SWITCH -> switchFlags(load);
         });
+    if (role != Role.CONTROLLER && load.switches() > FEW_AGENTS) {
+      command.addAll(SHORT_PAUSES);
+    }
     if (cached && Files.exists(build.cache(role))) {
       command.add("-XX:SharedArchiveFile=" + build.cache(role));
       // Mapped at a random address, the cache is patched, and processes no longer share it.
