@@ -1,4 +1,5 @@
 package dev.hitless.controller.core.rollout;
+import dev.hitless.ledger.state.Ledger;
 
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.core.cluster.LedgerReplica;
@@ -383,6 +384,21 @@ final class CommitWaiters {
   }
 
   private Answer standing(Tenant tenant, Version version, Stage stage, Version inForce) {
+    List<SwitchId> pending = stage == Stage.COMMITTED ? delivery.pendingFor(version) : List.of();
+    return standing(replica.ledger(), tenant, version, stage, inForce, pending);
+  }
+
+  /** For a call that awaits that outcome, if the ledger shows that it can get no further. */
+  static Optional<Answer> answerIfCollected(Ledger ledger, Tenant tenant, Outcome outcome) {
+    var version = new Version(outcome.getVersion());
+    if (!outcome.hasVersion() || tenant.collected().min(tenant.announced()).isBefore(version)) {
+      return Optional.empty();
+    }
+    Answer answer = standing(ledger, tenant, version, Stage.COLLECTED, tenant.announced(), List.of());
+    return Optional.of(answer.toBuilder().setAuditedCallId(outcome.getCallId()).build());
+  }
+
+  private static Answer standing(Ledger ledger, Tenant tenant, Version version, Stage stage, Version inForce, List<SwitchId> pending) {
     var standing =
         Standing.newBuilder()
             .setVersion(version.value())
@@ -390,11 +406,9 @@ final class CommitWaiters {
             .setTenantNumber(tenant.number().value())
             .setInForceVersion(inForce.value());
     if (version.equals(tenant.version())) {
-      standing.setVersionTag(replica.ledger().tagOf(tenant.id(), tenant.committed()));
+      standing.setVersionTag(ledger.tagOf(tenant.id(), tenant.committed()));
     }
-    if (stage == Stage.COMMITTED) {
-      delivery.pendingFor(version).forEach(edge -> standing.addPendingSwitches(edge.value()));
-    }
+    pending.forEach(edge -> standing.addPendingSwitches(edge.value()));
     standing.setEdgeCount(
         Math.max(tenant.committed().edgeCount(), standing.getPendingSwitchesCount()));
     return Answer.newBuilder().setCommitted(standing).build();

@@ -394,6 +394,10 @@ final class Rollout {
     return backlog.find(requestId).flatMap(request -> request.waitsFor().heldFor());
   }
 
+  long dueMs() {
+ return timer.dueMs();
+}
+
   boolean isDue() {
     return timer.isDue();
   }

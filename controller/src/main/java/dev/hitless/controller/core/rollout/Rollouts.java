@@ -1,4 +1,8 @@
 package dev.hitless.controller.core.rollout;
+import dev.hitless.wire.ledger.Outcome;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.NavigableMap;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.cluster.PeerMessenger;
@@ -63,6 +67,9 @@ public final class Rollouts {
   /** The active ones but those that rest, which may be thousands. */
   private final Map<TenantId, Rollout> awake = new LinkedHashMap<>();
 
+  /** Each that rests is here under the time when it is due. It may be under earlier ones too. */
+  private final NavigableMap<Long, Set<TenantId>> restingUntilMs = new TreeMap<>();
+
   private final LinkedHashSet<TenantId> stirred = new LinkedHashSet<>();
   private final Deque<Parked> parked = new ArrayDeque<>();
   private Map<Integer, Epoch> ownedSince = Map.of();
@@ -104,9 +111,11 @@ public final class Rollouts {
     } else if (call.getKind() == Call.Kind.CANCEL) {
       change(id, rollout -> rollout.calls().cancel(caller, call));
     } else if (call.getKind() == Call.Kind.AWAIT
-        && replica.ledger().archive().outcome(id, call.getRequestId()).isPresent()) {
+        && replica.ledger().archive().outcome(id, call.getRequestId()).orElse(null) instanceof Outcome outcome) {
       // An outcome never changes, so only its absence needs a read.
-      read(id, caller, call);
+      CommitWaiters.answerIfCollected(replica.ledger(), replica.ledger().tenantOrUnborn(id), outcome)
+          .filter(_ -> !call.getTimed())
+          .ifPresentOrElse(answer -> post.answer(caller, answer), () -> read(id, caller, call));
     } else if (replica.isInTouch()) {
       replica.afterRead(() -> read(id, caller, call));
     }
@@ -170,7 +179,9 @@ public final class Rollouts {
       } else if (awake.containsKey(tenant.id()) || !tenant.awaitsOnlyPackets()) {
         change(tenant.id(), _ -> {});
       } else if (!active.containsKey(tenant.id())) {
-        active.computeIfAbsent(tenant.id(), this::newRollout).beginResting(delayMs);
+        Rollout rollout = active.computeIfAbsent(tenant.id(), this::newRollout);
+        rollout.beginResting(delayMs);
+        rest(tenant.id(), rollout);
         delayMs += INHERITED_GAP_MS;
       }
     }
@@ -217,7 +228,10 @@ public final class Rollouts {
     }
     if (nowMs >= nextRestingScanMs) {
       nextRestingScanMs = nowMs + SCAN_RESTING_EVERY_MS;
-      stirWhere(active, Rollout::isDue);
+      for (Set<TenantId> due : restingUntilMs.headMap(nowMs, true).values()) {
+        due.stream().filter(id -> active.get(id) instanceof Rollout one && one.isDue()).forEach(stirred::add);
+      }
+      restingUntilMs.headMap(nowMs, true).clear();
     }
     needs.take().ifPresent(inTheWay -> stirWhere(active, rollout -> rollout.hastenIf(inTheWay)));
     while (!parked.isEmpty() && parked.getFirst().untilMs() < nowMs) {
@@ -246,10 +260,17 @@ public final class Rollouts {
         awake.remove(id);
         rollout.abandon();
       } else if (rollout.isResting()) {
-        awake.remove(id);
+        rest(id, rollout);
       } else {
         awake.put(id, rollout);
       }
+    }
+  }
+
+  private void rest(TenantId id, Rollout rollout) {
+    awake.remove(id);
+    if (rollout.dueMs() != Long.MAX_VALUE) {
+    restingUntilMs.computeIfAbsent(rollout.dueMs(), _ -> new LinkedHashSet<>()).add(id);
     }
   }
 

@@ -24,6 +24,10 @@ final class WakeUpTimer {
     wakeAtMs = Long.MAX_VALUE;
   }
 
+  long dueMs() {
+ return wakeAtMs;
+}
+
   boolean isDue() {
     return out.nowMs() >= wakeAtMs;
   }
