@@ -1,5 +1,4 @@
 package dev.hitless.controller.core.rollout;
-import dev.hitless.ledger.state.Ledger;
 
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.core.cluster.LedgerReplica;
@@ -11,6 +10,7 @@ import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.queue.CallMemoryPool;
 import dev.hitless.controller.core.queue.CallMemoryPools;
 import dev.hitless.ledger.state.Archive;
+import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.SwitchId;
@@ -394,11 +394,18 @@ final class CommitWaiters {
     if (!outcome.hasVersion() || tenant.collected().min(tenant.announced()).isBefore(version)) {
       return Optional.empty();
     }
-    Answer answer = standing(ledger, tenant, version, Stage.COLLECTED, tenant.announced(), List.of());
+    Answer answer =
+        standing(ledger, tenant, version, Stage.COLLECTED, tenant.announced(), List.of());
     return Optional.of(answer.toBuilder().setAuditedCallId(outcome.getCallId()).build());
   }
 
-  private static Answer standing(Ledger ledger, Tenant tenant, Version version, Stage stage, Version inForce, List<SwitchId> pending) {
+  private static Answer standing(
+      Ledger ledger,
+      Tenant tenant,
+      Version version,
+      Stage stage,
+      Version inForce,
+      List<SwitchId> pending) {
     var standing =
         Standing.newBuilder()
             .setVersion(version.value())

@@ -395,8 +395,8 @@ final class Rollout {
   }
 
   long dueMs() {
- return timer.dueMs();
-}
+    return timer.dueMs();
+  }
 
   boolean isDue() {
     return timer.isDue();

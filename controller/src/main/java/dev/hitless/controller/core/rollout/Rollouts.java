@@ -1,8 +1,4 @@
 package dev.hitless.controller.core.rollout;
-import dev.hitless.wire.ledger.Outcome;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.cluster.PeerMessenger;
@@ -22,6 +18,7 @@ import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.wire.api.QueuedCommit;
+import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.RoomWanted;
 import java.util.ArrayDeque;
@@ -30,7 +27,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -111,9 +111,11 @@ public final class Rollouts {
     } else if (call.getKind() == Call.Kind.CANCEL) {
       change(id, rollout -> rollout.calls().cancel(caller, call));
     } else if (call.getKind() == Call.Kind.AWAIT
-        && replica.ledger().archive().outcome(id, call.getRequestId()).orElse(null) instanceof Outcome outcome) {
+        && replica.ledger().archive().outcome(id, call.getRequestId()).orElse(null)
+            instanceof Outcome outcome) {
       // An outcome never changes, so only its absence needs a read.
-      CommitWaiters.answerIfCollected(replica.ledger(), replica.ledger().tenantOrUnborn(id), outcome)
+      CommitWaiters.answerIfCollected(
+              replica.ledger(), replica.ledger().tenantOrUnborn(id), outcome)
           .filter(_ -> !call.getTimed())
           .ifPresentOrElse(answer -> post.answer(caller, answer), () -> read(id, caller, call));
     } else if (replica.isInTouch()) {
@@ -229,7 +231,9 @@ public final class Rollouts {
     if (nowMs >= nextRestingScanMs) {
       nextRestingScanMs = nowMs + SCAN_RESTING_EVERY_MS;
       for (Set<TenantId> due : restingUntilMs.headMap(nowMs, true).values()) {
-        due.stream().filter(id -> active.get(id) instanceof Rollout one && one.isDue()).forEach(stirred::add);
+        due.stream()
+            .filter(id -> active.get(id) instanceof Rollout one && one.isDue())
+            .forEach(stirred::add);
       }
       restingUntilMs.headMap(nowMs, true).clear();
     }
@@ -270,7 +274,7 @@ public final class Rollouts {
   private void rest(TenantId id, Rollout rollout) {
     awake.remove(id);
     if (rollout.dueMs() != Long.MAX_VALUE) {
-    restingUntilMs.computeIfAbsent(rollout.dueMs(), _ -> new LinkedHashSet<>()).add(id);
+      restingUntilMs.computeIfAbsent(rollout.dueMs(), _ -> new LinkedHashSet<>()).add(id);
     }
   }
 

@@ -25,8 +25,8 @@ final class WakeUpTimer {
   }
 
   long dueMs() {
- return wakeAtMs;
-}
+    return wakeAtMs;
+  }
 
   boolean isDue() {
     return out.nowMs() >= wakeAtMs;
