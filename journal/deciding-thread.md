@@ -32,6 +32,7 @@ A drain now begins at twenty, or at eight within 2.5 s. The writes rose, since a
 **Old entries stay as they are.** An entry matches when the bits of the generations that lack it are clear. So each new generation, and each that went, rewrote every entry of every old one.
 With nine generations of ten rules that is about 340 flow-mods for a commit on each switch, by our count. An entry that the newest generation lacks is now hidden from the unused bits too, and the commit takes 63, which `SliceFlowsTest` asserts.
 Slices with one or two generations keep their entries. Seed 7119 found a bug in the first version: just after the raise to level 6, a flip noted the new form without writing it, and a later generation saw a deleted rule.
+Writing it then **failed** `RollingUpgradeIT`, in which 132 rules were rewritten though their tenants had no commit. The form now changes only when a generation comes or goes.
 
 **Suspect switches are indexed by shard.** Searching them was 10% of the deciding thread after each epoch. The benchmark has no faults, so the gain was not measured by itself.
 

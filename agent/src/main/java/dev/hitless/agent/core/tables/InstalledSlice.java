@@ -54,6 +54,15 @@ public sealed interface InstalledSlice {
   /** Where the next slice goes. */
   PlacedSlice place(LiveSlice desired, DigestKey key);
 
+  /** Old entries keep their form until a generation comes or goes, so a raise rewrites no rule. */
+  default PlacedSlice place(LiveSlice desired, DigestKey key, boolean mayHideOldEntries) {
+    PlacedSlice next = place(desired, key);
+    return next.hidingOldEntries(
+        this instanceof Layered(PlacedSlice held, _) && held.generations().equals(next.generations())
+            ? held.hidesOldEntries()
+            : mayHideOldEntries);
+  }
+
   FlowDiff changesFor(TenantNumber tenant, PlacedSlice next);
 
   List<Flow> flows(TenantNumber tenant);

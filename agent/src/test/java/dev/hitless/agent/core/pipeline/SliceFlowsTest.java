@@ -1,4 +1,5 @@
 package dev.hitless.agent.core.pipeline;
+import dev.hitless.agent.core.tables.InstalledSlice;
 
 import static dev.hitless.agent.Examples.LINK;
 import static dev.hitless.agent.Examples.address;
@@ -200,7 +201,7 @@ class SliceFlowsTest {
   }
 
   @Property(tries = 100, seed = "1")
-  void theFirstWriteAfterARaiseHidesThemThoughNoGenerationChanges(@ForAll long seed) {
+  void aChangeOfFormAloneIsWrittenToo(@ForAll long seed) {
     LiveSlice live = Examples.randomLive(new Random(seed), TENANT.value(), List.of());
     hidesOldEntries = false;
     install(live);
@@ -209,6 +210,14 @@ class SliceFlowsTest {
 
     assertThat(tables.flows(FlowFilter.ALL.withCookie(7, PipelineLayout.TENANT_COOKIE_MASK)))
         .containsExactlyInAnyOrderElementsOf(SliceFlows.of(TENANT, placement));
+  }
+
+  @Property(tries = 100, seed = "1")
+  void aRepeatedWriteChangesNothingAfterARaise(@ForAll long seed) {
+    LiveSlice live = Examples.randomLive(new Random(seed), TENANT.value(), List.of());
+    var held = InstalledSlice.of(InstalledSlice.NOTHING.place(live, Examples.KEY, false));
+
+    assertThat(held.changesFor(TENANT, held.place(live, Examples.KEY, true)).size()).isZero();
   }
 
   @Test
