@@ -11,6 +11,7 @@ import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Parallel;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
@@ -21,13 +22,16 @@ import dev.hitless.wire.agent.ListSlices;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.SliceList;
+import dev.hitless.wire.agent.Write;
 import dev.hitless.wire.ledger.Refusal;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -45,6 +49,7 @@ final class SliceWriter {
   /** The writes that were sent together. To look at all switches after each would be quadratic. */
   private static final class Round {
     int unanswered;
+    boolean waited;
   }
 
   private final LedgerReplica replica;
@@ -54,6 +59,9 @@ final class SliceWriter {
   private final Runnable onNews;
   private final Map<SwitchId, SliceProgress> targets = new LinkedHashMap<>();
   private final UnaffectedEdges bystanders;
+  private final WriteDelay delay;
+  private final Consumer<SwitchId> onOtherWrite = this::join;
+  private boolean abandoned;
   private Tenant tenant;
   private Fabric fabric = Fabric.EMPTY;
   private SliceProgress.Proof current;
@@ -80,6 +88,7 @@ final class SliceWriter {
     this.tenant = tenant;
     this.current = SliceProgress.Proof.of(tenant);
     bystanders = new UnaffectedEdges(replica, tuning);
+    delay = new WriteDelay(replica, sessions.waitingWrites(), out, tuning, timer);
     follow(tenant);
   }
 
@@ -94,7 +103,9 @@ final class SliceWriter {
     bystanders.follow(next);
     current = SliceProgress.Proof.of(next);
     if (changed.isPresent() && fabric == replica.ledger().fabric()) {
-      changed.get().forEach(id -> target(id).follow(next, current));
+      Parallel.forEach(
+          changed.get().stream().map(this::target).toList(),
+          target -> target.follow(next, current));
       targets.values().forEach(target -> target.prove(current));
       return;
     }
@@ -105,7 +116,7 @@ final class SliceWriter {
     }
     fabric = replica.ledger().fabric();
     targets.keySet().removeIf(id -> fabric.find(id).isEmpty());
-    targets.values().forEach(target -> target.follow(next, current));
+    Parallel.forEach(targets.values(), target -> target.follow(next, current));
   }
 
   private SliceProgress target(SwitchId id) {
@@ -128,29 +139,72 @@ final class SliceWriter {
     target.follow(tenant, current);
   }
 
-  /** Rule 11: one write per slice is in flight, and each is computed as it is sent. */
-  void send() {
+  /**
+   * Rule 11: one write per slice is in flight, and each is computed as it is sent.
+   *
+   * @param hurried whether something waits for a collection
+   */
+  void send(boolean hurried) {
     if (sessions.doubtsLedger()) {
       return;
     }
-    if (tenant.collected().isBefore(tenant.version())) {
-      // An answer waits for these, so they don't wait their turn among the repairs.
-      sessions.doubts().about(tenant).stream()
-          .filter(
-              id -> sessions.reaches(id) && find(id).map(SliceProgress::isSatisfied).orElse(true))
-          .forEach(id -> suspect(id, false));
-    }
-    var round = new Round();
+    List<SwitchId> doubted =
+        tenant.collected().isBefore(tenant.version()) ? sessions.doubts().about(tenant) : List.of();
+    // An answer waits for these, so they don't wait their turn among the repairs.
+    doubted.stream()
+        .filter(id -> sessions.reaches(id) && find(id).map(SliceProgress::isSatisfied).orElse(true))
+        .forEach(id -> suspect(id, false));
+    delay.begin(hurried || !doubted.isEmpty() || !tenant.pins().isEmpty());
+    var due = new ArrayList<SliceProgress>();
     for (SliceProgress target : targets.values()) {
-      if (isOwed(target)
-          && !isPinnedShut(target.id)
-          && timer.reached(target.retryAtMs())
-          && !mayWait(target)) {
-        send(target, round);
+      if (isDue(target)) {
+        if (!isAwaited(target) && delay.delay(target, tenant)) {
+          sessions.waitingWrites().add(target.id, onOtherWrite);
+        } else {
+          due.add(target);
+        }
       } else if ((!target.isSatisfied() || isPinnedShut(target.id)) && !target.isWriting()) {
         sessions.upgrades().whenOver(target.id, onNews);
       }
     }
+    if (!due.isEmpty()) {
+      sessions.waitingWrites().onRound(out.nowMs());
+    }
+    var round = new Round();
+    Iterator<Write> writes = Parallel.map(due, this::writeFor).iterator();
+    due.forEach(target -> send(target, writes.next(), round));
+  }
+
+  private boolean isDue(SliceProgress target) {
+    return isOwed(target)
+        && !isPinnedShut(target.id)
+        && timer.reached(target.retryAtMs())
+        && !mayWait(target);
+  }
+
+  private boolean isAwaited(SliceProgress target) {
+    return target.isEdge() && inForceAt(target).isBefore(tenant.version());
+  }
+
+  /** Another write is leaving for that switch. */
+  private void join(SwitchId id) {
+    SliceProgress target = targets.get(id);
+    if (target != null
+        && !abandoned
+        && !sessions.doubtsLedger()
+        && isDue(target)
+        && tenant.revision() == replica.ledger().tenantOrUnborn(tenant.id()).revision()) {
+      out.count(CoreCounters.Name.WRITES_JOINED);
+      var round = new Round();
+      round.waited = true;
+      send(target, writeFor(target), round);
+    }
+  }
+
+  /** Nothing more is sent. */
+  void abandon() {
+    abandoned = true;
+    targets.keySet().forEach(id -> sessions.waitingWrites().remove(id, onOtherWrite));
   }
 
   private boolean isOwed(SliceProgress target) {
@@ -171,26 +225,31 @@ final class SliceWriter {
     return pin != null && !pin.isWidened();
   }
 
-  private void send(SliceProgress target, Round round) {
+  private Write writeFor(SliceProgress target) {
     var held = new ArrayList<Slice>();
-    if (target.needsWhole()) {
-      LiveSlice.Size size = target.desired().size();
-      out.count(CoreCounters.Name.ENTRIES_SENT_WHOLE, size.rules() + size.attachments());
-    } else {
+    if (!target.needsWhole()) {
       // Every live version was prepared before it was committed, so a healthy switch has them all.
       tenant.live().forEach(policy -> held.add(policy.sliceOn(target.id).asFlows()));
     }
+    LiveSlice next = target.needsClearing() ? LiveSlice.ABSENT : target.desired();
+    return SliceWrites.describe(tenant.number(), next, held, target.key)
+        .setCommitted(SliceWrites.nameOf(tenant.stamp()))
+        .setBackground(target.isSuspect() && !tenant.isUnfinished())
+        .build();
+  }
+
+  private void send(SliceProgress target, Write write, Round round) {
+    if (target.needsWhole()) {
+      LiveSlice.Size size = target.desired().size();
+      out.count(CoreCounters.Name.ENTRIES_SENT_WHOLE, size.rules() + size.attachments());
+    }
     boolean clears = target.needsClearing();
-    LiveSlice next = clears ? LiveSlice.ABSENT : target.desired();
-    var write =
-        SliceWrites.describe(tenant.number(), next, held, target.key)
-            .setCommitted(SliceWrites.nameOf(tenant.stamp()))
-            .setBackground(target.isSuspect() && !tenant.isUnfinished());
     long digest = target.desiredDigest();
     SliceProgress.Proof proof = current;
     target.onSent(proof);
     writing++;
     round.unanswered++;
+    sessions.waitingWrites().onWrite(target.id);
     out.count(CoreCounters.Name.WRITES_SENT);
     sessions.send(
         target.id,
@@ -219,7 +278,7 @@ final class SliceWriter {
           }
           if (--round.unanswered > 0 && answer.filter(Report::hasWritten).isPresent()) {
             timer.reached(out.nowMs() + GATHER_MS);
-          } else {
+          } else if (!round.waited || !target.isSatisfied() || !delay.isUnderWay()) {
             onNews.run();
           }
         });
