@@ -131,6 +131,24 @@ class PathsIT {
   }
 
   @Test
+void explicitPathsGoAroundADeadLinkIfTheyCan() throws IOException {
+  String apply = "apply -f " + file("around", 8, "{explicit: true}");
+  for (int spine = 1; spine <= 2; spine++) {
+    unplug(2, spine);
+    awaitAlarmsOf("leaf-2:" + (48 + spine));
+    lab.run(apply).succeeded();
+
+    assertThat(lab.run("probe around --from web --to db").succeeded()).contains("spine-" + (3 - spine), "Delivered");
+    plug(2, spine);
+    eventually().until(() -> lab.alarmsOfEach().noneMatch(alarms -> alarms.contains("leaf-2:")));
+    allLinksAreUp();
+  }
+  lab.run("apply -f " + file("around", 8, "{}")).succeeded();
+}
+
+private void awaitAlarmsOf(String link) { eventually().until(() -> lab.alarmsOfEach().allMatch(alarms -> alarms.contains(link))); }
+
+@Test
   void aFileGoesThroughItsWaypoint() throws IOException {
     lab.run("apply -f " + file("guarded", 7, "{through: spine-1}")).succeeded();
 

@@ -243,7 +243,7 @@ public final class Controller {
       case CALL -> {
         var caller = new ReplyAddress(from, message.getIncarnation(), id);
         if (replica.clocks().canDate(caller, message.getCall())) {
-          rollouts.take(caller, message.getCall());
+          rollouts.take(caller, links().noteIn(message.getCall()));
         }
       }
       case ANSWER -> {

@@ -1,5 +1,7 @@
 package dev.hitless.checker;
 
+import dev.hitless.checker.model.Action;
+import dev.hitless.checker.model.Rule;
 import static dev.hitless.checker.Scene.ARRIVE_MARKED;
 import static dev.hitless.checker.Scene.GO_NORTH;
 import static dev.hitless.checker.Scene.GO_SOUTH;
@@ -46,6 +48,21 @@ class ExcusesTest {
   }
 
   @Test
+void aCarriedProbeIsExcusedOnlyUntilTheSwitchesMustHaveGoneAround() {
+  carriedAndLostAt(1_030).outage(Kind.LINK_CUT, "west", 10, 1_000, 5_000).isClean();
+  carriedAndLostAt(1_031).outage(Kind.LINK_CUT, "west", 10, 1_000, 5_000).finds(LOSS);
+  carriedAndLostAt(1_100).outage(Kind.PAUSED, "south", 0, 1_000, 5_000).isClean();
+  carriedAndLostAt(1_101).outage(Kind.PAUSED, "south", 0, 1_000, 5_000).finds(LOSS);
+  carriedAndLostAt(4_000).outage(Kind.REBOOTED, "south", 0, 1_000, 5_000).finds(LOSS);
+  carriedAndLostAt(4_000).outage(Kind.REBOOTED, "west", 0, 1_000, 5_000).isClean();
+}
+
+private static Scene carriedAndLostAt(long atMs) {
+  var towards = new Rule("west", 100, Scene.WEB, Action.carryTo("east"));
+  return new Scene().commit(2, 100, 200, Scene.put("acme", towards)).probe(atMs, new Ending.Lost(), towards);
+}
+
+@Test
   void aFaultAtAnotherTimeExcusesNothing() {
     lostAt(101).outage(Kind.PAUSED, "north", 0, 0, 100).finds(LOSS);
     lostAt(50).outage(Kind.PAUSED, "north", 0, 60, 100).finds(LOSS);

@@ -65,10 +65,8 @@ public final class NetworkCompiler {
             .start()
             .error("the file is for tenant %s, and was sent to %s", network.tenant(), tenant.id());
       }
-      FileCommit commit =
-          how.getOverwrite()
-              ? FileCommit.overwriting(text, network, fabric, state)
-              : FileCommit.of(text, network, fabric, state);
+      Fabric usable = DeadLinks.avoidedIn(fabric, how.getDeadLinksList(), network, state.policy());
+FileCommit commit = how.getOverwrite() ? FileCommit.overwriting(text, network, usable, state) : FileCommit.of(text, network, usable, state);
       return new FileCommit(
           commit.policy(),
           commit.base(),

@@ -1,5 +1,6 @@
 package dev.hitless.controller.core.links;
 
+import dev.hitless.wire.peer.Call;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
@@ -76,7 +77,15 @@ public final class LinkStates {
     return down;
   }
 
-  /** A link is named by the end that sorts first. */
+  /** Tells the compiler of a call's file which links are down. */
+public Call noteIn(Call call) {
+  if (!call.hasCompile() || faults.isEmpty()) { return call; }
+  Call.Builder noted = call.toBuilder();
+  down().keySet().forEach(end -> noted.getCompileBuilder().addDeadLinksBuilder().setSwitch(end.switchId().value()).setPort(end.number()));
+  return noted.build();
+}
+
+/** A link is named by the end that sorts first. */
   public static Port nameOf(Port end, Fabric.LinkEnd link) {
     return end.compareTo(link.peer()) < 0 ? end : link.peer();
   }

@@ -17,14 +17,20 @@ record Excuses(RunFacts facts) {
    */
   private static final long LONGEST_FLIGHT_NANOS = 1_000_000_000;
 
-  boolean forLoss(Probe probe, Walk walk) {
+  /** The switches must have gone around a cut link by then. */
+private static final long CUT_NOTICED_NANOS = 30_000_000;
+
+/** Likewise if only BFD shows the fault: a dead switch, or a cut between the lab's Open vSwitches. */
+private static final long SILENCE_NOTICED_NANOS = 100_000_000;
+
+boolean forLoss(Probe probe, Walk walk) {
     Predicate<Outage> isDown =
         outage -> outage.kind() == Kind.PAUSED || outage.kind() == Kind.REBOOTED;
     if (during(probe, walk.lastSwitch(), isDown)) {
       return true;
     }
     if (walk.steps().stream().anyMatch(step -> step.getFirst().action().carries())
-        && mayHaveMetAFailure(probe, isDown)) {
+        && mayHaveMetAFailure(probe, walk, isDown)) {
       return true;
     }
     for (Port exit : walk.exits()) {
@@ -41,14 +47,15 @@ record Excuses(RunFacts facts) {
     return tenant.wasCorrupted(walk::crosses, probe.sentNanos(), lastInFlight(probe));
   }
 
-  /** A carried probe may cross any switch. A cut excuses it only while it is being made. */
-  private boolean mayHaveMetAFailure(Probe probe, Predicate<Outage> isDown) {
-    Predicate<Outage> isFreshCut =
-        outage ->
-            outage.kind() == Kind.LINK_CUT
-                && probe.sentNanos() <= outage.fromNanos() + LONGEST_FLIGHT_NANOS;
-    return facts.fabric().capacities().keySet().stream()
-        .anyMatch(id -> during(probe, id, isDown.or(isFreshCut)));
+  /** A carried probe may cross any switch. Only a fault of its own ones excuses it for long. */
+  private boolean mayHaveMetAFailure(Probe probe, Walk walk, Predicate<Outage> isDown) {
+    long cutNanos = probe.hops().isEmpty() ? SILENCE_NOTICED_NANOS : CUT_NOTICED_NANOS;
+    Predicate<Outage> excuses = outage -> {
+      long ageNanos = probe.sentNanos() - outage.fromNanos();
+      return outage.kind() == Kind.LINK_CUT ? ageNanos <= cutNanos
+         : isDown.test(outage) && (ageNanos <= SILENCE_NOTICED_NANOS || walk.crosses(outage.switchId()));
+    };
+    return facts.fabric().capacities().keySet().stream().anyMatch(id -> during(probe, id, excuses));
   }
 
   private boolean isCut(Probe probe, Port end) {

@@ -3,6 +3,8 @@ package dev.hitless.lab.generate;
 import static java.util.Comparator.comparingLong;
 
 import dev.hitless.checker.model.Change;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -129,7 +131,21 @@ final class Script {
       }
     }
     faults.add(recipe.lengthMs() / 2, "killController", Map.of("target", "leader", "forMs", 5_000));
-  }
+for (int percent : List.of(4, 65)) {
+  String spine = anySpine();
+  edit(percent, "drainSwitches", spine);
+  edit(percent + 3, "undrainSwitches", spine);
+}
+faults.add(recipe.lengthMs() * 34 / 100, "rebootSwitches", Map.of("switches", List.of(anySpine()), "forMs", 1_000));
+}
+
+private String anySpine() { return clos.spine(Draw.one(clos.leaves(), random).group(), clos.anyLane(random).plane()).id(); }
+
+private void edit(int atPercent, String field, String spine) {
+  ObjectNode edit = JsonNodeFactory.instance.objectNode();
+  edit.putArray(field).add(spine);
+  requests.add(new Request.FabricEdit(recipe.lengthMs() * atPercent / 100, "drain", edit));
+}
 
   private void groups() {
     release();
