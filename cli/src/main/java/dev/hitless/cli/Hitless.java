@@ -9,6 +9,7 @@ import dev.hitless.cli.admin.CertificateCommand;
 import dev.hitless.cli.admin.ClusterCommand;
 import dev.hitless.cli.admin.RestoreCommand;
 import dev.hitless.cli.admin.TokenCommand;
+import dev.hitless.cli.adopt.AdoptCommand;
 import dev.hitless.cli.change.ApplyCommand;
 import dev.hitless.cli.change.CancelCommand;
 import dev.hitless.cli.change.ConfirmCommand;
@@ -85,6 +86,7 @@ public final class Hitless {
               entry("switch", SwitchCommand.class),
               entry("link", LinkCommand.class),
               entry("fabric", FabricCommand.class),
+              entry("adopt", AdoptCommand.class),
               entry("cluster", ClusterCommand.class),
               entry("token", TokenCommand.class),
               entry("certificate", CertificateCommand.class),
