@@ -1,5 +1,6 @@
 package dev.hitless.openflow.flow;
 
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -178,8 +179,12 @@ public sealed interface FlowAction {
    * to 47 of the metadata. A hash of the connection chooses.
    *
    * @param basis 16 bits that vary the hash
-   */
-  record ChooseLive(List<Integer> ports, int basis) implements FlowAction {
+ * @param sampled whether only a {@link SampleConnection} is hashed, so that connections share cached flows. An entry of {@link #SAMPLING_TABLE} for
+ * {@link #SAMPLING_PORT} must take it. On the wire this is then a fixed run of actions
+ */
+record ChooseLive(List<Integer> ports, int basis, boolean sampled) implements FlowAction {
+public static final int SAMPLING_TABLE = 7;
+public static final int SAMPLING_PORT = 65_529;
     public static final int OFFSET = 32;
     public static final int BITS = 16;
 
@@ -188,10 +193,33 @@ public sealed interface FlowAction {
 
     @Override
     public String toString() {
-      return "bundle_load(symmetric_l3l4+udp,%d,hrw,ofport,metadata[32..47],members:%s)"
-          .formatted(basis, ports.stream().map(String::valueOf).collect(Collectors.joining(",")));
-    }
+      String choice = "bundle_load(%s,%d,hrw,ofport,metadata[32..47],members:%s)" .formatted(sampled ? "eth_src" : "symmetric_l3l4+udp", basis, ports.stream().map(String::valueOf).collect(Collectors.joining(",")));
+return sampled ? "push:eth_src,set_field:00:00:00:00:00:00->eth_src,load:0x%x->metadata[32..47],resubmit(,%d),%s,pop:eth_src".formatted(SAMPLING_PORT, SAMPLING_TABLE, choice) : choice; } }
+
+/**
+ * Copies a few bits of both addresses and both ports into the Ethernet source. On the wire it is a fixed run of Open vSwitch's actions.
+ *
+ * @param ipProto TCP, UDP or SCTP, or 0 to take no ports
+ */
+record SampleConnection(boolean isIpv6, int ipProto) implements FlowAction {
+  public static final int ADDRESS_BITS = 4;
+  public static final int PORT_BITS = 6;
+
+  /** Linux gives its connections even ports. */
+  public static final int FIRST_PORT_BIT = 1;
+
+  public static List<SampleConnection> all() {
+    return Stream.of(0, Field.IP_PROTO_TCP, Field.IP_PROTO_UDP, Field.IP_PROTO_SCTP)
+      .flatMap(ipProto -> Stream.of(new SampleConnection(false, ipProto), new SampleConnection(true, ipProto))).toList();
   }
+
+  @Override
+  public String toString() {
+    String addresses = "push:%1$s_src[0..3],pop:eth_src[0..3],push:%1$s_dst[0..3],pop:eth_src[8..11]".formatted(isIpv6 ? "ipv6" : "ip");
+    return ipProto == 0 ? addresses : addresses + ",push:%1$s_src[1..6],pop:eth_src[16..21],push:%1$s_dst[1..6],pop:eth_src[24..29]"
+       .formatted(ipProto == Field.IP_PROTO_TCP ? "tcp" : ipProto == Field.IP_PROTO_UDP ? "udp" : "sctp");
+  }
+}
 
   /**
    * Open vSwitch's extension: remembers the packet's connection, and clears {@link Field#CT_STATE}.

@@ -23,7 +23,7 @@ final class ActionCodec {
   static final int SET_FIELD = 25;
 
   static final int EXTENSION = 0xffff;
-  private static final int NICIRA = 0x2320;
+  static final int NICIRA = 0x2320;
   private static final int NICIRA_BUNDLE = 12;
   private static final int NICIRA_RESUBMIT = 14;
   private static final int NICIRA_CONTROLLER = 37;
@@ -79,7 +79,8 @@ final class ActionCodec {
         case APPLY_ACTIONS -> {
           body.skipBytes(4);
           while (body.isReadable()) {
-            FlowAction run = HostActionCodec.read(body);
+            FlowAction run = SamplingCodec.read(body);
+run = run != null ? run : HostActionCodec.read(body);
             actions.add(
                 run != null
                     ? run
@@ -131,7 +132,9 @@ final class ActionCodec {
         ports.forEach(out::writeShort);
       }
       case FlowAction.Load load -> LoadCodec.write(out, load);
-      case FlowAction.ChooseLive choice -> LoadCodec.write(out, choice);
+      case FlowAction.SampleConnection sample -> { SamplingCodec.write(out, sample); return; }
+case FlowAction.ChooseLive choice when choice.sampled() -> { SamplingCodec.write(out, choice); return; }
+case FlowAction.ChooseLive choice -> LoadCodec.write(out, choice);
       case FlowAction.Meter(int id) -> out.writeInt(METER << 16).writeInt(id);
       case FlowAction.ToController(int meter) ->
           beginExtension(out, NICIRA_CONTROLLER)
@@ -195,7 +198,7 @@ final class ActionCodec {
     if (kind == LoadCodec.LOAD) {
       return LoadCodec.readLoad(in);
     } else if (kind == LoadCodec.BUNDLE_LOAD) {
-      return LoadCodec.readChoice(in);
+      return LoadCodec.readChoice(in, false);
     } else if (kind == NICIRA_CONTROLLER) {
       OpenFlowError.BAD_ACTION.unless(
           in.skipBytes(6).readableBytes() == 8 && in.readInt() == METER_PROPERTY);

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class HostActionCodec {
   private static final int MOVE = 6;
   private static final int NOTE = 8;
-  private static final int PUSH = 27;
-  private static final int POP = 28;
+  static final int PUSH = 27;
+  static final int POP = 28;
   private static final int CONNTRACK = 35;
   private static final int CLONE = 42;
   private static final int CLEAR_CONNTRACK = 43;
@@ -176,9 +176,9 @@ final class HostActionCodec {
         fromField ? FlowAction.CommitConnection.SAME_ZONE : conntrack.getUnsignedShort(ZONE_AT));
   }
 
-  private static void stack(ByteBuf out, int kind, int field) {
-    extension(
-        out, kind, () -> out.writeShort(0).writeInt(field).writeShort((field & 0xff) * Byte.SIZE));
+  static void stack(ByteBuf out, int kind, int field) { stack(out, kind, field, 0, (field & 0xff) * Byte.SIZE); }
+
+static void stack(ByteBuf out, int kind, int field, int offset, int bits) { extension( out, kind, () -> out.writeShort(offset).writeInt(field).writeShort(bits));
   }
 
   /** The value is in the leading bytes. */

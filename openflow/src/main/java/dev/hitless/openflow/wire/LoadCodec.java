@@ -21,7 +21,9 @@ final class LoadCodec {
   /** The highest random weight, of a hash of addresses and of TCP's, UDP's or SCTP's ports. */
   private static final int HASH_OF_CONNECTION = 1 << 16 | 3;
 
-  private static final int CHOSEN_BITS = ChooseLive.OFFSET << 6 | (ChooseLive.BITS - 1);
+  private static final int HASH_OF_ETH_SRC = 1 << 16;
+
+private static final int CHOSEN_BITS = ChooseLive.OFFSET << 6 | (ChooseLive.BITS - 1);
 
   private LoadCodec() {}
 
@@ -37,7 +39,7 @@ final class LoadCodec {
   }
 
   static void write(ByteBuf out, ChooseLive choice) {
-    ActionCodec.beginExtension(out, BUNDLE_LOAD).writeInt(HASH_OF_CONNECTION);
+    ActionCodec.beginExtension(out, BUNDLE_LOAD).writeInt(choice.sampled() ? HASH_OF_ETH_SRC : HASH_OF_CONNECTION);
     out.writeShort(choice.basis()).writeInt(NXM_IN_PORT).writeShort(choice.ports().size());
     out.writeShort(CHOSEN_BITS).writeInt(OXM_METADATA).writeInt(0);
     choice.ports().forEach(out::writeShort);
@@ -59,13 +61,13 @@ final class LoadCodec {
     }
   }
 
-  static ChooseLive readChoice(ByteBuf in) {
-    OpenFlowError.BAD_ACTION.unless(in.readInt() == HASH_OF_CONNECTION);
+  static ChooseLive readChoice(ByteBuf in, boolean sampled) {
+    OpenFlowError.BAD_ACTION.unless(in.readInt() == (sampled ? HASH_OF_ETH_SRC : HASH_OF_CONNECTION));
     int basis = in.readUnsignedShort();
     OpenFlowError.BAD_ACTION.unless(in.readInt() == NXM_IN_PORT);
     int count = in.readUnsignedShort();
     OpenFlowError.BAD_ACTION.unless(
         in.readShort() == CHOSEN_BITS && in.readInt() == OXM_METADATA && in.readInt() == 0);
-    return new ChooseLive(Stream.generate(in::readUnsignedShort).limit(count).toList(), basis);
+    return new ChooseLive(Stream.generate(in::readUnsignedShort).limit(count).toList(), basis, sampled);
   }
 }

@@ -32,7 +32,9 @@ public final class RouteEntries {
   /** Above a link's own entry, and below the one that closes it. */
   private static final int ENTERING = 2;
 
-  private static final int FAILING_OVER = 16;
+  private static final int SAMPLING_ADDRESSES = 14;
+private static final int SAMPLING_PORTS = 15;
+private static final int FAILING_OVER = 16;
   private static final int WHOLE_LAYER = 17;
   private static final int BLOCK = 18;
   private static final int ARRIVING = 19;
@@ -61,6 +63,7 @@ public final class RouteEntries {
     var entries = new RouteEntries(routes, open, doubted);
     if (!routes.isNone()) {
       entries.addArrival();
+ FlowAction.SampleConnection.all().forEach(entries::addSampling);
       links.forEach(entries::addLink);
       IntStream.range(0, LAYERS).forEach(entries::addLayer);
     }
@@ -74,7 +77,14 @@ public final class RouteEntries {
     add(ARRIVING, boundFor(UnderlayTag.LOOK_UP, UnderlayTag.ofLabel(routes.label())), actions);
   }
 
-  private void addLink(int port) {
+  /** Open vSwitch caches a flow for each value of the bits that a choice looks at. All fragments of a packet must go one way. */
+private void addSampling(FlowAction.SampleConnection sample) {
+  FlowMatch ip = FlowMatch.ANY.with(Field.ETH_TYPE, sample.isIpv6() ? Field.ETH_TYPE_IPV6 : Field.ETH_TYPE_IPV4);
+  boolean hasPorts = sample.ipProto() != 0;
+  add(hasPorts ? SAMPLING_PORTS : SAMPLING_ADDRESSES, boundFor(ChooseLive.SAMPLING_PORT, hasPorts ? ip.with(Field.IP_PROTO, sample.ipProto()).with(Field.IP_FRAG, 0) : ip), List.of(sample));
+}
+
+private void addLink(int port) {
     List<FlowAction> entering =
         List.of(
             new FlowAction.DecrementTtl(),
@@ -168,7 +178,7 @@ public final class RouteEntries {
               (sound.isEmpty() ? usable : sound).getFirst()));
     }
     actions.add(
-        sound.isEmpty() ? sendingTo(ChooseLive.NO_PORT) : new ChooseLive(sound, routes.label()));
+        sound.isEmpty() ? sendingTo(ChooseLive.NO_PORT) : new ChooseLive(sound, routes.label(), sound.size() > 1));
     actions.add(AGAIN);
     return List.copyOf(actions);
   }
@@ -192,7 +202,7 @@ public final class RouteEntries {
             && flow.match().has(Field.IN_PORT)
             && flow.match().has(Field.ETH_SRC)
         : flow.table() == PipelineLayout.EGRESS
-            && flow.priority() >= FAILING_OVER
+            && flow.priority() >= SAMPLING_ADDRESSES
             && flow.priority() <= ARRIVING;
   }
 
@@ -224,7 +234,7 @@ public final class RouteEntries {
     for (Flow flow : fixtures.stream().filter(RouteEntries::isAt).toList()) {
       avoided.addAll(portsOf(flow));
       for (FlowAction action : flow.actions()) {
-        if (action instanceof ChooseLive(List<Integer> ports, _)) {
+        if (action instanceof ChooseLive(List<Integer> ports, _, _)) {
           chosen.addAll(ports);
         }
       }
@@ -237,7 +247,7 @@ public final class RouteEntries {
     for (FlowAction action : flow.actions()) {
       if (action instanceof FlowAction.Note(List<Long> ports)) {
         return ports.stream().limit(RouteTable.MAX_PORTS).map(Long::intValue).toList();
-      } else if (action instanceof ChooseLive(List<Integer> ports, _)) {
+      } else if (action instanceof ChooseLive(List<Integer> ports, _, _)) {
         return ports.stream().limit(RouteTable.MAX_PORTS).toList();
       }
     }

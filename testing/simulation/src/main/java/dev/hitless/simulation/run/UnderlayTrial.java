@@ -204,7 +204,7 @@ record UnderlayTrial(
         .flatMap(flow -> flow.actions().stream())
         .anyMatch(
             action ->
-                action instanceof FlowAction.ChooseLive(List<Integer> ports, _)
+                action instanceof FlowAction.ChooseLive(List<Integer> ports, _, _)
                     && ports.contains(end.number()));
   }
 

@@ -145,7 +145,9 @@ public final class Pipeline {
         case FlowAction.ClearState _ -> packet.set(Field.CT_STATE, 0);
         case FlowAction.ResubmitCopy(int reg2, int next) -> sendCopy(reg2, next);
         case FlowAction.ReplyToArp(long mac) -> packet.replyToArp(mac);
-        case FlowAction.Load load -> load(load);
+        // With no cache to spare, a choice hashes the whole connection.
+case FlowAction.SampleConnection _ -> {}
+case FlowAction.Load load -> load(load);
         case FlowAction.ChooseLive choice ->
             load(
                 new FlowAction.Load(

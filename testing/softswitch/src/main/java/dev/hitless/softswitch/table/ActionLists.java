@@ -41,6 +41,7 @@ final class ActionLists {
   private static final int CLEAR_STATE = -10;
   private static final int RESUBMIT_COPY = -8;
   private static final int TO_CONTROLLER = -19;
+ private static final int SAMPLE_CONNECTION = -22;
 
   // These two are followed by words as a note is.
   private static final int LOAD = -20;
@@ -87,10 +88,11 @@ final class ActionLists {
                     LOAD,
                     List.of((long) field.ordinal() << 16 | (long) offset << 8 | bits, value),
                     list);
-            case FlowAction.ChooseLive(List<Integer> ports, int basis) ->
+            case FlowAction.SampleConnection(boolean isIpv6, int ipProto) -> prepend(SAMPLE_CONNECTION, isIpv6 ? ~ipProto : ipProto, list);
+case FlowAction.ChooseLive(List<Integer> ports, int basis, boolean sampled) ->
                 prependWords(
                     CHOOSE_LIVE,
-                    Stream.concat(Stream.of(basis), ports.stream()).map(Long::valueOf).toList(),
+                    Stream.concat(Stream.of(basis, sampled ? 1 : 0), ports.stream()).map(Long::valueOf).toList(),
                     list);
             case FlowAction.OutputToLive _ ->
                 throw new IllegalStateException("it is never accepted");
@@ -170,7 +172,8 @@ final class ActionLists {
       }
       case CHOOSE_LIVE ->
           new FlowAction.ChooseLive(
-              words(cell).skip(1).map(Long::intValue).toList(), (int) operand(rest(cell)));
+              words(cell).skip(2).map(Long::intValue).toList(), (int) operand(rest(cell)), operand(rest(rest(cell))) == 1);
+case SAMPLE_CONNECTION -> new FlowAction.SampleConnection(operand < 0, (int) (operand < 0 ? ~operand : operand));
       case RESUBMIT -> new FlowAction.Resubmit((int) operand);
       case GOTO_TABLE -> new FlowAction.GotoTable((int) operand);
       case METADATA_VALUE -> new FlowAction.WriteMetadata(operand, operand(rest(cell)));

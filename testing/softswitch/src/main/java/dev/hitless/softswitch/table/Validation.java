@@ -93,8 +93,8 @@ public final class Validation {
         }
         case FlowAction.ReplyToArp _ ->
             OpenFlowError.MATCH_INCONSISTENT.unless(i <= 1 && match.guarantees(Field.ARP_OP));
-        case FlowAction.Load _ -> {}
-        case FlowAction.ChooseLive(List<Integer> ports, _) -> {
+        case FlowAction.Load _, FlowAction.SampleConnection _ -> {}
+        case FlowAction.ChooseLive(List<Integer> ports, _, _) -> {
           noted += ports.size();
           OpenFlowError.TOO_MANY_ACTIONS.unless(noted <= MAX_NOTED_WORDS);
         }

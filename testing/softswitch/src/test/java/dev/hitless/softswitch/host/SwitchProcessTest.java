@@ -204,7 +204,7 @@ final class SwitchProcessTest implements PlaneListener {
     commit(
         "a",
         flow(
-            0, 1, inPort(1), new FlowAction.ChooseLive(List.of(2), 0), new FlowAction.GotoTable(1)),
+            0, 1, inPort(1), new FlowAction.ChooseLive(List.of(2), 0, false), new FlowAction.GotoTable(1)),
         flow(
             1,
             1,
