@@ -1,5 +1,6 @@
 package dev.hitless.controller.core.links;
 
+import java.util.Collections;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.Effect;
@@ -24,11 +25,20 @@ public final class LinkStates {
   private static final long LOG_EVERY_MS = 10_000;
   private static final int MAX_ALARMS = 10;
 
-  private final LedgerReplica replica;
+  private static final Set<State> DEAD = Set.of(State.NO_CARRIER, State.BFD_DOWN);
+
+/** More switches than this have faults only while much of the fabric is starting. */
+private static final int MAX_SWITCHES_COMPILED_AROUND = 500;
+
+private final LedgerReplica replica;
   private final Outbox out;
   private final Set<SwitchId> heard = new HashSet<>();
   private final SortedMap<SwitchId, SortedMap<Integer, State>> faults = new TreeMap<>();
-  private long changes;
+  
+/** Those of them that are worth an alarm. While a large fabric starts, all its links have a fault. */
+private final SortedMap<SwitchId, SortedMap<Integer, State>> alarming = new TreeMap<>();
+
+private long changes;
   private long loggedChanges;
   private long nextLogMs;
   private List<String> logged = List.of();
@@ -45,12 +55,14 @@ public final class LinkStates {
         .retainAll(
             replica.ledger().fabric().find(id).map(on -> on.links().keySet()).orElse(Set.of()));
     SortedMap<Integer, State> before = now.isEmpty() ? faults.remove(id) : faults.put(id, now);
-    changes += now.equals(before == null ? Map.of() : before) ? 0 : 1;
+    alarming.compute(id, (_, _) -> Collections.disjoint(now.values(), DEAD) ? null : now);
+changes += now.equals(before == null ? Map.of() : before) ? 0 : 1;
   }
 
   /** The other end's agent goes on reporting the link. */
   public void onLost(SwitchId id) {
     heard.remove(id);
+alarming.remove(id);
     changes += faults.remove(id) == null ? 0 : 1;
   }
 
@@ -60,10 +72,12 @@ public final class LinkStates {
   }
 
   /** By {@linkplain #nameOf name}. It costs only as much as there are faults. */
-  public SortedMap<Port, State> down() {
+  public SortedMap<Port, State> down() { return byLink(faults); }
+
+private SortedMap<Port, State> byLink(SortedMap<SwitchId, SortedMap<Integer, State>> bySwitch) {
     var down = new TreeMap<Port, State>();
     Fabric fabric = replica.ledger().fabric();
-    faults.forEach(
+    bySwitch.forEach(
         (id, byPort) ->
             byPort.forEach(
                 (port, state) ->
@@ -79,7 +93,7 @@ public final class LinkStates {
 
   /** Tells the compiler of a call's file which links are down. */
 public Call noteIn(Call call) {
-  if (!call.hasCompile() || faults.isEmpty()) { return call; }
+  if (!call.hasCompile() || faults.isEmpty() || faults.size() > MAX_SWITCHES_COMPILED_AROUND) { return call; }
   Call.Builder noted = call.toBuilder();
   down().keySet().forEach(end -> noted.getCompileBuilder().addDeadLinksBuilder().setSwitch(end.switchId().value()).setPort(end.number()));
   return noted.build();
@@ -96,8 +110,7 @@ public Call noteIn(Call call) {
 
   /** Links that are silent or miswired have alarms of their own, and every link starts unproven. */
   public List<String> alarms() {
-    SortedMap<Port, State> dead = down();
-    dead.values().retainAll(Set.of(State.NO_CARRIER, State.BFD_DOWN));
+    SortedMap<Port, State> dead = byLink(alarming); dead.values().retainAll(DEAD);
     var alarms = new ArrayList<String>();
     dead.entrySet().stream()
         .limit(MAX_ALARMS)

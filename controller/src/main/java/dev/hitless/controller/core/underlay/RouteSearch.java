@@ -77,6 +77,10 @@ final class RouteSearch {
   private final LinkGraph graph;
   private final int base;
   private final boolean notesOnlyChoices;
+
+/** A detour over a link that flaps is better than none. */
+private final Grade ofFlappingLinks;
+
   private final long[] reached;
   private final long[] avoidedNodes;
   private final long[] forks;
@@ -88,6 +92,7 @@ final class RouteSearch {
     this.graph = graph;
     this.base = base;
     notesOnlyChoices = layer == 1;
+ofFlappingLinks = layer == 0 ? Grade.FLAPPING : Grade.DRAINING;
     reached = new long[graph.targetsFrom(base) == 0 ? 0 : graph.nodeCount()];
     avoidedNodes = new long[reached.length];
     forks = new long[reached.length];
@@ -219,7 +224,7 @@ final class RouteSearch {
     int next = graph.head[arc];
     long toItself = next >= base && next < base + Long.SIZE ? 1L << (next - base) : 0;
     long allowed = graph.unwritableNodes.get(next) ? toItself : -1L;
-    if (worst.compareTo(Grade.FLAPPING) < 0 && graph.flappingArcs.get(arc)) {
+    if (worst.compareTo(ofFlappingLinks) < 0 && graph.flappingArcs.get(arc)) {
       return 0;
     }
     if (worst.compareTo(Grade.AVOIDED_LAST_HOP) < 0) {

@@ -43,7 +43,10 @@ public final class Underlay {
 
   private static final long LONGEST_GAP_MS = 1_600;
 
-  private final LedgerReplica replica;
+  /** A look takes the deciding thread about a microsecond for each link that is down. */
+private static final int DOWN_LINKS_PER_MS = 50;
+
+private final LedgerReplica replica;
   private final AgentSessions sessions;
   private final JobScheduler workers;
   private final Outbox out;
@@ -108,8 +111,8 @@ public final class Underlay {
       return;
     }
     if (out.nowMs() >= nextLookMs) {
-      nextLookMs = out.nowMs() + SHORTEST_GAP_MS;
       followLinks(ledger);
+nextLookMs = out.nowMs() + SHORTEST_GAP_MS + down.size() / DOWN_LINKS_PER_MS;
       if (writer != null && !isPlanning && out.nowMs() >= plannedMs + gapMs) {
         planIfChanged(writer, ledger.fabric());
       }

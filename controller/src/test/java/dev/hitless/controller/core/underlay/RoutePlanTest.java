@@ -80,7 +80,16 @@ class RoutePlanTest {
         .isEmpty();
   }
 
-  @Test
+  @ParameterizedTest
+@MethodSource("usualFabrics")
+void linksThatAreHeldBackStillServeAsDetours(Fabric fabric) {
+  var tables = new HashMap<SwitchId, RouteTable>();
+  RoutePlan.of(new Topology(fabric, Set.of(), ports(fabric).collect(Collectors.toSet()), Set.of(), Set.of())).bySwitch().forEach((id, routes) -> tables.put(id, routes.table()));
+
+  assertThat(failures(fabric)).allMatch(dead -> new Network(fabric, tables, dead).pairsDelivered() == network(fabric, dead).pairsDelivered());
+}
+
+@Test
   void inAnIrregularFabricTheyLeaveLittleToTheControllers() {
     long left = 0;
     long failures = 0;

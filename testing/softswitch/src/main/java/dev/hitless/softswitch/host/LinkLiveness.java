@@ -18,6 +18,9 @@ final class LinkLiveness {
 
   static final byte[] BACK = {1};
 
+/** The answer to {@link #BACK}. */
+static final byte[] HERE = {2};
+
   private final Set<Integer> dead = ConcurrentHashMap.newKeySet();
   private final IntConsumer onChange;
 

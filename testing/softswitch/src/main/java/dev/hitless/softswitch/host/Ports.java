@@ -1,5 +1,6 @@
 package dev.hitless.softswitch.host;
 
+import java.util.Arrays;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowAction;
 import dev.hitless.openflow.frame.FrameFate;
@@ -59,10 +60,10 @@ final class Ports {
   void execute(Command.OnPort order) {
     switch (order.verb()) {
       case UNLINK -> links.remove(order.port());
-      case CUT -> cut.set(order.port());
-      case RESTORE -> cut.clear(order.port());
-    }
-    liveness.set(order.port(), !cut.get(order.port()));
+      case CUT -> { cut.set(order.port()); liveness.set(order.port(), false); }
+case RESTORE -> {
+ // The far end may still be cut, so the link is live only once that answers.
+ cut.clear(order.port()); tell(order.id(), order.port(), LinkLiveness.BACK); } }
   }
 
   /** Gives an edge port's frames to a channel, and closes the one that had them. */
@@ -80,7 +81,7 @@ final class Ports {
       process.feeds.ended(arrived, FrameFate.LINK_DOWN, 0);
       return;
     }
-    if (links.containsKey(arrived.port()) && liveness.hear(arrived.port(), arrived.bytes())) {
+    if (links.containsKey(arrived.port()) && liveness.hear(arrived.port(), arrived.bytes())) { if (Arrays.equals(arrived.bytes(), LinkLiveness.BACK)) { tell(arrived.switchId(), arrived.port(), LinkLiveness.HERE); }
       return;
     }
     if (arrived.journey().encoded().length > MAX_JOURNEY_BYTES) {
@@ -114,8 +115,9 @@ final class Ports {
   }
 
   void tellNeighbours(String ownId, byte[] notice) {
-    links.keySet().forEach(port -> send(new Frame(ownId, port, notice, ProbeHops.NONE), 0));
-  }
+    links.keySet().forEach(port -> tell(ownId, port, notice)); }
+
+private void tell(String ownId, int port, byte[] notice) { if (links.containsKey(port)) { send(new Frame(ownId, port, notice, ProbeHops.NONE), 0); } }
 
   private boolean isLive(int port) {
     liveness.use();
