@@ -1,6 +1,7 @@
 package dev.hitless.agent.core;
 
 import dev.hitless.agent.core.hosts.DhcpServer;
+import dev.hitless.agent.core.hosts.Ipv6Router;
 import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
@@ -37,10 +38,12 @@ public final class Agent {
   private final ProgressCheck progress = new ProgressCheck(outbox, streams, cache);
   private final BridgeSafety bridge = new BridgeSafety(outbox, streams, suspicion);
   private final FragmentBans fragmentBans = new FragmentBans(outbox, tables);
+  private final Ipv6Router ipv6Router = new Ipv6Router(tables);
   private final Identification identification;
   private final CablingChecks proofs;
   private final DriftRepair upkeep;
   private final Takeover takeover;
+  private final Handover handover;
   private @Nullable Fence fence;
   private boolean portsShut;
   private int mendsWithPortsShut;
@@ -60,6 +63,7 @@ public final class Agent {
     identification = new Identification(id, outbox, streams, served);
     proofs = new CablingChecks(id, outbox, streams, identification);
     upkeep = new DriftRepair(outbox, tables, streams, suspicion, identification, proofs);
+    handover = new Handover(outbox, tables, suspicion, identification);
     this.takeover =
         new Takeover(outbox, tables, suspicion, identification, tenure, memory, this::beginServing);
   }
@@ -89,7 +93,7 @@ public final class Agent {
    */
   public List<Effect> start(DatapathId datapath, long random) {
     identification.begin(datapath, random);
-    takeover.start();
+    takeover.start(handover);
     return outbox.drain();
   }
 
@@ -108,6 +112,7 @@ public final class Agent {
       case Event.Received received ->
           received.orders().stream().mapToLong(Order::getSerializedSize).sum() > MANY_ORDER_BYTES;
       case Event.FlowsRead read -> read.dump().size() > MANY_FLOWS_READ;
+      case Event.TablesCopied _ -> true;
       default -> false;
     };
   }
@@ -143,15 +148,22 @@ public final class Agent {
         progress.check(switchWasHeard);
         proofs.onCheck();
         upkeep.macs().onCheck();
+        if (fence != null) {
+          ipv6Router
+              .after(Event.Checked.PERIOD_MS)
+              .forEach(frame -> upkeep.ports().send(frame.port(), frame.bytes()));
+        }
       }
       case Event.Woke _ -> proofs.awaitSurvey();
       case Event.PassesFrames(long secret) -> proofs.enable(secret);
       case Event.IgnoresSctpPorts _ -> upkeep.distrustSctpReplies();
       case Event.NeedsGuards _ -> upkeep.guard();
+      case Event.CarriesIpv6 carries -> upkeep.setIpv6(carries.fixtures());
       case Event.CachesFlows _ -> cache.enable();
       case Event.FlowCacheRevised revised -> cache.onRevised(revised);
       case Event.FrameArrived(PortFrame frame) when tables.edgePorts().contains(frame.port()) ->
           DhcpServer.answer(tables, frame)
+              .or(() -> ipv6Router.answer(frame))
               .or(() -> upkeep.macs().hear(frame))
               .ifPresent(answer -> upkeep.ports().send(frame.port(), answer));
       case Event.FrameArrived(PortFrame frame) -> proofs.onFrame(frame);
@@ -164,6 +176,8 @@ public final class Agent {
       case Event.BridgeJudged judged -> bridge.judge(judged.flaws());
       case Event.FragmentsBanned banned -> fragmentBans.set(banned.zones());
       case Event.PortsShut _ -> portsShut = true;
+      case Event.HasPredecessor _ -> handover.expectPredecessor();
+      case Event.SuccessorAsked _ -> handover.onAsked();
       case Event.Demoted _ -> outbox.stopAsReplaced();
       case Event.Reply reply -> outbox.resume(reply);
     }
@@ -200,6 +214,9 @@ public final class Agent {
   /** From when it learns of a foreign write until that is mended, the agent serves no order. */
   private void takeTurn(Fence fence) {
     if (upkeep.ports().takeTurn(upkeep) || bridge.takeTurn()) {
+      return;
+    }
+    if (handover.takeTurn(takeover.tenure().served())) {
       return;
     }
     if (proofs.takeStale()) {

@@ -1,7 +1,9 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.core.pipeline.Ipv6Fixtures;
 import dev.hitless.agent.core.ports.BridgeInterface;
 import dev.hitless.agent.core.ports.PortBindings;
+import dev.hitless.agent.core.tables.TableCopy;
 import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.flow.RoleState;
@@ -13,6 +15,7 @@ import dev.hitless.wire.agent.BridgeFlaw;
 import dev.hitless.wire.agent.Order;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** What an {@link Agent} is told. */
@@ -60,6 +63,9 @@ public sealed interface Event {
   /** The tracker must get no IP fragments in these zones, and may in all others. */
   record FragmentsBanned(Set<Integer> zones) implements Event {}
 
+  /** The switch can match IPv6, and takes these entries for it. */
+  record CarriesIpv6(Ipv6Fixtures fixtures) implements Event {}
+
   /** Some ports take no packets, because an agent has shut them for a restart of the switch. */
   record PortsShut() implements Event {}
 
@@ -86,6 +92,15 @@ public sealed interface Event {
    */
   record FlowCacheRevised(long waitNumber, boolean keysHoldStamps) implements Event {}
 
+  /** Another agent seems to serve the switch. If so, this comes before {@link Agent#start}. */
+  record HasPredecessor() implements Event {}
+
+  /**
+   * A new agent, whose flow monitor already runs, wants the tables. No other asks until it has its
+   * answer.
+   */
+  record SuccessorAsked() implements Event {}
+
   record FrameArrived(PortFrame frame) implements Event {}
 
   /**
@@ -110,6 +125,8 @@ public sealed interface Event {
   record Monitoring() implements Reply {}
 
   record FlowsRead(FlowDump dump) implements Reply {}
+
+  record TablesCopied(Optional<TableCopy> copy) implements Reply {}
 
   /** With what each port is bound to, as {@link PortBindings} has that. */
   record InterfacesRead(List<BridgeInterface> interfaces, Map<Integer, String> bindings)

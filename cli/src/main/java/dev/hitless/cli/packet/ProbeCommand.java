@@ -1,7 +1,10 @@
 package dev.hitless.cli.packet;
 
+import dev.hitless.agent.core.pipeline.GuardEntries;
+import dev.hitless.agent.core.pipeline.Ipv6Matches;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.RuleFlows;
+import dev.hitless.cli.guard.GuardCommand;
 import dev.hitless.cli.packet.PacketOptions.Sending;
 import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.CommandFailure;
@@ -67,16 +70,21 @@ public final class ProbeCommand extends OperatorCommand implements Callable<Inte
 
   private static Probe probe(Sending sending) {
     Packet packet = sending.packet();
-    return new Probe(
-        ThreadLocalRandom.current().nextLong(),
-        TRACED_TABLES,
-        sending.vlan() == Attachment.UNTAGGED ? 0 : sending.vlan(),
-        packet.ipSrc(),
-        packet.ipDst(),
-        packet.ipProto(),
-        packet.srcPort(),
-        packet.dstPort(),
-        packet.syn());
+    boolean ipv6 = packet.ipSrc().isIpv6();
+    var probe =
+        new Probe(
+            ThreadLocalRandom.current().nextLong(),
+            TRACED_TABLES,
+            sending.vlan() == Attachment.UNTAGGED ? 0 : sending.vlan(),
+            ipv6 ? 0 : packet.ipSrc().address(),
+            ipv6 ? 0 : packet.ipDst().address(),
+            packet.ipProto(),
+            packet.srcPort(),
+            packet.dstPort(),
+            packet.syn());
+    return ipv6
+        ? probe.inIpv6(Ipv6Matches.addressOf(packet.ipSrc()), Ipv6Matches.addressOf(packet.ipDst()))
+        : probe;
   }
 
   private static Probe.Part part(Sending sending) {
@@ -103,6 +111,14 @@ public final class ProbeCommand extends OperatorCommand implements Callable<Inte
     Trace trace = new TracedProbe(probe(sending), part(sending)).send(lab, sending.entry());
     Optional<Flow> stamp =
         trace.hops().stream().findFirst().flatMap(hop -> hit(hop, PipelineLayout.STAMPS));
+    if (stamp.filter(GuardEntries::isAt).isPresent()) {
+      String ending =
+          GuardCommand.guardAgainst(session(), options.tenant(), sending.packet())
+              .map(guard -> Route.droppedByGuard(trace.switchId(), guard))
+              .orElse("Dropped on " + trace.switchId() + " by a guard that has ended elsewhere.");
+      return new Route(
+          options.tenant(), Route.describe(sending.packet()), List.of(), false, ending);
+    }
     if (stamp.isPresent() && PipelineLayout.tenantOf(stamp.get().cookie()) != tenantNumber) {
       throw new CommandFailure(Exit.REFUSED, "refused: that attachment is another tenant's");
     }

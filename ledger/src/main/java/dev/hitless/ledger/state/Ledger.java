@@ -17,6 +17,7 @@ import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.agent.GuardSet;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.api.TenantSummary;
 import dev.hitless.wire.ledger.AdminRecord;
@@ -203,6 +204,7 @@ public final class Ledger {
     Applied applied = age.tick(record, ownership);
     if (applied instanceof Applied.Ticked) {
       trim(record);
+      administration.expireGuards(age.ms());
     }
     return applied;
   }
@@ -228,11 +230,7 @@ public final class Ledger {
   private Applied administer(LedgerRecord record) {
     Applied applied =
         administration.apply(
-            record.getAdmin(),
-            record.getTimeMs(),
-            record.getIncarnation(),
-            tenants,
-            ownership.level());
+            record.getAdmin(), record.getTimeMs(), record.getIncarnation(), tenants, this);
     if (record.getAdmin().getSetting().getRevokes()
         && applied instanceof Applied.Administered
         && has(Feature.REVOCATION_RECEIPTS)) {
@@ -688,6 +686,11 @@ public final class Ledger {
   /** A live view. */
   public SwitchBindings bindings() {
     return administration.bindings();
+  }
+
+  /** The same object for as long as they don't change. */
+  public GuardSet guards() {
+    return administration.guards();
   }
 
   public long fabricRevision() {

@@ -2,6 +2,7 @@ package dev.hitless.network.adopt;
 
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Prefix;
@@ -22,7 +23,7 @@ record HostAddress(Port port, Attachment attachment, Prefix prefix) {
               "%s on %s needs a mac and addresses, to tell which packets its host sends and takes"
                   .formatted(each, edge));
         }
-        for (Prefix prefix : each.addressing().addresses()) {
+        for (Prefix prefix : each.addressing().addresses(IpVersion.V4)) {
           all.add(new HostAddress(new Port(edge, each.port()), each, prefix));
         }
       }

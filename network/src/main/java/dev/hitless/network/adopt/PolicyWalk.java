@@ -4,6 +4,7 @@ import dev.hitless.policy.Action;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Groups;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Rule;
@@ -82,7 +83,7 @@ final class PolicyWalk {
             : null;
     Consumer<Visit> goOn = next -> lookUp(next, header, packets, fates);
     switch (action) {
-      case Action.NextStage(int stage, Groups src, Groups dst) ->
+      case Action.NextStage(int stage, Groups src, Groups dst, _) ->
           goOn.accept(
               new Visit(
                   visit.at(),
@@ -116,6 +117,7 @@ final class PolicyWalk {
   private int meeting(Condition asked, Visit visit, Header header) {
     return switch (asked.field()) {
       case IN_PORT -> allIf(asked.admits(visit.inPort()));
+      case IP_VERSION -> allIf(asked.admits(IpVersion.V4.number()));
       case STAGE -> allIf(asked.admits(visit.stage()));
       case SRC_GROUP -> allIf(visit.src().has((int) asked.first()));
       case DST_GROUP -> allIf(visit.dst().has((int) asked.first()));

@@ -1,8 +1,8 @@
 package dev.hitless.openflow.flow;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One step of a flow entry. OpenFlow's actions and instructions share one list, as they do in
@@ -138,6 +138,23 @@ public sealed interface FlowAction {
   }
 
   /**
+   * Turns a neighbour solicitation round, to come from the address that it asks for. On the wire it
+   * is a fixed run of Open vSwitch's actions.
+   *
+   * @param advertises whether it becomes a router's advertisement of that address, which only the
+   *     user-space datapath can write. Otherwise it becomes a solicitation of the one who asked
+   */
+  record AnswerSolicitation(boolean advertises) implements FlowAction {
+    @Override
+    public String toString() {
+      return "push:eth_src,pop:eth_dst,push:ipv6_src,pop:ipv6_dst,push:nd_target,pop:ipv6_src,"
+          + (advertises
+              ? "set_field:0xe0000000->nd_reserved,set_field:2->nd_options_type,set_field:136->icmpv6_type"
+              : "push:ipv6_dst,pop:nd_target");
+    }
+  }
+
+  /**
    * Open vSwitch's extension: sets some bits of an Ethernet address or of the metadata, at once.
    */
   record Load(Field field, int offset, int bits, long value) implements FlowAction {
@@ -179,12 +196,13 @@ public sealed interface FlowAction {
    * to 47 of the metadata. A hash of the connection chooses.
    *
    * @param basis 16 bits that vary the hash
- * @param sampled whether only a {@link SampleConnection} is hashed, so that connections share cached flows. An entry of {@link #SAMPLING_TABLE} for
- * {@link #SAMPLING_PORT} must take it. On the wire this is then a fixed run of actions
- */
-record ChooseLive(List<Integer> ports, int basis, boolean sampled) implements FlowAction {
-public static final int SAMPLING_TABLE = 7;
-public static final int SAMPLING_PORT = 65_529;
+   * @param sampled whether only a {@link SampleConnection} is hashed, so that connections share
+   *     cached flows. An entry of {@link #SAMPLING_TABLE} for {@link #SAMPLING_PORT} must take it.
+   *     On the wire this is then a fixed run of actions
+   */
+  record ChooseLive(List<Integer> ports, int basis, boolean sampled) implements FlowAction {
+    public static final int SAMPLING_TABLE = 7;
+    public static final int SAMPLING_PORT = 65_529;
     public static final int OFFSET = 32;
     public static final int BITS = 16;
 
@@ -193,33 +211,56 @@ public static final int SAMPLING_PORT = 65_529;
 
     @Override
     public String toString() {
-      String choice = "bundle_load(%s,%d,hrw,ofport,metadata[32..47],members:%s)" .formatted(sampled ? "eth_src" : "symmetric_l3l4+udp", basis, ports.stream().map(String::valueOf).collect(Collectors.joining(",")));
-return sampled ? "push:eth_src,set_field:00:00:00:00:00:00->eth_src,load:0x%x->metadata[32..47],resubmit(,%d),%s,pop:eth_src".formatted(SAMPLING_PORT, SAMPLING_TABLE, choice) : choice; } }
-
-/**
- * Copies a few bits of both addresses and both ports into the Ethernet source. On the wire it is a fixed run of Open vSwitch's actions.
- *
- * @param ipProto TCP, UDP or SCTP, or 0 to take no ports
- */
-record SampleConnection(boolean isIpv6, int ipProto) implements FlowAction {
-  public static final int ADDRESS_BITS = 4;
-  public static final int PORT_BITS = 6;
-
-  /** Linux gives its connections even ports. */
-  public static final int FIRST_PORT_BIT = 1;
-
-  public static List<SampleConnection> all() {
-    return Stream.of(0, Field.IP_PROTO_TCP, Field.IP_PROTO_UDP, Field.IP_PROTO_SCTP)
-      .flatMap(ipProto -> Stream.of(new SampleConnection(false, ipProto), new SampleConnection(true, ipProto))).toList();
+      String choice =
+          "bundle_load(%s,%d,hrw,ofport,metadata[32..47],members:%s)"
+              .formatted(
+                  sampled ? "eth_src" : "symmetric_l3l4+udp",
+                  basis,
+                  ports.stream().map(String::valueOf).collect(Collectors.joining(",")));
+      return sampled
+          ? "push:eth_src,set_field:00:00:00:00:00:00->eth_src,load:0x%x->metadata[32..47],resubmit(,%d),%s,pop:eth_src"
+              .formatted(SAMPLING_PORT, SAMPLING_TABLE, choice)
+          : choice;
+    }
   }
 
-  @Override
-  public String toString() {
-    String addresses = "push:%1$s_src[0..3],pop:eth_src[0..3],push:%1$s_dst[0..3],pop:eth_src[8..11]".formatted(isIpv6 ? "ipv6" : "ip");
-    return ipProto == 0 ? addresses : addresses + ",push:%1$s_src[1..6],pop:eth_src[16..21],push:%1$s_dst[1..6],pop:eth_src[24..29]"
-       .formatted(ipProto == Field.IP_PROTO_TCP ? "tcp" : ipProto == Field.IP_PROTO_UDP ? "udp" : "sctp");
+  /**
+   * Copies a few bits of both addresses and both ports into the Ethernet source. On the wire it is
+   * a fixed run of Open vSwitch's actions.
+   *
+   * @param ipProto TCP, UDP or SCTP, or 0 to take no ports
+   */
+  record SampleConnection(boolean isIpv6, int ipProto) implements FlowAction {
+    public static final int ADDRESS_BITS = 4;
+    public static final int PORT_BITS = 6;
+
+    /** Linux gives its connections even ports. */
+    public static final int FIRST_PORT_BIT = 1;
+
+    public static List<SampleConnection> all() {
+      return Stream.of(0, Field.IP_PROTO_TCP, Field.IP_PROTO_UDP, Field.IP_PROTO_SCTP)
+          .flatMap(
+              ipProto ->
+                  Stream.of(
+                      new SampleConnection(false, ipProto), new SampleConnection(true, ipProto)))
+          .toList();
+    }
+
+    @Override
+    public String toString() {
+      String addresses =
+          "push:%1$s_src[0..3],pop:eth_src[0..3],push:%1$s_dst[0..3],pop:eth_src[8..11]"
+              .formatted(isIpv6 ? "ipv6" : "ip");
+      return ipProto == 0
+          ? addresses
+          : addresses
+              + ",push:%1$s_src[1..6],pop:eth_src[16..21],push:%1$s_dst[1..6],pop:eth_src[24..29]"
+                  .formatted(
+                      ipProto == Field.IP_PROTO_TCP
+                          ? "tcp"
+                          : ipProto == Field.IP_PROTO_UDP ? "udp" : "sctp");
+    }
   }
-}
 
   /**
    * Open vSwitch's extension: remembers the packet's connection, and clears {@link Field#CT_STATE}.
@@ -243,6 +284,14 @@ record SampleConnection(boolean isIpv6, int ipProto) implements FlowAction {
     @Override
     public String toString() {
       return "clone(set_field:%d->reg2,resubmit(,%d))".formatted(reg2, table);
+    }
+  }
+
+  /** Open vSwitch's extension: remembers a tracked packet's connection anew, as opened by it. */
+  record ReopenConnection() implements FlowAction {
+    @Override
+    public String toString() {
+      return "clone(ct(commit,force,zone=ct_zone))";
     }
   }
 

@@ -80,7 +80,7 @@ final class ActionCodec {
           body.skipBytes(4);
           while (body.isReadable()) {
             FlowAction run = SamplingCodec.read(body);
-run = run != null ? run : HostActionCodec.read(body);
+            run = run != null ? run : HostActionCodec.read(body);
             actions.add(
                 run != null
                     ? run
@@ -132,9 +132,15 @@ run = run != null ? run : HostActionCodec.read(body);
         ports.forEach(out::writeShort);
       }
       case FlowAction.Load load -> LoadCodec.write(out, load);
-      case FlowAction.SampleConnection sample -> { SamplingCodec.write(out, sample); return; }
-case FlowAction.ChooseLive choice when choice.sampled() -> { SamplingCodec.write(out, choice); return; }
-case FlowAction.ChooseLive choice -> LoadCodec.write(out, choice);
+      case FlowAction.SampleConnection sample -> {
+        SamplingCodec.write(out, sample);
+        return;
+      }
+      case FlowAction.ChooseLive choice when choice.sampled() -> {
+        SamplingCodec.write(out, choice);
+        return;
+      }
+      case FlowAction.ChooseLive choice -> LoadCodec.write(out, choice);
       case FlowAction.Meter(int id) -> out.writeInt(METER << 16).writeInt(id);
       case FlowAction.ToController(int meter) ->
           beginExtension(out, NICIRA_CONTROLLER)
@@ -142,6 +148,7 @@ case FlowAction.ChooseLive choice -> LoadCodec.write(out, choice);
               .writeInt(METER_PROPERTY)
               .writeInt(meter);
       case FlowAction.Track track -> HostActionCodec.write(out, track);
+      case FlowAction.ReopenConnection _ -> HostActionCodec.writeReopening(out);
       case FlowAction.ClearState _ -> HostActionCodec.writeClearState(out);
       case FlowAction.SetInPortFromSource _ -> HostActionCodec.writeInPortFromSource(out);
       case FlowAction.CommitConnection commit -> {
@@ -150,6 +157,10 @@ case FlowAction.ChooseLive choice -> LoadCodec.write(out, choice);
       }
       case FlowAction.ResubmitCopy copy -> HostActionCodec.write(out, copy);
       case FlowAction.Note note -> HostActionCodec.write(out, note);
+      case FlowAction.AnswerSolicitation answer -> {
+        HostActionCodec.write(out, answer);
+        return;
+      }
       case FlowAction.ReplyToArp reply -> {
         HostActionCodec.write(out, reply);
         return;

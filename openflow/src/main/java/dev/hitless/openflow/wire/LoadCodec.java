@@ -23,7 +23,7 @@ final class LoadCodec {
 
   private static final int HASH_OF_ETH_SRC = 1 << 16;
 
-private static final int CHOSEN_BITS = ChooseLive.OFFSET << 6 | (ChooseLive.BITS - 1);
+  private static final int CHOSEN_BITS = ChooseLive.OFFSET << 6 | (ChooseLive.BITS - 1);
 
   private LoadCodec() {}
 
@@ -39,7 +39,8 @@ private static final int CHOSEN_BITS = ChooseLive.OFFSET << 6 | (ChooseLive.BITS
   }
 
   static void write(ByteBuf out, ChooseLive choice) {
-    ActionCodec.beginExtension(out, BUNDLE_LOAD).writeInt(choice.sampled() ? HASH_OF_ETH_SRC : HASH_OF_CONNECTION);
+    ActionCodec.beginExtension(out, BUNDLE_LOAD)
+        .writeInt(choice.sampled() ? HASH_OF_ETH_SRC : HASH_OF_CONNECTION);
     out.writeShort(choice.basis()).writeInt(NXM_IN_PORT).writeShort(choice.ports().size());
     out.writeShort(CHOSEN_BITS).writeInt(OXM_METADATA).writeInt(0);
     choice.ports().forEach(out::writeShort);
@@ -62,12 +63,14 @@ private static final int CHOSEN_BITS = ChooseLive.OFFSET << 6 | (ChooseLive.BITS
   }
 
   static ChooseLive readChoice(ByteBuf in, boolean sampled) {
-    OpenFlowError.BAD_ACTION.unless(in.readInt() == (sampled ? HASH_OF_ETH_SRC : HASH_OF_CONNECTION));
+    OpenFlowError.BAD_ACTION.unless(
+        in.readInt() == (sampled ? HASH_OF_ETH_SRC : HASH_OF_CONNECTION));
     int basis = in.readUnsignedShort();
     OpenFlowError.BAD_ACTION.unless(in.readInt() == NXM_IN_PORT);
     int count = in.readUnsignedShort();
     OpenFlowError.BAD_ACTION.unless(
         in.readShort() == CHOSEN_BITS && in.readInt() == OXM_METADATA && in.readInt() == 0);
-    return new ChooseLive(Stream.generate(in::readUnsignedShort).limit(count).toList(), basis, sampled);
+    return new ChooseLive(
+        Stream.generate(in::readUnsignedShort).limit(count).toList(), basis, sampled);
   }
 }

@@ -1,18 +1,18 @@
 package dev.hitless.openflow.wire;
 
-import io.netty.buffer.ByteBuf;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.FlowAction;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.flow.FlowAction.ChooseLive;
 import dev.hitless.openflow.flow.FlowAction.SampleConnection;
+import dev.hitless.openflow.flow.OpenFlowError;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The runs of actions by which a port is chosen from a few bits of a connection. */
 final class SamplingCodec {
@@ -27,8 +27,11 @@ final class SamplingCodec {
 
   private static final int KIND_AT = 8;
   private static final ByteBuf BEFORE_CHOICE = bytesOf(SamplingCodec::writeBeforeChoice);
-  private static final ByteBuf AFTER_CHOICE = bytesOf(out -> HostActionCodec.stack(out, HostActionCodec.POP, ETH_SRC));
-  private static final Map<SampleConnection, ByteBuf> SAMPLES = SampleConnection.all().stream().collect(Collectors.toMap(each -> each, each -> bytesOf(out -> write(out, each))));
+  private static final ByteBuf AFTER_CHOICE =
+      bytesOf(out -> HostActionCodec.stack(out, HostActionCodec.POP, ETH_SRC));
+  private static final Map<SampleConnection, ByteBuf> SAMPLES =
+      SampleConnection.all().stream()
+          .collect(Collectors.toMap(each -> each, each -> bytesOf(out -> write(out, each))));
 
   private SamplingCodec() {}
 
@@ -44,15 +47,24 @@ final class SamplingCodec {
   private static void writeBeforeChoice(ByteBuf out) {
     HostActionCodec.stack(out, HostActionCodec.PUSH, ETH_SRC);
     ActionCodec.write(out, new FlowAction.SetField(Field.ETH_SRC, 0));
-    ActionCodec.write(out, new FlowAction.Load(Field.METADATA, ChooseLive.OFFSET, ChooseLive.BITS, ChooseLive.SAMPLING_PORT));
+    ActionCodec.write(
+        out,
+        new FlowAction.Load(
+            Field.METADATA, ChooseLive.OFFSET, ChooseLive.BITS, ChooseLive.SAMPLING_PORT));
     ActionCodec.write(out, new FlowAction.Resubmit(ChooseLive.SAMPLING_TABLE));
   }
 
   static void write(ByteBuf out, SampleConnection sample) {
     copyPair(out, sample.isIpv6() ? IPV6_SRC : IPV4_SRC, 0, SampleConnection.ADDRESS_BITS, 0);
     if (sample.ipProto() != 0) {
-      int source = switch (sample.ipProto()) { case Field.IP_PROTO_TCP -> TCP_SRC; case Field.IP_PROTO_UDP -> UDP_SRC; default -> SCTP_SRC; };
-      copyPair(out, source, SampleConnection.FIRST_PORT_BIT, SampleConnection.PORT_BITS, Short.SIZE);
+      int source =
+          switch (sample.ipProto()) {
+            case Field.IP_PROTO_TCP -> TCP_SRC;
+            case Field.IP_PROTO_UDP -> UDP_SRC;
+            default -> SCTP_SRC;
+          };
+      copyPair(
+          out, source, SampleConnection.FIRST_PORT_BIT, SampleConnection.PORT_BITS, Short.SIZE);
     }
   }
 
@@ -65,20 +77,31 @@ final class SamplingCodec {
 
   /** Null, with nothing read, unless such a run comes next. */
   static @Nullable FlowAction read(ByteBuf in) {
-    if (in.readableBytes() < BEFORE_CHOICE.readableBytes() || in.getShort(in.readerIndex() + KIND_AT) != HostActionCodec.PUSH) {
+    if (in.readableBytes() < BEFORE_CHOICE.readableBytes()
+        || in.getShort(in.readerIndex() + KIND_AT) != HostActionCodec.PUSH) {
       return null;
     } else if (!skip(BEFORE_CHOICE, in)) {
       // One without ports is the beginning of those with them.
-      return SampleConnection.all().reversed().stream().filter(each -> skip(Objects.requireNonNull(SAMPLES.get(each)), in)).findFirst().orElse(null);
+      return SampleConnection.all().reversed().stream()
+          .filter(each -> skip(Objects.requireNonNull(SAMPLES.get(each)), in))
+          .findFirst()
+          .orElse(null);
     }
     ByteBuf action = Structures.next(in, OpenFlowError.BAD_ACTION_LENGTH);
-    OpenFlowError.BAD_ACTION.unless(action.readInt() >>> 16 == ActionCodec.EXTENSION && action.readInt() == ActionCodec.NICIRA && action.isReadable() && action.readShort() == LoadCodec.BUNDLE_LOAD && skip(AFTER_CHOICE, in));
+    OpenFlowError.BAD_ACTION.unless(
+        action.readInt() >>> 16 == ActionCodec.EXTENSION
+            && action.readInt() == ActionCodec.NICIRA
+            && action.isReadable()
+            && action.readShort() == LoadCodec.BUNDLE_LOAD
+            && skip(AFTER_CHOICE, in));
     return LoadCodec.readChoice(action, true);
   }
 
   private static boolean skip(ByteBuf expected, ByteBuf in) {
     int length = expected.readableBytes();
-    boolean isNext = in.readableBytes() >= length && ByteBufUtil.equals(expected, 0, in, in.readerIndex(), length);
+    boolean isNext =
+        in.readableBytes() >= length
+            && ByteBufUtil.equals(expected, 0, in, in.readerIndex(), length);
     in.skipBytes(isNext ? length : 0);
     return isNext;
   }

@@ -1,7 +1,5 @@
 package dev.hitless.checker;
 
-import dev.hitless.checker.model.Action;
-import dev.hitless.checker.model.Rule;
 import static dev.hitless.checker.Scene.ARRIVE_MARKED;
 import static dev.hitless.checker.Scene.GO_NORTH;
 import static dev.hitless.checker.Scene.GO_SOUTH;
@@ -18,6 +16,8 @@ import dev.hitless.checker.history.Ending;
 import dev.hitless.checker.history.Ending.Cause;
 import dev.hitless.checker.history.Event;
 import dev.hitless.checker.history.Event.Outage.Kind;
+import dev.hitless.checker.model.Action;
+import dev.hitless.checker.model.Rule;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -48,21 +48,23 @@ class ExcusesTest {
   }
 
   @Test
-void aCarriedProbeIsExcusedOnlyUntilTheSwitchesMustHaveGoneAround() {
-  carriedAndLostAt(1_030).outage(Kind.LINK_CUT, "west", 10, 1_000, 5_000).isClean();
-  carriedAndLostAt(1_031).outage(Kind.LINK_CUT, "west", 10, 1_000, 5_000).finds(LOSS);
-  carriedAndLostAt(1_100).outage(Kind.PAUSED, "south", 0, 1_000, 5_000).isClean();
-  carriedAndLostAt(1_101).outage(Kind.PAUSED, "south", 0, 1_000, 5_000).finds(LOSS);
-  carriedAndLostAt(4_000).outage(Kind.REBOOTED, "south", 0, 1_000, 5_000).finds(LOSS);
-  carriedAndLostAt(4_000).outage(Kind.REBOOTED, "west", 0, 1_000, 5_000).isClean();
-}
+  void aCarriedProbeIsExcusedOnlyUntilTheSwitchesMustHaveGoneAround() {
+    carriedAndLostAt(1_030).outage(Kind.LINK_CUT, "west", 10, 1_000, 5_000).isClean();
+    carriedAndLostAt(1_031).outage(Kind.LINK_CUT, "west", 10, 1_000, 5_000).finds(LOSS);
+    carriedAndLostAt(1_100).outage(Kind.PAUSED, "south", 0, 1_000, 5_000).isClean();
+    carriedAndLostAt(1_101).outage(Kind.PAUSED, "south", 0, 1_000, 5_000).finds(LOSS);
+    carriedAndLostAt(4_000).outage(Kind.REBOOTED, "south", 0, 1_000, 5_000).finds(LOSS);
+    carriedAndLostAt(4_000).outage(Kind.REBOOTED, "west", 0, 1_000, 5_000).isClean();
+  }
 
-private static Scene carriedAndLostAt(long atMs) {
-  var towards = new Rule("west", 100, Scene.WEB, Action.carryTo("east"));
-  return new Scene().commit(2, 100, 200, Scene.put("acme", towards)).probe(atMs, new Ending.Lost(), towards);
-}
+  private static Scene carriedAndLostAt(long atMs) {
+    var towards = new Rule("west", 100, Scene.WEB, Action.carryTo("east"));
+    return new Scene()
+        .commit(2, 100, 200, Scene.put("acme", towards))
+        .probe(atMs, new Ending.Lost(), towards);
+  }
 
-@Test
+  @Test
   void aFaultAtAnotherTimeExcusesNothing() {
     lostAt(101).outage(Kind.PAUSED, "north", 0, 0, 100).finds(LOSS);
     lostAt(50).outage(Kind.PAUSED, "north", 0, 60, 100).finds(LOSS);

@@ -44,6 +44,15 @@ public final class BaseFlows {
     return Stream.concat(flows.stream(), Stream.of(SHORT_SCTP)).toList();
   }
 
+  /** The entries that drop what no rule could judge. */
+  static List<Flow> malformed() {
+    return List.of(
+        dropFirstFragmentsWithoutPorts(Field.IP_PROTO_TCP),
+        dropFirstFragmentsWithoutPorts(Field.IP_PROTO_UDP),
+        SHORT_SCTP,
+        dropProtocolZero());
+  }
+
   public static List<Flow> turnbacks(SortedSet<Integer> ports) {
     return ports.stream().map(BaseFlows::turnback).toList();
   }
@@ -62,6 +71,7 @@ public final class BaseFlows {
     return CONSTANT.contains(flow)
         || GUARDED.contains(flow)
         || SHORT_SCTP.equals(flow)
+        || GuardEntries.isAt(flow)
         || List.of(link(inPortOf(flow)), send(port), turnback(port)).contains(flow);
   }
 

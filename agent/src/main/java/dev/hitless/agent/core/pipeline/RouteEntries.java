@@ -33,8 +33,8 @@ public final class RouteEntries {
   private static final int ENTERING = 2;
 
   private static final int SAMPLING_ADDRESSES = 14;
-private static final int SAMPLING_PORTS = 15;
-private static final int FAILING_OVER = 16;
+  private static final int SAMPLING_PORTS = 15;
+  private static final int FAILING_OVER = 16;
   private static final int WHOLE_LAYER = 17;
   private static final int BLOCK = 18;
   private static final int ARRIVING = 19;
@@ -63,7 +63,7 @@ private static final int FAILING_OVER = 16;
     var entries = new RouteEntries(routes, open, doubted);
     if (!routes.isNone()) {
       entries.addArrival();
- FlowAction.SampleConnection.all().forEach(entries::addSampling);
+      FlowAction.SampleConnection.all().forEach(entries::addSampling);
       links.forEach(entries::addLink);
       IntStream.range(0, LAYERS).forEach(entries::addLayer);
     }
@@ -77,14 +77,24 @@ private static final int FAILING_OVER = 16;
     add(ARRIVING, boundFor(UnderlayTag.LOOK_UP, UnderlayTag.ofLabel(routes.label())), actions);
   }
 
-  /** Open vSwitch caches a flow for each value of the bits that a choice looks at. All fragments of a packet must go one way. */
-private void addSampling(FlowAction.SampleConnection sample) {
-  FlowMatch ip = FlowMatch.ANY.with(Field.ETH_TYPE, sample.isIpv6() ? Field.ETH_TYPE_IPV6 : Field.ETH_TYPE_IPV4);
-  boolean hasPorts = sample.ipProto() != 0;
-  add(hasPorts ? SAMPLING_PORTS : SAMPLING_ADDRESSES, boundFor(ChooseLive.SAMPLING_PORT, hasPorts ? ip.with(Field.IP_PROTO, sample.ipProto()).with(Field.IP_FRAG, 0) : ip), List.of(sample));
-}
+  /**
+   * Open vSwitch caches a flow for each value of the bits that a choice looks at. All fragments of
+   * a packet must go one way.
+   */
+  private void addSampling(FlowAction.SampleConnection sample) {
+    FlowMatch ip =
+        FlowMatch.ANY.with(
+            Field.ETH_TYPE, sample.isIpv6() ? Field.ETH_TYPE_IPV6 : Field.ETH_TYPE_IPV4);
+    boolean hasPorts = sample.ipProto() != 0;
+    add(
+        hasPorts ? SAMPLING_PORTS : SAMPLING_ADDRESSES,
+        boundFor(
+            ChooseLive.SAMPLING_PORT,
+            hasPorts ? ip.with(Field.IP_PROTO, sample.ipProto()).with(Field.IP_FRAG, 0) : ip),
+        List.of(sample));
+  }
 
-private void addLink(int port) {
+  private void addLink(int port) {
     List<FlowAction> entering =
         List.of(
             new FlowAction.DecrementTtl(),
@@ -178,7 +188,9 @@ private void addLink(int port) {
               (sound.isEmpty() ? usable : sound).getFirst()));
     }
     actions.add(
-        sound.isEmpty() ? sendingTo(ChooseLive.NO_PORT) : new ChooseLive(sound, routes.label(), sound.size() > 1));
+        sound.isEmpty()
+            ? sendingTo(ChooseLive.NO_PORT)
+            : new ChooseLive(sound, routes.label(), sound.size() > 1));
     actions.add(AGAIN);
     return List.copyOf(actions);
   }

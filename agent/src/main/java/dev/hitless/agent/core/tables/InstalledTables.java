@@ -1,12 +1,16 @@
 package dev.hitless.agent.core.tables;
 
 import dev.hitless.agent.core.pipeline.AttachmentFlows;
+import dev.hitless.agent.core.pipeline.GuardEntries;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.openflow.flow.FlowMatch;
+import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.wire.agent.Mark;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -15,13 +19,16 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -41,6 +48,7 @@ public final class InstalledTables {
   private final Int2IntMap tenantByPlace = new Int2IntOpenHashMap();
   private final SortedMap<Integer, Integer> placesByPort = new TreeMap<>();
   private final Zones zones = new Zones();
+  private FlowDump.Key fingerprintKey = FlowDump.Key.OF_THIS_PROCESS;
   private Usage usage = Usage.NONE;
   private Mark mark = Mark.getDefaultInstance();
   private Mark newestMark = mark;
@@ -134,6 +142,16 @@ public final class InstalledTables {
     return live.seenBy(live.stamp()).attachmentAt(place.port(), place.vlan());
   }
 
+  /** The attachments with IPv6 addresses, as the versions that are stamped there have them. */
+  public Stream<Attachment> admittingIpv6() {
+    return holdings.values().stream()
+        .map(InstalledSlice::live)
+        .map(live -> live.seenBy(live.stamp()))
+        .filter(Slice::hasIpv6Addresses)
+        .flatMap(slice -> slice.attachments().stream())
+        .filter(each -> each.addressing().hasIpv6());
+  }
+
   /** As {@link InstalledSlice#isCurrent}. What is damaged may be. */
   public boolean isCurrent(Attachment place) {
     InstalledSlice owner = holdings.get(tenantByPlace.get(place.place()));
@@ -181,7 +199,9 @@ public final class InstalledTables {
 
   /** The part that has the agent's own entries with that match, if it has any. */
   public TablePartition partAt(int table, FlowMatch match) {
-    if (!AttachmentFlows.goesByPlace(table, match)) {
+    if (GuardEntries.mayBeAt(table, match)) {
+      return TablePartition.FIXTURES;
+    } else if (!AttachmentFlows.goesByPlace(table, match)) {
       return TablePartition.of(PipelineLayout.tenantMatchedBy(match));
     }
     try {
@@ -217,6 +237,46 @@ public final class InstalledTables {
       }
     }
     return parts;
+  }
+
+  /** What is damaged is left out, since only the switch can show it. */
+  public TableCopy copy(DatapathId datapath, long generation) {
+    var slices = new ArrayList<TableCopy.Held>(holdings.size());
+    var unvouched = new BitSet();
+    for (var each : holdings.int2ObjectEntrySet()) {
+      int tenant = each.getIntKey();
+      if (each.getValue() instanceof InstalledSlice.Intact whole) {
+        OptionalLong fingerprint =
+            fingerprints.containsKey(tenant)
+                ? OptionalLong.of(fingerprints.get(tenant))
+                : OptionalLong.empty();
+        slices.add(new TableCopy.Held(new TenantNumber(tenant), whole, fingerprint));
+      } else {
+        unvouched.set(TablePartition.of(tenant).index());
+      }
+    }
+    return new TableCopy(
+        datapath,
+        generation,
+        slices,
+        unvouched.stream().mapToObj(TablePartition::new).toList(),
+        fingerprintKey,
+        Optional.ofNullable(summedUnder)
+            .map(key -> new TableCopy.Summing(shardDigests.length, key)));
+  }
+
+  /** For tables that are empty. The sums are made now, so that the first survey needn't wait. */
+  public void fillFrom(TableCopy copy) {
+    fingerprintKey = copy.fingerprintKey();
+    copy.summing().ifPresent(summing -> shardDigests(summing.shardCount(), summing.key()));
+    for (TableCopy.Held held : copy.slices()) {
+      put(held.tenant(), held.slice());
+      held.fingerprint().ifPresent(seen -> fingerprints.put(held.tenant().value(), seen));
+    }
+  }
+
+  FlowDump.Key fingerprintKey() {
+    return fingerprintKey;
   }
 
   /** Notes how the holdings look that a reading found as they are remembered. */

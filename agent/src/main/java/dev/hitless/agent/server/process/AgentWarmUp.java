@@ -36,6 +36,7 @@ import io.netty.buffer.Unpooled;
 import java.io.ByteArrayInputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Takes an imaginary switch over and writes to it. A fresh JVM needs 100 ms to load that code, and
@@ -109,6 +110,7 @@ final class AgentWarmUp {
             Effect.EndStream _,
             Effect.SendFrames _,
             Effect.RunBfd _,
+            Effect.TellSuccessor _,
             Effect.Unfit _ ->
             throw new IllegalStateException("" + effect);
       }
@@ -118,6 +120,7 @@ final class AgentWarmUp {
   private static Event.Reply replyTo(Effect.Request request) {
     return switch (request) {
       case Effect.SyncInterfaces _ -> new Event.InterfacesRead(List.of(), Map.of());
+      case Effect.AskPredecessor _ -> new Event.TablesCopied(Optional.empty());
       case Effect.Monitor _ -> new Event.Monitoring();
       case Effect.ReadFlows _ -> new Event.FlowsRead(new FlowDump());
       case Effect.RequestRole _ -> new Event.RoleKnown(new RoleState(Role.MASTER, 0));

@@ -131,7 +131,18 @@ final class ControllerConnection implements ControllerStream.Listener {
 
   void dial() {
     queued = true;
-    dialer.names().find(address.host()).whenCompleteAsync(this::dialAt, dialer.loop());
+    dialer.names().find(address.host()).whenCompleteAsync(this::dialInTurn, dialer.loop());
+  }
+
+  private void dialInTurn(List<InetAddress> hosts, @Nullable Throwable notFound) {
+    dialer
+        .handshakes()
+        .enter(
+            address,
+            () -> {
+              dialAt(hosts, notFound);
+              return dialing == null ? CompletableFuture.completedFuture(null) : dialing.decided();
+            });
   }
 
   private void dialAt(List<InetAddress> hosts, @Nullable Throwable notFound) {
@@ -183,8 +194,10 @@ final class ControllerConnection implements ControllerStream.Listener {
     return clearance().filter(owner.vouching()::needsChallenge).isPresent();
   }
 
+  /** Controllers say nothing until the agent has, and then usually vouch for each other. */
   private void challengeIfNeeded() {
-    if (isHealthy() && needsChallenge()) {
+    boolean isInUse = hasWaiting() || inUse().filter(ControllerStream::hasReported).isPresent();
+    if (isInUse && isHealthy() && needsChallenge()) {
       clearance().ifPresent(EndorsementGate::challenge);
     }
   }

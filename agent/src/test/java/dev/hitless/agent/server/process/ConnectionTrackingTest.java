@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.hitless.agent.server.process.FakeController.Peer;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.Probe;
@@ -17,6 +18,7 @@ import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.Entry;
+import dev.hitless.policy.Groups;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Rule;
@@ -123,6 +125,20 @@ class ConnectionTrackingTest {
   }
 
   @Test
+  void aRequestTurnsRoundAConnectionThatTheTrackerHasBackwards() throws IOException {
+    server.send(reply(7, LAST_PORT));
+    client.receive();
+
+    request(7, LAST_PORT);
+
+    server.send(reply(7, LAST_PORT));
+    client.receive();
+    assertThat(ovs.appctl("dpctl/dump-conntrack"))
+        .contains("orig=(src=10.0.0.1,")
+        .doesNotContain("orig=(src=10.0.0.2,");
+  }
+
+  @Test
   void everyZoneHasALimitAlsoAfterARestart() throws Exception {
     String[] limits = {"zone=32775,limit=32768", "zone=32776,limit=32768"};
     assertThat(ovs.appctl("dpctl/ct-get-limits")).contains(limits);
@@ -132,6 +148,25 @@ class ConnectionTrackingTest {
     site.surveyed(1, 100);
 
     assertThat(ovs.appctl("dpctl/ct-get-limits")).contains(limits);
+  }
+
+  @Test
+  void aFullZoneCostsOnlyItsOwnTenantsNewConnections() throws IOException {
+    ovs.appctl("time/stop");
+    for (int batch = 0; batch < 32_768; batch += 64) {
+      for (int port = batch + 1; port <= batch + 64; port++) {
+        client.send(new Probe(1, 0, 7, address(1), address(2), Match.UDP, port, SERVICE).toFrame());
+      }
+      for (int left = 64; left > 0; left--) {
+        server.receive();
+      }
+    }
+    request(7, 40_000);
+    request(8, 40_000);
+
+    assertThat(serverSends(7, reply(7, 1))).isTrue();
+    assertThat(serverSends(7, reply(7, 40_000))).isFalse();
+    assertThat(serverSends(8, reply(8, 40_000))).isTrue();
   }
 
   @Test
@@ -173,6 +208,24 @@ class ConnectionTrackingTest {
 
     await().atMost(Site.PATIENCE).until(() -> replyPassesInFragments(8));
     assertThat(site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
+  }
+
+  /** The store is cut down to just what the reply needs, so that two fragments are a flood. */
+  @Test
+  void anotherTenantsLoneFragmentsCostNoReplyWhileTheAgentIsDown() throws IOException {
+    request(7, 1000);
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> ovs.appctl("dpctl/ipf-get-status").contains("(v4/v6): 2400"));
+    agent.stop(Site.ID);
+    ovs.appctl("dpctl/ipf-set-max-nfrags", "2");
+    assertThat(replyPassesInFragments(7)).isTrue();
+    sendLoneFragments(8, 0, 2);
+
+    boolean arrived = replyPassesInFragments(7);
+
+    KnownBug.shows(
+        "K34", "last fragment", () -> assertThat(arrived).as("the last fragment").isTrue());
   }
 
   private void sendLoneFragments(int tenant, int afterId, int lastId) throws IOException {
@@ -292,6 +345,13 @@ class ConnectionTrackingTest {
             fromServer.and(List.of(udp, Condition.of(MatchField.DST_PORT, LAST_PORT))),
             toClient));
     if (allowsReplies) {
+      Match mistaken =
+          Match.of(
+              List.of(
+                  Condition.of(MatchField.IN_PORT, 1),
+                  Condition.of(MatchField.STAGE, 0),
+                  Condition.of(MatchField.REPLY, 1)));
+      entries.add(new Rule(2, mistaken, new Action.NextStage(1, Groups.NONE, Groups.NONE, true)));
       Match sctp = fromServer.and(List.of(Condition.of(MatchField.IP_PROTO, Match.SCTP)));
       entries.add(new Rule(1, sctp.and(List.of(Condition.of(MatchField.REPLY, 1))), toClient));
       entries.add(

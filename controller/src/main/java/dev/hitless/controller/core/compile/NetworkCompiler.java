@@ -66,7 +66,10 @@ public final class NetworkCompiler {
             .error("the file is for tenant %s, and was sent to %s", network.tenant(), tenant.id());
       }
       Fabric usable = DeadLinks.avoidedIn(fabric, how.getDeadLinksList(), network, state.policy());
-FileCommit commit = how.getOverwrite() ? FileCommit.overwriting(text, network, usable, state) : FileCommit.of(text, network, usable, state);
+      FileCommit commit =
+          how.getOverwrite()
+              ? FileCommit.overwriting(text, network, usable, state)
+              : FileCommit.of(text, network, usable, state);
       return new FileCommit(
           commit.policy(),
           commit.base(),

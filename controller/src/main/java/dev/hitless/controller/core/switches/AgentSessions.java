@@ -103,7 +103,7 @@ public final class AgentSessions {
             this,
             underlay,
             id -> Optional.ofNullable(lines.get(id)).filter(line -> line.open));
-    surveys = new SurveyScheduler(replica, this::send, onFindings);
+    surveys = new SurveyScheduler(replica, out, this::send, onFindings);
   }
 
   public SwitchState stateOf(SwitchId switchId) {

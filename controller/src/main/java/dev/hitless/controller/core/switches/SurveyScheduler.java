@@ -1,6 +1,8 @@
 package dev.hitless.controller.core.switches;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
+import dev.hitless.controller.core.event.Effect;
+import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.Epoch;
@@ -10,6 +12,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.Feature;
 import dev.hitless.wire.agent.Cable;
+import dev.hitless.wire.agent.GuardSet;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Survey;
@@ -32,24 +35,42 @@ public final class SurveyScheduler {
   /** Those that nothing is waiting for are spread out, so that commits don't queue behind them. */
   private static final int SURVEYS_PER_MS = 2;
 
+  /**
+   * While a change of the guards goes out. That reaches 2,400 switches in a quarter of a second.
+   */
+  private static final int GUARD_SURVEYS_PER_MS = 10;
+
   private static final int LONGEST_BURST_MS = 20;
 
   /** A switch that declines a survey is set up wrongly, and will be until somebody fixes it. */
   private static final int DECLINED_RETRY_MS = 1_000;
 
+  /** One or two may meet a table that the agent is just mending. */
+  private static final int DECLINES_BEFORE_ALARM = 3;
+
+  private static final int DECLINES_BETWEEN_ALARMS = 600;
   private static final long ROUTINE_EVERY_MS = 60_000;
 
   /** After a new epoch all fall due together. This spreads 2,400 of them over 24 s. */
   private static final long ROUTINE_GAP_MS = 10;
 
-  /** A switch's digests by shard, as they were when it accepted a survey of that revision. */
-  public record Findings(SwitchId switchId, long revision, List<Long> digests, long routesDigest) {}
+  /**
+   * A switch's digests by shard, as they were when it accepted a survey of that revision. The
+   * guards are that survey's, if they are the ones in effect.
+   */
+  public record Findings(
+      SwitchId switchId,
+      long revision,
+      List<Long> digests,
+      long routesDigest,
+      Optional<GuardSet> guards) {}
 
   interface Sender {
     void send(AgentSession line, Order.Builder order, Consumer<Optional<Report>> then);
   }
 
   private final LedgerReplica replica;
+  private final Outbox out;
   private final Sender sender;
   private final Consumer<Findings> onFindings;
   private final LinkedHashSet<AgentSession> due = new LinkedHashSet<>();
@@ -67,7 +88,11 @@ public final class SurveyScheduler {
   private long nextRetryMs;
   private long lastFlushMs;
 
-  SurveyScheduler(LedgerReplica replica, Sender sender, Consumer<Findings> onFindings) {
+  /** Of the guards that had been sent to all, when last none was due. */
+  private long sentGuardsRevision;
+
+  SurveyScheduler(LedgerReplica replica, Outbox out, Sender sender, Consumer<Findings> onFindings) {
+    this.out = out;
     this.replica = replica;
     this.sender = sender;
     this.onFindings = onFindings;
@@ -92,6 +117,7 @@ public final class SurveyScheduler {
                 : List.of())
         .setLevel(ledger.ownership().level())
         .setCapacity(spec.capacity())
+        .setGuards(ledger.guards())
         .setDigestKey(DigestKeys.write(ledger.digestKey(switchId)));
   }
 
@@ -167,7 +193,10 @@ public final class SurveyScheduler {
       declined.forEach(this::repeat);
       declined.clear();
     }
-    long allowed = Math.min(nowMs - lastFlushMs, LONGEST_BURST_MS) * SURVEYS_PER_MS;
+    long guardsRevision = replica.ledger().guards().getRevision();
+    sentGuardsRevision = due.isEmpty() ? guardsRevision : sentGuardsRevision;
+    int rate = guardsRevision == sentGuardsRevision ? SURVEYS_PER_MS : GUARD_SURVEYS_PER_MS;
+    long allowed = Math.min(nowMs - lastFlushMs, LONGEST_BURST_MS) * rate;
     lastFlushMs = nowMs;
     for (; allowed > 0 && !due.isEmpty(); allowed--) {
       sendIfStale(due.removeFirst());
@@ -204,18 +233,35 @@ public final class SurveyScheduler {
         answer -> {
           if (answer.isPresent()
               && answer.get().getSurveyed().getDigestsCount() == survey.getShardCount()) {
+            line.declinedSurveys = 0;
             onFindings.accept(
                 new Findings(
                     line.switchId,
                     revision,
                     answer.get().getSurveyed().getDigestsList(),
-                    answer.get().getSurveyed().getRoutesDigest()));
+                    answer.get().getSurveyed().getRoutesDigest(),
+                    Optional.of(survey.getGuards())
+                        .filter(
+                            sent ->
+                                sent.getRevision()
+                                    == answer.get().getSurveyed().getGuardsRevision())));
           } else if (answer.isPresent()) {
-            line.surveyedEpoch = Epoch.NONE;
-            declined.add(line);
+            onDeclined(line, answer.get().getDeclined().getDetail());
           } else if (line.open && line.surveyedEpoch.equals(epoch)) {
             repeat(line);
           }
         });
+  }
+
+  private void onDeclined(AgentSession line, String why) {
+    line.surveyedEpoch = Epoch.NONE;
+    declined.add(line);
+    if (++line.declinedSurveys % DECLINES_BETWEEN_ALARMS == DECLINES_BEFORE_ALARM) {
+      out.emit(
+          new Effect.Alarm(
+              ("switch %s refuses its links and table limits (%.200s), so its rules are neither"
+                      + " checked nor refilled. Check its table limits and its agent's log")
+                  .formatted(line.switchId, why)));
+    }
   }
 }

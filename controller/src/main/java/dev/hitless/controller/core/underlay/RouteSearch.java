@@ -78,8 +78,8 @@ final class RouteSearch {
   private final int base;
   private final boolean notesOnlyChoices;
 
-/** A detour over a link that flaps is better than none. */
-private final Grade ofFlappingLinks;
+  /** A detour over a link that flaps is better than none. */
+  private final Grade ofFlappingLinks;
 
   private final long[] reached;
   private final long[] avoidedNodes;
@@ -92,7 +92,7 @@ private final Grade ofFlappingLinks;
     this.graph = graph;
     this.base = base;
     notesOnlyChoices = layer == 1;
-ofFlappingLinks = layer == 0 ? Grade.FLAPPING : Grade.DRAINING;
+    ofFlappingLinks = layer == 0 ? Grade.FLAPPING : Grade.DRAINING;
     reached = new long[graph.targetsFrom(base) == 0 ? 0 : graph.nodeCount()];
     avoidedNodes = new long[reached.length];
     forks = new long[reached.length];

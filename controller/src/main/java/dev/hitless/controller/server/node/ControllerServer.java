@@ -1,6 +1,7 @@
 package dev.hitless.controller.server.node;
 
 import dev.hitless.controller.core.Controller;
+import dev.hitless.controller.core.cluster.RelayOffers;
 import dev.hitless.controller.server.access.AuditLog;
 import dev.hitless.controller.server.access.Tokens;
 import dev.hitless.controller.server.api.ApiServer;
@@ -243,6 +244,10 @@ public final class ControllerServer implements AutoCloseable {
     when(follower.whenCaughtUp(), "join", this::join);
   }
 
+  CompletableFuture<?> whenCaughtUp() {
+    return follower.whenCaughtUp();
+  }
+
   private void when(CompletableFuture<?> moment, String thread, Chore chore) {
     moment.thenRun(() -> Thread.ofPlatform().name(thread).daemon().start(guarded(chore)));
   }
@@ -267,13 +272,14 @@ public final class ControllerServer implements AutoCloseable {
     Objects.requireNonNull(admitting).cancel(false);
     members.check();
     parts.peers().serve();
+    var offers = new RelayOffers();
     every(
         PeerStreams.CHECK_PERIOD,
         () -> {
           members.check();
           parts.peers().check();
           parts.agents().announceVoters(parts.log().status().voters().size());
-          parts.agents().offer(health.routes().reachable());
+          parts.agents().offer(offers.choose(health.routes(), System.nanoTime() / 1_000_000));
         });
     // An answer that is sent before the others have dialled back is lost, and costs a retry.
     long deadline = System.nanoTime() + MESH_PATIENCE.toNanos();
@@ -317,7 +323,10 @@ public final class ControllerServer implements AutoCloseable {
     return health.isReady();
   }
 
-  /** Hands over shards and leadership while it still serves, so that no commit need notice. */
+  /**
+   * Hands over shards and leadership while it still serves, so that no commit need notice. A
+   * process that goes on must then close it.
+   */
   public synchronized void leave() throws InterruptedException {
     health.leave();
     if (joined && !closed && !parts.peers().others().isEmpty()) {
@@ -331,13 +340,20 @@ public final class ControllerServer implements AutoCloseable {
     gateway.drain(DRAIN_PATIENCE);
     parts.desk().abandonAll();
     gateway.drain(Duration.ofMillis(500));
-    close();
+    withdraw();
     logger.info("stopped");
   }
 
   /** Stops at once. To the others it is a crash. */
   @Override
   public synchronized void close() {
+    withdraw();
+    parts.log().close();
+    decider.close();
+    scrapes.close();
+  }
+
+  private void withdraw() {
     if (closed) {
       return;
     }
@@ -358,10 +374,8 @@ public final class ControllerServer implements AutoCloseable {
       sideBySide.execute(parts.agents()::close);
       parts.peers().close();
       audit.stopFollowing();
-      parts.log().close();
+      parts.log().withdraw();
     }
-    decider.close();
     audit.close();
-    scrapes.close();
   }
 }

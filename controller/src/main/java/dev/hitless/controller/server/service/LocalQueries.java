@@ -26,6 +26,7 @@ import dev.hitless.wire.api.Notice;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.QueuePage;
 import dev.hitless.wire.api.TurnedAwayList;
+import dev.hitless.wire.api.UpgradeLease;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.AuditCopy;
 import dev.hitless.wire.peer.FirstAdminQuery;
@@ -52,6 +53,7 @@ public final class LocalQueries extends PeerQueriesGrpc.PeerQueriesImplBase {
   private final RejectedAgents turnedAway;
   private final AdminToken firstAdmin;
   private final Credentials credentials;
+  final UpgradeLeases upgradeLeases = new UpgradeLeases();
   private final AtomicBoolean handedOver = new AtomicBoolean();
 
   public LocalQueries(
@@ -191,6 +193,11 @@ public final class LocalQueries extends PeerQueriesGrpc.PeerQueriesImplBase {
   @Override
   public void listQueue(QueueQuery query, StreamObserver<QueuePage> reply) {
     answer(reply, () -> new LocalQueueListing(desk).list(query));
+  }
+
+  @Override
+  public void leaseUpgrade(UpgradeLease wanted, StreamObserver<UpgradeLease> reply) {
+    answer(reply, () -> upgradeLeases.takeHere(wanted));
   }
 
   @Override

@@ -39,6 +39,7 @@ public final class OperatorApi {
     api.addFabric();
     api.addCluster();
     api.addQuarantine();
+    api.addGuards();
     api.addAccess();
     return List.copyOf(api.endpoints);
   }
@@ -110,6 +111,11 @@ public final class OperatorApi {
         OperatorGrpc.getRaiseLevelMethod(),
         ADMINISTER,
         (_, request) -> cluster.raiseLevel(request));
+    add(
+        OperatorGrpc.getLeaseUpgradeMethod(),
+        ADMINISTER,
+        (_, lease) ->
+            parts.own().upgradeLeases.takeEverywhere(lease, new PeerQueryClient(parts.peers())));
     addChange(OperatorGrpc.getBackUpMethod(), ADMINISTER, backups::backUp);
     add(OperatorGrpc.getReadBackupMethod(), INSPECT, (_, request) -> backups.read(request));
     add(
@@ -130,6 +136,13 @@ public final class OperatorApi {
     addChange(OperatorGrpc.getReleaseSwitchesMethod(), ADMINISTER, calls::release);
     addChange(OperatorGrpc.getHoldClusterMethod(), ADMINISTER, (call, _) -> calls.hold(call));
     addChange(OperatorGrpc.getResumeClusterMethod(), ADMINISTER, (call, _) -> calls.resume(call));
+  }
+
+  private void addGuards() {
+    var guards = new GuardHandler(parts.desk());
+    addChange(OperatorGrpc.getAddGuardMethod(), ADMINISTER, guards::add);
+    add(OperatorGrpc.getListGuardsMethod(), READ, (caller, _) -> guards.list(caller));
+    addChange(OperatorGrpc.getRemoveGuardMethod(), ADMINISTER, guards::remove);
   }
 
   private void addAccess() {

@@ -18,12 +18,14 @@ record Excuses(RunFacts facts) {
   private static final long LONGEST_FLIGHT_NANOS = 1_000_000_000;
 
   /** The switches must have gone around a cut link by then. */
-private static final long CUT_NOTICED_NANOS = 30_000_000;
+  private static final long CUT_NOTICED_NANOS = 30_000_000;
 
-/** Likewise if only BFD shows the fault: a dead switch, or a cut between the lab's Open vSwitches. */
-private static final long SILENCE_NOTICED_NANOS = 100_000_000;
+  /**
+   * Likewise if only BFD shows the fault: a dead switch, or a cut between the lab's Open vSwitches.
+   */
+  private static final long SILENCE_NOTICED_NANOS = 100_000_000;
 
-boolean forLoss(Probe probe, Walk walk) {
+  boolean forLoss(Probe probe, Walk walk) {
     Predicate<Outage> isDown =
         outage -> outage.kind() == Kind.PAUSED || outage.kind() == Kind.REBOOTED;
     if (during(probe, walk.lastSwitch(), isDown)) {
@@ -50,11 +52,14 @@ boolean forLoss(Probe probe, Walk walk) {
   /** A carried probe may cross any switch. Only a fault of its own ones excuses it for long. */
   private boolean mayHaveMetAFailure(Probe probe, Walk walk, Predicate<Outage> isDown) {
     long cutNanos = probe.hops().isEmpty() ? SILENCE_NOTICED_NANOS : CUT_NOTICED_NANOS;
-    Predicate<Outage> excuses = outage -> {
-      long ageNanos = probe.sentNanos() - outage.fromNanos();
-      return outage.kind() == Kind.LINK_CUT ? ageNanos <= cutNanos
-         : isDown.test(outage) && (ageNanos <= SILENCE_NOTICED_NANOS || walk.crosses(outage.switchId()));
-    };
+    Predicate<Outage> excuses =
+        outage -> {
+          long ageNanos = probe.sentNanos() - outage.fromNanos();
+          return outage.kind() == Kind.LINK_CUT
+              ? ageNanos <= cutNanos
+              : isDown.test(outage)
+                  && (ageNanos <= SILENCE_NOTICED_NANOS || walk.crosses(outage.switchId()));
+        };
     return facts.fabric().capacities().keySet().stream().anyMatch(id -> during(probe, id, excuses));
   }
 

@@ -8,6 +8,7 @@ import dev.hitless.simulation.check.Referee;
 import dev.hitless.simulation.check.RestoreWatch;
 import dev.hitless.simulation.cluster.Cluster;
 import dev.hitless.simulation.cluster.ControllerNode;
+import dev.hitless.simulation.cluster.SwitchNode;
 import dev.hitless.simulation.cluster.Tripwire;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Coverage;
@@ -20,6 +21,7 @@ import dev.hitless.simulation.fault.Nemesis;
 import dev.hitless.simulation.gate.GateTrial;
 import dev.hitless.simulation.ports.ConnectionTrial;
 import dev.hitless.simulation.ports.InterfaceTrial;
+import dev.hitless.simulation.ports.Ipv6Trial;
 import dev.hitless.simulation.ports.MacTrial;
 import dev.hitless.simulation.scenario.Scenario;
 import dev.hitless.simulation.workload.Administrator;
@@ -45,7 +47,10 @@ public final class Simulation {
 
   private static final int QUEUE_TRIAL_EVERY = 5;
 
+  private static final int HANDOVER_TRIAL_EVERY = 10;
+
   private static final int UNDERLAY_TRIAL_EVERY = 5;
+  private static final int GUARD_TRIAL_EVERY = 10;
 
   /** One seed in so many begins at the level of the release before, and raises it in the storm. */
   private static final int RAISE_EVERY = 4;
@@ -85,10 +90,19 @@ public final class Simulation {
       new InterfaceTrial(new Engine(seed, timeline)).play();
       new ConnectionTrial(new Engine(seed, timeline)).play();
       new MacTrial(new Engine(seed, timeline)).play();
+      new Ipv6Trial(new Engine(seed, timeline)).play();
       if (seed % UNDERLAY_TRIAL_EVERY == 1) {
         var underlayEngine = new Engine(-seed, timeline);
         new Simulation(underlayEngine, false).playOverUnderlay();
         engine.coverage().addAll(underlayEngine.coverage());
+      }
+      if (seed % HANDOVER_TRIAL_EVERY == 2) {
+        var handoverEngine = new Engine(~seed, timeline);
+        new Simulation(handoverEngine, false).playWithHandovers();
+        engine.coverage().addAll(handoverEngine.coverage());
+      }
+      if (seed % GUARD_TRIAL_EVERY == 2) {
+        new Simulation(new Engine(-seed, timeline), false).playWithGuards();
       }
       if (seed % QUEUE_TRIAL_EVERY == 0) {
         var queueEngine = new Engine(seed, timeline);
@@ -157,6 +171,38 @@ public final class Simulation {
     } else {
       trial.playChanges(finale);
     }
+    cluster.controllers().forEach(ControllerNode::crash);
+  }
+
+  /** The same storm, while agents are replaced all the time and hand their tables over. */
+  private void playWithHandovers() {
+    engine.note("handover trial", scenario::toString);
+    cluster.sites().forEach(SwitchNode::beginHandingOver);
+    cluster.start();
+    administrator.putFirstFabric();
+    new Traffic(cluster, referee).start();
+    long endMicros = engine.nowMicros() + scenario.stormMicros();
+    engine.repeat(
+        () -> engine.dice().spread(SECOND / 5, SECOND),
+        () -> engine.nowMicros() < endMicros && cluster.isStormy(),
+        () -> cluster.sites().forEach(SwitchNode::startAgent));
+    storm();
+    new Settling(cluster, referee, operators).await("after the faults stopped");
+    cluster.controllers().forEach(ControllerNode::crash);
+  }
+
+  private void playWithGuards() {
+    engine.note("guard trial", scenario::toString);
+    var settling = new Settling(cluster, referee, operators);
+    cluster.start();
+    administrator.putWholeFabric();
+    new Traffic(cluster, referee).start();
+    referee.histories().forEach(operators::submitAny);
+    settling.await("before the first guard");
+    var finale =
+        new Finale(
+            cluster, referee, operators, administrator, settling, referee.restores().backUp());
+    new GuardTrial(finale).play();
     cluster.controllers().forEach(ControllerNode::crash);
   }
 

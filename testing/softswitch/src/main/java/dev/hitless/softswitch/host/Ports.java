@@ -1,6 +1,5 @@
 package dev.hitless.softswitch.host;
 
-import java.util.Arrays;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowAction;
 import dev.hitless.openflow.frame.FrameFate;
@@ -17,6 +16,7 @@ import dev.hitless.softswitch.pipeline.Verdict;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -60,10 +60,16 @@ final class Ports {
   void execute(Command.OnPort order) {
     switch (order.verb()) {
       case UNLINK -> links.remove(order.port());
-      case CUT -> { cut.set(order.port()); liveness.set(order.port(), false); }
-case RESTORE -> {
- // The far end may still be cut, so the link is live only once that answers.
- cut.clear(order.port()); tell(order.id(), order.port(), LinkLiveness.BACK); } }
+      case CUT -> {
+        cut.set(order.port());
+        liveness.set(order.port(), false);
+      }
+      case RESTORE -> {
+        // The far end may still be cut, so the link is live only once that answers.
+        cut.clear(order.port());
+        tell(order.id(), order.port(), LinkLiveness.BACK);
+      }
+    }
   }
 
   /** Gives an edge port's frames to a channel, and closes the one that had them. */
@@ -81,7 +87,10 @@ case RESTORE -> {
       process.feeds.ended(arrived, FrameFate.LINK_DOWN, 0);
       return;
     }
-    if (links.containsKey(arrived.port()) && liveness.hear(arrived.port(), arrived.bytes())) { if (Arrays.equals(arrived.bytes(), LinkLiveness.BACK)) { tell(arrived.switchId(), arrived.port(), LinkLiveness.HERE); }
+    if (links.containsKey(arrived.port()) && liveness.hear(arrived.port(), arrived.bytes())) {
+      if (Arrays.equals(arrived.bytes(), LinkLiveness.BACK)) {
+        tell(arrived.switchId(), arrived.port(), LinkLiveness.HERE);
+      }
       return;
     }
     if (arrived.journey().encoded().length > MAX_JOURNEY_BYTES) {
@@ -115,9 +124,14 @@ case RESTORE -> {
   }
 
   void tellNeighbours(String ownId, byte[] notice) {
-    links.keySet().forEach(port -> tell(ownId, port, notice)); }
+    links.keySet().forEach(port -> tell(ownId, port, notice));
+  }
 
-private void tell(String ownId, int port, byte[] notice) { if (links.containsKey(port)) { send(new Frame(ownId, port, notice, ProbeHops.NONE), 0); } }
+  private void tell(String ownId, int port, byte[] notice) {
+    if (links.containsKey(port)) {
+      send(new Frame(ownId, port, notice, ProbeHops.NONE), 0);
+    }
+  }
 
   private boolean isLive(int port) {
     liveness.use();

@@ -142,12 +142,16 @@ public final class Pipeline {
                   packet.copyOfFrame());
           packet.set(Field.CT_STATE, 0);
         }
+        case FlowAction.ReopenConnection _ ->
+            tables.connections().reopen(trackedZone, packet.copyOfFrame());
         case FlowAction.ClearState _ -> packet.set(Field.CT_STATE, 0);
         case FlowAction.ResubmitCopy(int reg2, int next) -> sendCopy(reg2, next);
         case FlowAction.ReplyToArp(long mac) -> packet.replyToArp(mac);
         // With no cache to spare, a choice hashes the whole connection.
-case FlowAction.SampleConnection _ -> {}
-case FlowAction.Load load -> load(load);
+        case FlowAction.SampleConnection _ -> {}
+        case FlowAction.AnswerSolicitation(boolean advertises) ->
+            packet.answerSolicitation(advertises);
+        case FlowAction.Load load -> load(load);
         case FlowAction.ChooseLive choice ->
             load(
                 new FlowAction.Load(
@@ -181,7 +185,11 @@ case FlowAction.Load load -> load(load);
     Bits headers = packet.headers();
     long ports =
         packet.isFragment() ? 0 : headers.get(Field.SRC_PORT) ^ headers.get(Field.DST_PORT);
-    long addresses = headers.get(Field.IPV4_SRC) ^ headers.get(Field.IPV4_DST);
+    long addresses =
+        headers.get(Field.IPV4_SRC)
+            ^ headers.get(Field.IPV4_DST)
+            ^ headers.get(Field.IPV6_SRC_LOW)
+            ^ headers.get(Field.IPV6_DST_LOW);
     long hash = HashCommon.murmurHash3(addresses << 32 | ports << 16 | choice.basis());
     return choice.ports().stream()
         .filter(isLive::test)

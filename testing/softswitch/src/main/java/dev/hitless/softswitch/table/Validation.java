@@ -14,9 +14,7 @@ public final class Validation {
   private static final int MAX_ACTIONS = 64;
 
   /** An entry must fit in one item of a dump. */
-  private static final int MAX_NOTED_WORDS = 1_300;
-
-  private static final Field[] FIELDS = Field.values();
+  private static final int MAX_NOTED_WORDS = 1_340;
 
   private Validation() {}
 
@@ -39,7 +37,7 @@ public final class Validation {
   }
 
   private static void checkMatch(FlowMatch match) {
-    for (Field field : FIELDS) {
+    for (Field field : Field.allOf(match.value(Field.ETH_TYPE))) {
       OpenFlowError.BAD_PREREQUISITE.unless(!match.has(field) || match.guarantees(field));
     }
   }
@@ -78,7 +76,7 @@ public final class Validation {
         case FlowAction.SetInPortFromSource _,
             FlowAction.ClearState _,
             FlowAction.ToController _ -> {}
-        case FlowAction.CommitConnection _ ->
+        case FlowAction.CommitConnection _, FlowAction.ReopenConnection _ ->
             OpenFlowError.MATCH_INCONSISTENT.unless(match.guarantees(Field.IP_PROTO));
         case FlowAction.Track(_, int next) -> {
           OpenFlowError.MATCH_INCONSISTENT.unless(match.guarantees(Field.IP_PROTO));
@@ -93,7 +91,13 @@ public final class Validation {
         }
         case FlowAction.ReplyToArp _ ->
             OpenFlowError.MATCH_INCONSISTENT.unless(i <= 1 && match.guarantees(Field.ARP_OP));
-        case FlowAction.Load _, FlowAction.SampleConnection _ -> {}
+        case FlowAction.AnswerSolicitation _ ->
+            OpenFlowError.MATCH_INCONSISTENT.unless(i <= 1 && match.guarantees(Field.ND_TARGET));
+        case FlowAction.SampleConnection(boolean isIpv6, int ipProto) ->
+            OpenFlowError.MATCH_INCONSISTENT.unless(
+                match.guarantees(isIpv6 ? Field.IPV6_SRC : Field.IPV4_SRC)
+                    && (ipProto == 0 || match.value(Field.IP_PROTO) == ipProto));
+        case FlowAction.Load _ -> {}
         case FlowAction.ChooseLive(List<Integer> ports, _, _) -> {
           noted += ports.size();
           OpenFlowError.TOO_MANY_ACTIONS.unless(noted <= MAX_NOTED_WORDS);
