@@ -18,9 +18,11 @@ final class LinkDamper {
   private static final class History {
     int failures;
     boolean isDown;
+boolean failedWhileHeld;
     long changedMs;
 
     long heldUntilMs() {
+if (isDown) { return changedMs + (failedWhileHeld ? FIRST_HOLD_MS : 0); }
       return failures < 2
           ? changedMs
           : changedMs + (FIRST_HOLD_MS << Math.min(failures - 2, MAX_DOUBLINGS));
@@ -30,7 +32,7 @@ final class LinkDamper {
   private final Map<Port, History> links = new HashMap<>();
   private long nextChangeMs = Long.MAX_VALUE;
 
-  /** Returns the links that are up, and held back. */
+  /** Returns the links that are held back. One that fails again stays among them for a while, so that no route changes. */
   Set<Port> follow(Set<Port> down, long nowMs) {
     links.values().removeIf(link -> !link.isDown && nowMs - link.changedMs > FORGOTTEN_AFTER_MS);
     down.forEach(link -> links.computeIfAbsent(link, _ -> new History()));
@@ -39,11 +41,12 @@ final class LinkDamper {
     links.forEach(
         (name, link) -> {
           if (link.isDown != down.contains(name)) {
-            link.isDown = !link.isDown;
+            link.failedWhileHeld = link.failures > 0 && nowMs < link.heldUntilMs();
+link.isDown = !link.isDown;
             link.failures += link.isDown ? 1 : 0;
             link.changedMs = nowMs;
           }
-          if (!link.isDown && nowMs < link.heldUntilMs()) {
+          if (nowMs < link.heldUntilMs()) {
             held.add(name);
             nextChangeMs = Math.min(nextChangeMs, link.heldUntilMs());
           }

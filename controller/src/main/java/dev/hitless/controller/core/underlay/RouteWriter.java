@@ -1,5 +1,6 @@
 package dev.hitless.controller.core.underlay;
 
+import java.util.Collections;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.switches.AgentSessions;
@@ -31,7 +32,8 @@ final class RouteWriter {
   /** Longer than an agent takes to restart. */
   private static final long PATIENCE_MS = 3_000;
 
-  private static final long DECLINED_RETRY_MS = 30_000;
+  private static final long STALLED_AFTER_MS = 1_000;
+private static final long DECLINED_RETRY_MS = 30_000;
   private static final long LOOK_EVERY_MS = 100;
 
   /** What is known of one switch's routes. It outlasts the agent's stream, as they do. */
@@ -84,7 +86,12 @@ final class RouteWriter {
     return round == RoutePlan.END && !mustBeginAgain;
   }
 
-  void follow(RoutePlan next) {
+  /** To begin again at every change of a link might never get to the last round. */
+boolean isGettingOn() {
+  return !isDone() && out.nowMs() - progressMs < STALLED_AFTER_MS && Collections.disjoint(awaited, unwritable);
+}
+
+void follow(RoutePlan next) {
     plan = next;
     targets.keySet().retainAll(next.bySwitch().keySet());
     unwritable.retainAll(next.bySwitch().keySet());

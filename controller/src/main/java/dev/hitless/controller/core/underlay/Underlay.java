@@ -64,6 +64,10 @@ public final class Underlay {
   private long plannedMs;
   private long gapMs = SHORTEST_GAP_MS;
   private boolean isPlanning;
+
+/** No plan could be made at the last look, so there may be a change that none has yet. */
+private boolean isPlanOverdue;
+
   private LedgerReplica.@Nullable Proposal proposal;
 
   public Underlay(
@@ -100,7 +104,7 @@ public final class Underlay {
 
   /** Whether this controller is changing routes, or is about to. */
   public boolean isBusy() {
-    return writer != null && (isPlanning || !writer.isDone());
+    return writer != null && (isPlanning || isPlanOverdue || !writer.isDone());
   }
 
   public void flush() {
@@ -113,7 +117,8 @@ public final class Underlay {
     if (out.nowMs() >= nextLookMs) {
       followLinks(ledger);
       nextLookMs = out.nowMs() + SHORTEST_GAP_MS + down.size() / DOWN_LINKS_PER_MS;
-      if (writer != null && !isPlanning && out.nowMs() >= plannedMs + gapMs) {
+      isPlanOverdue = writer != null && writer.isGettingOn();
+if (writer != null && !isPlanning && !isPlanOverdue && out.nowMs() >= plannedMs + gapMs) {
         planIfChanged(writer, ledger.fabric());
       }
     }
@@ -175,6 +180,7 @@ public final class Underlay {
       seenAdminRevision = ledger.adminRevision();
       down = new HashSet<>(links.down().keySet());
       flapping = damper.follow(down, out.nowMs());
+down.removeAll(flapping);
       for (SwitchId id : ledger.unready()) {
         ledger.fabric().require(id).links().keySet().stream()
             .filter(port -> ledger.isUnready(id, port))

@@ -82,7 +82,7 @@ final class EventWriter implements Closeable {
       case Event.Probe e -> choice(EventTag.PROBE).probe(e);
       case Event.Outage e -> {
         choice(EventTag.OUTAGE).name(e.switchId()).numbers(e.port()).choice(e.kind());
-        numbers(e.fromNanos(), e.untilNanos());
+        numbers(e.fromNanos(), e.untilNanos(), e.madeNanos());
       }
       case Event.Corrupted e -> {
         choice(EventTag.CORRUPTED).name(e.switchId()).name(e.tenant());

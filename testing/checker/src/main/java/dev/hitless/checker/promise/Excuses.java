@@ -54,7 +54,7 @@ record Excuses(RunFacts facts) {
     long cutNanos = probe.hops().isEmpty() ? SILENCE_NOTICED_NANOS : CUT_NOTICED_NANOS;
     Predicate<Outage> excuses =
         outage -> {
-          long ageNanos = probe.sentNanos() - outage.fromNanos();
+          long ageNanos = probe.sentNanos() - outage.madeNanos();
           return outage.kind() == Kind.LINK_CUT
               ? ageNanos <= cutNanos
               : isDown.test(outage)
