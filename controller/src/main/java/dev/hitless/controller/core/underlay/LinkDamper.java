@@ -18,11 +18,13 @@ final class LinkDamper {
   private static final class History {
     int failures;
     boolean isDown;
-boolean failedWhileHeld;
+    boolean failedWhileHeld;
     long changedMs;
 
     long heldUntilMs() {
-if (isDown) { return changedMs + (failedWhileHeld ? FIRST_HOLD_MS : 0); }
+      if (isDown) {
+        return changedMs + (failedWhileHeld ? FIRST_HOLD_MS : 0);
+      }
       return failures < 2
           ? changedMs
           : changedMs + (FIRST_HOLD_MS << Math.min(failures - 2, MAX_DOUBLINGS));
@@ -32,7 +34,10 @@ if (isDown) { return changedMs + (failedWhileHeld ? FIRST_HOLD_MS : 0); }
   private final Map<Port, History> links = new HashMap<>();
   private long nextChangeMs = Long.MAX_VALUE;
 
-  /** Returns the links that are held back. One that fails again stays among them for a while, so that no route changes. */
+  /**
+   * Returns the links that are held back. One that fails again stays among them for a while, so
+   * that no route changes.
+   */
   Set<Port> follow(Set<Port> down, long nowMs) {
     links.values().removeIf(link -> !link.isDown && nowMs - link.changedMs > FORGOTTEN_AFTER_MS);
     down.forEach(link -> links.computeIfAbsent(link, _ -> new History()));
@@ -42,7 +47,7 @@ if (isDown) { return changedMs + (failedWhileHeld ? FIRST_HOLD_MS : 0); }
         (name, link) -> {
           if (link.isDown != down.contains(name)) {
             link.failedWhileHeld = link.failures > 0 && nowMs < link.heldUntilMs();
-link.isDown = !link.isDown;
+            link.isDown = !link.isDown;
             link.failures += link.isDown ? 1 : 0;
             link.changedMs = nowMs;
           }

@@ -1,6 +1,5 @@
 package dev.hitless.controller.core.underlay;
 
-import java.util.Collections;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.switches.AgentSessions;
@@ -10,6 +9,7 @@ import dev.hitless.policy.SwitchLabels;
 import dev.hitless.protocol.RouteOrders;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,7 +33,7 @@ final class RouteWriter {
   private static final long PATIENCE_MS = 3_000;
 
   private static final long STALLED_AFTER_MS = 1_000;
-private static final long DECLINED_RETRY_MS = 30_000;
+  private static final long DECLINED_RETRY_MS = 30_000;
   private static final long LOOK_EVERY_MS = 100;
 
   /** What is known of one switch's routes. It outlasts the agent's stream, as they do. */
@@ -87,11 +87,13 @@ private static final long DECLINED_RETRY_MS = 30_000;
   }
 
   /** To begin again at every change of a link might never get to the last round. */
-boolean isGettingOn() {
-  return !isDone() && out.nowMs() - progressMs < STALLED_AFTER_MS && Collections.disjoint(awaited, unwritable);
-}
+  boolean isGettingOn() {
+    return !isDone()
+        && out.nowMs() - progressMs < STALLED_AFTER_MS
+        && Collections.disjoint(awaited, unwritable);
+  }
 
-void follow(RoutePlan next) {
+  void follow(RoutePlan next) {
     plan = next;
     targets.keySet().retainAll(next.bySwitch().keySet());
     unwritable.retainAll(next.bySwitch().keySet());

@@ -65,8 +65,8 @@ public final class Underlay {
   private long gapMs = SHORTEST_GAP_MS;
   private boolean isPlanning;
 
-/** No plan could be made at the last look, so there may be a change that none has yet. */
-private boolean isPlanOverdue;
+  /** No plan could be made at the last look, so there may be a change that none has yet. */
+  private boolean isPlanOverdue;
 
   private LedgerReplica.@Nullable Proposal proposal;
 
@@ -118,7 +118,7 @@ private boolean isPlanOverdue;
       followLinks(ledger);
       nextLookMs = out.nowMs() + SHORTEST_GAP_MS + down.size() / DOWN_LINKS_PER_MS;
       isPlanOverdue = writer != null && writer.isGettingOn();
-if (writer != null && !isPlanning && !isPlanOverdue && out.nowMs() >= plannedMs + gapMs) {
+      if (writer != null && !isPlanning && !isPlanOverdue && out.nowMs() >= plannedMs + gapMs) {
         planIfChanged(writer, ledger.fabric());
       }
     }
@@ -180,7 +180,7 @@ if (writer != null && !isPlanning && !isPlanOverdue && out.nowMs() >= plannedMs 
       seenAdminRevision = ledger.adminRevision();
       down = new HashSet<>(links.down().keySet());
       flapping = damper.follow(down, out.nowMs());
-down.removeAll(flapping);
+      down.removeAll(flapping);
       for (SwitchId id : ledger.unready()) {
         ledger.fabric().require(id).links().keySet().stream()
             .filter(port -> ledger.isUnready(id, port))

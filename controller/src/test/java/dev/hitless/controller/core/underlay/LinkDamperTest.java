@@ -1,10 +1,12 @@
 package dev.hitless.controller.core.underlay;
 
-import dev.hitless.policy.Port;
-import java.util.Set;
-import dev.hitless.policy.SwitchId;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.policy.Port;
+import dev.hitless.policy.SwitchId;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
 class LinkDamperTest {
   private static final Set<Port> LINK = Set.of(new Port(new SwitchId("leaf"), 49));
 

@@ -91,13 +91,17 @@ public sealed interface Event {
   /** The flow that a probe hit in a switch's rule table, and whose it is. */
   record Hop(String tenant, Rule rule) {}
 
-  /** A fault that excuses the probes lost to it. Only a cut link has a port.
- *
- * @param madeNanos it began at some time between {@code fromNanos} and this
- */
-  record Outage(String switchId, int port, Kind kind, long fromNanos, long untilNanos, long madeNanos) implements Event {
-  public Outage(String switchId, int port, Kind kind, long fromNanos, long untilNanos) { this(switchId, port, kind, fromNanos, untilNanos, fromNanos); }
-
+  /**
+   * A fault that excuses the probes lost to it. Only a cut link has a port.
+   *
+   * @param madeNanos it began at some time between {@code fromNanos} and this
+   */
+  record Outage(
+      String switchId, int port, Kind kind, long fromNanos, long untilNanos, long madeNanos)
+      implements Event {
+    public Outage(String switchId, int port, Kind kind, long fromNanos, long untilNanos) {
+      this(switchId, port, kind, fromNanos, untilNanos, fromNanos);
+    }
 
     public enum Kind {
       LINK_CUT,

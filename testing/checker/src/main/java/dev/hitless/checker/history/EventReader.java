@@ -96,7 +96,8 @@ final class EventReader implements Closeable {
               hops(),
               shared(ending()));
       case OUTAGE ->
-          new Event.Outage(name(), number(), choice(Event.Outage.Kind.values()), wide(), wide(), wide());
+          new Event.Outage(
+              name(), number(), choice(Event.Outage.Kind.values()), wide(), wide(), wide());
       case CORRUPTED -> new Event.Corrupted(name(), name(), wide(), wide());
       case TABLE_CHANGED ->
           new Event.TableChanged(name(), name(), wide(), wide(), entries(), entries());

@@ -48,14 +48,15 @@ public record Excuses(FaultLog log, int controllers) {
     for (Occurrence occurrence : log.occurrences()) {
       long from = occurrence.span().fromNanos();
       long until = occurrence.span().untilNanos();
-long made = log.madeNanos.getOrDefault(from, from);
+      long made = log.madeNanos.getOrDefault(from, from);
       switch (occurrence.fault()) {
         case Fault.CutLink(String id, int port, _) ->
             outages.add(new Outage(id, port, Outage.Kind.LINK_CUT, from, until, made));
         case Fault.Freeze freeze ->
             freeze
                 .switches()
-                .forEach(id -> outages.add(new Outage(id, 0, Outage.Kind.PAUSED, from, until, made)));
+                .forEach(
+                    id -> outages.add(new Outage(id, 0, Outage.Kind.PAUSED, from, until, made)));
         case Fault.RebootSwitches(List<String> ids, _) -> {
           for (String id : ids) {
             long rebuilt = rebuiltBy(id, occurrence.held().untilNanos());

@@ -1,7 +1,5 @@
 package dev.hitless.lab.fault;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hitless.lab.JsonFiles;
@@ -11,8 +9,10 @@ import dev.hitless.lab.workload.Workload;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
@@ -47,11 +47,11 @@ public final class FaultLog {
 
   final List<Absence> absences = new CopyOnWriteArrayList<>();
   final List<Damage> damages = new CopyOnWriteArrayList<>();
-  
-/** By when a fault of a switch or a link was begun: when all its steps had been taken. */
-final Map<Long, Long> madeNanos = new ConcurrentHashMap<>();
 
-private final List<Occurrence> occurrences = new CopyOnWriteArrayList<>();
+  /** By when a fault of a switch or a link was begun: when all its steps had been taken. */
+  final Map<Long, Long> madeNanos = new ConcurrentHashMap<>();
+
+  private final List<Occurrence> occurrences = new CopyOnWriteArrayList<>();
 
   /**
    * Reads faults that somebody else injected. Each line is as in a workload, with {@code atUnixMs}

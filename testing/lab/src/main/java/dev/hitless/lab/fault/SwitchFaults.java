@@ -180,7 +180,7 @@ final class SwitchFaults {
   private Span hold(
       List<String> ids, Duration length, Cancellation early, Runnable begin, Runnable end) {
     long from = timeOf(ids, begin);
-log.madeNanos.put(from, WallClock.nanos());
+    log.madeNanos.put(from, WallClock.nanos());
     early.await(length);
     return new Span(from, timeOf(ids, end));
   }

@@ -107,8 +107,8 @@ record UnderlayTrial(
       case 0 -> cutALink();
       case 1 -> flapALink();
       case 2 -> returnBlank(dice().oneOf(cluster.sites()));
-      
-case 3, 4 -> new CarriedVersions(finale, cluster).play();
+
+      case 3, 4 -> new CarriedVersions(finale, cluster).play();
       default -> drainInTurn();
     }
     settling.await("after the underlay's trial");

@@ -60,7 +60,8 @@ final class Ports {
   void execute(Command.OnPort order) {
     switch (order.verb()) {
       case UNLINK -> links.remove(order.port());
-      case CUT -> { tell(order.id(), order.port(), LinkLiveness.GONE);
+      case CUT -> {
+        tell(order.id(), order.port(), LinkLiveness.GONE);
         cut.set(order.port());
         liveness.set(order.port(), false);
       }
