@@ -18,7 +18,7 @@ and writes the chosen one into the metadata, or 65,535 if there is none. Table 7
 | Hashes UDP's ports | Only with OpenFlow 1.5 or an extension | Yes |
 | Cached flows | A few for each group | **One for each connection**, wherever there is a choice |
 
-The last row is the price, and was not measured beyond the run below. If it matters, the device can turn each list of ports into a group that never changes, with no change to the core.
+The last row was the price, until routes came to [hash only a sample](sampling-connections.md).
 
 ## Three layers in place of turning back
 
@@ -52,8 +52,7 @@ A rule stores its target's name and label. The name is for operators and rollbac
 
 ## Collection
 
-A version with `towards` names no links. In a small fabric all links are drained, once for each switch and leg. Beyond 10,000 frames the version waits its 12 s instead.
-A watermark of the whole fabric would end that wait sooner, and is not built.
+A version with `towards` names no links, so [the routes are swept](sweeping-the-underlay.md).
 
 ## Measured
 
@@ -97,7 +96,7 @@ The first run of the workload `paths`, with 24 switches, **failed** with 465 lef
 | 2,388 switches | 40,131 | 710,565 | 744 | 0.8 s |
 | 24,079 switches | 1,279,200 | 18,884,493 | 2,155 | 29 s |
 
-Each change plans everything again on one thread, so at the larger size switches rely on their detours for half a minute. The searches are independent, and could share the workers.
+A change [repeats only some of that](replanning-routes.md).
 At full size, draining one spine changes the routes of 1,627 switches, by at most 9,869 orders in 13 rounds. That was counted, and not timed.
 
 | a file with a machine on each of | entries, and switches, with explicit paths | on the underlay |
