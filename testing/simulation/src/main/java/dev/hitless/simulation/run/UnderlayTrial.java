@@ -103,12 +103,14 @@ record UnderlayTrial(
       replaceEveryProcess();
     }
     drainLinksWhoseEndsHearFirst();
-    if (dice().percent(60)) { new CarriedVersions(finale, cluster).play(); } switch (dice().between(0, 4)) {
+    if (dice().percent(60)) {
+      new CarriedVersions(finale, cluster).play();
+    }
+    switch (dice().between(0, 4)) {
       case 0 -> cutALink();
       case 1 -> flapALink();
       case 2 -> returnBlank(dice().oneOf(cluster.sites()));
 
-      
       default -> drainInTurn();
     }
     settling.await("after the underlay's trial");
