@@ -65,10 +65,12 @@ We took row 3's collector for a lab's processes of over 50 switches, and row 4's
 The thresholds cost about one more core of compiling, among the three controllers, during these 25 s.
 
 **The musts are missed:** a p99 of 100 ms for `wide`, and of 20 for `small`. In rows 4 to 6 the slowest commit took 200 to 270 ms in the first five seconds, and 90 to 98 in the last five. So each controller's first few wide commits take twice as long as its later ones.
+[The core's warm-up](quick-starts.md) came after these runs. It now also sends its changes through the API's reader, which was not timed.
 
 ## What failed
 
-**Several cores gained little.** We expected reading to take a third of the time, and it took four fifths. Our guess is that half-compiled code counts its steps in memory that all threads share. That was not tested.
+**Several cores gained little.** We expected reading to take a third of the time, and it took four fifths. We have two guesses, and tested neither. Half-compiled code counts its steps in memory that all threads share. And this virtual machine's kernel seems to pack threads onto few processors,
+so that a short burst would not reach the idle ones. That would also explain the long rounds.
 
 G1 had the best row, on the quietest host. But it stopped a controller for 16 ms with few tenants loaded, and for 88 ms on a busy host. It needs a run at full size, in a surge, before it can be taken. ZGC for agents ended their pauses and made no round shorter.
 

@@ -83,6 +83,10 @@ Two later runs of `9ef1648d` had 16 otherwise idle AMD EPYC cores each:
 **So the goal of 85% is missed**, and run 3's 96% was not repeated. The loss is the same with 100 flows as with 10,000, so the cache is not its cause. On this datapath
 one thread both forwards and serves OpenFlow. A cache of 100,000 was never reached, since the daemon lowered its own limit. The purge was not measured with this script, nor the kernel datapath, which forwards without that thread.
 
+**A later profile showed that OpenFlow's work is not the cause.** With 10,000 flows, on four crowded cores, the forwarding thread spent no more time outside forwarding beside commits than without them. But it ran for 42% of the time in place of 80%,
+and waited for a processor for 54%, while the daemon's other threads took 47% of one. The neighbour kept 41 and 50% in two such runs, and 91% with 100 flows, where the other threads took under 7%. Commits took 0.3 to 0.8 s there, so many shared a wave.
+So what costs is the revalidators' passes, where they share a processor with that thread. Fewer calls to the daemon would gain little, and fewer passes would slow every commit. Nothing was changed.
+
 ## What is left
 
 - A handler thread that has looked a new flow up before a flip, and is then kept from running for two passes, installs a stale flow after the answer. The next pass corrects it. The purge had the same window, and Open vSwitch offers no way to wait for handlers.

@@ -23,7 +23,7 @@ import java.util.function.LongConsumer;
  * Reads a request in protobuf's binary form. Protobuf would pass over a field that it doesn't know,
  * but a rule without one of its match fields lets more through, so such a request is refused.
  */
-final class BinaryReader {
+public final class BinaryReader {
   private static final int PIECE_BYTES = 16 << 10;
   private static final int MAX_SPLIT_BYTES = 1 << 20;
   private static final int PUT_TAG =
@@ -37,7 +37,7 @@ final class BinaryReader {
 
   private BinaryReader() {}
 
-  static Message read(ByteString bytes, Message prototype, LongConsumer charge) {
+  public static Message read(ByteString bytes, Message prototype, LongConsumer charge) {
     Descriptor type = prototype.getDescriptorForType();
     try {
       // A body arrives in pieces, and those would be read as a stream, at half the speed.

@@ -6,6 +6,7 @@ import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.core.event.StreamId;
+import dev.hitless.controller.server.api.BinaryReader;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.policy.Action;
@@ -19,8 +20,11 @@ import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.protocol.Fingerprints;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.PackedChanges;
+import dev.hitless.protocol.PolicyReader;
+import dev.hitless.protocol.PolicyWriter;
 import dev.hitless.wire.agent.Claim;
 import dev.hitless.wire.agent.Echoed;
 import dev.hitless.wire.agent.Hello;
@@ -28,6 +32,8 @@ import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Surveyed;
 import dev.hitless.wire.agent.Written;
+import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.Items;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.PutFabric;
@@ -130,11 +136,14 @@ public final class CoreWarmUp {
             rule(1 + leaf % leaves, port, new Action.Output(UPLINK, Action.Output.NO_VLAN, round)));
       }
     }
+    CommitRequest request = asReceived(change.build(false));
+    Change read = PolicyReader.read(request.getPut(), request.getDelete(), false);
     var call =
         Call.newBuilder()
             .setTenant("t" + tenant)
             .setRequestId("r" + round)
-            .setChange(PackedChanges.pack(change.build(false)))
+            .setFingerprint(Fingerprints.of(request, read))
+            .setChange(PackedChanges.pack(read))
             .setTimeoutMs(MAX_STEPS_PER_CALL)
             .setTimed(true)
             .setWait(Stage.IN_FORCE);
@@ -142,6 +151,14 @@ public final class CoreWarmUp {
     if (!outcome.hasCommitted()) {
       throw new IllegalStateException(outcome.toString());
     }
+  }
+
+  /** It also deletes the rules that it puts, which changes nothing. */
+  private static CommitRequest asReceived(Change change) {
+    Items put = PolicyWriter.difference(change).getPut();
+    var sent = CommitRequest.newBuilder().setPut(put).setDelete(put.toBuilder().clearAttachments());
+    return (CommitRequest)
+        BinaryReader.read(sent.build().toByteString(), CommitRequest.getDefaultInstance(), _ -> {});
   }
 
   private static Rule rule(int host, int port, Action action) {
