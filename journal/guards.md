@@ -48,7 +48,7 @@ The ledger's clock removes a guard at a tick, so no wall clock can lift one earl
 
 The trial probes attachments every 5 ms, wherever any controller has said that a guard is in force. Of its first 300 runs, seed 1312 **failed**: a switch restarted with saved flows from before the guard.
 The simulation's switches have no latch, so those forward at once, which Open vSwitch's don't. The trial had left out two faults of strangers, and had missed this third. It now has all three, and excuses a switch only while a stranger's write
-among its fixtures is unmended. `RestoreLatchTest` shows that the latch opens only together with the guard.
+among its fixtures is unmended. With that excuse the seed passes under its first faults too. `RestoreLatchTest` shows that the latch opens only together with the guard.
 
 ## Left open
 

@@ -38,7 +38,7 @@ Table 7 already dispatches on the output port in the metadata. No capacity bound
 | Untagged ports | Built, as VLAN 4095, which table 6 takes off |
 | Connection tracking | [Built](connection-tracking.md). Table 1 sends to the tracker, which returns by table 7 to the stamp. Tables 6 and 7 commit |
 | Security groups | Several lookups in table 5, at the source's edge, with `reg2` to `reg10`. The plan had conjunctive matches, which [did not fit](stages.md). No class travels with the packet, so it needs no tag bit |
-| Provider rules | Table 2, above the stamps. Only packets from an edge port pass there, and only once, so one bundle is one version of them. The ledger must count them as table space |
+| Provider rules | Table 2, above the stamps. Only packets from an edge port pass there, and only once, so one bundle is one version of them. [Built](guards.md), with room of their own |
 | IPv6 | The same tables. Table 0 needs a second latch, since today's drops only IPv4 |
 
 ## The tag

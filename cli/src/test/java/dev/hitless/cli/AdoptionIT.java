@@ -119,6 +119,7 @@ class AdoptionIT {
 
     Process agents = prepareAndImport();
     aPolicyThatDiffersMovesNothing();
+    whatTheOldFlowsFloodStopsAtTheGate();
     aMoveThatIsCutShortIsMadeAgain();
     assertThat(adopt("move", "lab").exitedWith(3)).contains("--accept unknown", "old controller");
     stay("move", "moved", true);
@@ -203,6 +204,13 @@ class AdoptionIT {
     assertThat(adopt("status").succeeded()).contains("shop: old");
     apply("shop.json", Files.readString(scratch.resolve("shop.json")));
     adopt("compare", "shop").succeeded();
+  }
+
+  private void whatTheOldFlowsFloodStopsAtTheGate() throws IOException {
+    fabric.ofctl("leaf-1", "add-flow br0 dl_type=0x1234,actions=all");
+    assertThat(fabric.ovs("leaf-1").appctl("ofproto/trace", "br0", "in_port=1,dl_type=0x1234"))
+        .contains("bridge(\"hitless-gate\")")
+        .doesNotContain("bridge(\"hitless\")");
   }
 
   private void aMoveThatIsCutShortIsMadeAgain() {

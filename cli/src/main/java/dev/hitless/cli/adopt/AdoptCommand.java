@@ -83,7 +83,11 @@ public final class AdoptCommand extends OperatorCommand {
               ? shell.required()::dump
               : id -> {
                 Path file = saved.resolve(id + ".flows");
-                return FlowDump.read(file.toString(), TextFiles.read(file));
+                String text = TextFiles.read(file);
+                if (text.isBlank()) {
+                  throw CommandFailure.notSent(file + " is empty. Save the dump again");
+                }
+                return FlowDump.read(file.toString(), text);
               });
     }
   }

@@ -44,9 +44,10 @@ public final class Comparison {
     for (Walk walk : sent.toHosts().values()) {
       compare(walk, branch -> isReported.test(branch) ? PacketSets.NONE : betweenHosts(branch));
     }
-    compare(
-        sent.elsewhere(),
-        branch -> isReported.test(branch) ? PacketSets.NONE : otherwiseAddressed(branch));
+    for (Walk walk : sent.elsewhere()) {
+      compare(
+          walk, branch -> isReported.test(branch) ? PacketSets.NONE : otherwiseAddressed(branch));
+    }
     for (Branch branch : sent.other().branches()) {
       if (!branch.fate().equals(Fate.DROPPED)) {
         findings.add(

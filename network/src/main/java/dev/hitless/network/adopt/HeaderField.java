@@ -8,7 +8,7 @@ import java.util.Optional;
 /** What a flow or a rule can ask of a packet, with the names that Open vSwitch has for it. */
 enum HeaderField {
   ETH_TYPE(16, "dl_type", "eth_type"),
-  ETH_DST(48, "dl_dst", "eth_dst"),
+
   IP_SRC(32, "nw_src", "ip_src"),
   IP_DST(32, "nw_dst", "ip_dst"),
   IP_PROTO(8, "nw_proto", "ip_proto"),
@@ -19,6 +19,8 @@ enum HeaderField {
   DSCP(6, "ip_dscp"),
   REPLY(1),
   RELATED(1),
+  // Last, so that all sets of a walk share the nodes that leave the hosts' addresses out.
+  ETH_DST(48, "dl_dst", "eth_dst"),
   // The rest have one value in any walk.
   IN_PORT(16, "in_port"),
   ETH_SRC(48, "dl_src", "eth_src"),

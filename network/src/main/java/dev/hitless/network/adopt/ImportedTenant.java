@@ -68,7 +68,9 @@ public record ImportedTenant(Change policy, List<Finding> findings) {
               comparison.judge(
                   sent,
                   branch ->
-                      !isWhole && !canBeSaid(new BranchRules(sent.elsewhere(), branch), branch)));
+                      !isWhole
+                          && !canBeSaid(
+                              new BranchRules(sent.elsewhere().getFirst(), branch), branch)));
       return new ImportedTenant(whole, findings.all());
     }
 

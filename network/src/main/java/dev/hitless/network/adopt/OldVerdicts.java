@@ -2,6 +2,7 @@ package dev.hitless.network.adopt;
 
 import dev.hitless.network.adopt.OldWalk.Branch;
 import dev.hitless.policy.Attachment;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,7 +33,8 @@ final class OldVerdicts {
    *     address
    * @param other what is neither unicast IPv4 nor ARP
    */
-  record Sent(HostAddress source, Map<HostAddress, Walk> toHosts, Walk elsewhere, Walk other) {}
+  record Sent(
+      HostAddress source, Map<HostAddress, Walk> toHosts, List<Walk> elsewhere, Walk other) {}
 
   private final OldFabric old;
   private final PacketSets sets;
@@ -40,6 +42,7 @@ final class OldVerdicts {
   private final int wellFormed;
   private final int toHostsByAddress;
   private final int toHostsByMac;
+  private final Map<Fate, OptionalInt> wanted = new HashMap<>();
   private final Map<HostAddress, Integer> innerDestinations = new HashMap<>();
 
   OldVerdicts(OldFabric old, PacketSets sets, List<HostAddress> hosts) {
@@ -55,8 +58,12 @@ final class OldVerdicts {
             sets.or(sets.of(HeaderField.LATER_FRAGMENT.is(0)), withoutPorts),
             sets.of(HeaderField.IP_PROTO.is(0)));
     toHostsByAddress = anyOf(hosts.stream().map(host -> host.as(HeaderField.IP_DST)));
-    toHostsByMac =
-        anyOf(hosts.stream().map(host -> HeaderField.ETH_DST.is(host.attachment().mac())));
+    // A set must leave out the bits that its walk's header fixes.
+    toHostsByMac = anyOf(macs().map(Header.UNKNOWN.with(UNICAST)::unknownPartOf));
+  }
+
+  private Stream<FieldBits> macs() {
+    return hosts.stream().map(host -> HeaderField.ETH_DST.is(host.attachment().mac())).distinct();
   }
 
   Sent sentBy(HostAddress source) {
@@ -72,9 +79,10 @@ final class OldVerdicts {
     FieldBits ipv4 = HeaderField.ETH_TYPE.is(HeaderField.IPV4);
     Header packet = frame.with(ipv4, UNICAST, source.as(HeaderField.IP_SRC));
     int own = sets.minus(wellFormed, inside(source, HeaderField.IP_SRC));
-    Walk elsewhere =
-        walk(source, packet, sets.minus(own, sets.and(toHostsByMac, toHostsByAddress)));
-    List<Long> routers = routersIn(elsewhere);
+    var elsewhere = new ArrayList<>(List.of(walk(source, packet, sets.minus(own, toHostsByMac))));
+    List<Long> routers = routersIn(elsewhere.getFirst());
+    int toStrangers = sets.minus(own, toHostsByAddress);
+    macs().forEach(mac -> elsewhere.add(walk(source, packet.with(mac), toStrangers)));
     var toHosts = new LinkedHashMap<HostAddress, Walk>();
     for (HostAddress target : hosts) {
       if (!target.sharesAttachmentWith(source)) {
@@ -92,10 +100,13 @@ final class OldVerdicts {
 
   /** The packets that are for a host at that place. Empty if the tenant has none there. */
   OptionalInt wantedAt(Fate place) {
-    return hosts.stream()
-        .filter(host -> host.receives(place))
-        .mapToInt(host -> sets.minus(sets.of(host.as(HeaderField.IP_DST)), inside(host)))
-        .reduce(sets::or);
+    return wanted.computeIfAbsent(
+        place,
+        _ ->
+            hosts.stream()
+                .filter(host -> host.receives(place))
+                .mapToInt(host -> sets.minus(sets.of(host.as(HeaderField.IP_DST)), inside(host)))
+                .reduce(sets::or));
   }
 
   private Walk walkTo(
@@ -117,9 +128,7 @@ final class OldVerdicts {
   private List<Long> routersIn(Walk walk) {
     return walk.branches().stream()
         .filter(branch -> branch.fate() instanceof Fate.Delivered)
-        .map(branch -> sets.minus(branch.packets(), toHostsByMac))
-        .filter(packets -> packets != PacketSets.NONE)
-        .map(packets -> sets.example(packets, walk.header()).value(HeaderField.ETH_DST))
+        .map(branch -> sets.example(branch.packets(), walk.header()).value(HeaderField.ETH_DST))
         .distinct()
         .toList();
   }

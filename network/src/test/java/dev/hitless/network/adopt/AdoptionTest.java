@@ -85,6 +85,7 @@ class AdoptionTest {
           table=1,udp actions=output:7                               | delivered at a:7 vlan 10
           table=1,dl_dst=52:54:00:00:00:03 actions=output:3          | delivered at a:3 vlan 10
           table=1,ip,nw_dst=10.0.0.3 actions=output:3                | to 10.0.0.3
+          table=1,ip,dl_dst=52:54:00:00:00:02,nw_dst=10.0.0.4 actions=3 | to 10.0.0.4
           table=1,ipv6 actions=output:3                              | other protocols
           """)
   void aFlowThatNoRuleCanSayIsNamed(String flow, String why) {
