@@ -16,6 +16,7 @@ import dev.hitless.softswitch.pipeline.Verdict;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -59,10 +60,17 @@ final class Ports {
   void execute(Command.OnPort order) {
     switch (order.verb()) {
       case UNLINK -> links.remove(order.port());
-      case CUT -> cut.set(order.port());
-      case RESTORE -> cut.clear(order.port());
+      case CUT -> {
+        tell(order.id(), order.port(), LinkLiveness.GONE);
+        cut.set(order.port());
+        liveness.set(order.port(), false);
+      }
+      case RESTORE -> {
+        // The far end may still be cut, so the link is live only once that answers.
+        cut.clear(order.port());
+        tell(order.id(), order.port(), LinkLiveness.BACK);
+      }
     }
-    liveness.set(order.port(), !cut.get(order.port()));
   }
 
   /** Gives an edge port's frames to a channel, and closes the one that had them. */
@@ -81,6 +89,9 @@ final class Ports {
       return;
     }
     if (links.containsKey(arrived.port()) && liveness.hear(arrived.port(), arrived.bytes())) {
+      if (Arrays.equals(arrived.bytes(), LinkLiveness.BACK)) {
+        tell(arrived.switchId(), arrived.port(), LinkLiveness.HERE);
+      }
       return;
     }
     if (arrived.journey().encoded().length > MAX_JOURNEY_BYTES) {
@@ -114,7 +125,13 @@ final class Ports {
   }
 
   void tellNeighbours(String ownId, byte[] notice) {
-    links.keySet().forEach(port -> send(new Frame(ownId, port, notice, ProbeHops.NONE), 0));
+    links.keySet().forEach(port -> tell(ownId, port, notice));
+  }
+
+  private void tell(String ownId, int port, byte[] notice) {
+    if (links.containsKey(port)) {
+      send(new Frame(ownId, port, notice, ProbeHops.NONE), 0);
+    }
   }
 
   private boolean isLive(int port) {
