@@ -19,6 +19,7 @@ For a single file the text is compared first, which spares the second compilatio
 
 That was not enough. An independent check let a bad file wait for a silent switch, and applied the good one again to undo it. The answer was "unchanged", and then the bad one committed. We had thought of this, and dismissed it because
 a commit that is held back can be passed. One that has begun can't. So the queue is now listed first, and a tenant that is in it, or any tenant while a controller doesn't answer, gets its commit.
+The check's own case turned out to be the first kind: the good file passes the bad one, which still ends up in force, as in 0.2.0. Every answer is then true, and the command warns that another commit waits.
 
 The dry runs also let one invalid file stop all. A conflict or a full table stops nothing, because another commit of the same run may make way. Such files go last.
 

@@ -45,7 +45,7 @@ public final class ApplyCommand extends OperatorCommand implements Runnable {
     boolean isNamed = options.givenRequestId().isPresent() || !request.getRequestId().isEmpty();
     Optional<CommitStatus> unchanged =
         !isNamed && whole.getConfirmWithinMs() == 0
-            ? Drift.unchangedFile(session(), whole)
+            ? Drift.unchangedFile(this, whole)
             : Optional.empty();
     unchanged.ifPresentOrElse(
         status -> {

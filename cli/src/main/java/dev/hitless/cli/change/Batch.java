@@ -10,7 +10,6 @@ import dev.hitless.client.Outcome;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitStatus;
 import dev.hitless.wire.api.Problem;
-import dev.hitless.wire.api.QueueRequest;
 import dev.hitless.wire.api.TenantResult;
 import dev.hitless.wire.api.TenantResult.Result;
 import java.util.ArrayList;
@@ -25,7 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Plans or applies the files of many tenants side by side. Each tenant's is a commit of its own.
@@ -70,7 +69,10 @@ final class Batch {
    * ids.
    */
   BatchReport apply(CommitOptions options, String requestId) {
-    Predicate<String> isBusy = Drift.busyTenants(session, QueueRequest.getDefaultInstance());
+    Set<String> busy =
+        Drift.warnOfBusy(
+            command,
+            results.keySet().stream().map(ChangeFile.Item::tenant).collect(Collectors.toSet()));
     Set<String> blocked = ConcurrentHashMap.newKeySet();
     var requests = new ConcurrentHashMap<String, CommitRequest>();
     forEachThatDiffers(
@@ -85,7 +87,7 @@ final class Batch {
           requests.put(item.tenant(), request.build());
           try {
             Drift.unchanged(session, request, check(request, result))
-                .filter(_ -> !isBusy.test(item.tenant()))
+                .filter(_ -> !busy.contains(item.tenant()))
                 .ifPresent(status -> result.setResult(Result.UNCHANGED).setStatus(status));
           } catch (CompletionException e) {
             // It goes last, since another of these commits may make way.

@@ -1,6 +1,7 @@
 package dev.hitless.cli.change;
 
 import dev.hitless.cli.session.ClusterSession;
+import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.network.apply.CopyMark;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitState;
@@ -12,11 +13,10 @@ import dev.hitless.wire.api.QueueRequest;
 import dev.hitless.wire.api.QueuedCommit;
 import dev.hitless.wire.api.TenantPolicy;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /** Tells whether a tenant differs from what a request asks for. */
 final class Drift {
@@ -25,14 +25,28 @@ final class Drift {
   private Drift() {}
 
   /**
-   * Tells the tenants that may have a commit waiting. Applying the file that is in force must undo
-   * that commit, and so get in line behind it. Ask this before the dry run.
+   * Warns of those tenants' waiting commits, which may land before or after a new one, and gives
+   * the tenants that may have any. None of them can be called unchanged. Do this before the dry
+   * run.
    */
-  static Predicate<String> busyTenants(ClusterSession session, QueueRequest filter) {
-    QueuePage queue = session.client().queue(filter).join();
-    Set<String> busy =
-        queue.getCommitsList().stream().map(QueuedCommit::getTenant).collect(Collectors.toSet());
-    return queue.getUnreachableControllersCount() > 0 ? _ -> true : busy::contains;
+  static Set<String> warnOfBusy(OperatorCommand command, Set<String> tenants) {
+    var filter =
+        QueueRequest.newBuilder().setTenant(tenants.size() == 1 ? tenants.iterator().next() : "");
+    QueuePage queue = command.session().client().queue(filter.build()).join();
+    List<String> busy =
+        queue.getCommitsList().stream()
+            .map(QueuedCommit::getTenant)
+            .filter(tenants::contains)
+            .distinct()
+            .toList();
+    ChangeFile.warn(
+        command,
+        busy.stream()
+            .map(
+                "another commit of %s waits, and may replace this one. See: hitless queue %<s"
+                    ::formatted)
+            .toList());
+    return queue.getUnreachableControllersCount() > 0 ? tenants : Set.copyOf(busy);
   }
 
   static CommitStatus dryRun(ClusterSession session, CommitRequest.Builder request) {
@@ -85,7 +99,8 @@ final class Drift {
    * be found out, the commit will tell why.
    */
   static Optional<CommitStatus> unchangedFile(
-      ClusterSession session, CommitRequest.Builder request) {
+      OperatorCommand command, CommitRequest.Builder request) {
+    ClusterSession session = command.session();
     var glance =
         GetTenantRequest.newBuilder()
             .setTenant(request.getTenant())
@@ -97,9 +112,7 @@ final class Drift {
                   session,
                   session.call(OperatorGrpc.getGetTenantMethod(), glance.build(), GLANCE_PATIENCE),
                   request)
-              && !busyTenants(
-                      session, QueueRequest.newBuilder().setTenant(request.getTenant()).build())
-                  .test(request.getTenant())
+              && warnOfBusy(command, Set.of(request.getTenant())).isEmpty()
           ? unchanged(session, request, dryRun(session, request, 0))
           : Optional.empty();
     } catch (CompletionException _) {

@@ -674,7 +674,10 @@ public final class Ledger {
             || fabric().labels().isEmpty()
             || quarantines().mayHaveLostRecords()
         ? Optional.empty()
-        : changeBy(edit).flatMap(FabricChange::obstacleOfLastPaths);
+        : changeBy(edit)
+            .flatMap(
+                change ->
+                    change.obstacleOfLastPaths().map(last -> change.obstacle(false).orElse(last)));
   }
 
   private Optional<FabricChange> changeBy(PutFabric edit) {
