@@ -67,6 +67,22 @@ The thresholds cost about one more core of compiling, among the three controller
 **The musts are missed:** a p99 of 100 ms for `wide`, and of 20 for `small`. In rows 4 to 6 the slowest commit took 200 to 270 ms in the first five seconds, and 90 to 98 in the last five. So each controller's first few wide commits take twice as long as its later ones.
 [The core's warm-up](quick-starts.md) came after these runs. It now also sends its changes through the API's reader, which was not timed.
 
+## Some of the warm-up is fresh memory
+
+We took the slow first commits for cold code. But ZGC also goes through its whole soft limit of 2 GiB before it uses any memory again, and each page of 4 KiB faults when it is first touched.
+One thread parsed, read and packed 10,000 rules every 150 ms. These are its ms for the 16th to 30th time, in two runs of each.
+
+| heap | |
+|---|---|
+| ZGC as it shipped | 23, 27 |
+| With 2 GiB from the start | 15, 19 |
+| The same, touched beforehand | 11, 11 |
+| G1 | 11, 10 |
+| **ZGC, collecting young objects on a timer**, here of 0.5 s | 13, 13 |
+
+Touching the heap beforehand would slow every start, and hold all of it. So controllers collect young objects every 3 s. In 36 s of a lab with 60 switches and 20 commits a second, that took the three controllers' page faults from 139,000 to 32,000,
+and each one's memory from 963 MiB to 651. Their collectors went from 1.5% of their processor time to 4%. That lab was starved, and its latencies did not differ.
+
 ## What failed
 
 **Several cores gained little.** We expected reading to take a third of the time, and it took four fifths. We have two guesses, and tested neither. Half-compiled code counts its steps in memory that all threads share. And this virtual machine's kernel seems to pack threads onto few processors,
