@@ -16,6 +16,8 @@ import dev.hitless.checker.history.Ending;
 import dev.hitless.checker.history.Ending.Cause;
 import dev.hitless.checker.history.Event;
 import dev.hitless.checker.history.Event.Outage.Kind;
+import dev.hitless.checker.model.Action;
+import dev.hitless.checker.model.Rule;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +45,23 @@ class ExcusesTest {
   void aFaultElsewhereExcusesNothing() {
     lostAt(50).outage(Kind.PAUSED, "south", 0, 0, 100).finds(LOSS);
     lostAt(50).outage(Kind.LINK_CUT, "west", 11, 0, 100).finds(LOSS);
+  }
+
+  @Test
+  void aCarriedProbeIsExcusedOnlyUntilTheSwitchesMustHaveGoneAround() {
+    carriedAndLostAt(1_030).outage(Kind.LINK_CUT, "west", 10, 1_000, 5_000).isClean();
+    carriedAndLostAt(1_031).outage(Kind.LINK_CUT, "west", 10, 1_000, 5_000).finds(LOSS);
+    carriedAndLostAt(1_100).outage(Kind.PAUSED, "south", 0, 1_000, 5_000).isClean();
+    carriedAndLostAt(1_101).outage(Kind.PAUSED, "south", 0, 1_000, 5_000).finds(LOSS);
+    carriedAndLostAt(4_000).outage(Kind.REBOOTED, "south", 0, 1_000, 5_000).finds(LOSS);
+    carriedAndLostAt(4_000).outage(Kind.REBOOTED, "west", 0, 1_000, 5_000).isClean();
+  }
+
+  private static Scene carriedAndLostAt(long atMs) {
+    var towards = new Rule("west", 100, Scene.WEB, Action.carryTo("east"));
+    return new Scene()
+        .commit(2, 100, 200, Scene.put("acme", towards))
+        .probe(atMs, new Ending.Lost(), towards);
   }
 
   @Test

@@ -43,6 +43,9 @@ public final class Underlay {
 
   private static final long LONGEST_GAP_MS = 1_600;
 
+  /** A look takes the deciding thread about a microsecond for each link that is down. */
+  private static final int DOWN_LINKS_PER_MS = 50;
+
   private final LedgerReplica replica;
   private final AgentSessions sessions;
   private final JobScheduler workers;
@@ -61,6 +64,10 @@ public final class Underlay {
   private long plannedMs;
   private long gapMs = SHORTEST_GAP_MS;
   private boolean isPlanning;
+
+  /** No plan could be made at the last look, so there may be a change that none has yet. */
+  private boolean isPlanOverdue;
+
   private LedgerReplica.@Nullable Proposal proposal;
 
   public Underlay(
@@ -97,7 +104,7 @@ public final class Underlay {
 
   /** Whether this controller is changing routes, or is about to. */
   public boolean isBusy() {
-    return writer != null && (isPlanning || !writer.isDone());
+    return writer != null && (isPlanning || isPlanOverdue || !writer.isDone());
   }
 
   public void flush() {
@@ -108,9 +115,10 @@ public final class Underlay {
       return;
     }
     if (out.nowMs() >= nextLookMs) {
-      nextLookMs = out.nowMs() + SHORTEST_GAP_MS;
       followLinks(ledger);
-      if (writer != null && !isPlanning && out.nowMs() >= plannedMs + gapMs) {
+      nextLookMs = out.nowMs() + SHORTEST_GAP_MS + down.size() / DOWN_LINKS_PER_MS;
+      isPlanOverdue = writer != null && writer.isGettingOn();
+      if (writer != null && !isPlanning && !isPlanOverdue && out.nowMs() >= plannedMs + gapMs) {
         planIfChanged(writer, ledger.fabric());
       }
     }
@@ -172,6 +180,7 @@ public final class Underlay {
       seenAdminRevision = ledger.adminRevision();
       down = new HashSet<>(links.down().keySet());
       flapping = damper.follow(down, out.nowMs());
+      down.removeAll(flapping);
       for (SwitchId id : ledger.unready()) {
         ledger.fabric().require(id).links().keySet().stream()
             .filter(port -> ledger.isUnready(id, port))
