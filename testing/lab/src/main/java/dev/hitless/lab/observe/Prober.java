@@ -11,10 +11,12 @@ import dev.hitless.openflow.frame.WallClock;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Sends probes at a steady rate, and records what becomes of each. */
@@ -29,6 +31,7 @@ public final class Prober {
 
   private record Sent(long id, ProbeLine line, long nanos, AtomicBoolean ended) {}
 
+  private final List<ProbeLine> lines;
   private final ProbeChoice choice;
   private final Recorder recorder;
   private final int rate;
@@ -55,16 +58,33 @@ public final class Prober {
       Duration patience,
       boolean traced) {
     this.traced = traced;
+    this.lines = lines;
     this.choice = new ProbeChoice(lines, activity);
     this.recorder = recorder;
     this.rate = lines.isEmpty() ? 0 : rate;
     recent = new AtomicReferenceArray<>((int) Math.max(1, rate * patience.toSeconds()));
   }
 
-  /** Sends probes that nobody records, to get the switches' code compiled. */
+  /**
+   * Sends probes that nobody records, to get the switches' code compiled. It leaves out those that
+   * another may answer: their connections would let in replies that no record explains.
+   */
   public void warmUp(Tap tap, Duration length) {
     long end = System.nanoTime() + length.toNanos();
-    pace(() -> System.nanoTime() < end, () -> send(tap, nextId++, choice.next()));
+    Set<List<Integer>> answered =
+        lines.stream()
+            .map(ProbeLine::packet)
+            .map(each -> List.of(each.ipProto(), each.dstPort(), each.srcPort()))
+            .collect(Collectors.toSet());
+    pace(
+        () -> System.nanoTime() < end,
+        () -> {
+          ProbeLine line = choice.next();
+          Packet packet = line.packet();
+          if (!answered.contains(List.of(packet.ipProto(), packet.srcPort(), packet.dstPort()))) {
+            send(tap, nextId++, line);
+          }
+        });
   }
 
   /** Returns once {@link #stop} was called and every probe is recorded. */
