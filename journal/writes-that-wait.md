@@ -1,7 +1,7 @@
 # Writes that nobody waits for leave with the next one
 <!-- topic: Speed -->
 
-**The problem.** Once [the deciding threads kept up](deciding-thread.md), 500 commits a second filled all 32 cores instead. Agents, their switches' control threads and the controllers' port took 11.7 of them.
+**The problem.** With [less work on the deciding threads](deciding-thread.md), 500 commits a second filled the whole machine. Agents, their switches' control threads and the controllers' port took 11.7 of them.
 Most of that is messages, wake-ups and bundles. Yet with 7,200 streams each has under four writes a second, so two writes hardly ever shared a message.
 
 | option | verdict |

@@ -58,21 +58,6 @@ public final class Parallel {
     return all;
   }
 
-  /** Likewise for one step of a commit, with an item for each switch. */
-  public static <T, R> List<R> map(List<T> switches, Function<T, R> function) {
-    return map(switches, SWITCHES_PER_PIECE, function);
-  }
-
-  /** Likewise. The work for one switch must change nothing that the work for another reads. */
-  public static <T> void forEach(Collection<T> switches, Consumer<T> work) {
-    map(
-        List.copyOf(switches),
-        each -> {
-          work.accept(each);
-          return each;
-        });
-  }
-
   /** Likewise for each switch's part of a change that has so many entries in all. */
   public static <T, R> SortedMap<SwitchId, R> bySwitch(
       SortedMap<SwitchId, T> parts, int entries, BiFunction<SwitchId, T, R> function) {

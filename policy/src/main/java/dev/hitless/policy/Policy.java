@@ -186,17 +186,14 @@ public final class Policy {
   public Policy after(Change difference, Version next) {
     var result = new Builder();
     int mine = 0;
-    Iterator<Slice> edited =
-        Parallel.map(
-                List.copyOf(difference.edits().entrySet()),
-                edit -> edit.getValue().applyTo(sliceOn(edit.getKey())))
-            .iterator();
-    for (SwitchId id : difference.edits().keySet()) {
+    for (var edit : difference.edits().entrySet()) {
+      SwitchId id = edit.getKey();
       for (; mine < switches.length && switches[mine].compareTo(id) < 0; mine++) {
         result.add(switches[mine], slices[mine], changedAt[mine]);
       }
-      mine += mine < switches.length && switches[mine].equals(id) ? 1 : 0;
-      result.add(id, edited.next(), next.value());
+      Slice before =
+          mine < switches.length && switches[mine].equals(id) ? slices[mine++] : Slice.EMPTY;
+      result.add(id, edit.getValue().applyTo(before), next.value());
     }
     for (; mine < switches.length; mine++) {
       result.add(switches[mine], slices[mine], changedAt[mine]);

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The simulation has too few switches for their work to be shared among threads. */
+/** The simulation has too few switches for a policy to find them by hashing. */
 class WideCommitTest {
   private static final TenantId TENANT = new TenantId("acme");
 

@@ -13,12 +13,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 
 /**
@@ -26,8 +24,6 @@ import java.util.stream.Stream;
  * out. A record may change thousands of maps a little, so it stores one list of the new values. The
  * map that has waited longest is then stored whole, at a pace that follows those lists, and the
  * lists that no map needs any more are deleted.
- *
- * <p>Within a record, different maps may be changed by different threads.
  */
 final class StoredSums {
   /** The lists take at most so many times less room than the maps, and a start reads both. */
@@ -72,7 +68,7 @@ final class StoredSums {
     long set(int key, long value) {
       long before = put(key, value);
       if (before != value && !isRecounting) {
-        unlisted.add(new NewValue(this, key, value));
+        list(this, key, value);
       }
       return before;
     }
@@ -82,11 +78,8 @@ final class StoredSums {
     }
   }
 
-  private record NewValue(Sums sums, int key, long value) {}
-
   private final Store store;
-  private final Queue<NewValue> unlisted = new ConcurrentLinkedQueue<>();
-  private final Map<String, Sums> byName = new ConcurrentHashMap<>();
+  private final Map<String, Sums> byName = new HashMap<>();
   private final List<Sums> byNumber = new ArrayList<>();
   private final Deque<Sums> outdated = new ArrayDeque<>();
   private final ByteArrayOutputStream list = new ByteArrayOutputStream();
@@ -148,9 +141,6 @@ final class StoredSums {
   }
 
   void endRecord() {
-    for (NewValue each = unlisted.poll(); each != null; each = unlisted.poll()) {
-      list(each.sums(), each.key(), each.value());
-    }
     unchecked(toList::flush);
     if (list.size() == 0) {
       return;

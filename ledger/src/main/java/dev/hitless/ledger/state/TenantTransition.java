@@ -160,21 +160,12 @@ final class TenantTransition {
     tenants.stored.saveSlices(tenant.id(), wave.result(), wave.touched());
     Tenant committed = tenant.committing(wave, ledger.fabric(), ledger.cutOffs(), this::windowOf);
     var touched = new HashSet<>(wave.touched());
-    var switches = new ArrayList<>(wave.touched());
     for (SwitchId edge : wave.result().edges()) {
       if (!touched.contains(edge)) {
-        switches.add(edge);
+        tenants.on(edge).restamp(tenant.number(), committed.sliceOn(edge));
       }
     }
-    Parallel.forEach(
-        switches,
-        id -> {
-          if (touched.contains(id)) {
-            tenants.on(id).commit(id, tenant, committed);
-          } else {
-            tenants.on(id).restamp(tenant.number(), committed.sliceOn(id));
-          }
-        });
+    wave.touched().forEach(id -> tenants.on(id).commit(id, tenant, committed));
     return committed;
   }
 

@@ -52,7 +52,7 @@ final class Tenants {
   private final Map<TenantId, Tenant> unfinishedByName = new HashMap<>();
   private final Map<TenantNumber, Tenant> unfinishedByNumber = new HashMap<>();
   private final SortedSet<TenantId> unfinishedNames = new TreeSet<>();
-  private final Map<SwitchId, SwitchTotals> holdings = new ConcurrentHashMap<>();
+  private final Map<SwitchId, SwitchTotals> holdings = new HashMap<>();
 
   private int shards;
   private DigestKey key = new DigestKey(0, 0);
@@ -245,7 +245,7 @@ final class Tenants {
 
   /** Moves the switches' sums from one state of a tenant to the next, which differ only there. */
   Tenant recount(Tenant before, Tenant after, Collection<SwitchId> switches) {
-    Parallel.forEach(switches, each -> on(each).recount(each, before, after));
+    switches.forEach(each -> on(each).recount(each, before, after));
     return after;
   }
 

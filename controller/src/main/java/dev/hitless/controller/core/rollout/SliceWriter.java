@@ -103,9 +103,7 @@ final class SliceWriter {
     bystanders.follow(next);
     current = SliceProgress.Proof.of(next);
     if (changed.isPresent() && fabric == replica.ledger().fabric()) {
-      Parallel.forEach(
-          changed.get().stream().map(this::target).toList(),
-          target -> target.follow(next, current));
+      changed.get().forEach(id -> target(id).follow(next, current));
       targets.values().forEach(target -> target.prove(current));
       return;
     }
@@ -116,7 +114,7 @@ final class SliceWriter {
     }
     fabric = replica.ledger().fabric();
     targets.keySet().removeIf(id -> fabric.find(id).isEmpty());
-    Parallel.forEach(targets.values(), target -> target.follow(next, current));
+    targets.values().forEach(target -> target.follow(next, current));
   }
 
   private SliceProgress target(SwitchId id) {
@@ -171,8 +169,7 @@ final class SliceWriter {
       sessions.waitingWrites().onRound(out.nowMs());
     }
     var round = new Round();
-    Iterator<Write> writes = Parallel.map(due, this::writeFor).iterator();
-    due.forEach(target -> send(target, writes.next(), round));
+    due.forEach(target -> send(target, round));
   }
 
   private boolean isDue(SliceProgress target) {
@@ -197,7 +194,7 @@ final class SliceWriter {
       out.count(CoreCounters.Name.WRITES_JOINED);
       var round = new Round();
       round.waited = true;
-      send(target, writeFor(target), round);
+      send(target, round);
     }
   }
 
@@ -238,7 +235,8 @@ final class SliceWriter {
         .build();
   }
 
-  private void send(SliceProgress target, Write write, Round round) {
+  private void send(SliceProgress target, Round round) {
+    Write write = writeFor(target);
     if (target.needsWhole()) {
       LiveSlice.Size size = target.desired().size();
       out.count(CoreCounters.Name.ENTRIES_SENT_WHOLE, size.rules() + size.attachments());
