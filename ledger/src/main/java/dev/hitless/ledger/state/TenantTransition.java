@@ -2,7 +2,6 @@ package dev.hitless.ledger.state;
 
 import com.google.protobuf.ByteString;
 import dev.hitless.policy.Fabric;
-import dev.hitless.policy.Parallel;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.Feature;
@@ -18,7 +17,6 @@ import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.TenantRecord;
 import dev.hitless.wire.ledger.TrailEntry;
 import dev.hitless.wire.ledger.Verdict;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;

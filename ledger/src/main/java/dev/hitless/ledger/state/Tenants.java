@@ -6,7 +6,6 @@ import com.google.common.collect.Collections2;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Fabric;
-import dev.hitless.policy.Parallel;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
@@ -28,7 +27,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
