@@ -23,7 +23,6 @@ public final class Parallel {
   private static final int MAX_PIECES = 128;
 
   private static final int ENTRIES_PER_PIECE = 1_000;
-  private static final int SWITCHES_PER_PIECE = 80;
 
   private record Part<R>(List<R> results, @Nullable RuntimeException failure) {}
 
