@@ -190,6 +190,8 @@ final class GuardTrial {
         .setName("guard-" + lastPort)
         .addDeny(
             MatchSpec.newBuilder()
+                // One entry, since the smallest switches have room for few.
+                .setIpVersion(4)
                 .setIpProto(Match.TCP)
                 .setSrcPort(SOURCE_PORT)
                 .setDstPort(lastPort));
