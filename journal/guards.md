@@ -50,7 +50,7 @@ The trial probes attachments every 5 ms, wherever any controller has said that a
 The simulation's switches have no latch, so those forward at once, which Open vSwitch's don't. The trial had left out two faults of strangers, and had missed this third. It now has all three, and excuses a switch only while a stranger's write
 among its fixtures is unmended. With that excuse the seed passes under its first faults too. `RestoreLatchTest` shows that the latch opens only together with the guard.
 
-Seed 7102 failed once guards covered IPv6. The trial's two guards then took four entries, and were rightly refused on a switch with room for three. They now name IPv4, and take one each as before.
+Seed 7102 failed once guards covered IPv6. The trial's two guards then took four entries, and were rightly refused on a switch with room for three. They now name IPv4, and take one each as before. Where tenants leave no room even for that, the trial adds none.
 
 ## Left open
 

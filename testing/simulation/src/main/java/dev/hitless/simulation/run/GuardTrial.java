@@ -57,6 +57,9 @@ final class GuardTrial {
 
   /** The finale's backup is from before the first guard. */
   void play() {
+    if (!hasRoomFor(1)) {
+      return;
+    }
     engine.repeat(() -> 5 * MILLISECOND, () -> true, this::check);
     Guard lasting = insistOn(next());
     storm();
@@ -117,6 +120,9 @@ final class GuardTrial {
   private void letOneExpire(Guard lasting) {
     guards().stream().filter(each -> !each.equals(lasting)).forEach(this::insistOnRemoving);
     engine.runFor(engine.dice().between(0, 9) * SECOND);
+    if (!hasRoomFor(2)) {
+      return;
+    }
     long begunMicros = engine.nowMicros();
     Guard brief = insistOn(next().setExpiresMs(LIFE_MICROS / MILLISECOND));
     require(engine.runUntil(() -> !guards().contains(brief), 30 * SECOND), "a guard never expires");
@@ -182,6 +188,12 @@ final class GuardTrial {
         .filter(hit -> hit.table() == PipelineLayout.STAMPS && !hit.actions().isEmpty())
         .mapToInt(hit -> (int) hit.cookie())
         .sum();
+  }
+
+  /** The smallest switch can have as many tenants as entries, and then rightly takes no guard. */
+  private boolean hasRoomFor(int entries) {
+    return ledger().fabric().switches().stream()
+        .allMatch(on -> ledger().tenantsOn(on.id()).size() + entries <= on.capacity());
   }
 
   private Guard.Builder next() {
