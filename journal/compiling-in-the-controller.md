@@ -25,7 +25,7 @@ A commit that brings no file pays two tests of a field, and no message or sync.
 - **The fingerprint is of the text, less its comment lines.** Each `get --source` ends in a comment of its own, and a repeated `get --source | apply --request-id` must join its first attempt.
 - **A saved plan holds edits, not the file.** It promises exactly that change, and the fabric may change before it is applied.
 - **Warnings are stored with the version**, and read back after the outcome, so the queue and its answers know nothing of them. A retry by `sameAs` doesn't get them.
-- **Files of one tenant share no wave**, since each is compiled against a committed policy. A tenant that sends them faster than they commit falls behind: three such tenants had a p99 of 17.5 s on an overloaded machine, where small changes had 3.8 s.
+- **Files that follow each other share a wave**, as far as a fifth of a second of compiling goes. Each is compiled against the draft of the one before. After any other change a file waits, since it needs the history. Before they shared, three busy tenants had a p99 of 17.5 s on an overloaded machine, where small changes had 3.8 s.
 - **Below level 6 the command line still compiles**, with the same classes, because an owner may be of the release before.
 - A file that waits while a block lands is now compiled again, and keeps the block. It used to be refused with `CONFLICT`. Its test now expects the commit, and still requires the block to hold.
 

@@ -57,3 +57,7 @@ Open vSwitch gives a later fragment of IPv6 the protocol 44, whatever its datagr
 
 `AgreementTest` runs a second time with both versions, and found no difference between the four judges. Its first run failed on two bugs of `Match`, and its second because the new files delivered only 8% of the packets,
 where it demands 10%. More hosts didn't help, so half of them now end by allowing all. In `MovingHostsIT`, Linux gets its addresses by `dhclient` and by SLAAC, and keeps TCP and UDP going through three moves, new agents and a dead leader.
+
+In the kernel's guest a third tenant has a network file with groups, tracked replies and SLAAC. It lost none of 30,376 packets through its own commits, a failover, both upgrades and a restart of Open vSwitch.
+Two runs **failed** before that. The first used the underlay and timed out, probably since BFD and other tests starved the emulated guest. The tenant now has explicit paths, so the underlay is untested on the kernel datapath.
+The second waited for ever at the restart: the test didn't expect the word `router` in a neighbour's entry.

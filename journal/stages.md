@@ -67,6 +67,7 @@ Through a real controller, with those 1,000 endpoints on 25 leaves, at a load av
 | Applying that | | 2.6 s, of which 0.7 s in the cluster |
 
 So only the API plans in about a second. The command line spends 1.5 s of CPU before it has asked anything, and 3 s more on reading and printing so many rules.
+Since then a plan leaves out a difference of over 1,000 entries. At a load average of 170 the new tenant then took 2.5 to 2.7 s from the fourth call on, and 5.8 s at the first. With `--all` it took 5.1 s, and `hitless status` 1.2 s. That still misses the second.
 Replies became stateful between the two rows of the first table, so its gain is not wholly that of the groups.
 
 ## How it is checked
@@ -81,3 +82,6 @@ Every test had sent files or JSON. With that mended it kept every promise, with 
 
 A first fragment of SCTP can be 8 bytes, which is less than its header, and then reads as port 0. From level 6 table 0 drops it, as it does for TCP and UDP.
 At first every switch got that entry. The built-in switch of the release before refused it, so after the raise every survey was declined, and `EarlierDataIT` hung. Now only Open vSwitch gets it, and the built-in switch drops such a fragment by itself.
+
+With `towards`, tracked replies, DHCP and IPv6 in its files (scale 0.001, seed 1, 30 s, built-in switches) it kept every promise, with 75 files and 61,019 probes.
+A first run was stopped after 200 s while it still replaced agents, beside another lab on three cores.

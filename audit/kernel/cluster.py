@@ -97,12 +97,11 @@ class Cluster:
 
     def commit(self, tenant: plan.Tenant, number: int, serves_hosts: bool = False) -> None:
         """Returns once it is in force. It is sent again under its id, and a refusal fails the run."""
-        change = {
-            "requestId": str(uuid.uuid4()),
-            "timeoutMs": 120_000,
-            "replace": True,
-            "put": plan.policy(tenant, number, serves_hosts),
-        }
+        change: Json = {"requestId": str(uuid.uuid4()), "timeoutMs": 120_000}
+        if tenant == plan.GROUPED:
+            change["network"] = plan.network_file(number)
+        else:
+            change |= {"replace": True, "put": plan.policy(tenant, number, serves_hosts)}
 
         def is_in_force() -> bool:
             answer = self.ask("POST", f"/v1/tenants/{tenant.name}/commits", change)

@@ -1,4 +1,4 @@
-"""The network that both sides of the guest's wall agree on: two leaves, a spine, two tenants."""
+"""The network that both sides of the guest's wall agree on: two leaves, a spine, three tenants."""
 
 from typing import Any, NamedTuple
 
@@ -33,7 +33,7 @@ LINKS = [
 
 
 class Tenant(NamedTuple):
-    """It has a host on each leaf, and both tenants use the same addresses."""
+    """It has a host on each leaf, and those of IPv4 use the same addresses."""
 
     name: str
     port: int
@@ -43,10 +43,17 @@ class Tenant(NamedTuple):
 COMMITTER = Tenant("committer", 1, 10)
 NEIGHBOUR = Tenant("neighbour", 2, 20)
 TENANTS = (COMMITTER, NEIGHBOUR)
+# It is written as a network file, has only IPv6, and needs format level 6.
+GROUPED = Tenant("grouped", 3, 30)
 
 
 def address(leaf: int) -> str:
     return f"10.1.0.{1 + leaf}"
+
+
+def ipv6_address(leaf: int) -> str:
+    """The one that the host makes from its Ethernet address."""
+    return f"2001:db8::5054:ff:fe00:{1 + leaf}"
 
 
 def mac(leaf: int) -> str:
@@ -85,6 +92,27 @@ def policy(tenant: Tenant, number: int, serves_hosts: bool = False) -> Json:
     for leaf, attachment in enumerate(attachments if serves_hosts else []):
         attachment.update(addresses=[address(leaf)], subnet={"prefix": "10.1.0.0/24", "dhcp": {}})
     return {"attachments": attachments, "rules": rules}
+
+
+def network_file(number: int) -> str:
+    """Only the first host may open connections. Each file denies another port, which nobody uses."""
+    endpoints = [
+        f"  host-{leaf}: {{switch: {name}, port: {GROUPED.port}, vlan: {GROUPED.vlan}, mac: '{mac(leaf)}',"
+        f" address: {ipv6_address(leaf)}, groups: [{('clients', 'servers')[leaf]}]}}"
+        for leaf, name in enumerate(LEAVES)
+    ]
+    lines = [
+        f"tenant: {GROUPED.name}",
+        "subnets: {six: {prefix: 2001:db8::/64, dhcp: true}}",
+        # The underlay's BFD would take all of an emulated guest's time.
+        "paths: {explicit: true}",
+        "endpoints:",
+        *endpoints,
+        "rules:",
+        f"  - deny: {{from: any, to: servers, protocol: udp, ports: 1-{1 + number % 1000}}}",
+        "  - allow: {from: clients, to: servers}",
+    ]
+    return "\n".join(lines)
 
 
 def _rule(switch: str, priority: int, match: Json, action: Json) -> Json:

@@ -16,6 +16,7 @@ from .plan import Json
 from .processes import wait_until
 
 PAUSE_BETWEEN_COMMITS_S = 0.3
+COMMITS_PER_FILE = 5
 
 
 class Step(NamedTuple):
@@ -64,6 +65,11 @@ class Scenario:
         self._cluster.await_switches()
         for tenant in plan.TENANTS:
             self._cluster.commit(tenant, 0, self._serves_hosts)
+        self._apply_file()
+
+    def _apply_file(self) -> None:
+        if self._serves_hosts and self._commits % COMMITS_PER_FILE == 0:
+            self._cluster.commit(plan.GROUPED, self._commits)
 
     def _step(
         self,
@@ -92,6 +98,7 @@ class Scenario:
             self._commits += 1
             self._cluster.commit(plan.COMMITTER, self._commits, self._serves_hosts)
             self._guest.call("note_in_force", self._commits)
+            self._apply_file()
             time.sleep(PAUSE_BETWEEN_COMMITS_S)
 
     def _start_traffic(self) -> None:

@@ -6,12 +6,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .. import plan
-from ..processes import run
+from ..processes import run, wait_until
 
 GATEWAY_MAC = "02:00:00:00:00:01"
 
 
 class Host:
+    family = socket.AF_INET
+
     def __init__(self, tenant: plan.Tenant, leaf: int, tags: bool) -> None:
         self._device = "tagged" if tags else "eth0"
         self.leaf = leaf
@@ -44,21 +46,21 @@ class Host:
     def expire_neighbour(self) -> None:
         """The first host forgets its entry, and so asks everybody. The second asks whom it knows."""
         entry = [self._neighbour, "dev", self._device]
-        words = ["delete", *entry] if self.leaf == 0 else ["change", *entry, "nud", "probe"]
+        words = ["delete", *entry] if self.leaf == 0 else ["change", *entry, "lladdr", GATEWAY_MAC, "nud", "probe"]
         run(*self.command("ip", "neighbour", *words))
 
     def has_been_answered(self) -> bool:
-        return f"{GATEWAY_MAC} REACHABLE" in run(*self.command("ip", "neighbour", "show", self._neighbour))
+        return {GATEWAY_MAC, "REACHABLE"} <= set(run(*self.command("ip", "neighbour", "show", self._neighbour)).split())
 
     def command(self, *words: str) -> list[str]:
         return ["nsenter", f"--net={self._namespace}", *words]
 
-    def open_socket(self, kind: int, family: int = socket.AF_INET) -> socket.socket:
+    def open_socket(self, kind: int, family: int | None = None) -> socket.socket:
         def inside() -> socket.socket:
             with open(self._namespace) as namespace:
                 if ctypes.CDLL(None).setns(namespace.fileno(), 0) != 0:
                     raise OSError(f"can't enter {self._namespace}")
-            return socket.socket(family, kind)
+            return socket.socket(family or self.family, kind)
 
         with ThreadPoolExecutor(1) as thread_of_its_own:
             return thread_of_its_own.submit(inside).result()
@@ -68,3 +70,32 @@ class Host:
         names, values, *_ = run(*self.command("cat", "/proc/net/snmp")).splitlines()
         counts = dict(zip(names.split(), values.split(), strict=True))
         return int(counts["OutRequests"]) - self._set_up_by[0], int(counts["InReceives"]) - self._set_up_by[1]
+
+
+class Ipv6Host(Host):
+    family = socket.AF_INET6
+
+    def __init__(self, tenant: plan.Tenant, leaf: int, tags: bool) -> None:
+        super().__init__(tenant, leaf, tags)
+        self.address = plan.ipv6_address(leaf)
+        self._neighbour = plan.ipv6_address(1 - leaf)
+
+    def set_up_by_dhcp(self) -> None:
+        """Linux needs only a router's advertisement."""
+        run(*self.command("sh", "-c", f"echo 0 > /proc/sys/net/ipv6/conf/{self._device}/disable_ipv6"))
+        usable = self.command("ip", "-6", "address", "show", "-tentative")
+        wait_until(f"{self.cable} has its address", lambda: self.address in run(*usable))
+
+    def packets(self) -> tuple[int, int]:
+        """Of ICMPv6, only echoes leave the link."""
+        lines = run(*self.command("cat", "/proc/net/snmp6")).splitlines()
+        counts = {name: int(value) for name, value in map(str.split, lines)}
+
+        def on_link(way: str) -> int:
+            return counts[f"Icmp6{way}Msgs"] - counts[f"Icmp6{way}Echos"] - counts[f"Icmp6{way}EchoReplies"]
+
+        return counts["Ip6OutRequests"] - on_link("Out"), counts["Ip6InReceives"] - on_link("In")
+
+
+def host_of(tenant: plan.Tenant, leaf: int, tags: bool) -> Host:
+    return (Ipv6Host if tenant == plan.GROUPED else Host)(tenant, leaf, tags)

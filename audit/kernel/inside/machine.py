@@ -25,8 +25,8 @@ def _has_bridges() -> bool:
 class Machine:
     def __init__(self) -> None:
         run(OVS_CTL, "start", "--system-id=random")
-        self._hosts = wire("system")
-        self._traffic = {tenant.name: Traffic(*own) for tenant, own in self._hosts.items()}
+        self._hosts = wire("system", (*plan.TENANTS, plan.GROUPED))
+        self._traffic: dict[str, Traffic] = {}
         self._agents: list[subprocess.Popen[bytes]] = []
         self._using_arp: list[Host] = []
 
@@ -64,16 +64,19 @@ class Machine:
             raise RuntimeError(f"the restart was not stopped when {moment}")
         for host in self._using_arp:
             host.expire_neighbour()
-            wait_until(f"{host.cable} has an answer to ARP, when {moment}", host.has_been_answered)
+            wait_until(f"{host.cable} has an answer from its neighbour, when {moment}", host.has_been_answered)
         restart.send_signal(signal.SIGCONT)
 
     def start_traffic(self, by_dhcp: bool) -> None:
+        if not by_dhcp:
+            del self._hosts[plan.GROUPED]
         for host in (host for own in self._hosts.values() for host in own):
             if by_dhcp:
                 host.set_up_by_dhcp()
                 self._using_arp.append(host)
             else:
                 host.set_up_by_hand()
+        self._traffic = {tenant.name: Traffic(*own) for tenant, own in self._hosts.items()}
         for traffic in self._traffic.values():
             traffic.start()
 

@@ -38,7 +38,10 @@ class Datagrams:
         self._senders = [source.open_socket(socket.SOCK_DGRAM) for _ in range(self.FLOWS)]
         self._receiver = target.open_socket(socket.SOCK_DGRAM)
         self._receiver.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 26)
-        self._receiver.setsockopt(socket.SOL_IP, socket.IP_RECVTOS, 1)
+        if target.family == socket.AF_INET6:
+            self._receiver.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_RECVTCLASS, 1)
+        else:
+            self._receiver.setsockopt(socket.SOL_IP, socket.IP_RECVTOS, 1)
         self._receiver.bind(self._target)
 
     def send(self, stop: threading.Event, period_s: float = 0.02) -> None:

@@ -4,10 +4,10 @@ from pathlib import Path
 
 from .. import plan
 from ..processes import hitless, run
-from .hosts import Host
+from .hosts import Host, host_of
 
 
-def wire(datapath_type: str) -> dict[plan.Tenant, list[Host]]:
+def wire(datapath_type: str, tenants: tuple[plan.Tenant, ...] = plan.TENANTS) -> dict[plan.Tenant, list[Host]]:
     """Outside the guest the kernel may have no VLANs, so one more bridge tags each host's frames."""
     tags = datapath_type == "system"
     Path("/proc/sys/net/ipv6/conf/default/disable_ipv6").write_text("1")
@@ -19,7 +19,7 @@ def wire(datapath_type: str) -> dict[plan.Tenant, list[Host]]:
         run(*f"ip link set {other} up".split())
         setup += [_plug(end.switch, f"{end.switch}p{end.port}", end.port) for end in ends]
     leaves = range(len(plan.LEAVES))
-    hosts = {tenant: [Host(tenant, leaf, tags) for leaf in leaves] for tenant in plan.TENANTS}
+    hosts = {tenant: [host_of(tenant, leaf, tags) for leaf in leaves] for tenant in tenants}
     run("ovs-vsctl", *" ".join(setup).split())
     for tenant, own in hosts.items():
         for host in own:
