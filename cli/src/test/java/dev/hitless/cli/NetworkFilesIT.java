@@ -23,6 +23,7 @@ class NetworkFilesIT {
   private static final Duration LONG = Duration.ofMinutes(2);
   private static final int REFUSED = 3;
   private static final int DROPPED = 5;
+  private static final int DIFFERS = 8;
   private static final String BLOCK =
       """
       {"tenant": "%s", "%s": {"rules": [{"switch": "%s", "priority": 60000,
@@ -71,6 +72,23 @@ class NetworkFilesIT {
 
     apply(lab.run("get copied --source --version 1").succeeded()).succeeded();
     browse("copied").succeeded();
+  }
+
+  @Test
+  void aPlanListsOverAThousandRulesOnlyOnRequest() throws IOException {
+    var file =
+        new StringBuilder("tenant: crowd\nrules: [allow: {from: all, to: all}]\nendpoints:\n");
+    for (int host = 1; host <= 150; host++) {
+      file.append(
+          "  m%d: {switch: leaf-%d, port: 3, vlan: %d, address: 10.0.%d.1, groups: [all]}\n"
+              .formatted(host, 1 + host % 4, 1_000 + host, host));
+    }
+    String plan = "plan -f " + lab.write("crowd.yaml", file.toString());
+
+    assertThat(lab.run(plan, "--exit-code").exitedWith(DIFFERS)).contains("would make a change");
+    assertThat(lab.run(plan).succeeded()).contains("add --all").doesNotContain("10.0.150.1");
+    assertThat(lab.run(plan, "--all").succeeded()).contains("10.0.150.1");
+    assertThat(lab.json(plan).at("/plan/difference/put/attachments")).hasSize(150);
   }
 
   @Test
