@@ -216,7 +216,8 @@ final class OrderBatch {
       return ReportBuilder.declined(Declined.Cause.FULL, "can track no more tenants' connections");
     }
     PlacedSlice placement =
-        held.place(desired.get(), settings.key(), Feature.HIDDEN_OLD_ENTRIES.isOnAt(settings.level()))
+        held.place(
+                desired.get(), settings.key(), Feature.HIDDEN_OLD_ENTRIES.isOnAt(settings.level()))
             .inZone(zone.getAsInt());
     InstalledSlice next = InstalledSlice.of(placement);
     Optional<Report.Builder> refusal = admit(tenant, next, settings.capacity());

@@ -48,9 +48,15 @@ final class DeadLeaderElection implements Runnable {
   @Override
   public void run() {
     try {
+      Optional<String> leader = Optional.empty();
+      long term = -1;
       while (true) {
         Thread.sleep(interval);
-        Optional<String> leader = raft.leader().filter(_ -> !raft.leads());
+        // Ratis forgets the leader whenever its own timer runs out, even if nothing comes of that.
+        if (raft.term() != term || raft.leader().isPresent()) {
+          term = raft.term();
+          leader = raft.leader().filter(name -> !name.equals(raft.name()));
+        }
         if (leader.isPresent() && standing.missesLeader() && standing.isFitToLead()) {
           succeedIfGone(leader.get());
         }

@@ -58,7 +58,8 @@ public sealed interface InstalledSlice {
   default PlacedSlice place(LiveSlice desired, DigestKey key, boolean mayHideOldEntries) {
     PlacedSlice next = place(desired, key);
     return next.hidingOldEntries(
-        this instanceof Layered(PlacedSlice held, _) && held.generations().equals(next.generations())
+        this instanceof Layered(PlacedSlice held, _)
+                && held.generations().equals(next.generations())
             ? held.hidesOldEntries()
             : mayHideOldEntries);
   }

@@ -1,5 +1,4 @@
 package dev.hitless.agent.core.pipeline;
-import dev.hitless.agent.core.tables.InstalledSlice;
 
 import static dev.hitless.agent.Examples.LINK;
 import static dev.hitless.agent.Examples.address;
@@ -16,6 +15,7 @@ import static dev.hitless.agent.Examples.tagged;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.Examples;
+import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.openflow.flow.Bits;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;

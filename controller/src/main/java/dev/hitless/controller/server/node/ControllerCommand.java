@@ -107,7 +107,7 @@ public final class ControllerCommand implements Callable<Integer> {
     // The agents take seconds to connect. Any earlier, it would hold up this controller's vote.
     node.whenCaughtUp().join();
     CoreWarmUp.run(() -> !node.isReady());
-    Thread.currentThread().join();
+    new HeapTarget().follow();
   }
 
   /** Two of the ports open only once it has caught up, which is late to hear of a clash. */

@@ -134,7 +134,7 @@ final class RunCommand extends LabStep {
     Traffic traffic = Traffic.of(Workload.in(workloadDir));
     if (attach != null) {
       var dir = new LabDir(attach.toAbsolutePath().resolveSibling("."));
-      return judge(dir, driveAttached(dir, LabFile.read(attach), traffic));
+      return judge(dir, driveAttached(dir, LabFile.read(attach).foundIn(dir), traffic));
     }
     var dir = new LabDir(root == null ? besideReport(".lab") : root);
     boolean passed = judge(dir, driveOwn(dir, traffic));

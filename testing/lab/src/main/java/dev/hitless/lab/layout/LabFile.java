@@ -8,6 +8,7 @@ import dev.hitless.client.HitlessClient;
 import dev.hitless.lab.JsonFiles;
 import dev.hitless.trust.PrivateFiles;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -56,6 +57,13 @@ public record LabFile(
 
   public void write(Path file) {
     JsonFiles.write(file, this, PrivateFiles.FILE);
+  }
+
+  /** The folder may have been copied from a host where it had another path. */
+  public LabFile foundIn(LabDir dir) {
+    return Files.exists(Path.of(ca))
+        ? this
+        : new LabFile(controllers, switches, dir.ca().toString(), token, dataplane);
   }
 
   public LabFile withControllerPid(String name, long pid) {
