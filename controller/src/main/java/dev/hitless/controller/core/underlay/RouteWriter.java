@@ -9,6 +9,7 @@ import dev.hitless.policy.SwitchLabels;
 import dev.hitless.protocol.RouteOrders;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +32,7 @@ final class RouteWriter {
   /** Longer than an agent takes to restart. */
   private static final long PATIENCE_MS = 3_000;
 
+  private static final long STALLED_AFTER_MS = 1_000;
   private static final long DECLINED_RETRY_MS = 30_000;
   private static final long LOOK_EVERY_MS = 100;
 
@@ -82,6 +84,13 @@ final class RouteWriter {
 
   boolean isDone() {
     return round == RoutePlan.END && !mustBeginAgain;
+  }
+
+  /** To begin again at every change of a link might never get to the last round. */
+  boolean isGettingOn() {
+    return !isDone()
+        && out.nowMs() - progressMs < STALLED_AFTER_MS
+        && Collections.disjoint(awaited, unwritable);
   }
 
   void follow(RoutePlan next) {

@@ -93,7 +93,7 @@ record CarriedVersions(Finale finale, Cluster cluster) {
     cluster.site(transit).frozen().lastFor(stallMicros);
     commit(tenant);
     cluster.engine().runFor(100 * MILLISECOND);
-    cluster.site(transit).tellNeighboursOfBfd(cluster.engine().dice().percent(70));
+    cluster.site(transit).tellNeighboursOfBfd(cluster.engine().dice().percent(85));
     cluster.engine().runFor(stallMicros - 100 * MILLISECOND);
     Check.NO_COMMITTED_FLOW_REMOVED.require(
         !isCollected(tenant),

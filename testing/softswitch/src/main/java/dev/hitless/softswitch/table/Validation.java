@@ -93,8 +93,12 @@ public final class Validation {
             OpenFlowError.MATCH_INCONSISTENT.unless(i <= 1 && match.guarantees(Field.ARP_OP));
         case FlowAction.AnswerSolicitation _ ->
             OpenFlowError.MATCH_INCONSISTENT.unless(i <= 1 && match.guarantees(Field.ND_TARGET));
+        case FlowAction.SampleConnection(boolean isIpv6, int ipProto) ->
+            OpenFlowError.MATCH_INCONSISTENT.unless(
+                match.guarantees(isIpv6 ? Field.IPV6_SRC : Field.IPV4_SRC)
+                    && (ipProto == 0 || match.value(Field.IP_PROTO) == ipProto));
         case FlowAction.Load _ -> {}
-        case FlowAction.ChooseLive(List<Integer> ports, _) -> {
+        case FlowAction.ChooseLive(List<Integer> ports, _, _) -> {
           noted += ports.size();
           OpenFlowError.TOO_MANY_ACTIONS.unless(noted <= MAX_NOTED_WORDS);
         }

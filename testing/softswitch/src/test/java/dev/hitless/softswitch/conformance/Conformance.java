@@ -129,6 +129,31 @@ abstract class Conformance {
   }
 
   @Test
+  void aChoiceByASampleIsReadBackAndLeavesTheFrameAsItWas() throws IOException {
+    var flows = new ArrayList<Flow>();
+    for (var sample : FlowAction.SampleConnection.all()) {
+      FlowMatch ip =
+          FlowMatch.ANY.with(
+              Field.ETH_TYPE, sample.isIpv6() ? Field.ETH_TYPE_IPV6 : Field.ETH_TYPE_IPV4);
+      flows.add(
+          flow(
+              FlowAction.ChooseLive.SAMPLING_TABLE,
+              sample.ipProto(),
+              sample.ipProto() == 0
+                  ? ip
+                  : ip.with(Field.IP_PROTO, sample.ipProto()).with(Field.IP_FRAG, 0),
+              sample));
+    }
+    flows.add(flow(0, 1, inPort(1), new FlowAction.ChooseLive(List.of(2, 3), 7, true), output(2)));
+    install(flows.toArray(Flow[]::new));
+
+    var dumped = new ArrayList<Flow>();
+    client.dump(FlowFilter.ALL, (flow, _) -> dumped.add(flow)).join();
+    assertThat(dumped).containsExactlyInAnyOrderElementsOf(flows);
+    assertThat(specimen.send(1, probe(1, 0))).containsExactly(new Seen(2, probe(1, 0)));
+  }
+
+  @Test
   void theHighestPriorityWinsAndAMissDrops() throws IOException {
     install(
         flow(0, 1, inPort(1), output(2)), flow(0, 2, VLAN_120.with(Field.IN_PORT, 1), output(3)));
