@@ -8,6 +8,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * An accepted connection's place in its port's {@link ConnectionBudgets}. It counts for its address
@@ -15,6 +17,7 @@ import java.util.Optional;
  */
 public class Connection extends ChannelInboundHandlerAdapter {
   private static final int IPV6_NETWORK_BYTES = 8;
+  private static final AtomicLong WARNED_MINUTE = new AtomicLong(Long.MIN_VALUE);
 
   private final Channel channel;
   private final ConnectionBudgets budgets;
@@ -42,7 +45,23 @@ public class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public final void handlerAdded(ChannelHandlerContext context) {
     channel.closeFuture().addListener(_ -> claim.release());
-    weigh(1);
+    if (budgets.files().tryAcquire()) {
+      channel.closeFuture().addListener(_ -> budgets.files().release());
+      weigh(1);
+    } else {
+      warnOfFiles();
+      abort();
+    }
+  }
+
+  private static void warnOfFiles() {
+    long minute = TimeUnit.NANOSECONDS.toMinutes(System.nanoTime());
+    if (WARNED_MINUTE.getAndSet(minute) != minute) {
+      System.getLogger(Connection.class.getName())
+          .log(
+              System.Logger.Level.WARNING,
+              "connections are turned away, since this process may open too few files. Raise its limit, LimitNOFILE");
+    }
   }
 
   /** The first caller stands. False if it has no room for another connection. */

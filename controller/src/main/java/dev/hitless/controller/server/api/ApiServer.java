@@ -69,9 +69,10 @@ public final class ApiServer implements AutoCloseable {
     MeterRegistry meters = content.gateway().meters();
     var connections =
         ConnectionBudgets.of(
-            MAX_ANONYMOUS_CONNECTIONS,
-            ConnectionBudgets.withinFileLimit(MAX_CONNECTIONS_WITH_TOKEN),
-            ConnectionBudgets.withinFileLimit(MAX_CONNECTIONS_PER_TOKEN));
+                MAX_ANONYMOUS_CONNECTIONS,
+                ConnectionBudgets.withinFileLimit(MAX_CONNECTIONS_WITH_TOKEN),
+                ConnectionBudgets.withinFileLimit(MAX_CONNECTIONS_PER_TOKEN))
+            .leavingFilesOver();
     CallBudgets.measure(meters, "anonymous_connections", connections.anonymous());
     CallBudgets.measure(meters, "connections", connections.identified());
     var calls = new OpenCalls(new CallBudgets(meters));

@@ -16,7 +16,9 @@ record PortLimits(
    */
   static PortLimits of(Identity.Kind kind) {
     return switch (kind) {
-      case AGENT -> new PortLimits(ConnectionBudgets.of(6_000, 250_000, 4), 5, 4 << 20, 2_000);
+      case AGENT ->
+          new PortLimits(
+              ConnectionBudgets.of(6_000, 250_000, 4).leavingFilesOver(), 5, 4 << 20, 2_000);
       case CONTROLLER ->
           new PortLimits(
               ConnectionBudgets.of(1_000, 1_000, 64),
