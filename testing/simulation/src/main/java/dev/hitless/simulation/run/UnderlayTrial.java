@@ -103,11 +103,14 @@ record UnderlayTrial(
       replaceEveryProcess();
     }
     drainLinksWhoseEndsHearFirst();
-    switch (dice().between(0, 6)) {
+    if (dice().percent(60)) {
+      new CarriedVersions(finale, cluster).play();
+    }
+    switch (dice().between(0, 4)) {
       case 0 -> cutALink();
       case 1 -> flapALink();
       case 2 -> returnBlank(dice().oneOf(cluster.sites()));
-      case 3, 4 -> new CarriedVersions(finale, cluster).play();
+
       default -> drainInTurn();
     }
     settling.await("after the underlay's trial");
@@ -204,7 +207,7 @@ record UnderlayTrial(
         .flatMap(flow -> flow.actions().stream())
         .anyMatch(
             action ->
-                action instanceof FlowAction.ChooseLive(List<Integer> ports, _)
+                action instanceof FlowAction.ChooseLive(List<Integer> ports, _, _)
                     && ports.contains(end.number()));
   }
 
