@@ -67,7 +67,7 @@ So at 500 the machine was full. Events still waited about 100 ms for the decidin
 | The collectors' share of the controllers' CPU, in loading and afterwards | 19%; 26% | 10% |
 | Upgrading all agents; all controllers | 136 s; 84 s | 120; 30 |
 
-The machine was full throughout. The agents are upgraded from 15 s on, and their compilers alone took 1.8 cores. The leader that was isolated for 10 s kept its shards, and we don't know why.
+The machine was full throughout. The agents are upgraded from 15 s on, and their compilers alone took 1.8 cores. No shard moved when the leader was to be isolated. In a small overloaded lab that fault hit the leader before, which had been paused and owned nothing. The lab takes the last leader that it has heard of, so probably it did so here too.
 
 **Memory follows the soft limit, and not what is held.** A controller of a small lab had 131 MB live and 2,422 MiB resident. At the shipped 2 GiB the `steady` run above took 2,835 MiB, and its collectors about 9%. At 1,200 MiB they took too much, so the limit stays. What is live at full size under load was not counted.
 
