@@ -6,7 +6,6 @@ import com.google.common.collect.Collections2;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Fabric;
-import dev.hitless.policy.Parallel;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
@@ -28,7 +27,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -52,7 +50,7 @@ final class Tenants {
   private final Map<TenantId, Tenant> unfinishedByName = new HashMap<>();
   private final Map<TenantNumber, Tenant> unfinishedByNumber = new HashMap<>();
   private final SortedSet<TenantId> unfinishedNames = new TreeSet<>();
-  private final Map<SwitchId, SwitchTotals> holdings = new ConcurrentHashMap<>();
+  private final Map<SwitchId, SwitchTotals> holdings = new HashMap<>();
 
   private int shards;
   private DigestKey key = new DigestKey(0, 0);
@@ -245,7 +243,7 @@ final class Tenants {
 
   /** Moves the switches' sums from one state of a tenant to the next, which differ only there. */
   Tenant recount(Tenant before, Tenant after, Collection<SwitchId> switches) {
-    Parallel.forEach(switches, each -> on(each).recount(each, before, after));
+    switches.forEach(each -> on(each).recount(each, before, after));
     return after;
   }
 
