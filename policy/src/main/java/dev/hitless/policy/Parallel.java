@@ -1,14 +1,12 @@
 package dev.hitless.policy;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +23,6 @@ public final class Parallel {
   private static final int MAX_PIECES = 128;
 
   private static final int ENTRIES_PER_PIECE = 1_000;
-  private static final int SWITCHES_PER_PIECE = 80;
 
   private record Part<R>(List<R> results, @Nullable RuntimeException failure) {}
 
@@ -56,21 +53,6 @@ public final class Parallel {
       all.addAll(part.results());
     }
     return all;
-  }
-
-  /** Likewise for one step of a commit, with an item for each switch. */
-  public static <T, R> List<R> map(List<T> switches, Function<T, R> function) {
-    return map(switches, SWITCHES_PER_PIECE, function);
-  }
-
-  /** Likewise. The work for one switch must change nothing that the work for another reads. */
-  public static <T> void forEach(Collection<T> switches, Consumer<T> work) {
-    map(
-        List.copyOf(switches),
-        each -> {
-          work.accept(each);
-          return each;
-        });
   }
 
   /** Likewise for each switch's part of a change that has so many entries in all. */
