@@ -19,7 +19,22 @@ On a core with an imaginary log and switches, a new JVM took 490 to 540 ms for i
 At 20 commits a second a controller owns one wide commit every five seconds, so that lasts for minutes. `CoreWarmUp` makes such commits on the main thread, from when the controller has caught up until it is ready, while the agents connect.
 Unlike the [rehearsal](warm-up.md) of old, it opens no port or file, and nothing waits for it.
 
+## With 2,400 agents
+
+One run of each on 32 cores, at 20 commits a second, with only the tenants that are committed to. The lab kept 22 cores busy on average. The second commit has a few other changes too, and fresh lists of classes.
+
+| | `e2405719` | `55165e58` | must |
+|---|---|---|---|
+| A killed leader votes, s | 5.9 | 4.8 | 5 |
+| All three killed: they vote, s | 7.7 | 4.7 | |
+| And commits flow, s | 15.2 | **16.6** | 12 |
+| Three upgraded, s | 36.6 | **38.0** | 30 |
+| The p99 meanwhile, ms | 673 | **707** | 100 |
+
+So a start is quicker, and **the upgrade is neither quicker nor less felt**. Of each controller's 12.6 s, 1.8 go on stopping, 4.2 on starting, and 5.5 to 6.5 pass between serving and its first shards, while the agents connect. The warm-up shows no gain here, where a wide commit's median is 360 ms.
+
 ## What gained nothing
 
+- A cache for commands alone: 0.49 s either way, for a command that finds no cluster.
 - Four compiler threads: ready after 8.1 s and 19 s of CPU, against 6.6 and 14. The compilers are 43% of a start's CPU. The quick compiler alone gave 6.2 and 11, but a controller runs for a week.
 - For a command: not verifying the cache, not relocating it, and not verifying bytecode. A cache without linking was 0.1 s slower.

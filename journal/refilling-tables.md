@@ -35,21 +35,20 @@ Limiting the listings in flight would have kept the controllers responsive and t
 tenant numbers for each switch, beside the digests (`812bb5b`). The same test then had all tables full 104 s after the loss, with the
 deciding threads a quarter busy. What the sets cost in memory and in each commit was not measured.
 
-## Tenant by tenant
+## Tenant by tenant, tried and taken out
 
-The goal for 0.3.0 is 60 s for all switches, and 500,000 entries a second allow 80 at best. The default is now 2,000,000, and refills also wait while a controller has 40,000 orders unanswered, so that slow agents set the pace.
+The goal for 0.3.0 is 60 s for all switches, and 500,000 entries a second allow 80 at best. `e0c643e8` raised that to 2,000,000, and made refills wait while a controller had 40,000 orders unanswered.
+It changed the order too. Switch after switch, a tenant is read from the store once for each of its ten switches, and few paths are whole before the end. So it refilled a tenant on all its blank switches at once, in bursts.
 
-The order changed too. Switch after switch, a tenant was read from the store once for each of its ten switches, and hardly any path was whole before the end. Now a tenant that is refilled on one switch is refilled on all its blank ones,
-also on those that have been surveyed and not yet listed. That scatters the writes, so they go out in bursts, of up to 250 ms when every switch is blank, in which those for one switch share a message.
+`WorkloadBenchmark` liked it. That has one controller, agents that are only maps, and a stepped clock; we gave it 2,400 switches and 10 million rules. Real processes did not: 240 full switches rebooted at once, on 32 cores. There was one run of each.
 
-`WorkloadBenchmark` timed it on 2,400 switches with a quarter of the tenants (442,000 slices, 10 million rules), with one controller and agents that are only maps. There was one run of each.
+| | stepped clock, s | deciding thread for each slice, µs | real refill, s | probes dropped after 5 s | slowest commit | the host kept its CPUs waiting, s |
+|---|---|---|---|---|---|---|
+| Before | 18.2 | 23.8 | 10.6 | 1,395 | 4.6 s | 1 |
+| After | 5.2 | 18.0 | 11.8 | 3,474 | Over 10 s, and three wrongly refused | 151 |
 
-| | stepped clock, s | deciding thread for each slice, µs |
-|---|---|---|
-| Before | 18.2 | 23.8 |
-| After | 5.2 | 18.0 |
-
-So the rate gives the time, and the order a quarter of the CPU. At full size that comes to 21 s at the limit, and 11 s of each of three deciding threads. **Real agents and switches were not in this measurement.**
+The second run's host was busier, but it shows no gain and real harm, so we took the change out. New agents seem to take no more than the old rate, and commits then queue behind the rest. Smaller bundles may have added to it; we didn't tell the two apart.
+A next try needs a far smaller window of unanswered refills, for each switch. **The 60 s are missed.**
 
 ## What remains
 

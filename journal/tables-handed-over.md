@@ -40,3 +40,6 @@ What is left is the JVM's start and its compiler, 144 handshakes, and each takeo
 The simulation runs a tenth of its seeds once more with agents that are replaced all the time. It catches `handover-misses-later-writes`. It also caught a real one at its first seed: a slice had gained a field (`hidesOldEntries`) that the copy left out, and packets met two versions. A test now counts the fields.
 
 **A longer rehearsal gained nothing.** With 8 or 16 varied rules in each of the warm-up's slices in place of one, a fresh JVM's first change of 100 rules took 3 to 6 ms of CPU against 5 to 8, and its tenth 2 to 5 either way. That is within the noise, so it stays as it was.
+
+**On 32 cores**, under 20 commits a second, upgrading 240 agents with full tables, 48 at a time, took 23.8 s on `e2405719` and 8.6 s on `55165e58`. That would be 86 s for 2,400. But the p99 of the commits meanwhile rose from 107 to 207 ms, and the slowest from 133 to 223.
+There was one run of each, and in the second the host kept the CPUs waiting for 151 s.

@@ -27,8 +27,7 @@ class RebuildTest {
   private static final SwitchId CORE = new SwitchId("core");
 
   private final Bench bench =
-      new Bench(
-          new Fabric.Builder().add(CORE, TENANTS * RULES, false).build(), refillingAt(500_000));
+      new Bench(new Fabric.Builder().add(CORE, TENANTS * RULES, false).build());
   private Map<Integer, LiveSlice> whole = Map.of();
 
   @BeforeEach
@@ -48,22 +47,6 @@ class RebuildTest {
         .forEach(bench::await);
     whole = Map.copyOf(bench.agent(CORE).slices);
     assertThat(whole).hasSize(TENANTS);
-  }
-
-  static CoreSettings refillingAt(int entriesPerSecond) {
-    CoreSettings usual = CoreSettings.DEFAULT;
-    return new CoreSettings(
-        usual.shardCount(),
-        usual.silenceMs(),
-        usual.graceMs(),
-        usual.repairEntriesPerSecond(),
-        entriesPerSecond,
-        usual.queuedCalls(),
-        usual.fewEdges(),
-        usual.window(),
-        usual.retention(),
-        usual.restoreMargin(),
-        usual.inlineSteps());
   }
 
   private void lose(int slices) {

@@ -19,9 +19,6 @@ import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.SliceList;
 import dev.hitless.wire.agent.Write;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -31,15 +28,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Compares digests: per switch and shard, then per tenant where those differ. It reads back no
  * rule. A slice that differs goes to its tenant's rollout, under the repair rate; or, if its switch
  * has lost most of its slices, which is an outage, under the refill rate.
- *
- * <p>A tenant is refilled on all its blank switches at once, so its policy is read only once, and
- * its paths are whole sooner. See journal/refilling-tables.md.
  */
 public final class Reconciler {
   /** Listing waits while this many repairs are queued. */
@@ -50,41 +43,17 @@ public final class Reconciler {
   /** Of slices that a switch lists and should not have. The others are found by a later listing. */
   private static final int MAX_STRAYS_AT_ONCE = 5_000;
 
-  private static final long REPAIR_BURST_MS = 50;
-
-  /** Refills go out in bursts, so that writes to one switch share a message and a bundle. */
-  private static final int SWITCHES_PER_MS_OF_A_BURST = 8;
-
-  private static final long MIN_REFILL_BURST_MS = 20;
-  private static final long MAX_REFILL_BURST_MS = 250;
-
-  /** Refills wait while the agents are this far behind. */
-  private static final int MAX_UNANSWERED_ORDERS = 40_000;
-
-  /**
-   * A switch that waits to be listed.
-   *
-   * @param empty the shards of which it has nothing, if it came back blank
-   * @param refilled the tenants that it has been sent meanwhile
-   */
-  private record Unlisted(List<Integer> shards, BitSet empty, IntSet refilled) {
-    boolean isBlank() {
-      return !empty.isEmpty();
-    }
-  }
-
   private final LedgerReplica replica;
   private final AgentSessions sessions;
   private final Outbox out;
   private final Rollouts rollouts;
-  private final LinkedHashMap<SwitchId, Unlisted> toList = new LinkedHashMap<>();
+  private final LinkedHashMap<SwitchId, List<Integer>> toList = new LinkedHashMap<>();
   private final Set<SwitchId> listing = new HashSet<>();
   private final Set<SwitchId> withMoreStrays = new TreeSet<>();
   private final Map<SwitchId, Integer> unansweredRemovals = new HashMap<>();
   private final RepairQueue repairs;
   private final RepairQueue refills;
   private long lastFlushMs;
-  private long lastRefillMs;
 
   public Reconciler(
       LedgerReplica replica,
@@ -121,21 +90,8 @@ public final class Reconciler {
     if (differing.isEmpty()) {
       toList.remove(id);
     } else {
-      toList.compute(id, (_, earlier) -> unlisted(findings, differing, earlier));
+      toList.put(id, differing);
     }
-  }
-
-  private Unlisted unlisted(
-      SurveyScheduler.Findings findings, List<Integer> differing, @Nullable Unlisted earlier) {
-    if (earlier != null && earlier.isBlank()) {
-      return new Unlisted(differing, earlier.empty(), earlier.refilled());
-    }
-    var empty = new BitSet();
-    differing.stream().filter(shard -> findings.digests().get(shard) == 0).forEach(empty::set);
-    if (empty.cardinality() <= findings.digests().stream().filter(sum -> sum != 0).count()) {
-      empty.clear();
-    }
-    return new Unlisted(differing, empty, new IntOpenHashSet());
   }
 
   public void flush() {
@@ -148,13 +104,13 @@ public final class Reconciler {
             && elapsedMs > 0;
         started++) {
       var next = toList.pollFirstEntry();
-      list(next.getKey(), next.getValue().shards(), next.getValue().isBlank());
+      list(next.getKey(), next.getValue());
     }
     if (queuedRepairs() > 0) {
       double share =
           Math.max(1.0, replica.ownedShards().size()) / replica.ledger().ownership().shardCount();
-      releaseRefills(share);
-      repairs.release(elapsedMs, REPAIR_BURST_MS, share, this::start);
+      refills.release(elapsedMs, share, this::start);
+      repairs.release(elapsedMs, share, this::start);
     }
     for (SwitchId id : List.copyOf(withMoreStrays)) {
       if (repairsUnderWay(id) == 0) {
@@ -164,48 +120,12 @@ public final class Reconciler {
     }
   }
 
-  private void releaseRefills(double share) {
-    long gatherMs =
-        Math.min(
-            (toList.size() + refills.switchCount()) / SWITCHES_PER_MS_OF_A_BURST,
-            MAX_REFILL_BURST_MS);
-    long elapsedMs = out.nowMs() - lastRefillMs;
-    if (refills.size() > 0
-        && elapsedMs >= gatherMs
-        && sessions.unansweredOrders() < MAX_UNANSWERED_ORDERS) {
-      lastRefillMs = out.nowMs();
-      refills.release(elapsedMs, Math.max(gatherMs, MIN_REFILL_BURST_MS), share, this::refill);
-    }
-  }
-
-  /** Returns the number of entries that it sends. */
-  private int refill(SwitchId first, Repair repair) {
-    int entries = start(first, repair);
-    if (entries > 0
-        && replica.ledger().tenant(repair.tenant()).orElse(null) instanceof Tenant tenant) {
-      for (SwitchId id : tenant.committed().switches()) {
-        if ((refills.remove(id, tenant.number()) || claimUnlisted(id, tenant.number()))
-            && sessions.reaches(id)) {
-          entries += start(id, tenant, true);
-        }
-      }
-    }
-    return entries;
-  }
-
-  /** True only once, and only if the switch's survey shows that it lacks that tenant. */
-  private boolean claimUnlisted(SwitchId id, TenantNumber tenant) {
-    return toList.get(id) instanceof Unlisted waiting
-        && waiting.empty().get(tenant.shard(replica.ledger().ownership().shardCount()))
-        && waiting.refilled().add(tenant.value());
-  }
-
   private int repairsUnderWay(SwitchId id) {
     return repairs.sizeOf(id) + unansweredRemovals.getOrDefault(id, 0);
   }
 
   /** A switch that can't be reached is surveyed again when it returns, so it can be skipped. */
-  private void list(SwitchId id, List<Integer> shards, boolean wasBlank) {
+  private void list(SwitchId id, List<Integer> shards) {
     if (!sessions.reaches(id)) {
       return;
     }
@@ -226,12 +146,12 @@ public final class Reconciler {
           answer
               .filter(Report::hasSliceList)
               .ifPresentOrElse(
-                  report -> compare(id, shards, report.getSliceList(), wasBlank),
+                  report -> compare(id, shards, report.getSliceList()),
                   () -> sessions.surveyAgain(id));
         });
   }
 
-  private void compare(SwitchId id, List<Integer> shards, SliceList list, boolean wasBlank) {
+  private void compare(SwitchId id, List<Integer> shards, SliceList list) {
     Ledger ledger = replica.ledger();
     var listed = new HashMap<TenantNumber, Long>();
     int shardCount = ledger.ownership().shardCount();
@@ -262,7 +182,7 @@ public final class Reconciler {
                 number -> !listed.containsKey(number) && shards.contains(number.shard(shardCount)))
             .toList();
     // Commits may have put a few slices on a blank switch before it was listed.
-    RepairQueue queue = wasBlank || 2 * missing.size() > owned.size() ? refills : repairs;
+    RepairQueue queue = 2 * missing.size() > owned.size() ? refills : repairs;
     missing.forEach(number -> enqueue(queue, id, new Repair(number, true)));
     sessions
         .doubts()
@@ -302,11 +222,13 @@ public final class Reconciler {
         || !replica.owns(repair.tenant().shard(replica.ledger().ownership().shardCount()))) {
       return 0;
     }
+    out.count(CoreCounters.Name.SLICES_SUSPECTED);
     Optional<Tenant> tenant = replica.ledger().tenant(repair.tenant());
     if (tenant.isPresent()) {
-      return start(id, tenant.get(), repair.missing());
+      LiveSlice.Size size = tenant.get().sliceOn(id).size();
+      rollouts.repair(tenant.get().id(), id, repair.missing());
+      return 1 + size.rules() + size.attachments();
     }
-    out.count(CoreCounters.Name.SLICES_SUSPECTED);
     unansweredRemovals.merge(id, 1, Integer::sum);
     sessions.send(
         id,
@@ -318,12 +240,5 @@ public final class Reconciler {
           }
         });
     return 1;
-  }
-
-  private int start(SwitchId id, Tenant tenant, boolean missing) {
-    out.count(CoreCounters.Name.SLICES_SUSPECTED);
-    LiveSlice.Size size = tenant.sliceOn(id).size();
-    rollouts.repair(tenant.id(), id, missing);
-    return 1 + size.rules() + size.attachments();
   }
 }

@@ -7,6 +7,8 @@ import java.util.function.ToIntBiFunction;
 
 /** Slices that wait to be written again, one switch after another, under a rate limit. */
 final class RepairQueue {
+  private static final long BURST_MS = 50;
+
   record Repair(TenantNumber tenant, boolean missing) {}
 
   private final int entriesPerSecond;
@@ -46,34 +48,22 @@ final class RepairQueue {
     }
   }
 
-  /** Returns whether it was queued. */
-  boolean remove(SwitchId id, TenantNumber tenant) {
-    var queued = bySwitch.get(id);
-    if (queued == null || queued.remove(tenant) == null) {
-      return false;
-    }
-    size--;
-    if (queued.isEmpty()) {
-      bySwitch.remove(id);
-    }
-    return true;
-  }
-
   /**
    * Starts as many repairs as the time that has passed pays for.
    *
-   * @param burstMs the most time that may be saved up
    * @param share of the rate, which is the whole cluster's
    * @param start says how many entries the repair sends
    */
-  void release(
-      long elapsedMs, long burstMs, double share, ToIntBiFunction<SwitchId, Repair> start) {
+  void release(long elapsedMs, double share, ToIntBiFunction<SwitchId, Repair> start) {
     double perMs = entriesPerSecond / 1000.0 * share;
-    allowance = Math.min(allowance + perMs * elapsedMs, perMs * burstMs);
+    allowance = Math.min(allowance + perMs * elapsedMs, perMs * BURST_MS);
     while (allowance > 0 && size > 0) {
       var first = bySwitch.firstEntry();
-      Repair repair = first.getValue().firstEntry().getValue();
-      remove(first.getKey(), repair.tenant());
+      Repair repair = first.getValue().pollFirstEntry().getValue();
+      size--;
+      if (first.getValue().isEmpty()) {
+        bySwitch.remove(first.getKey());
+      }
       allowance -= start.applyAsInt(first.getKey(), repair);
     }
   }

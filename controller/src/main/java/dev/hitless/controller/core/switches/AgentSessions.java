@@ -205,10 +205,6 @@ public final class AgentSessions {
     return openLinks.refresh(replica.ledger(), sinceMs, out.nowMs());
   }
 
-  public int unansweredOrders() {
-    return lines.values().stream().mapToInt(line -> line.awaited.size()).sum();
-  }
-
   public int unsurveyedCount() {
     return surveys.dueCount();
   }
