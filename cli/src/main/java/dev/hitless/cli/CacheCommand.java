@@ -15,7 +15,7 @@ final class CacheCommand implements Runnable {
   @Parameters(
       arity = "0..1",
       paramLabel = "KIND",
-      description = "agent, controller or command. Default: all.")
+      description = "agent, whose cache the commands use too, or controller. Default: both.")
   String kind = "";
 
   @Override
