@@ -52,4 +52,8 @@ A next try needs a far smaller window of unanswered refills, for each switch. **
 
 ## What remains
 
+Seed 52004 of [the check under load](runs/check-of-the-features-of-0.3.0.md) was run once more, unchanged, on `2ac0731b`, and **failed again**: 11 dumps showed a late refill, 102 probes were dropped after a reboot, and one commit had no outcome after 7 s.
+It had four cores at a load of 140 to 178, where the first run had a share of eight at 35 to 93. One leaf's agent took 5 s to start, waited out a pause of all controllers and an election, and had its dozen slices 2.1 s after it began to serve.
+Controllers' events waited 0.7 s while they got 4% of a core, and the check's own client lagged by 2 s. So starvation is the likely cause, which we have not proved. U7 stays open.
+
 The 5 s hold for as many switches as can be written in that time, not for any number. See [the runs](runs/many-machines.md).
