@@ -62,7 +62,7 @@ The same workload on seed 8804, which has 13 wide commits and about 480 small on
 | 6. Controllers have G1 and large pages. Agents and switches have four threads | 1 | 23; 57 | 103 | 3.4 | 13; 5.2 | 2.9 | 9 |
 
 We took row 3's collector for a lab's processes of over 50 switches, and row 4's thresholds for controllers. **The two were not timed together.** The collector changes nothing for an agent that has a process to itself: it takes out a pause that only the lab's packing makes.
-The thresholds cost about one more core of compiling, among the three controllers, during these 25 s.
+The thresholds cost about one more core of compiling, among the three controllers, during these 25 s. In a small lab on four starved cores, all the lower thresholds together cost the controllers 12% more processor time in 36 s of commits, and nothing before those.
 
 **The musts are missed:** a p99 of 100 ms for `wide`, and of 20 for `small`. In rows 4 to 6 the slowest commit took 200 to 270 ms in the first five seconds, and 90 to 98 in the last five. So each controller's first few wide commits take twice as long as its later ones.
 [The core's warm-up](quick-starts.md) came after these runs. It now also sends its changes through the API's reader, which was not timed.
