@@ -39,7 +39,7 @@ async def drive(options, folder, note):
     observers = [spawn.Process(target=observe.probe, args=(lab, options.leaves, options.probe_rate, folder / "probes.txt", sending, stop)),
                  spawn.Process(target=observe.dumps, args=(lab, folder / "dumps.jsonl", stop))]
     if options.network_files:
-        observers.append(spawn.Process(target=connections.hosts, args=(lab, options.seed, folder / "connections.jsonl", sending, stop)))
+        observers.append(spawn.Process(target=connections.hosts, args=(lab, options.seed, options.ipv6, folder / "connections.jsonl", sending, stop)))
     try:
         [observer.start() for observer in observers]
         run = {"k": "run", "dataplane": options.dataplane, "leaves": options.leaves, "seed": options.seed, "drills": options.drills}
@@ -76,7 +76,7 @@ async def break_things(options, faults, intruders, sending, run):
                  operator.operator(), *map(intruders.haunt, clients.ports)):
         clients.spawn(work)
     for tenant in model.FILED * options.network_files:
-        clients.spawn(connections.operator(clients, tenant, options.seed))
+        clients.spawn(connections.operator(clients, tenant, options.seed, options.ipv6))
 
     async def lane(index, act, gap):
         rng, at, under_way = random.Random(f"{index} {options.seed}"), 0, []
@@ -162,6 +162,7 @@ def main():
     add("--probe-rate", type=int, help="probes a second (2,000, and 600 on Open vSwitch)")
     add("--leaves", type=int, default=4, help="4 or more. Above 16, one tenant has edges that IN_FORCE doesn't wait for")
     add("--network-files", action="store_true", help="three more tenants commit network files, and their hosts open and answer connections over the underlay")
+    add("--ipv6", action="store_true", help="the same, and half of those connections are of IPv6")
     add("--bulk", type=int, default=0, metavar="MB", help="commit this much first. From about 200 on, an empty disk is filled from a snapshot")
     add("--quick-compiler", action="store_true", help="for few cores: controllers that restart often then spend less of them on compiling")
     add("--lab-option", action="append", default=[], help="for `lab up`, such as --lab-option=--controller-option=--grace-ms=200")
@@ -181,6 +182,7 @@ def main():
     options.faults = [name for name in every if (name in words or "all" in words) and "-" + name not in words]
     if unknown := set(options.drills) - set(drills.DRILLS):
         parser.error(f"no such drill: {unknown}")
+    options.network_files |= options.ipv6
     if options.network_files and options.drills:
         parser.error("the drills have no tenants with network files")
     if "retention" in options.drills and len(options.drills) > 1:

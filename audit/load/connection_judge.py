@@ -31,6 +31,7 @@ class ConnectionJudge:
                 self.j.find("network-file", arrivals[0][0], f"{self.describe(self.sent[number])} came out twice: {arrivals}")
         for number, sent in self.sent.items():
             kind = "replies" if sent["answers"] else "requests"
+            kind = f"IPv6 {kind}" if ":" in sent["packet"].source else kind
             self.j.counts[f"{kind} of hosts"] += 1
             if arrivals := self.arrivals.get(number, []):
                 self.j.counts[f"{kind} of hosts arrived"] += 1

@@ -27,6 +27,12 @@ PREFIXES = ["10.20.1.0/29", "10.20.1.2/31", "10.20.1.9", "10.20.1.128/25", "10.0
 RULE_PORTS, PACKET_PORTS = [22, 53, 443, "20-53", "54-1000", "1000-65535"], [19, 20, 22, 53, 54, 443, 1000, 1001, 65535]
 
 
+def in_ipv6(prefix: str) -> str:
+    """The twin of an IPv4 address or prefix."""
+    address, slash, length = prefix.partition("/")
+    return "::/0" if length == "0" else f"{ipaddress.ip_address('2001:db8::' + address)}{slash}{length and 96 + int(length)}"
+
+
 class Place(NamedTuple):
     switch: str
     vlan: int | None
@@ -60,8 +66,8 @@ def places(tenant: str, endpoint: str) -> list[Place]:
 class Files:
     """One tenant's files. Each differs a little from the one before, as an operator's would."""
 
-    def __init__(self, tenant: str, rng: random.Random) -> None:
-        self.tenant, self.rng = tenant, rng
+    def __init__(self, tenant: str, rng: random.Random, has_ipv6: bool) -> None:
+        self.tenant, self.rng, self.has_ipv6 = tenant, rng, has_ipv6
         self.file: dict[str, Any] = {"tenant": tenant, "endpoints": {name: {} for name in ADDRESSES}, "rules": [self._rule() for _ in range(6)]}
         self._regroup()
         self._float()
@@ -76,8 +82,11 @@ class Files:
                 endpoint["mac"] = bytes([6, model.FILED.index(self.tenant), i, *serial.to_bytes(3, "big")]).hex(":")
         return json.dumps(self.file, indent=1)
 
+    def _twinned(self, prefixes: list[str]) -> list[str]:
+        return prefixes + [in_ipv6(prefix) for prefix in prefixes if self.has_ipv6]
+
     def _some(self) -> list[str]:
-        return self.rng.sample([*ADDRESSES, *PREFIXES, "g1", "g2", "g3", "web-*", "db-*"], self.rng.randint(1, 3))
+        return self.rng.sample([*ADDRESSES, *self._twinned(PREFIXES), "g1", "g2", "g3", "web-*", "db-*"], self.rng.randint(1, 3))
 
     def _selector(self) -> Any:
         wide = self.rng.choice((self._some(), self._some(), ["any"]))
@@ -99,7 +108,7 @@ class Files:
             rules.insert(self.rng.randint(0, len(rules)), self._rule())
 
     def _regroup(self) -> None:
-        members = [*ADDRESSES, *PREFIXES, "web-*"]
+        members = [*ADDRESSES, *self._twinned(PREFIXES), "web-*"]
         self.file["groups"] = {"g1": [], "g2": self.rng.sample(members, 1), "g3": self.rng.sample(members, self.rng.randint(0, 3))}
         for endpoint in self.file["endpoints"].values():
             endpoint["groups"] = self.rng.sample(["g1", "g2"], self.rng.randint(0, 2))
@@ -107,7 +116,7 @@ class Files:
     def _float(self) -> None:
         holder = self.rng.choice(("web-1", "web-1", "web-2", "db-1", None))
         for name, endpoint in self.file["endpoints"].items():
-            endpoint["addresses"] = ADDRESSES[name] + [FLOATING] * (name == holder)
+            endpoint["addresses"] = self._twinned(ADDRESSES[name] + [FLOATING] * (name == holder))
 
     def _move(self) -> None:
         self._place(self.rng.choice(list(ADDRESSES)), self.rng.random() < .25)
@@ -129,7 +138,7 @@ class Meaning:
     def __init__(self, text: str) -> None:
         self.file = json.loads(text)
         self.endpoints = self.file.get("endpoints", {})
-        self.owners = {host: self._owner(host) for host in HOSTS}
+        self.owners = {host: self._owner(host) for host in [*HOSTS, *map(in_ipv6, HOSTS)]}
 
     def takes_underlay(self) -> bool:
         return "paths" not in self.file
