@@ -13,10 +13,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 
 /**
@@ -24,6 +26,8 @@ import java.util.stream.Stream;
  * out. A record may change thousands of maps a little, so it stores one list of the new values. The
  * map that has waited longest is then stored whole, at a pace that follows those lists, and the
  * lists that no map needs any more are deleted.
+ *
+ * <p>Within a record, different maps may be changed by different threads.
  */
 final class StoredSums {
   /** The lists take at most so many times less room than the maps, and a start reads both. */
@@ -68,7 +72,7 @@ final class StoredSums {
     long set(int key, long value) {
       long before = put(key, value);
       if (before != value && !isRecounting) {
-        list(this, key, value);
+        unlisted.add(new NewValue(this, key, value));
       }
       return before;
     }
@@ -78,8 +82,11 @@ final class StoredSums {
     }
   }
 
+  private record NewValue(Sums sums, int key, long value) {}
+
   private final Store store;
-  private final Map<String, Sums> byName = new HashMap<>();
+  private final Queue<NewValue> unlisted = new ConcurrentLinkedQueue<>();
+  private final Map<String, Sums> byName = new ConcurrentHashMap<>();
   private final List<Sums> byNumber = new ArrayList<>();
   private final Deque<Sums> outdated = new ArrayDeque<>();
   private final ByteArrayOutputStream list = new ByteArrayOutputStream();
@@ -141,6 +148,9 @@ final class StoredSums {
   }
 
   void endRecord() {
+    for (NewValue each = unlisted.poll(); each != null; each = unlisted.poll()) {
+      list(each.sums(), each.key(), each.value());
+    }
     unchecked(toList::flush);
     if (list.size() == 0) {
       return;

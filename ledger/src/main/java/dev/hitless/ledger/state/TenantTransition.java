@@ -2,6 +2,7 @@ package dev.hitless.ledger.state;
 
 import com.google.protobuf.ByteString;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Parallel;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.Feature;
@@ -17,6 +18,7 @@ import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.TenantRecord;
 import dev.hitless.wire.ledger.TrailEntry;
 import dev.hitless.wire.ledger.Verdict;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -158,12 +160,21 @@ final class TenantTransition {
     tenants.stored.saveSlices(tenant.id(), wave.result(), wave.touched());
     Tenant committed = tenant.committing(wave, ledger.fabric(), ledger.cutOffs(), this::windowOf);
     var touched = new HashSet<>(wave.touched());
+    var switches = new ArrayList<>(wave.touched());
     for (SwitchId edge : wave.result().edges()) {
       if (!touched.contains(edge)) {
-        tenants.on(edge).restamp(tenant.number(), committed.sliceOn(edge));
+        switches.add(edge);
       }
     }
-    wave.touched().forEach(id -> tenants.on(id).commit(id, tenant, committed));
+    Parallel.forEach(
+        switches,
+        id -> {
+          if (touched.contains(id)) {
+            tenants.on(id).commit(id, tenant, committed);
+          } else {
+            tenants.on(id).restamp(tenant.number(), committed.sliceOn(id));
+          }
+        });
     return committed;
   }
 
