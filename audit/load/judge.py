@@ -39,7 +39,7 @@ NEVER = float("inf")
 
 
 def load(folder):
-    events = [json.loads(line) for name in ("record.jsonl", "dumps.jsonl", *folder.glob("connections.jsonl")) for line in open(folder / name)]
+    events = [json.loads(line) for name in ("record.jsonl", "dumps.jsonl", *folder.resolve().glob("connections.jsonl")) for line in open(folder / name)]
     probes, zeros = [], set()
     for line in open(folder / "probes.txt"):
         kind, *w = line.split()
