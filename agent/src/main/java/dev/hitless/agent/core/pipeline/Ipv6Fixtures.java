@@ -47,6 +47,10 @@ public enum Ipv6Fixtures {
     Stream<Flow> twins =
         flows.stream()
             .filter(flow -> flow.match().guarantees(Field.IPV4_SRC))
+            .filter(
+                flow ->
+                    flow.actions().stream()
+                        .noneMatch(FlowAction.SampleConnection.class::isInstance))
             .map(Ipv6Matches::twinOf);
     return Stream.concat(flows.stream(), twins).toList();
   }
