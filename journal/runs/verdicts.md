@@ -7,7 +7,7 @@ break. "Brief" is the user's brief, and its entries stand at their own strength:
 A name such as L1 is a bug's, as in the README's known issues and [the journal](../README.md). The verdicts are those of [the check under load](../../docs/audit.md#overlapping-faults-under-load),
 and a name such as `mix` is the finding that it would report.
 
-The checks of [the fixes](check-of-0.3.0.md) and [the features](check-of-the-features-of-0.3.0.md) of 0.3.0 are later than this page.
+The checks of [the fixes](check-of-0.3.0.md), [the features](check-of-the-features-of-0.3.0.md) and [the last changes](last-check-of-0.3.0.md) of 0.3.0 are later than this page.
 
 **The verdicts are of `a51df92e`,** and rest on [the check at that commit](lab-runs.md#the-check-at-a51df92e). **Held** means only that those few runs found nothing.
 They had the drills `old-disks`, `restore`, `stalled-window` and `fine-print`, and no upgrade from the release before. A verdict that rests on another drill, or names a seed below 7001, is of [an earlier build](lab-runs.md#the-check-under-load).
