@@ -55,8 +55,11 @@ final class GuardTrial {
     engine = cluster.engine();
   }
 
-  /** The finale's backup is from before the first guard. */
-  void play() {
+  /**
+   * The finale's backup is from before the first guard. The endings take turns, so a few seeds have
+   * them all.
+   */
+  void play(int ending) {
     if (!hasRoomFor(1)) {
       return;
     }
@@ -66,7 +69,7 @@ final class GuardTrial {
     settle("after the guards' storm");
     require(guards().stream().allMatch(this::isInForce), "a guard is still awaited");
     finale.restartWithNoController(engine.dice().oneOf(cluster.sites()));
-    switch (engine.dice().between(0, 2)) {
+    switch (ending) {
       case 0 -> new BackupRestore(finale).playWithEverySwitchHeard();
       case 1 -> overwrite(engine.dice().oneOf(cluster.sites()));
       default -> letOneExpire(lasting);

@@ -102,7 +102,8 @@ public final class Simulation {
         engine.coverage().addAll(handoverEngine.coverage());
       }
       if (seed % GUARD_TRIAL_EVERY == 2) {
-        new Simulation(new Engine(-seed, timeline), false).playWithGuards();
+        new Simulation(new Engine(-seed, timeline), false)
+            .playWithGuards((int) (seed / GUARD_TRIAL_EVERY % 3));
       }
       if (seed % QUEUE_TRIAL_EVERY == 0) {
         var queueEngine = new Engine(seed, timeline);
@@ -191,7 +192,7 @@ public final class Simulation {
     cluster.controllers().forEach(ControllerNode::crash);
   }
 
-  private void playWithGuards() {
+  private void playWithGuards(int ending) {
     engine.note("guard trial", scenario::toString);
     var settling = new Settling(cluster, referee, operators);
     cluster.start();
@@ -202,7 +203,7 @@ public final class Simulation {
     var finale =
         new Finale(
             cluster, referee, operators, administrator, settling, referee.restores().backUp());
-    new GuardTrial(finale).play();
+    new GuardTrial(finale).play(ending);
     cluster.controllers().forEach(ControllerNode::crash);
   }
 
