@@ -45,3 +45,47 @@ A process here may open 20,000 files, so seven halls was the most. One run of `8
 
 Idle switches and agents took 18 of the 32 cores, so that run's latencies say nothing of the controllers, and it never had 24,000 agents.
 **With cores of their own, do three controllers carry 24,000 agents through a release day at 200 commits a second, and what breaks first?** And do six do 1.5 times what three do, when the three more bring their own cores?
+
+## On eleven machines
+
+Each had eight cores: three controllers, one hall on each of seven, and the driver. Their traffic went through tunnels on the same cores, and some lost a quarter of their time to other guests.
+They too allow a process 20,000 files, **so 24,000 agents have still not been run.** The workload was `release --scale 7 --tenant-share 0.07 --rate 200 --seconds 400 --seed 9402`, with 20 million rules.
+
+**The first run, of `865d5527`, failed.** The controllers' upgrade opened next to no relays. Then the agents' upgrade stopped two controllers.
+
+| found | cause | now |
+|---|---|---|
+| Two controllers stopped with "Too many open files" | The agents' port had a fixed limit, whatever the process could open | The ports for agents and operators turn connections away before the ledger's files run out |
+| Most of the agents were being upgraded at once | `scripts/lab-host` began each turn on the clock | Each host waits for its last one |
+| The collector ran without a break, on 1.3 cores | 1.4 GiB or more were in use, against a soft limit of 2 | `HeapTarget` raises that to twice what is live |
+| Entering the fabric kept the deciding threads full for a minute, and moved shards | 44% was `LinkStates.alarms` walking every unproven link ten times a second, and 18% `CablingReports.judge` | The first walks only dead links. The second is unchanged |
+| The driver could not start in a folder that had been copied to another path | `lab.json` names the CA by its first path | It looks beside that file too |
+
+## Six controllers against three
+
+`ramp --scale 0.25 --tenant-share 0.3 --rate 6000` on the same machines and `865d5527`, once each. Both kept every promise.
+
+| controllers | done a second, of 6,000 offered | p99 at 1,500; 2,000; 3,000 a second, ms | loading 3 million rules |
+|---|---|---|---|
+| 3 | 2,964 | 181; 322; 365 | 16.4 s |
+| 6 | 4,465 | 189; 523; 257 | 12.4 s |
+
+That is 1.51 times, but from steps that were given up after 3 and 6 s, so it shows only that the goal is within reach. The deciding threads were 70 to 90% busy.
+Every replica applies every record. The two figures fit 110 µs for that and 680 µs for the owner's part, which would put the ceiling of one log at 9,000 a second.
+
+## What still grows with the fabric, and what would limit 100,000 switches
+
+The last column is extrapolated.
+
+| for each controller | at 16,800 | at 100,000 |
+|---|---|---|
+| Signs of life | 1.0 core | 6 cores |
+| A return, until it takes shards: a handshake, a hello and a survey for each agent | 25 s on eight cores | 150 s |
+| Telling every switch of a new epoch, in the background, at 2,000 a second | 8 s | 50 s |
+| Memory: 35 kB for each agent, and 78 MiB for each hall's rules | 1.3 GiB live, estimated for full tables | 7 GiB live, so the heap of 6 GiB must be raised |
+| A fabric edit rebuilds the whole description, beside the deciding thread. Its limit is 48 MiB | Seconds | About 70 MiB, so it is refused |
+| `switch list`, and 2.5 s without a ledger, ask every agent at once. The first waits 2 s | Not timed | Healthy switches would probably be listed as unreachable |
+| Loading, on one applying thread | 5 minutes at least | 30 minutes |
+
+The first three have one cause: every agent has a stream to every controller. One relay for each hall would end them, and separate clusters for groups of halls would end all.
+A slower sign of life was not built, because it is also how soon a cut path is bypassed and a dead agent is noticed. The agents' questions on their links cost each switch a thousandth of a core, which doesn't grow.

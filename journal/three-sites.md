@@ -36,7 +36,10 @@ Heartbeats between controllers go one way, so their gaps don't grow with distanc
 The last row has only two voters running, so it waits for the restart, and then needs [the proof of an intact disk](promises-in-memory.md). The only other changes of leader were the upgrade's two handovers.
 `SitesTest` elects and replaces a leader over 130 ms.
 
-An append took about 150 ms there, where a follower's needs two round trips. Proposals and appends each waited for the one before.
+**A second run needed 2.2 s for one of those elections.** Ratis forgets the leader whenever its own timer runs out, and the quick election then had nobody to replace. It now remembers the leader for the rest of the term
+(`ToleratedSilenceTest`). Why Ratis's own elections took so long was not traced. A third run again had one election for each loss of the leader's site, with slowest commits of 1.0 to 1.9 s, and 6.6 s in the upgrade.
+
+An append took about 150 ms in the first two runs and 110 in the third, where a follower's needs two round trips. The relays shared the four cores, so these are not figures for real sites. No run had the peak's load.
 
 ## Limits
 
