@@ -61,6 +61,21 @@ They too allow a process 20,000 files, **so 24,000 agents have still not been ru
 | Entering the fabric kept the deciding threads full for a minute, and moved shards | 44% was `LinkStates.alarms` walking every unproven link ten times a second, and 18% `CablingReports.judge` | The first walks only dead links. The second is unchanged |
 | The driver could not start in a folder that had been copied to another path | `lab.json` names the CA by its first path | It looks beside that file too |
 
+**The second run, of `9b5011b9`, kept every promise and missed the goal of 250 ms by far.** All 80,000 commits went through, no probe of 2.1 million was lost, and no rule was rewritten. A controller took at most 4.0 GiB.
+
+| commits, in ms | p50 | p99 | slowest |
+|---|---|---|---|
+| All | 134 | **8,464** | 52,455 |
+| In the first minute of the controllers' upgrade | 337 | 8,905 | 52,455 |
+| In the first minute of the agents' upgrade | 121 | 3,590 | 28,454 |
+| Just after the leader was killed, while agents were still being upgraded | 1,986 | 26,697 | 27,690 |
+| While it was paused | 216 | 1,514 | 2,435 |
+
+The upgrades took about two and three minutes, and `follow` declares one for each, so the report's `noFault` row means nothing. Two empty appends and two empty rounds already had a p99 of 217 ms, so these machines can't show the goal.
+The slowest commit was turned away ten times for waiting too long for its turn, while the deciding threads were a third idle. We suspect the limit on waves in flight, which slow rounds fill, and did not trace it.
+
+The overlapping upgrade was then repeated. The controllers stayed under 18,900 files, warned, and ran on. But only 2 of 70 processes took over in 100 s, probably because each new agent held connections to some controllers and waited for the rest.
+
 ## Six controllers against three
 
 `ramp --scale 0.25 --tenant-share 0.3 --rate 6000` on the same machines and `865d5527`, once each. Both kept every promise.
