@@ -65,7 +65,7 @@ A version with `towards` names no links, so [the routes are swept](sweeping-the-
 | A spine freezes | 55.8; 46.0 | 50.2; 45.5 |
 | A spine drains | 0; 0 | |
 
-None of 84,000 frames was mixed. The kernel datapath was not tried.
+None of 84,000 frames was mixed. In [the kernel's guest](kernel-guest.md) one tenant uses the underlay, with no choice of ports. We tried it with two equal links, and our limit of 8 minutes ended that run after 48 commits, with no verdict.
 
 ## Network files and drains
 
@@ -76,7 +76,7 @@ an edge's filters all name a port, so a carried packet meets only the rule for i
 
 It plans each file before it commits it. A file from before level 6 would get address checks and tracked connections too, which a drain must not do unasked.
 
-The first run of the workload `paths`, with 24 switches, **failed** with 465 leftover rules and no other finding. It has not been run since. The lab read a label's lowest bit in a route's match as part of a tenant's number.
+The first run of the workload `paths`, with 24 switches, **failed** with 465 leftover rules and no other finding. [Later runs](runs/paths.md) have a record of their own. The lab read a label's lowest bit in a route's match as part of a tenant's number.
 
 ## What the simulation found
 
