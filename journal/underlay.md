@@ -65,7 +65,7 @@ A version with `towards` names no links, so [the routes are swept](sweeping-the-
 | A spine freezes | 55.8; 46.0 | 50.2; 45.5 |
 | A spine drains | 0; 0 | |
 
-None of 84,000 frames was mixed. In [the kernel's guest](kernel-guest.md) one tenant uses the underlay, with no choice of ports. We tried it with two equal links, and our limit of 8 minutes ended that run after 48 commits, with no verdict.
+None of 84,000 frames was mixed. **The kernel datapath has no verdict.** In [the emulated guest](kernel-guest.md), with two equal links, BFD flapped throughout, and our limit of 8 minutes ended the run after 48 commits.
 
 ## Network files and drains
 
