@@ -65,7 +65,8 @@ A version with `towards` names no links, so [the routes are swept](sweeping-the-
 | A spine freezes | 55.8; 46.0 | 50.2; 45.5 |
 | A spine drains | 0; 0 | |
 
-None of 84,000 frames was mixed. **The kernel datapath has no verdict.** In [the emulated guest](kernel-guest.md), with two equal links, BFD flapped throughout, and our limit of 8 minutes ended the run after 48 commits.
+None of 84,000 frames was mixed. **On the kernel datapath, BFD and failures are untested.** In [the emulated guest](kernel-guest.md), with two equal links, BFD flapped throughout, and our limit of 8 minutes ended the run after 48 commits.
+A shorter run with `bfd:enable=false`, 10 commits and no upgrades passed: two tenants on `towards` lost none of 2,630 packets.
 
 ## Network files and drains
 
