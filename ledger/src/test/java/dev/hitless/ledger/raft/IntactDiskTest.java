@@ -59,6 +59,17 @@ class IntactDiskTest {
   }
 
   @Test
+  void onceTheLostMemberIsRemovedARebootNeedsNoForceEither() throws Exception {
+    cluster.crash(third);
+    cluster.node(leader).commit("first");
+    cluster.leader().log.remove(third).join();
+    cluster.stop(second);
+    cluster.reboot(second);
+
+    assertThat(cluster.start(second).read()).containsExactly("first");
+  }
+
+  @Test
   void aMemberThatWasRefilledByASnapshotRestartsUnaidedToo() throws Exception {
     cluster.crash(second);
     cluster.emptyDisk(second);
