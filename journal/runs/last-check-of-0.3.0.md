@@ -52,6 +52,7 @@ All but 41005 had the quick compiler, and 20 or 30 commits a second. `7a08c00b` 
 | `2ac0731b` | 52004, unchanged | built-in | | | 140 to 178 | **Failed**, on four cores and run by the author of the refills: 11 late refills, 102 probes dropped after a reboot (U7), and one commit with no outcome |
 | `f4e3611d` | 53003, unchanged | Open vSwitch | 42 | 132,654 | 102 to 116 | **Failed**: two commits with no outcome (U13). No packet was wrong or dropped |
 | `f4e3611d` | 53006, IPv6 | built-in | 44 | 194,888 | 88 to 102 | **Failed**: three commits got a 503 after 7 s. Two of them followed a kill of all controllers, when four shared the cores and a wave took 4 s. No packet was wrong or dropped |
+| `f4e3611d` | 52009, upgrade, unchanged | Open vSwitch | 28 | 314,710 | 76 to 88 | Passed, with no other lab on its cores |
 
 In 53003 and 52009, the commits with no outcome were invalid, or had a `baseVersion` that was out of date already. They waited up to 8 s behind their tenant's others, and got a 503 in place of a refusal. That is U13, and is open.
 
@@ -127,7 +128,6 @@ They had stopped in their set-up at `5b814263`. On `6f524d4c`, none shows its bu
 | `GuardTrial`, for seed 1312 | It has more faults, and its excuse is the fault model's |
 | The checker's excuses for carried probes | Stricter |
 | `TakeoverTest` | Stricter |
-| `RebuildTest` | As strict: it sets the rate that was the default |
 | `GuardTrial`, for seed 7102 | As strict: the refusal was right, and no check changed |
 | The lab's warm-up opens no connection, and it polls longer for the leader | As strict, and stricter |
 | The kernel guest's third tenant has explicit paths | **Easier than the run that had failed**, which used the underlay and timed out. That run is not mended |
