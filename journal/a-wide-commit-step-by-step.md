@@ -78,10 +78,32 @@ One thread parsed, read and packed 10,000 rules every 150 ms. These are its ms f
 | With 2 GiB from the start | 15, 19 |
 | The same, touched beforehand | 11, 11 |
 | G1 | 11, 10 |
-| **ZGC, collecting young objects on a timer**, here of 0.5 s | 13, 13 |
+| ZGC, collecting young objects on a timer, here of 0.5 s | 13, 13 |
 
-Touching the heap beforehand would slow every start, and hold all of it. So controllers collect young objects every 3 s. In 36 s of a lab with 60 switches and 20 commits a second, that took the three controllers' page faults from 139,000 to 32,000,
+Touching the heap beforehand would slow every start, and hold all of it. So we had controllers collect young objects every 3 s (`da194115`). In 36 s of a lab with 60 switches and 20 commits a second, that took the three controllers' page faults from 139,000 to 32,000,
 and each one's memory from 963 MiB to 651. Their collectors went from 1.5% of their processor time to 4%. That lab was starved, and its latencies did not differ.
+**On the full fabric it was slower** (below), so it is gone again. That lab's loading and warm-up may have touched the heap already. The minute after a restart, where it should help most, was not timed.
+
+## All together
+
+`steady --scale 1 --rate 20 --seconds 35 --seed 8805`, otherwise as above. One run of each row, in this order, on one machine. All kept every promise. `9eb5a9ab` also has that day's other work on the deciding thread and the messages.
+No process restarted, and only the tenants that commit were loaded, so this is not the p99 of `release`.
+
+| p50; p99 in ms | waited for the host, s | all 700 | `small` | `wide` | an append: leader; follower |
+|---|---|---|---|---|---|
+| Before, `10315167` | 23 | 36; 171 | 35; 120 | 153; 296 | 3.8; 6.2 |
+| `9eb5a9ab`, with the collector's timer | 4 | 25; 119 | 24; 66 | 105; 250 | 2.8; 3.5 |
+| **The same without it** | 11 | 22; 121 | 21; 56 | 100; 238 | 2.7; 3.2 |
+
+In the last run a commit to many switches had its begin proposed at 22 ms, its prepares made at 37, and all of them confirmed at 64. Its flips were made at 72 and confirmed at 81, and it was answered at 87.
+
+`scripts/measure-api` then ran on a new lab of `9eb5a9ab`, with no warm-up, and up to 20 calls of each kind in JSON. A watch is timed from the sending of its commit, and had taken 93 to 156 ms. Medians, in ms:
+
+| class | commit | dry run | lookup | first page of the policy | watch |
+|---|---|---|---|---|---|
+| `small` | 31 | 15 | 9 | 17 | 27 |
+| `pinpoint` | 27 | 13 | 10 | 66 | 23 |
+| `wide` | 123 | 110 | 8 | 65 | 111 |
 
 ## What failed
 
