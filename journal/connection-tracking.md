@@ -55,5 +55,5 @@ whose replies are all TCP's keeps its rules. The test that UDP replies are refus
 ## What is left
 
 - The built-in switch has no time-outs and no reassembly, so no later fragment is a reply there.
-- In user space, all zones share room for 1,000 held fragments, which one tenant can fill. Datagrams in fragments of under 1,200 bytes were lost altogether, so the agent lowers that bound to its least, 400.
+- In user space, all zones share room for 1,000 held fragments, which one tenant could fill until [the agent began to watch it](fragment-floods.md). Datagrams in fragments of under 1,200 bytes were lost altogether, so the agent lowers that bound to its least, 400.
 - Eight tenants at their limits fill Linux's default table.

@@ -36,6 +36,7 @@ public final class Agent {
   private final Streams streams = new Streams(outbox, suspicion, cache);
   private final ProgressCheck progress = new ProgressCheck(outbox, streams, cache);
   private final BridgeSafety bridge = new BridgeSafety(outbox, streams, suspicion);
+  private final FragmentBans fragmentBans = new FragmentBans(outbox, tables);
   private final Identification identification;
   private final CablingChecks proofs;
   private final DriftRepair upkeep;
@@ -158,6 +159,7 @@ public final class Agent {
       case Event.BfdChanged(int port, boolean isDown) -> proofs.onBfd(port, isDown);
       case Event.InterfacesChanged _ -> upkeep.ports().onInterfacesChanged();
       case Event.BridgeJudged judged -> bridge.judge(judged.flaws());
+      case Event.FragmentsBanned banned -> fragmentBans.set(banned.zones());
       case Event.PortsShut _ -> portsShut = true;
       case Event.Demoted _ -> outbox.stopAsReplaced();
       case Event.Reply reply -> outbox.resume(reply);
@@ -213,7 +215,7 @@ public final class Agent {
       upkeep.mendNext();
     } else if (streams.holdsReports()) {
       outbox.confirmMaster(streams::release);
-    } else {
+    } else if (!fragmentBans.takeTurn()) {
       work(fence);
     }
   }

@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import java.util.Set;
 import dev.hitless.agent.core.ports.BridgeInterface;
 import dev.hitless.agent.core.ports.PortBindings;
 import dev.hitless.openflow.flow.FlowUpdate;
@@ -52,6 +53,9 @@ public sealed interface Event {
 
   /** The bridge's settings now have these flaws, or none any more. */
   record BridgeJudged(List<BridgeFlaw> flaws) implements Event {}
+
+  /** The tracker must get no IP fragments in these zones, and may in all others. */
+  record FragmentsBanned(Set<Integer> zones) implements Event {}
 
   /** Some ports take no packets, because an agent has shut them for a restart of the switch. */
   record PortsShut() implements Event {}

@@ -13,10 +13,11 @@ import java.util.Optional;
  *
  * @param generations in the order of {@link LiveSlice#generations}
  * @param zone where the switch tracks its connections, if any generation asks about them
+ * @param dropsFragments whether its edges drop IP fragments, of which the tracker holds too many
  */
-public record PlacedSlice(LiveSlice live, List<Generation> generations, int zone) {
+public record PlacedSlice(LiveSlice live, List<Generation> generations, int zone, boolean dropsFragments) {
   public static final PlacedSlice ABSENT =
-      new PlacedSlice(LiveSlice.ABSENT, List.of(), TrackerFlows.NO_ZONE);
+      new PlacedSlice(LiveSlice.ABSENT, List.of(), TrackerFlows.NO_ZONE, false);
 
   /**
    * A distinct slice among the rows.
@@ -55,7 +56,7 @@ public record PlacedSlice(LiveSlice live, List<Generation> generations, int zone
         kept.add(new Generation(slice, bit, label));
       }
     }
-    return new PlacedSlice(LiveSlice.ABSENT, kept, TrackerFlows.NO_ZONE)
+    return new PlacedSlice(LiveSlice.ABSENT, kept, TrackerFlows.NO_ZONE, false)
         .next(desired, key, SliceReader.generationsNamedBy(rows));
   }
 
@@ -72,11 +73,16 @@ public record PlacedSlice(LiveSlice live, List<Generation> generations, int zone
           find(slice).orElseGet(() -> new Generation(slice, free, Generation.labelOf(slice, key))));
       taken |= placed.getLast().bit();
     }
-    return new PlacedSlice(desired, List.copyOf(placed), zone);
+    return new PlacedSlice(desired, List.copyOf(placed), zone, dropsFragments);
   }
 
   public PlacedSlice inZone(int other) {
-    return new PlacedSlice(live, generations, other);
+    return new PlacedSlice(live, generations, other, dropsFragments && other == zone);
+  }
+
+  /** Only for one that has a zone. */
+  public PlacedSlice droppingFragments(boolean drops) {
+    return new PlacedSlice(live, generations, zone, drops);
   }
 
   private boolean isLarge() {

@@ -38,7 +38,7 @@ public final class SliceFlows {
   }
 
   static void forEach(TenantNumber tenant, PlacedSlice placement, Consumer<Flow> sink) {
-    Consumer<Flow> flows = TrackerFlows.inZone(placement.zone(), sink);
+    Consumer<Flow> flows = TrackerFlows.inZone(placement, sink);
     addEntries(flows, Generation::slice, tenant, placement.generations());
     addRows(flows, tenant, placement);
     addEdge(flows, tenant, placement);
@@ -49,7 +49,7 @@ public final class SliceFlows {
    * flow in both, so it is set aside while still packed, and the cost follows the change.
    */
   public static FlowDiff between(TenantNumber tenant, PlacedSlice before, PlacedSlice after) {
-    if (before.zone() != after.zone()) {
+    if (before.zone() != after.zone() || before.dropsFragments() != after.dropsFragments()) {
       return FlowDiff.between(of(tenant, before), of(tenant, after));
     }
     if (isOnlyFlip(before.live(), after.live())
@@ -58,8 +58,8 @@ public final class SliceFlows {
     }
     var old = new ArrayList<Flow>();
     var fresh = new ArrayList<Flow>();
-    Consumer<Flow> toOld = TrackerFlows.inZone(before.zone(), old::add);
-    Consumer<Flow> toFresh = TrackerFlows.inZone(after.zone(), fresh::add);
+    Consumer<Flow> toOld = TrackerFlows.inZone(before, old::add);
+    Consumer<Flow> toFresh = TrackerFlows.inZone(after, fresh::add);
     if (!before.generations().equals(after.generations())) {
       Function<Generation, Slice> varying = varyingPartsOf(before, after);
       addEntries(toOld, varying, tenant, before.generations());

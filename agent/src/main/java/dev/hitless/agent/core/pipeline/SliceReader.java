@@ -68,7 +68,7 @@ public final class SliceReader {
     } catch (InvalidPolicyException unreadable) {
       return Optional.empty();
     }
-    return reader.placement(TrackerFlows.zoneAmong(flows));
+    return reader.placement(TrackerFlows.zoneAmong(flows), flows);
   }
 
   /** Keeps no second copy, since a slice can have hundreds of thousands of flows. */
@@ -113,7 +113,7 @@ public final class SliceReader {
         PipelineLayout.labelIn(flow.cookie()));
   }
 
-  private Optional<PlacedSlice> placement(int zone) {
+  private Optional<PlacedSlice> placement(int zone, List<Flow> flows) {
     if (rows.isEmpty() || rows.size() > LiveSlice.MAX_ROWS) {
       return Optional.empty();
     }
@@ -129,7 +129,8 @@ public final class SliceReader {
       liveRows.add(new LiveSlice.Row(row.version(), slice, row.series()));
     }
     var live = new LiveSlice(List.copyOf(liveRows), rows.getLast().open(), stamp);
-    return Optional.of(new PlacedSlice(live, List.copyOf(generations.values()), zone));
+    boolean drops = zone != TrackerFlows.NO_ZONE && flows.stream().anyMatch(TrackerFlows::missesFragments);
+    return Optional.of(new PlacedSlice(live, List.copyOf(generations.values()), zone, drops));
   }
 
   private Generation generationOf(Row row) {

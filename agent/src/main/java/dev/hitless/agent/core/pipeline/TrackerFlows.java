@@ -63,9 +63,28 @@ public final class TrackerFlows {
         .toList();
   }
 
-  /** Passes on a tenant's entries, as they are if it has that zone. */
-  static Consumer<Flow> inZone(int zone, Consumer<Flow> flows) {
-    return zone == NO_ZONE ? flows : flow -> flows.accept(tracking(flow, zone));
+  /** Passes on a tenant's entries, as they are in that placement's zone. */
+  static Consumer<Flow> inZone(PlacedSlice placement, Consumer<Flow> flows) {
+    if (placement.zone() == NO_ZONE) {
+      return flows;
+    }
+    return flow -> {
+      Flow tracking = tracking(flow, placement.zone());
+      flows.accept(
+          placement.dropsFragments() && zoneOf(tracking) != NO_ZONE
+              ? withFragmentMask(tracking, Field.IP_FRAG.fullMask())
+              : tracking);
+    };
+  }
+
+  /** Whether the entry is one of a placement that {@link PlacedSlice#dropsFragments}. */
+  static boolean missesFragments(Flow flow) {
+    return flow.match().has(Field.IP_FRAG) && zoneOf(flow) != NO_ZONE;
+  }
+
+  private static Flow withFragmentMask(Flow flow, long mask) {
+    FlowMatch match = flow.match().with(Field.IP_FRAG, 0, mask);
+    return new Flow(flow.table(), flow.priority(), flow.cookie(), match, flow.actions());
   }
 
   private static Flow tracking(Flow flow, int zone) {
@@ -85,7 +104,7 @@ public final class TrackerFlows {
   /** An entry of the attachment table as it would be without a zone. */
   static Flow untracked(Flow ingress) {
     return withEnding(
-        ingress, lookUp(ingress, zoneOf(ingress)), List.of(new GotoTable(PipelineLayout.STAMPS)));
+        missesFragments(ingress) ? withFragmentMask(ingress, 0) : ingress, lookUp(ingress, zoneOf(ingress)), List.of(new GotoTable(PipelineLayout.STAMPS)));
   }
 
   private static List<FlowAction> lookUp(Flow ingress, int zone) {

@@ -67,7 +67,7 @@ public sealed interface InstalledSlice {
 
   static InstalledSlice of(PlacedSlice placement) {
     LiveSlice live = placement.live();
-    if (live.isAbsent() || !live.isTidy()) {
+    if (live.isAbsent() || !live.isTidy() || placement.dropsFragments()) {
       LiveSlice.Size size = live.size();
       return new Layered(
           placement, new Usage(size.rules(), size.attachments(), live.rows().size()));
@@ -152,7 +152,7 @@ public sealed interface InstalledSlice {
       return new PlacedSlice(
           new LiveSlice(List.of(row), true, new Stamp(new Version(stamp), new Version(series))),
           List.of(new Generation(slice, bit, label)),
-          zone);
+          zone, false);
     }
   }
 

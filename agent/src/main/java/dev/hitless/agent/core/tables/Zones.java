@@ -24,6 +24,10 @@ public final class Zones {
     return List.copyOf(owners.keySet());
   }
 
+  public List<TenantNumber> tenants() {
+    return List.copyOf(owners.values());
+  }
+
   /** The one that the tenant holds, or else a free one. Empty if there is none. */
   public OptionalInt findFor(TenantNumber tenant, int held) {
     return tenant.equals(owners.get(held))

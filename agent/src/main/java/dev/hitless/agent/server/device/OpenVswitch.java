@@ -32,6 +32,7 @@ final class OpenVswitch implements Vendor {
   private final BridgeSettings bridge;
   private final Revalidators revalidators;
   private final ZoneLimits zoneLimits;
+  private final FragmentStore fragments;
   private final BridgeKeeper keeper;
   private final BridgeWatch watch;
   private final BfdSessions bfd;
@@ -47,6 +48,7 @@ final class OpenVswitch implements Vendor {
       BridgeWatch watch,
       ZoneLimits zoneLimits) {
     this.zoneLimits = zoneLimits;
+    fragments = new FragmentStore(id, zoneLimits.controlSocket(), zoneLimits.datapath());
     this.keeper = keeper;
     this.id = id;
     this.bridge = bridge;
@@ -112,6 +114,7 @@ final class OpenVswitch implements Vendor {
   @Override
   public void watch(Consumer<Event> listener) {
     keeper.setListener(listener);
+    fragments.setListener(listener);
   }
 
   @Override
@@ -127,6 +130,9 @@ final class OpenVswitch implements Vendor {
 
   @Override
   public CompletableFuture<Void> limitConnections(List<Integer> zones) {
+    if (!zones.isEmpty()) {
+      fragments.watch();
+    }
     return zoneLimits.set(zones);
   }
 
@@ -181,6 +187,7 @@ final class OpenVswitch implements Vendor {
   @Override
   public void close() {
     watch.close();
+    fragments.close();
     revalidators.close();
   }
 }

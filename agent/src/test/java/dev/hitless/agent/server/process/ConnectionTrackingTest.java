@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.hitless.agent.server.process.FakeController.Peer;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.Probe;
@@ -57,6 +56,7 @@ class ConnectionTrackingTest {
   private final AgentServer agent;
   private Peer peer;
   private int version;
+  private int lastDatagramId = 30_000;
 
   ConnectionTrackingTest(@TempDir Path folder) throws Exception {
     this.folder = folder;
@@ -131,25 +131,47 @@ class ConnectionTrackingTest {
         .isEqualTo(Field.FRAGMENT | Field.LATER);
   }
 
-  /** The store is cut down to just what the reply needs, so that two fragments are a flood. */
   @Test
-  void anotherTenantsDeniedFragmentsCostNoReply() throws IOException {
-    ovs.appctl("dpctl/ipf-set-max-nfrags", "2");
+  void aFloodOfLoneFragmentsCostsOnlyItsOwnTenantsFragments() throws Exception {
     request(7, 1000);
-    byte[] last = fromServer(7, Match.UDP, FRAGMENT_BYTES / 8, new byte[FRAGMENT_BYTES]);
-    assertThat(serverSends(7, firstFragment(7))).isFalse();
-    assertThat(serverSends(7, last)).isTrue();
-    for (int id = 1; id <= 2; id++) {
-      int idAndOffset = (id << 16) | (FRAGMENT_BYTES / 8);
-      assertThat(serverSends(8, fromServer(8, Match.UDP, idAndOffset, new byte[FRAGMENT_BYTES])))
-          .isFalse();
+    request(8, 1000);
+
+    sendLoneFragments(8, 0, 3_000);
+    await().atMost(Site.PATIENCE).until(() -> replyPassesInFragments(7));
+    await().atMost(Site.PATIENCE).until(() -> !replyPassesInFragments(8));
+    for (int id = 3_000; id < 9_000; id += 100) {
+      sendLoneFragments(8, id, id + 100);
+      assertThat(replyPassesInFragments(7)).as("after %d fragments", id).isTrue();
     }
+    commit(8, true);
 
-    serverSends(7, firstFragment(7));
-    boolean arrived = serverSends(7, last);
+    assertThat(replyPassesInFragments(8)).isFalse();
+    assertThat(serverSends(8, reply(8, 1000))).isTrue();
 
-    KnownBug.shows(
-        "K34", "last fragment", () -> assertThat(arrived).as("the last fragment").isTrue());
+    agent.stop(Site.ID);
+    ovs.appctl("time/warp", "16000");
+    for (int batch = 0; batch < 200; batch++) {
+      serverSends(8, reply(8, 1000)); // Each takes a few of the expired fragments along.
+    }
+    site.startAgent(ovs.openflow());
+    peer = site.surveyed(1, 100);
+
+    await().atMost(Site.PATIENCE).until(() -> replyPassesInFragments(8));
+    assertThat(site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
+  }
+
+  private void sendLoneFragments(int tenant, int afterId, int lastId) throws IOException {
+    for (int id = afterId + 1; id <= lastId; id++) {
+      int idAndOffset = (id << 16) | (FRAGMENT_BYTES / 8);
+      serverSends(tenant, fromServer(tenant, Match.UDP, idAndOffset, new byte[FRAGMENT_BYTES]));
+    }
+  }
+
+  private boolean replyPassesInFragments(int tenant) throws IOException {
+    int id = --lastDatagramId << 16;
+    server.send(firstFragment(tenant, id));
+    return serverSends(
+        tenant, fromServer(tenant, Match.UDP, id | (FRAGMENT_BYTES / 8), new byte[FRAGMENT_BYTES]));
   }
 
   /** It comes back beside the next packet to be tracked, which here may go anywhere. */
@@ -205,11 +227,15 @@ class ConnectionTrackingTest {
   }
 
   private static byte[] firstFragment(int tenant) {
+    return firstFragment(tenant, 0);
+  }
+
+  private static byte[] firstFragment(int tenant, int idBits) {
     var udp =
         ByteBuffer.allocate(FRAGMENT_BYTES)
             .putInt(SERVICE << 16 | 1000)
             .putInt(2 * FRAGMENT_BYTES << 16);
-    return fromServer(tenant, Match.UDP, MORE_FRAGMENTS, udp.array());
+    return fromServer(tenant, Match.UDP, idBits | MORE_FRAGMENTS, udp.array());
   }
 
   private static byte[] errorAbout(int tenant, byte[] request) {
