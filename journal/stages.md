@@ -85,3 +85,6 @@ At first every switch got that entry. The built-in switch of the release before 
 
 With `towards`, tracked replies, DHCP and IPv6 in its files (scale 0.001, seed 1, 30 s, built-in switches) it kept every promise, with 75 files and 61,019 probes.
 A first run was stopped after 200 s while it still replaced agents, beside another lab on three cores.
+
+`hitless demo` twice ended **without a verdict** on three shared cores, where the build before IPv6 passed once. The lab's threads that read the switches' feeds also recorded each trace, got 7% of a core, and fell over 10 s behind.
+With the recording left to the history's writers, the same demo passed in one run.

@@ -113,7 +113,7 @@ public final class Prober {
     Sent sent = recent.get(slot(trace.probeId()));
     if (sent != null && sent.id() == trace.probeId()) {
       sent.ended().set(true);
-      recorder.record(
+      recorder.recordSoon(
           names ->
               Traces.ended(sent.line(), sent.nanos(), traced, trace, names, recorder.labelled()));
     }

@@ -74,6 +74,10 @@ public final class Recorder implements AutoCloseable {
     writers.execute(() -> guard(() -> record(event.get())));
   }
 
+  void recordSoon(Numbered event) {
+    writers.execute(() -> guard(() -> record(event)));
+  }
+
   public void learn(int tenantNumber, String tenant) {
     names.put(tenantNumber, tenant);
   }
