@@ -17,11 +17,13 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A new owner counts the grace period from the flip](grace-across-owners.md)
 - [What a new owner says is in force](in-force-after-a-takeover.md)
 - [Digests have a key](keyed-digests.md)
+- [The ledger counts rules by their target, and refuses to take a last path](last-path.md)
 - [Hung switches, and cuts that leave another path](partial-cuts.md)
 - [A restore skips ahead, and is a versioned change](restore.md)
 - [The rollout reads as the protocol](rollout-as-steps.md)
 - [Room and attachments are settled in the ledger](room-in-the-ledger.md)
 - [The grace period stretches when a switch is slow](stretching-the-grace.md)
+- [The owner of the routes drains them for all waiting versions, and only between their switches](sweeping-the-underlay.md)
 - [A takeover compares digests, and reads nothing back](takeover.md)
 - [Two-phase versioned updates](versioned-updates.md)
 - [A busy tenant's commits share waves](waves.md)
@@ -32,6 +34,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A commit's audit entry is the record that decides it (K28)](audit-in-the-records.md)
 - [Applying a record counts only what it changes](cheaper-applying.md)
 - [A clean stop leaves its proof with a witness](clean-stop.md)
+- [A follower commits without waiting for the leader to say so](early-commits.md)
 - [After a cold start, a tenant waits for one of its edges (K2)](edges-as-witnesses.md)
 - [Election time-outs](election-time-outs.md)
 - [A follower committed a deposed leader's first entry](first-entry-committed.md)
@@ -40,6 +43,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A tenant's history is bounded in bytes](history-in-bytes.md)
 - [How a ledger learns that it has gone back in time](ledger-marks.md)
 - [The log's appends travel on lasting streams](log-on-streams.md)
+- [A restart on the same machine shows that its disk is current](promises-in-memory.md)
 - [A promotion could stop the ledger for good](promoting-a-member.md)
 - [One switch is quarantined, and several hold the cluster](quarantine.md)
 - [A restore is one record, and asks which links are open (U9)](restore-in-one-record.md)
@@ -48,6 +52,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [Trimming within an hour](soak-and-retention.md)
 - [The start gate](start-gate.md)
 - [A start reads sums, and no policy](sums-in-the-store.md)
+- [Five controllers on three sites](three-sites.md)
 - [No one clock decides](time.md)
 - [A version's number can repeat after old disks, so a version has a tag (K2)](version-tags.md)
 - [A member that has the log votes, and can be elected, while it loads](voting-while-loading.md)
@@ -55,21 +60,26 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 ## Speed
 
 - [A controller's return](a-controllers-return.md)
+- [A wide commit, step by step](a-wide-commit-step-by-step.md)
 - [Checking ambiguity by splitting on bits](ambiguity.md)
 - [Garbage collectors and large pages](collectors-and-pages.md)
 - [What taking nothing on trust costs](cost-of-checking.md)
+- [What limits `peak`, and what was taken off the deciding thread](deciding-thread.md)
 - [Which flips a commit waits for](fewer-flips.md)
 - [One ledger write on a commit's path, against two](one-ledger-write.md)
 - [Messages cost more than flow entries do](one-thread-for-an-agent.md)
+- [Where a start's time went](quick-starts.md)
 - [Shards are spread over all controllers](shard-placement.md)
 - [The size of a live slice is worked out from the edits between its versions](slice-sizes-from-edits.md)
 - [Every process starts from a cache of its classes](start-up-caches.md)
 - [Who writes to RocksDB, and how often it compacts](store-writes.md)
+- [Ten times the fabric](ten-times-the-fabric.md)
 - [The timeline of a wide commit, and the serial work that was taken out](timeline-of-a-wide-commit.md)
 - [A fresh JVM rehearses before it serves](warm-up.md)
 - [Where a commit spends its time](where-a-commit-spends-its-time.md)
 - [Wide waves take turns](wide-waves.md)
 - [Long work leaves the deciding thread](workers.md)
+- [Writes that nobody waits for leave with the next one](writes-that-wait.md)
 
 ## Overload and recovery
 
@@ -95,10 +105,15 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [The gap in an agent upgrade](agent-upgrade-gap.md)
 - [Why agents' upgrades refused commits](agent-upgrade-refusals.md)
 - [ARP and DHCP end at the edge, in the tenant's own entries](arp-and-dhcp.md)
+- [ARP is answered while Open vSwitch restarts](arp-through-a-restart.md)
+- [A link that comes back is avoided until the far agent says that it has routes](blank-spine-drew-traffic.md)
 - [Replies are tracked, and the tracker is not trusted with fragments](connection-tracking.md)
 - [Open vSwitch's flow cache lags behind a bundle](flow-cache-lag.md)
 - [Laying slices out as flows, so that the tables are the agent's memory](flow-layout.md)
 - [Learning of foreign writes](foreign-writes.md)
+- [One tenant's lone fragments no longer fill the tracker's store](fragment-floods.md)
+- [IPv6 uses the same rules, tables and compiler as IPv4](ipv6.md)
+- [The agent finds the hosts of an endpoint that names no `mac`](learning-macs.md)
 - [Links report their carrier and BFD state on the message that they already have](link-state.md)
 - [A link is closed until it has answered, and the ledger need not know (K4, K5)](links-start-closed.md)
 - [The agent mends drift by itself](mending-by-the-agent.md)
@@ -106,21 +121,29 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [Numbers in service are pinned](numbers-in-service-are-pinned.md)
 - [One plan of tables, tag bits, registers and groups](pipeline-plan.md)
 - [A port is bound to its interface](ports-are-bound-to-interfaces.md)
+- [A change of links repeats a search only where it finds something else](replanning-routes.md)
+- [Routes hash 20 bits of a connection, so that connections share cached flows](sampling-connections.md)
 - [Security groups are stages of the rule table, not conjunctive matches](stages.md)
 - [Telling a switch from a wrong bridge, a spare and a clone](switch-identity.md)
 - [One view says how a switch stands](switch-state.md)
 - [How the built-in switch stores 50 million entries](switch-tables.md)
 - [Which thread forwards a frame](switch-threads.md)
+- [An agent hands its tables to its successor](tables-handed-over.md)
 - [The underlay is made of flow entries, and changes outwards from each target](underlay.md)
 - [Rules get a second section, and a range is split before it reaches a switch](wide-rules.md)
 
 ## For operators
 
 - [Checking a newcomer's addresses, and letting a name move](adding-a-member.md)
-- [The upgrade command stores nothing](cluster-upgrade.md)
+- [Tenants are steered over from another controller, once their verdicts agree](adoption.md)
+- [Backups that leave the host](backups-off-the-host.md)
+- [The upgrade command stores nothing on disk](cluster-upgrade.md)
 - [The tenant's owner compiles network files, on a worker](compiling-in-the-controller.md)
+- [Debian packages that don't pull the files from under a process](debian-packages.md)
 - [Following our own documents](first-install.md)
 - [What an IP fragment means to a rule](fragments.md)
+- [Guards are fixtures, and surveys carry them](guards.md)
+- [Many tenants from one command, and deleting one](many-tenants.md)
 - [A moving machine gets its packets at both places](moving-machines.md)
 - [Compiling networks so that a small edit is a small change](network-compiler.md)
 - [When a revocation holds](revoking-tokens.md)
@@ -205,6 +228,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A version was collected while short pauses held a packet on a path of over four links (K10)](long-paths.md)
 - [The HTTP API wrote maps as lists](maps-as-lists.md)
 - [An agent that connected again during a large commit took the tenant's rows out](mend-after-a-reconnection.md)
+- [A meter made `ovs-ctl restart` lose other programs' flows (K35)](meters-and-saved-flows.md)
 - [A mirror into a VLAN passed every rule](mirror-into-a-vlan.md)
 - [A miss went on to the next table (T4)](miss-went-on.md)
 - [Revocations that got no receipt (K11)](missing-receipts.md)
@@ -316,7 +340,9 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [The fixes of 0.3.0, checked from outside](runs/check-of-0.3.0.md)
 - [The features and speed-ups of 0.3.0, checked from outside](runs/check-of-the-features-of-0.3.0.md)
 - [Early runs of the audit, the simulation, the fuzzers and the overload workloads](runs/early-runs.md)
+- [The first `peak` at full size](runs/first-full-size-peak.md)
 - [Recorded runs](runs/lab-runs.md)
+- [The release of 0.3.0 and its last changes, checked from outside](runs/last-check-of-0.3.0.md)
 - [On many machines](runs/many-machines.md)
 - [Eleven promises that no run had checked, and four scripts that had stopped working](runs/promises-never-checked.md)
 - [The promises, and what holds them](runs/promises.md)
@@ -339,6 +365,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [Cutting the power under a real process](power-loss.md)
 - [Judging real traffic](real-traffic.md)
 - [Two sets of wrong refusals: one was the workload's fault, and one the earlier release's](refusals-that-were-right.md)
+- [Runs of the workload `paths`](runs/paths.md)
 - [The simulation judges every bundle, and aims its faults](simulation.md)
 - [Undoing what made the fault tests softer](strict-fault-tests.md)
 - [A torn last entry stopped a controller from starting](torn-log.md)
