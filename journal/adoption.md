@@ -41,7 +41,7 @@ A dump doesn't say who the tenants are, so a network file names the endpoints. T
 
 ## Measured
 
-Open vSwitch 3.1 in user space, on three cores of a busy machine. The kernel datapath, ssh and the systemd unit were not tried.
+Open vSwitch 3.1 in user space, on three cores of a busy machine. The kernel datapath, ssh, the systemd unit and a cut link were not tried.
 
 `AdoptionIT` with `-Dadoption.staySeconds=70`, so with hosts as Linux has them, moved two tenants in, back and in again under ping and TCP, with tables 85% full. **None of 433,054 packets was lost.**
 

@@ -67,13 +67,13 @@ So at 500 the machine was full. Events still waited about 100 ms for the decidin
 | The collectors' share of the controllers' CPU, in loading and afterwards | 19%; 26% | 10% |
 | Upgrading all agents; all controllers | 136 s; 84 s | 120; 30 |
 
-The machine was full throughout. The agents are upgraded from 15 s on, and their compilers alone took 1.8 cores. No shard moved when the leader was to be isolated. In a small overloaded lab that fault hit the leader before, which had been paused and owned nothing. The lab takes the last leader that it has heard of, so probably it did so here too.
+The machine was full throughout. The agents are upgraded from 15 s on, and their compilers alone took 1.8 cores. No shard moved when the leader was to be isolated. In a small overloaded lab that fault hit the leader before, which had been paused and owned nothing. The lab gave each question about the leader 150 ms, and took the last answer, so probably it did so here too. Its polls now get 5 s, which makes the fault harder, and the same small run then hit the real leader and kept every promise.
 
 **Memory follows the soft limit, and not what is held.** A controller of a small lab had 131 MB live and 2,422 MiB resident. At the shipped 2 GiB the `steady` run above took 2,835 MiB, and its collectors about 9%. At 1,200 MiB they took too much, so the limit stays. What is live at full size under load was not counted.
 
 **The roofline.** This lab gets about 26 cores of the 32. Loading a tenant takes 25 ms of them: agents 6.4, switches 5.2, controllers 9.5, and the lab itself 4.4. To load in 80 s that must fall to 11.5.
 If orders were gathered so well that messages cost nothing, we estimate a third would go. So that was not built.
-A replica applies every record, and that is half of a deciding thread's work among three controllers. So by the benchmark's figures six would do 1.3 times what three do, where the target is 1.5. That was not run.
+A replica applies every record, and that is half of a deciding thread's work among three controllers. So by the benchmark's figures six would do 1.3 times what three do, where the target is 1.5. [On separate machines](ten-times-the-fabric.md), one short step of small commits each gave 1.51.
 
 ## Tried and dropped
 
@@ -84,3 +84,8 @@ These are means of three turns of 1.7 s. A part that has lost its processor hold
 Counting the sums on a thread of their own was reasoned and not built. Every begin reads the room, so it would need an upper bound on what is still to be counted, and every replica must decide alike.
 
 G1 with large pages and compressed pointers was 2% slower in the first half of the benchmark and 17% faster in the second, which is within the noise. On four crowded cores its pauses had a median of 36 ms.
+
+## A seed that still fails
+
+Seed 7358 breaks `FOREIGN_WRITE_MENDED`, and did so before this work. By its timeline, saved flows put back a link's open entry and the link is then proved, so the agent wants that entry and never rewrites it.
+`DriftWatch.proven` excuses only the two entries that close a link. So the judge is probably wrong, but nobody has confirmed that, and it is unchanged.

@@ -52,6 +52,13 @@ among its fixtures is unmended. With that excuse the seed passes under its first
 
 Seed 7102 failed once guards covered IPv6. The trial's two guards then took four entries, and were rightly refused on a switch with room for three. They now name IPv4, and take one each as before. Where tenants leave no room even for that, the trial adds none.
 
+The trial's three endings were drawn at first. After a change of course, no seed below 100 caught the planted loss of a guard in a restore, so they now take turns.
+
+## Measured
+
+**The aim of 2 s for 180,000 tenants has not been measured.** On three cores of a busy machine, `scripts/measure-guards --scale 0.002` gave 306 to 457 ms for 10 switches, in its last five changes.
+A run with 240 switches was cut off there before it had timed anything. The work grows with the switches, and not with the tenants.
+
 ## Left open
 
 A switch that was down when a guard was added, and whose agent lived on, is refilled from the agent's memory before it is surveyed. It lacks the guard for that moment, and is awaited until then.

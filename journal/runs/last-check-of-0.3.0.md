@@ -1,10 +1,10 @@
 # The release of 0.3.0 and its last changes, checked from outside
 
 This follows [the check of the features](check-of-the-features-of-0.3.0.md). A model that wrote none of the product listed the promises, read the larger changes, used them with only the manual,
-and ran [the check under load](../../docs/audit.md#overlapping-faults-under-load). Each run had five cores of a shared machine of 32, on which builds and `./check` also ran. The check asks for eight.
+and ran [the check under load](../../docs/audit.md#overlapping-faults-under-load). Each run had five cores of a shared machine of 32, on which builds and `./check` also ran. Those of `6360799d` had four, and the check asks for eight.
 The machine's load average is beside each. No run was repeated to make it pass.
 
-**It found two wrong answers, and both are mended:** SCTP passed a network file's filter on Open vSwitch, and `apply` called a tenant unchanged while another file of it waited.
+**It found three wrong answers.** Two are mended: SCTP passed a network file's filter on Open vSwitch, and `apply` called a tenant unchanged while another file of it waited. [A time-out that comes early](#fresh-seeds) was mended in a later build.
 No run under load mixed versions, lost an acknowledged commit, gave one request two outcomes, or read stale data.
 
 ## The promises
@@ -37,7 +37,7 @@ The model was wrong three times, and each cost a run:
 
 ## Under load
 
-All but 41005 had the quick compiler, and 20 or 30 commits a second. `7a08c00b` is the release.
+All but 41005 had the quick compiler, and 20 or 30 commits a second. `7a08c00b` is the first release of 0.3.0, and `6360799d` the one with these changes.
 
 | build | seed | switch | faults | probes | load | result |
 |---|---|---|---|---|---|---|
@@ -53,8 +53,14 @@ All but 41005 had the quick compiler, and 20 or 30 commits a second. `7a08c00b` 
 | `f4e3611d` | 53003, unchanged | Open vSwitch | 42 | 132,654 | 102 to 116 | **Failed**: two commits with no outcome (U13). No packet was wrong or dropped |
 | `f4e3611d` | 53006, IPv6 | built-in | 44 | 194,888 | 88 to 102 | **Failed**: three commits got a 503 after 7 s. Two of them followed a kill of all controllers, when four shared the cores and a wave took 4 s. No packet was wrong or dropped |
 | `f4e3611d` | 52009, upgrade, unchanged | Open vSwitch | 28 | 314,710 | 76 to 88 | Passed, with no other lab on its cores |
+| `6360799d` | 53007, IPv6 | built-in | 46 | 179,444 | 19 to 55 | **Failed.** Five switches rebooted together, and two more reboots followed. Refills took up to 15 s while the check's own client lagged, and 615 probes and 401 packets of hosts were dropped (U7). See below |
+| `6360799d` | 53008, IPv6 | Open vSwitch | 47 | 121,592 | 50 to 55 | **Failed.** After all switches had rebooted, a refill took 12.6 s (U7). Three commits got a 503 after 7 s, beside a frozen spine that they didn't change |
+| `6360799d` | 53009, upgrade | built-in | 28 | 516,445 | 50 to 59 | Passed |
+| `622a7033` | 53003, unchanged | Open vSwitch | 42 | 128,281 | 26 to 52 | **Failed**, on four cores: a refill took 7.4 s (U7). This build mends U13 and U14. Every judged commit had an outcome, and no packet was wrong or dropped |
 
-In 53003 and 52009, the commits with no outcome were invalid, or had a `baseVersion` that was out of date already. They waited up to 8 s behind their tenant's others, and got a 503 in place of a refusal. That is U13, and is open.
+In 53007, one tenant's packets from a rebooted leaf were still lost 3 s after all others passed. The cluster then had no majority for 23 s, and they were lost until it had. Why that tenant came last was not traced.
+
+In 53003 and 52009, the commits with no outcome were invalid, or had a `baseVersion` that was out of date already. They waited up to 8 s behind their tenant's others, and got a 503 in place of a refusal. That is U13. It was mended in a later build, and 53003 then no longer showed it.
 
 ### A link that can't answer
 
@@ -68,7 +74,7 @@ That explains all 711 drops in the kept record of 52004, whose two late refills 
 
 | change | tried | found |
 |---|---|---|
-| Stored data | About 240 reads at each controller, 9,000 flows, tokens and repeats: with one new controller, all, one back, after the raise, and after a cold start with one empty disk. From `5b814263`, `6f7b23b2` and `7a08c00b` to `6f524d4c` | No read differed. From `7a08c00b` the script **failed**, since the entries that answer ARP are [rewritten once](../meters-and-saved-flows.md) |
+| Stored data | About 240 reads at each controller, 9,000 flows, tokens and repeats: with one new controller, all, one back, after the raise, and after a cold start with one empty disk. From `5b814263`, `6f7b23b2` and `7a08c00b` to `6f524d4c` | No read differed. From `7a08c00b` the script **failed**, since the entries that answer ARP are [rewritten once](../meters-and-saved-flows.md). With those left out for that build, all three passed on `6360799d` |
 | The log and the tables of `7a08c00b` | A replay with a removal that is now refused. New agents under packets, tracked replies and ARP, on both kinds of switch | Nothing. A first run failed by the script's mistake |
 | Builds of level 6 side by side | Files without a `mac`, a deletion, and a return from the earlier build on an old disk | **Three.** The manual now forbids that mixture |
 | K34, K35, the last path | The scripts that had shown the first two, with Linux hosts. Removing the last spine, and all links | Nothing |
@@ -89,6 +95,17 @@ That explains all 711 drops in the kept record of 52004, whose two late refills 
 | **A member that runs `7a08c00b` in between, and returns on an old disk within ten minutes, loses an acknowledged commit** if the leader is dead | Put outside the fault model after this find |
 | On busy cores BFD flaps, and a commit towards a third leaf was refused after 30 s with no fault | Detours are now kept over links that are held back. The cause was not proved |
 | A block with an empty match lets IPv6 through, without a warning | The manual says that a block is for one version |
+
+## Fresh seeds
+
+The simulation ran seeds 5300001 to 5301170. Four fail on `6360799d`, and no judge was changed.
+
+| seed | check | by its timeline |
+|---|---|---|
+| 5300196 | `NO_COMMITTED_FLOW_REMOVED` | A switch reboots during a restore, which is then accepted again. It gets only the new version, while another edge stamps the last until its flip. Nothing was removed or mixed: those packets were being dropped already |
+| 5300328 | `NOTHING_ENDS_EARLY` | **A commit with 53 ms was refused as timed out after 9 ms (U14).** Its owner had been paused for 1,070 ms soon after its start. By the code, `PeerClockOffset` takes the first echo to have come within a second, and so makes forwarded deadlines early by the rest until the next one |
+| 5300359 | `SETTLES` | 30 s after the faults, one tenant's backlog was still committing, one by one, into full tables |
+| 5300970 | `FOREIGN_WRITE_MENDED` | Saved flows were put back, and the agent answered a survey before the judge had seen table 0's last entry mended. Whether the agent or the judge is wrong was not traced |
 
 ## The old failed runs
 
@@ -132,3 +149,9 @@ They had stopped in their set-up at `5b814263`. On `6f524d4c`, none shows its bu
 | The lab's warm-up opens no connection, and it polls longer for the leader | As strict, and stricter |
 | The kernel guest's third tenant has explicit paths | **Easier than the run that had failed**, which used the underlay and timed out. That run is not mended |
 | `scripts/lab-host` waits for each turn of agents | **Easier than the run that had failed**, and nearer to what the workload says. Only the old script can show that run mended |
+The build that mends U13 and U14, `7dc7e98a`, was held back. Its seed 300 breaks `OLD_EPOCH_REJECTED`: a switch's agent answered a survey of an old epoch.
+
+## Not checked
+
+The kernel datapath, and so the fix of K36 on real hosts. The learning of a `mac`, DHCPv6, several sites, the Debian packages, the drills and the full size. Guards, `adopt` and deleting met only single faults.
+T5 has no test that is expected to fail.
