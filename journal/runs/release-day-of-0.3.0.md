@@ -41,3 +41,27 @@ Afterwards `scripts/measure-api` ran on the new build's lab, with 20 calls of ea
 | `path` | 23 | 13 | 8 | 14 | 96 |
 | `pinpoint` | 21 | 14 | 16 | 60 | 93 |
 | `wide` | 130 | 91 | 9 | 57 | 156 |
+
+## The last build
+
+`7dc7e98a` had one run, of seed 9231, on another such machine. There was no time for the old build beside it. **It kept every promise, and was slower than both earlier runs of 0.3.0 in every time below but the agents' upgrade.**
+
+| | |
+|---|---|
+| Committed of 4,000; refused; rules rewritten | 4,000; 0; 0 |
+| Probes, none of them excused | 4,962,706 |
+| In force, all | 48 / **608** / 1,433 |
+| The 3,252 small; the 114 wide | 47 / 593 / 1,040; 245 / 1,228 / 1,433 |
+| Beside no fault: 308 commits | 31 / 173 / 388 |
+| The controllers' upgrade, and the p99 beside it | 46.0 s, 682 |
+| The agents' upgrade, and the p99 beside it | 157.6 s, 595. It overlapped the next two faults |
+| The killed leader votes again; the p99 | 10.1 s; 948 |
+| The p99 beside the paused leader | 933 |
+| Rules that new agents read, and were not handed | 48,230 |
+| Loading 40,035,948 rules | 257 s |
+| Peak MiB, one controller; in total | 3,030; 28,832 |
+| Waited for the host, CPU-seconds | 295 |
+
+The host was busy, and loading took 1.6 times as long as for `7ceaa51e`, so the machine may explain much of this. But the p99 is 2.6 times as high, and **a regression is not ruled out**. The two builds have yet to run on one machine.
+
+On that machine, `cluster status` against a small lab that had just started took 1.2 s (0.9 to 1.5, 14 calls), and 2.5 s in 0.2.0 (2.2 to 3.1, 21 calls). The goal is 0.5.

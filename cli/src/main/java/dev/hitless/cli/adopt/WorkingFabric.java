@@ -1,5 +1,6 @@
 package dev.hitless.cli.adopt;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Fabric;
@@ -12,6 +13,7 @@ import dev.hitless.wire.api.LinkStatus;
 import dev.hitless.wire.api.ListLinksRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.SwitchStatus;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,6 +25,11 @@ import java.util.Set;
 
 /** The switches and links that carry the packets of hitless, as their agents have proven. */
 final class WorkingFabric {
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration POLL = Duration.ofMillis(500);
+
+  private final long readNanos = System.nanoTime();
+  private final ClusterSession session;
   private final Fabric fabric;
   private final Set<Port> ends = new HashSet<>();
   private final Set<String> reachable = new HashSet<>();
@@ -31,6 +38,7 @@ final class WorkingFabric {
   private final Map<SwitchId, SwitchId> parts = new HashMap<>();
 
   WorkingFabric(ClusterSession session, Fabric fabric) {
+    this.session = session;
     this.fabric = fabric;
     session.switches().getSwitchesList().stream()
         .filter(SwitchStatus::getReachable)
@@ -46,8 +54,17 @@ final class WorkingFabric {
     fabric.switches().forEach(first -> spreadFrom(first.id()));
   }
 
-  /** Why that policy would lose packets on its way, if it would. */
+  /** Why that policy would lose packets on its way, if it would. A link may be just coming up. */
   Optional<String> faultFor(Policy policy) {
+    Optional<String> fault = presentFaultFor(policy);
+    while (fault.isPresent() && System.nanoTime() - readNanos < PATIENCE.toNanos()) {
+      Uninterruptibles.sleepUninterruptibly(POLL);
+      fault = new WorkingFabric(session, fabric).presentFaultFor(policy);
+    }
+    return fault;
+  }
+
+  private Optional<String> presentFaultFor(Policy policy) {
     for (SwitchId at : policy.switches()) {
       if (!reachable.contains(at.value())) {
         return Optional.of("the agent of " + at + " is not reachable");
