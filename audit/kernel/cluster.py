@@ -142,9 +142,12 @@ class Cluster:
 
 
 def _free_ports() -> list[int]:
-    """Below those that the kernel gives to connections, which could take one during a restart."""
+    """Above those that labs claim, and below those that the kernel gives to connections.
+
+    Either could take one while its controller is down.
+    """
     free: list[int] = []
-    port = 20_000 + uuid.uuid4().int % 10_000
+    port = 30_000 + uuid.uuid4().int % 2_500
     while len(free) < len(NAMES) * len(PORT_KINDS):
         port += 1
         with socket.socket() as probe:

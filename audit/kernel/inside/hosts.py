@@ -44,10 +44,12 @@ class Host:
         self._set_up_by = self.packets()
 
     def expire_neighbour(self) -> None:
-        """The first host forgets its entry, and so asks everybody. The second asks whom it knows."""
-        entry = [self._neighbour, "dev", self._device]
-        words = ["delete", *entry] if self.leaf == 0 else ["change", *entry, "lladdr", GATEWAY_MAC, "nud", "probe"]
-        run(*self.command("ip", "neighbour", *words))
+        """The first host voids its entry, and so asks everybody. The second asks whom it knows.
+
+        Linux drops a packet whose entry is deleted just as it is sent. See journal/one-lost-datagram.md.
+        """
+        state = ["nud", "none"] if self.leaf == 0 else ["lladdr", GATEWAY_MAC, "nud", "probe"]
+        run(*self.command("ip", "neighbour", "change", self._neighbour, "dev", self._device, *state))
 
     def has_been_answered(self) -> bool:
         return {GATEWAY_MAC, "REACHABLE"} <= set(run(*self.command("ip", "neighbour", "show", self._neighbour)).split())
