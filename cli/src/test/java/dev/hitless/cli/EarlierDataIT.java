@@ -110,8 +110,9 @@ class EarlierDataIT {
       try (HitlessClient client = file.client()) {
         assertThat(everything(client)).isEqualTo(inFolders);
         assertThat(levelOf(client)).isEqualTo(release.level);
-        eventually("cluster raise-level --to " + FormatLevel.SECOND_RELEASE);
-        assertThat(levelOf(client)).isEqualTo(FormatLevel.SECOND_RELEASE);
+        int lowestThatCommits = Math.max(release.level, FormatLevel.SECOND_RELEASE);
+        eventually("cluster raise-level --to " + lowestThatCommits);
+        assertThat(levelOf(client)).isEqualTo(lowestThatCommits);
         commit(client, route(10, 4));
         eventually("cluster raise-level");
         commit(client, rollBack(10, 2));

@@ -9,7 +9,8 @@ import java.nio.file.Path;
 /** The releases before this one, which are built from the repository's history. */
 enum EarlierRelease {
   FIRST("9aeba45", FormatLevel.FIRST_RELEASE),
-  SECOND("5b814263", FormatLevel.SECOND_RELEASE);
+  SECOND("5b814263", FormatLevel.SECOND_RELEASE),
+  THIRD("9af0c8e3", FormatLevel.THIRD_RELEASE);
 
   private static final int BUILD_MINUTES = 20;
 

@@ -117,7 +117,20 @@ public enum Feature {
   /** Rules can send towards a switch, over routes that all tenants share. */
   UNDERLAY(FormatLevel.THIRD_RELEASE),
   /** The record that accepts a ledger also revokes its tokens. */
-  RESTORE_IN_ONE_RECORD(FormatLevel.THIRD_RELEASE);
+  RESTORE_IN_ONE_RECORD(FormatLevel.THIRD_RELEASE),
+
+// Level 7: upgrades, restores and guards.
+
+// Level 7: the flow tables.
+
+// Level 7: replication and the API.
+
+// Level 7: rollouts and the underlay.
+
+// Level 7: network files.
+
+// Level 7: links, ports and hosts.
+;
 
   private final int since;
 

@@ -16,8 +16,11 @@ public final class FormatLevel {
   /** The level of release 0.3.0. */
   public static final int THIRD_RELEASE = 6;
 
+  /** The level of release 0.4.0. */
+  public static final int FOURTH_RELEASE = 7;
+
   /** The highest level that this build understands. */
-  public static final int SUPPORTED = THIRD_RELEASE;
+  public static final int SUPPORTED = FOURTH_RELEASE;
 
   /** Why nothing is committed at {@link #FIRST_RELEASE}, whose data still opens and replicates. */
   public static final String TOO_OLD_TO_COMMIT =
