@@ -27,7 +27,7 @@ All have 500 commits in 100 s. Their cores were saturated, and commits took seco
 | 49942 | Mixed too, and a switch process was silent for 5.1 s, just after a spine was drained and undrained | 8 | 271; 4,695 |
 | 49706 | Our time limit ended it | | |
 
-**The cause of the mixed probes is not known**, nor whether it is in the product or in the lab. Only the first three findings of each run were kept. Each time they were one tenant's SCTP probe over IPv4, in three turns in a row.
+**The mixed probes were later traced to [the checker](../checker-ignored-towards.md).** Only the first three findings of each run were kept. Each time they were one tenant's SCTP probe over IPv4, in three turns in a row.
 In one process, with each tenant alone in its tables, 1,440 probes of 120 such tenants on 1,182 leaves all agreed with the checker. That had no spines, agents or later commits.
 
 The three commits of each run that waited for collection took 10 to 12 s. A fault or a drain came every few seconds, and after each [there is no evidence for a while](../sweeping-the-underlay.md#what-is-left).

@@ -31,7 +31,8 @@ public record Rule(String switchId, int priority, Match match, Action action) im
         && action.output() == a.output()
         && action.vlan() == a.vlan()
         && (action.next() == a.next() || action.next().equals(a.next()))
-        && action.setDscp() == a.setDscp();
+        && action.setDscp() == a.setDscp()
+        && action.towards().equals(a.towards());
   }
 
   @Override
