@@ -267,4 +267,12 @@ class GroupsTest {
       assertThat(mistake).hasMessageStartingWith("net.yaml:");
     }
   }
+
+  @Test
+  void aGroupsPatternThatMatchesNothingGetsAWarning() {
+    String text = file(machines(2), "").replace("[spare]", "{untrusted: [geust-*], all: [m*]}");
+
+    assertThat(NetworkReader.read("net.yaml", text).warnings())
+        .containsExactly("net.yaml:2: geust-* matches no endpoint");
+  }
 }

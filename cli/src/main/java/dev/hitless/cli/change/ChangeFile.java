@@ -32,7 +32,7 @@ import picocli.CommandLine.Option;
 public final class ChangeFile {
   private static final int MISTAKES_SHOWN = 20;
   private static final Pattern ESCAPED_LINE_BREAK = Pattern.compile("\\\\u00(0d|85)");
-  private static final Pattern QUOTED = Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"");
+  private static final Pattern QUOTED = Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"?");
   private static final Pattern ENDPOINTS_KEY = Pattern.compile("endpoints\\s*:");
 
   @Option(

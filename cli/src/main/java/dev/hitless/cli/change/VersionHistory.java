@@ -2,7 +2,7 @@ package dev.hitless.cli.change;
 
 import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.network.apply.StoredFile;
-import dev.hitless.network.source.NetworkReader;
+import dev.hitless.network.source.NetworkSearch;
 import dev.hitless.wire.api.GetDiffRequest;
 import dev.hitless.wire.api.GetHistoryRequest;
 import dev.hitless.wire.api.OperatorGrpc;
@@ -32,7 +32,7 @@ public record VersionHistory(ClusterSession session, String tenant) {
   /** The last network file as of that version, of which it needs no rules. */
   public static StoredFile fileOf(ClusterSession session, TenantPolicy policy) {
     String tenant = policy.getTenant();
-    if (NetworkReader.isNetworkOf(tenant, policy.getSource())) {
+    if (new NetworkSearch(tenant).isNetwork(policy.getSource())) {
       return new StoredFile(policy.getVersion(), policy.getSource());
     }
     var history = new VersionHistory(session, tenant);

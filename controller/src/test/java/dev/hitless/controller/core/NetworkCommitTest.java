@@ -3,6 +3,7 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
+import dev.hitless.controller.core.work.JobScheduler;
 import dev.hitless.network.apply.CopyMark;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
@@ -180,5 +181,30 @@ class NetworkCommitTest {
     bench.holdsJobs = false;
     bench.heldJobs.forEach(Runnable::run);
     assertThat(bench.await(slow).hasCommitted()).isTrue();
+  }
+
+  @Test
+  void aSourceThatBreaksTheParserIsPassedOver() {
+    send(file(FILE));
+    send(file("\"\\x").clearCompile());
+
+    assertThat(send(file(FILE.replace("443", "80"))).getCommitted().getVersion()).isEqualTo(3);
+  }
+
+  @Test
+  void callersWhoHoldEveryWorkerDelayNoAutomaticRollback() {
+    send(put(SHOP, BLOCK).setConfirmWithinMs(2_000));
+    bench.holdsJobs = true;
+    for (int token = 0; token < JobScheduler.THREADS; token++) {
+      Call.Builder slow = file(FILE).setTenant("other-" + token).setKind(Call.Kind.VALIDATE);
+      slow.getProvenanceBuilder().setAuthor("token-" + token);
+      submit(slow);
+    }
+    bench.runUntil(() -> bench.heldJobs.size() == JobScheduler.THREADS);
+    bench.holdsJobs = false;
+
+    bench.run(3_000);
+
+    assertThat(slice().contains(BLOCK)).isFalse();
   }
 }

@@ -1,6 +1,6 @@
 package dev.hitless.network.apply;
 
-import dev.hitless.network.source.NetworkReader;
+import dev.hitless.network.source.NetworkSearch;
 import java.util.Iterator;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
@@ -16,17 +16,20 @@ public record StoredFile(int version, String text) {
   public record Past(int version, OptionalInt rollbackTo, Supplier<String> source) {}
 
   /**
-   * Passes over the versions that a rollback undid, and reads no further than it must.
+   * Passes over the versions that a rollback undid, and reads no further than it must. A file
+   * beyond the reach of a {@link NetworkSearch} is forgotten, like one that has left the history.
    *
    * @param newestFirst from the version whose file is sought
    */
   public static StoredFile lastIn(String tenant, Stream<Past> newestFirst) {
+    var search = new NetworkSearch(tenant);
     int ancestor = Integer.MAX_VALUE;
-    for (Iterator<Past> history = newestFirst.iterator(); history.hasNext(); ) {
+    for (Iterator<Past> history = newestFirst.iterator();
+        !search.isExhausted() && history.hasNext(); ) {
       Past each = history.next();
       if (each.version() <= ancestor) {
         String source = each.source().get();
-        if (!source.isEmpty() && NetworkReader.isNetworkOf(tenant, source)) {
+        if (search.isNetwork(source)) {
           return new StoredFile(each.version(), source);
         }
         ancestor = each.rollbackTo().orElse(each.version());

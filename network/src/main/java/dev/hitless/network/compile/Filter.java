@@ -115,6 +115,7 @@ record Filter(List<Verdict> verdicts) {
     kinds.add(new Service(Match.TCP, ANY, ANY));
     for (Service from : named) {
       effort.spend(named.size());
+      effort.foresee((long) kinds.size() * clauses.size());
       for (Service to : named) {
         if (from.protocol() == to.protocol() && from.srcPort() != ANY && to.dstPort() != ANY) {
           effort.spend(STEPS_PER_KIND);

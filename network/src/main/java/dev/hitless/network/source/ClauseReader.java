@@ -63,7 +63,7 @@ final class ClauseReader {
     if (tracked && (first.protocol() == ANY || first.protocol() == Match.UDP)) {
       onNeedOfLevel6(rule);
     }
-    item.effort().spend((long) Effort.PER_ITEM * services.size());
+    item.effort().spend(Effort.PER_ENTRY * services.size() * (replies == Replies.NONE ? 1 : 2));
     return services.stream()
         .map(service -> new Clause(allow, from, to, service, false, tracked, item.line()))
         .flatMap(

@@ -7,7 +7,7 @@ import dev.hitless.policy.Change;
  * sends. A step is roughly ten nanoseconds.
  */
 public final class Effort {
-  /** For whatever is kept in memory: a clause, or a member of a set. */
+  /** For whatever is kept in memory, such as a member of a set. */
   public static final int PER_ITEM = 500;
 
   private static final long STEPS = 1_000_000_000;
@@ -25,6 +25,10 @@ public final class Effort {
   public void spend(long steps) {
     foresee(steps);
     left -= steps;
+  }
+
+  long spent() {
+    return STEPS - left;
   }
 
   /** Refuses now what would be refused after that work. */

@@ -9,19 +9,27 @@ import dev.hitless.policy.SwitchId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Reads the endpoints of a network file. */
 final class EndpointReader {
+  private final Map<Prefix, Endpoint> byAddress = new HashMap<>();
+  private final Map<Port, List<Endpoint>> byPort = new HashMap<>();
+
   private EndpointReader() {}
 
   /** A machine's second place has the name, and so the rights, of its first. */
   static List<Endpoint> read(YamlValue file) {
     var subnets = new SubnetReader(file);
     var endpoints = new ArrayList<Endpoint>();
+    var reader = new EndpointReader();
     for (YamlValue value : file.require("endpoints", "{}").entries().values()) {
-      endpoints.addAll(endpoints(value, subnets));
+      // Each is checked before the next is read, or aliases could repeat one without end.
+      for (Endpoint each : endpoints(value, subnets)) {
+        reader.requireDistinct(each, file.effort());
+        endpoints.add(each);
+      }
     }
-    requireDistinct(endpoints, file.effort());
     var names = new HashMap<Prefix, String>();
     return endpoints.stream()
         .map(
@@ -95,24 +103,20 @@ final class EndpointReader {
             () -> value.line().error("mac is %s. Write it like 02:00:00:00:01:0a", value.text()));
   }
 
-  private static void requireDistinct(List<Endpoint> endpoints, Effort effort) {
-    var byAddress = new HashMap<Prefix, Endpoint>();
-    var byPort = new HashMap<Port, List<Endpoint>>();
-    for (Endpoint later : endpoints) {
-      Endpoint twin = byAddress.putIfAbsent(later.address(), later);
-      if (twin != null && !isSecondPlace(twin, later)) {
-        throw clash(
-            twin,
-            later,
-            "has the address of %s (line %d). Give it its own. A moving machine's second place is called %2$s-next, comes below it, and has its mac and single addresses");
-      }
-      List<Endpoint> neighbours =
-          byPort.computeIfAbsent(
-              new Port(later.switchId(), later.attachment().port()), _ -> new ArrayList<>());
-      effort.spend(2L * neighbours.size());
-      neighbours.forEach(earlier -> requireDistinctOnOnePort(earlier, later));
-      neighbours.add(later);
+  private void requireDistinct(Endpoint later, Effort effort) {
+    Endpoint twin = byAddress.putIfAbsent(later.address(), later);
+    if (twin != null && !isSecondPlace(twin, later)) {
+      throw clash(
+          twin,
+          later,
+          "has the address of %s (line %d). Give it its own. A moving machine's second place is called %2$s-next, comes below it, and has its mac and single addresses");
     }
+    List<Endpoint> neighbours =
+        byPort.computeIfAbsent(
+            new Port(later.switchId(), later.attachment().port()), _ -> new ArrayList<>());
+    effort.spend(2L * neighbours.size());
+    neighbours.forEach(earlier -> requireDistinctOnOnePort(earlier, later));
+    neighbours.add(later);
   }
 
   private static boolean isSecondPlace(Endpoint first, Endpoint later) {

@@ -118,17 +118,6 @@ public final class NetworkReader {
     return YamlValue.parse(file, text).require("tenant", "acme").as(TenantId::new);
   }
 
-  /** A version's source may be any text. */
-  public static boolean isNetworkOf(String tenant, String text) {
-    try {
-      YamlValue file = YamlValue.parse(tenant, text);
-      EndpointReader.read(file);
-      return file.require("tenant", "acme").text().equals(tenant);
-    } catch (NetworkException _) {
-      return false;
-    }
-  }
-
   /** Reads only the endpoints, so it takes the files of any release. */
   public static List<Endpoint> endpointsOf(String file, String text) {
     return EndpointReader.read(YamlValue.parse(file, text));

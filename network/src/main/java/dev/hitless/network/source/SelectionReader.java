@@ -23,6 +23,7 @@ final class SelectionReader {
   static final String ANY = "any";
 
   private static final int MAX_WARNINGS = 10;
+  private static final int STEPS_PER_KEPT_CHARACTER = 20;
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]*");
   private static final Pattern LIKE_AN_ADDRESS = Pattern.compile("[0-9]+\\.[0-9.]*|[^/:]*+[/:].*");
 
@@ -66,7 +67,7 @@ final class SelectionReader {
       Members group = group(each.name(), each, firstNamedAt);
       boolean isEmptyMapping = each.isMapping() && each.entries().isEmpty();
       for (YamlValue member : isEmptyMapping ? List.<YamlValue>of() : each.items()) {
-        if (!addUnlessUnknown(member, group) && !member.text().endsWith("*")) {
+        if (!addUnlessUnknown(member, group)) {
           throw member
               .line()
               .error(
@@ -103,7 +104,17 @@ final class SelectionReader {
   }
 
   private Selection select(List<YamlValue> included, List<YamlValue> excepted) {
+    Effort effort = included.getFirst().effort();
+    long steps =
+        STEPS_PER_KEPT_CHARACTER
+            * Stream.concat(included.stream(), excepted.stream())
+                .mapToLong(each -> each.text().length())
+                .sum();
+    effort.foresee(steps);
     String text = textOf(included) + (excepted.isEmpty() ? "" : " except " + textOf(excepted));
+    if (!byText.containsKey(text)) {
+      effort.spend(steps);
+    }
     return byText.computeIfAbsent(
         text,
         _ ->
@@ -136,10 +147,6 @@ final class SelectionReader {
         item.effort().spend((long) Effort.PER_ITEM * group.size());
         all.endpoints().addAll(group.endpoints());
         all.prefixes().addAll(group.prefixes());
-      } else if (item.text().equals(ANY) || item.text().endsWith("*")) {
-        if (!addUnlessUnknown(item, all)) {
-          warnings.add("%s: %s matches no endpoint".formatted(item.line(), item.text()));
-        }
       } else if (!addUnlessUnknown(item, all)) {
         List<String> known = Stream.concat(groups.keySet().stream(), endpoints.stream()).toList();
         throw item.line()
@@ -153,7 +160,7 @@ final class SelectionReader {
     return all;
   }
 
-  /** Adds an endpoint, a prefix or what a pattern matches, and says whether there was any. */
+  /** Adds an endpoint, a prefix or what a pattern matches, which may be nothing. */
   private boolean addUnlessUnknown(YamlValue item, Members to) {
     String text = item.text().equals(ANY) ? "*" : item.text();
     if (endpoints.contains(text)) {
@@ -163,7 +170,9 @@ final class SelectionReader {
       Set<String> matching = endpoints.subSet(start, start + Character.MAX_VALUE);
       item.effort().spend((long) Effort.PER_ITEM * matching.size());
       to.endpoints().addAll(matching);
-      return !matching.isEmpty();
+      if (matching.isEmpty() && warnings.size() < MAX_WARNINGS) {
+        warnings.add("%s: %s matches no endpoint".formatted(item.line(), item.text()));
+      }
     } else if (LIKE_AN_ADDRESS.matcher(text).matches()) {
       needsLevel6.accept(item);
       to.prefixes().add(item.as(Prefix::parse));

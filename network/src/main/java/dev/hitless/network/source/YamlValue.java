@@ -17,7 +17,6 @@ import java.util.regex.Pattern;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
-import org.yaml.snakeyaml.error.YAMLException;
 import org.yaml.snakeyaml.nodes.MappingNode;
 import org.yaml.snakeyaml.nodes.Node;
 import org.yaml.snakeyaml.nodes.NodeTuple;
@@ -32,6 +31,8 @@ import org.yaml.snakeyaml.nodes.Tag;
 record YamlValue(String name, SourceLocation line, Node node, Effort effort) {
   private static final int MAX_ALIASES = 10_000;
   private static final int STEPS_PER_VALUE = 30;
+  private static final int STEPS_PER_CHARACTER = 50;
+  private static final int STEPS_PER_CONVERSION = 100;
 
   /** Text that is copied from a web page has it. No value may. */
   private static final char NO_BREAK_SPACE = 0xa0;
@@ -42,19 +43,31 @@ record YamlValue(String name, SourceLocation line, Node node, Effort effort) {
   private static final Pattern INDENTATION_OR_TAB =
       Pattern.compile("(?m)^([ \\t]++)(?=[^#\\s])|\\t");
 
+  /** The parser copies these into every document and every tag, without any bound. */
+  private static final Pattern TAG_DIRECTIVE = Pattern.compile("(?m)^\\x{feff}*+%TAG");
+
   static YamlValue parse(String file, String text) {
+    return parse(file, text, new Effort(new SourceLocation(file, 1)));
+  }
+
+  static YamlValue parse(String file, String text, Effort effort) {
+    effort.spend((long) STEPS_PER_CHARACTER * text.length());
+
     var options = new LoaderOptions();
     options.setMaxAliasesForCollections(MAX_ALIASES);
     String spaced =
         INDENTATION_OR_TAB
             .matcher(text.replace(NO_BREAK_SPACE, ' '))
             .replaceAll(found -> found.group(1) == null ? " " : "$1");
+    if (TAG_DIRECTIVE.matcher(spaced).find()) {
+      throw new SourceLocation(file, 1).error("a network takes no %%TAG directive. Remove it");
+    }
     var documents = new ArrayList<YamlValue>();
     try {
       for (Node root : new Yaml(options).composeAll(new StringReader(spaced))) {
         if (!root.getTag().equals(Tag.NULL)) {
           var line = new SourceLocation(file, root.getStartMark().getLine() + 1);
-          documents.add(new YamlValue("the network", line, root, new Effort(line)));
+          documents.add(new YamlValue("the network", line, root, effort));
         }
       }
     } catch (MarkedYAMLException e) {
@@ -63,7 +76,8 @@ record YamlValue(String name, SourceLocation line, Node node, Effort effort) {
               "not valid YAML: %s. Check the indentation, quotes and brackets%s",
               e.getProblem(),
               e.getProblem().endsWith("found ':'") ? ". An address such as ::/0 needs quotes" : "");
-    } catch (YAMLException e) {
+    } catch (RuntimeException e) {
+      // For some malformed escapes, the parser lets the JDK's exceptions out.
       throw new SourceLocation(file, 1).error("not valid YAML: %s", e.getMessage());
     }
     if (documents.isEmpty()) {
@@ -96,6 +110,7 @@ record YamlValue(String name, SourceLocation line, Node node, Effort effort) {
 
   /** Converts the text, and puts this line on the conversion's complaint. */
   <T> T as(Function<String, T> conversion) {
+    effort.spend(STEPS_PER_CONVERSION);
     try {
       return conversion.apply(text());
     } catch (InvalidPolicyException e) {

@@ -7,6 +7,7 @@ import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.queue.CallMemoryPool;
 import dev.hitless.controller.core.work.JobScheduler;
 import dev.hitless.ledger.state.Archive;
+import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.WorkBudget;
@@ -140,7 +141,9 @@ final class ChangeResolver {
     Archive archive = replica.ledger().archive();
     workers.submit(
         new JobScheduler.Job<>(
-            CallMemoryPool.tokenOf(call),
+            Rollback.isReserved(call.getRequestId())
+                ? JobScheduler.duty("rollback")
+                : CallMemoryPool.tokenOf(call),
             tenant.id(),
             // A snapshot brings a new archive, and closes the old one.
             () -> isWanted.getAsBoolean() && archive == replica.ledger().archive(),

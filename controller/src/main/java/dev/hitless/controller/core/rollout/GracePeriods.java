@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class GracePeriods {
 
   /** In the workers' turns, all drains count as one token. No token can have this name. */
-  private static final String WORKERS_TURN = "(collection)";
+  private static final String WORKERS_TURN = JobScheduler.duty("collection");
 
   private static final class Period {
     final Policy version;

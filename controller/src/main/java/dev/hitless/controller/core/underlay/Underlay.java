@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Underlay {
   /** In the workers' turns. No token can have this name. */
-  private static final String WORKERS_TURN = "(underlay)";
+  private static final String WORKERS_TURN = JobScheduler.duty("underlay");
 
   private static final TenantId NO_TENANT = new TenantId("underlay");
 

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * the next begins, so no number of commits makes them cost more.
  */
 final class UnderlaySweeps {
-  private static final String WORKERS_TURN = "(underlay)";
+  private static final String WORKERS_TURN = JobScheduler.duty("underlay");
   private static final TenantId NO_TENANT = new TenantId("sweeps");
   private static final int FRAMES_PER_MS = 100;
   private static final long SHORTEST_GAP_MS = 40;

@@ -20,11 +20,13 @@ import java.util.function.Supplier;
 /**
  * Decides which jobs run on the worker threads. Tokens take turns, and so do the tenants of a
  * token. A job that has begun is not interrupted, so no token gets all the threads, and no tenant
- * all of its token's. Each job belongs to a call, so they are bounded as the calls are.
+ * all of its token's. Each job belongs to a call, so they are bounded as the calls are. The
+ * controller's own duties have threads beside the callers', so that no caller can hold them up.
  */
 public final class JobScheduler {
   public static final int THREADS = 4;
   private static final int MAX_THREADS_PER_TOKEN = THREADS / 2;
+  private static final String DUTY = "(";
   private static final long SWEEP_EVERY_MS = 100;
 
   /**
@@ -66,6 +68,11 @@ public final class JobScheduler {
     this.out = out;
   }
 
+  /** What a duty of the controller gives in place of a token. No token has such a name. */
+  public static String duty(String name) {
+    return DUTY + name + ")";
+  }
+
   public void submit(Job<?> job) {
     waiting
         .computeIfAbsent(job.token(), _ -> new LinkedHashMap<>())
@@ -90,7 +97,7 @@ public final class JobScheduler {
       nextSweepMs = out.nowMs() + SWEEP_EVERY_MS;
       waiting.values().removeIf(this::dropUnwanted);
     }
-    while (!waiting.isEmpty() && running.size() < THREADS) {
+    while (!waiting.isEmpty()) {
       Job<?> job = next().orElse(null);
       if (job == null) {
         return;
@@ -118,9 +125,13 @@ public final class JobScheduler {
     return tenants.isEmpty();
   }
 
-  /** Only those with a job running are passed over, so it looks at a few. */
   private Optional<Job<?>> next() {
+    boolean callersMustWait =
+        running.values().stream().filter(job -> !job.token().startsWith(DUTY)).count() >= THREADS;
     for (var token : waiting.entrySet()) {
+      if (callersMustWait && !token.getKey().startsWith(DUTY)) {
+        continue;
+      }
       var busy =
           running.values().stream()
               .filter(job -> job.token().equals(token.getKey()))

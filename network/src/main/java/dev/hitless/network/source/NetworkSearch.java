@@ -1,0 +1,41 @@
+package dev.hitless.network.source;
+
+/**
+ * Tells a tenant's network files from the other sources in its history, which may be any text. One
+ * search reads only so much, since whoever stored them is not the one who waits for it.
+ */
+public final class NetworkSearch {
+  /** Up to four megabytes that resemble networks. */
+  private static final long STEPS = 200_000_000;
+
+  private final String tenant;
+  private long spent;
+
+  public NetworkSearch(String tenant) {
+    this.tenant = tenant;
+  }
+
+  public boolean isExhausted() {
+    return spent >= STEPS;
+  }
+
+  public boolean isNetwork(String source) {
+    // Only an escape can spell the key otherwise.
+    if (!source.contains("endpoints") && !source.contains("\\")) {
+      return false;
+    }
+    var effort = new Effort(new SourceLocation(tenant, 1));
+    try {
+      YamlValue file = YamlValue.parse(tenant, source, effort);
+      if (!file.require("tenant", "acme").text().equals(tenant)) {
+        return false;
+      }
+      EndpointReader.read(file);
+      return true;
+    } catch (NetworkException _) {
+      return false;
+    } finally {
+      spent += effort.spent();
+    }
+  }
+}
