@@ -116,10 +116,21 @@ public enum Feature {
 
   /** Rules can send towards a switch, over routes that all tenants share. */
   UNDERLAY(FormatLevel.THIRD_RELEASE),
+
+  /** An agent's disk names the level, and keeps the agents of every lower one from ousting it. */
+  LEVEL_ON_AGENTS_DISKS(FormatLevel.THIRD_RELEASE),
+
   /** The record that accepts a ledger also revokes its tokens. */
   RESTORE_IN_ONE_RECORD(FormatLevel.THIRD_RELEASE),
 
-// Level 7: upgrades, restores and guards.
+  /** A replica stops at a record that has a kind or a field which it doesn't know. */
+  STRICT_RECORDS(FormatLevel.FOURTH_RELEASE),
+
+  /** A guard keeps its tenants' names, and one that is made again gets the number that it had. */
+  NAMES_IN_GUARDS(FormatLevel.FOURTH_RELEASE),
+
+  /** A restore lifts guards of the backup that had ended, where later ones need their room. */
+  LATEST_GUARDS_FIRST(FormatLevel.FOURTH_RELEASE),
 
 // Level 7: the flow tables.
 

@@ -104,10 +104,10 @@ public sealed interface Effect {
   record StoreCluster(ClusterId cluster) implements Request {}
 
   /**
-   * A {@link StoreCluster} that the release before reads as no cluster. Its agents then take the
-   * switch only if a controller admits them.
+   * A {@link StoreCluster} that releases below that format level read as no cluster. Their agents
+   * then take the switch only if a controller admits them.
    */
-  record HideCluster(ClusterId cluster) implements Request {}
+  record HideCluster(ClusterId cluster, int level) implements Request {}
 
   /**
    * Answered by {@link Event.FlowCacheRevised}, once packets see all that the tables hold now.

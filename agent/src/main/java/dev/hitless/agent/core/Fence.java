@@ -70,11 +70,6 @@ final class Fence {
       outbox.confirmMaster(() -> inboxes.forEach(this::greet));
       return;
     }
-    if (identification.isOpenToOlderAgents(
-        upkeep.settings().map(SwitchSettings::level).orElse(0))) {
-      identification.shutOutOlderAgents();
-      return;
-    }
     Collections.rotate(inboxes, turns++);
     for (OrderQueue inbox : inboxes) {
       if (inbox.peek().hasRelease()) {
@@ -86,7 +81,12 @@ final class Fence {
       }
     }
     for (OrderQueue inbox : inboxes) {
-      if (bringsSettings(inbox.peek())) {
+      int level = inbox.peek().getSurvey().getLevel();
+      if (bringsSettings(inbox.peek()) && identification.isOpenToOlderAgents(level)) {
+        // Before the tables hold anything that those would delete.
+        identification.shutOutOlderAgents(level);
+        return;
+      } else if (bringsSettings(inbox.peek())) {
         // An agent's first survey is no news to its switch, and must write nothing.
         upkeep.settings().ifPresent(_ -> tables.raiseMark(inbox.peek().getMark()));
         upkeep.adopt(SwitchSettings.of(inbox.peek().getSurvey()), error -> decline(inbox, error));

@@ -51,7 +51,7 @@ final class Identification {
   private ClusterId onDisk = ClusterId.NONE;
   private @Nullable Runnable waiting;
   private boolean lookDue;
-  private ClusterId hidden = ClusterId.NONE;
+  private Effect.@Nullable HideCluster hidden;
   private String lastComplaint = "";
 
   Identification(SwitchId id, Outbox outbox, Streams streams, @Nullable Served served) {
@@ -158,11 +158,13 @@ final class Identification {
 
   /** Whether an agent that the controllers would turn away might first oust this one. */
   boolean isOpenToOlderAgents(int level) {
-    return Feature.HIDDEN_CLUSTER_ID.isOnAt(level) && !hidden.equals(onDisk);
+    return Feature.HIDDEN_CLUSTER_ID.isOnAt(level)
+        && !new Effect.HideCluster(onDisk, level).equals(hidden);
   }
 
-  void shutOutOlderAgents() {
-    outbox.ask(new Effect.HideCluster(onDisk), Event.Stored.class, _ -> hidden = onDisk);
+  void shutOutOlderAgents(int level) {
+    var hiding = new Effect.HideCluster(onDisk, level);
+    outbox.ask(hiding, Event.Stored.class, _ -> hidden = hiding);
   }
 
   /** As they were last read or written. */

@@ -308,7 +308,8 @@ final class Rig {
           storedCluster = cluster;
           yield new Event.Stored();
         }
-        case Effect.HideCluster(ClusterId cluster) -> carryOut(new Effect.StoreCluster(cluster));
+        case Effect.HideCluster(ClusterId cluster, int _) ->
+            carryOut(new Effect.StoreCluster(cluster));
         case Effect.StoreGeneration(long generation) -> {
           life.hasClaimed = true;
           if (generation > storedGeneration) {

@@ -119,16 +119,21 @@ class SuccessorTest {
   @Test
   void itShutsOutTheReleaseBeforeOnceTheControllersWouldTurnThatAway() {
     Rig.Running agent = new Rig().starting();
-    var hide = new Effect.HideCluster(Rig.CLUSTER);
+    var hide = new Effect.HideCluster(Rig.CLUSTER, FormatLevel.SECOND_RELEASE);
     Order.Builder survey = Examples.survey(1, Rig.CAPACITY);
     survey.getSurveyBuilder().setLevel(FormatLevel.FIRST_RELEASE);
     agent.ask(survey);
-    assertThat(agent.seen).doesNotContain(hide);
+    assertThat(agent.seen).noneMatch(Effect.HideCluster.class::isInstance);
 
     survey.getSurveyBuilder().setLevel(FormatLevel.SECOND_RELEASE);
     agent.ask(survey);
     agent.ask(version(2));
     assertThat(agent.seen).containsOnlyOnce(hide);
+
+    survey.getSurveyBuilder().setLevel(FormatLevel.THIRD_RELEASE);
+    agent.ask(survey);
+    assertThat(agent.seen)
+        .containsOnlyOnce(new Effect.HideCluster(Rig.CLUSTER, FormatLevel.THIRD_RELEASE));
   }
 
   @Test

@@ -8,6 +8,8 @@ import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.Successor;
 import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
+import dev.hitless.protocol.Feature;
+import dev.hitless.protocol.FormatLevel;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -22,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,12 +39,15 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An instance is one agent's. It puts its name after each generation, as {@code generation 5 to
  * NAME}. The release before reads such a line as any other, and writes no name.
+ *
+ * <p>Every read throws if the file names a format level that this release doesn't understand.
  */
 public final class FenceFile {
   private static final Logger log = LoggerFactory.getLogger(FenceFile.class);
   private static final Pattern LINE =
       Pattern.compile(
-          "((epoch|generation|cluster|released) (\\d{1,20})(?: to (\\d{1,20}))?) (\\w+)");
+          "((epoch|generation|cluster|level|released) (\\d{1,20})(?: to (\\d{1,20}))?) (\\w+)");
+  private static final String NO_CLUSTER = "cluster 0";
 
   private final Path folder;
   private final Path file;
@@ -111,11 +117,19 @@ public final class FenceFile {
     return new Event.Stored();
   }
 
-  /** The release before takes the first number. Nothing is added if that is there already. */
-  public Event.Stored hideCluster(ClusterId cluster) throws IOException {
-    String value = "cluster 0 to " + Long.toUnsignedString(cluster.value());
+  /**
+   * Releases that are too old for that level then read cluster 0: the first takes a line's first
+   * number, and those up to the third skip the level's line. Nothing is added if it is there
+   * already.
+   */
+  public Event.Stored hideCluster(ClusterId cluster, int level) throws IOException {
+    boolean namesLevel = Feature.LEVEL_ON_AGENTS_DISKS.isOnAt(level);
+    String value =
+        (namesLevel ? "level " + level : NO_CLUSTER)
+            + " to "
+            + Long.toUnsignedString(cluster.value());
     if (!value.equals(lastClusterLine)) {
-      append(value);
+      append(namesLevel ? List.of(NO_CLUSTER, value) : List.of(value));
     }
     return new Event.Stored();
   }
@@ -173,6 +187,7 @@ public final class FenceFile {
     long epoch = 0;
     long seal = 0;
     long generation = 0;
+    long level = 0;
     var cluster = ClusterId.NONE;
     String clusterLine = "";
     for (String line : durableLines()) {
@@ -190,7 +205,8 @@ public final class FenceFile {
             epoch == numberOf(parts.group(3))
                 ? numberOf(Objects.requireNonNullElse(parts.group(4), "0"))
                 : epoch;
-      } else if (parts.group(2).equals("cluster")) {
+      } else if (parts.group(2).equals("cluster") || parts.group(2).equals("level")) {
+        level = parts.group(2).equals("level") ? numberOf(parts.group(3)) : 0;
         cluster =
             new ClusterId(numberOf(Objects.requireNonNullElse(parts.group(4), parts.group(3))));
         clusterLine = parts.group(1);
@@ -198,6 +214,11 @@ public final class FenceFile {
         generation = numberOf(parts.group(3));
         claimants.add(parts.group(4) == null ? ~claimants.size() : numberOf(parts.group(4)));
       }
+    }
+    if (level > FormatLevel.SUPPORTED) {
+      throw new IOException(
+          "%s says that the switch is at format level %d, and this release understands %d. Start an agent of the controllers' release"
+              .formatted(file, level, FormatLevel.SUPPORTED));
     }
     lastClusterLine = clusterLine;
     return new Event.DiskRead(new Epoch(epoch), generation, cluster).sealedBy(seal);
@@ -233,11 +254,19 @@ public final class FenceFile {
     return text.lines().filter(line -> !line.isEmpty()).toList();
   }
 
-  /** The leading line break keeps this line apart from a torn one before it. */
   private void append(String value) throws IOException {
-    byte[] line = ("\n" + value + " " + checksum(value)).getBytes(StandardCharsets.US_ASCII);
+    append(List.of(value));
+  }
+
+  /** In one write. The leading line break keeps a line apart from a torn one before it. */
+  private void append(List<String> values) throws IOException {
+    byte[] lines =
+        values.stream()
+            .map(value -> "\n" + value + " " + checksum(value))
+            .collect(Collectors.joining())
+            .getBytes(StandardCharsets.US_ASCII);
     try (FileChannel channel = FileChannel.open(file, CREATE, APPEND)) {
-      if (channel.write(ByteBuffer.wrap(line)) < line.length) {
+      if (channel.write(ByteBuffer.wrap(lines)) < lines.length) {
         throw new IOException(file + ": the disk is full");
       }
       channel.force(false);

@@ -340,7 +340,8 @@ final class SwitchSession {
       case Effect.ReplaceEpoch(Epoch stray, Epoch next) ->
           onDisk(() -> fence.replaceEpoch(stray, next));
       case Effect.StoreCluster(ClusterId cluster) -> onDisk(() -> fence.storeCluster(cluster));
-      case Effect.HideCluster(ClusterId cluster) -> onDisk(() -> fence.hideCluster(cluster));
+      case Effect.HideCluster(ClusterId cluster, int level) ->
+          onDisk(() -> fence.hideCluster(cluster, level));
       case Effect.StoreEpoch(Epoch epoch, long seal) -> onDisk(() -> fence.storeEpoch(epoch, seal));
     };
   }

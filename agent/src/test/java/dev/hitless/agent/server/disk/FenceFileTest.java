@@ -1,12 +1,14 @@
 package dev.hitless.agent.server.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.Successor;
 import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
+import dev.hitless.protocol.FormatLevel;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -146,13 +148,35 @@ class FenceFileTest {
     var cluster = new ClusterId(-1);
     var fence = new FenceFile(folder);
     fence.storeCluster(cluster);
-    fence.hideCluster(cluster);
+    fence.hideCluster(cluster, FormatLevel.SECOND_RELEASE);
     var successor = fence.forAnotherAgent();
     assertThat(successor.read().cluster()).isEqualTo(cluster);
-    successor.hideCluster(cluster);
+    successor.hideCluster(cluster, FormatLevel.SECOND_RELEASE);
 
     assertThat(Files.readString(folder.resolve("fence")))
         .matches("\ncluster \\d{20} \\w+\ncluster 0 to \\d{20} \\w+");
+  }
+
+  @Test
+  void fromLevelSixTheLastClusterThatEarlierReleasesReadIsNone() throws IOException {
+    var cluster = new ClusterId(77);
+    var fence = new FenceFile(folder);
+    fence.hideCluster(cluster, FormatLevel.SECOND_RELEASE);
+    fence.hideCluster(cluster, FormatLevel.THIRD_RELEASE);
+    var successor = fence.forAnotherAgent();
+    assertThat(successor.read().cluster()).isEqualTo(cluster);
+    successor.hideCluster(cluster, FormatLevel.THIRD_RELEASE);
+
+    assertThat(Files.readString(folder.resolve("fence")))
+        .matches("\ncluster 0 to 77 \\w+\ncluster 0 \\w+\nlevel 6 to 77 \\w+");
+  }
+
+  @Test
+  void aLevelThatThisReleaseDoesNotKnowEndsTheTakeover() throws IOException {
+    new FenceFile(folder).hideCluster(new ClusterId(77), FormatLevel.SUPPORTED + 1);
+
+    assertThatThrownBy(new FenceFile(folder)::read)
+        .hasMessageContaining("Start an agent of the controllers' release");
   }
 
   @Test

@@ -310,7 +310,7 @@ final class SwitchConnection {
         case Effect.ReplaceEpoch(Epoch stray, Epoch next) -> site.replaceEpoch(stray, next);
         case Effect.StoreGeneration(long generation) -> site.storeGeneration(agent, generation);
         case Effect.StoreCluster(var served) -> site.store(served);
-        case Effect.HideCluster(var served) -> site.store(served);
+        case Effect.HideCluster(var served, int _) -> site.store(served);
         case Effect.StoreEpoch(Epoch epoch, long seal) -> site.storeEpoch(epoch, seal);
       };
     } catch (OpenFlowException refusal) {

@@ -96,7 +96,8 @@ final class Bridge {
           store(disk.epoch(), generation, disk.cluster());
       case Effect.StoreEpoch stored -> store(stored.epoch(), disk.generation(), disk.cluster());
       case Effect.StoreCluster(var cluster) -> store(disk.epoch(), disk.generation(), cluster);
-      case Effect.HideCluster(var cluster) -> store(disk.epoch(), disk.generation(), cluster);
+      case Effect.HideCluster(var cluster, int _) ->
+          store(disk.epoch(), disk.generation(), cluster);
       default -> throw new IllegalStateException("nothing in this trial calls for " + request);
     };
   }
