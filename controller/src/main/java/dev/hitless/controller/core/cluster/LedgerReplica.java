@@ -1,7 +1,6 @@
 package dev.hitless.controller.core.cluster;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
@@ -10,12 +9,12 @@ import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.LedgerRecords;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Retention;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -209,21 +208,14 @@ public final class LedgerReplica {
     if (!retention.equals(Archive.USUAL_RETENTION)) {
       record.setRetention(retention);
     }
-    var proposal = new Proposal(record.build(), then);
+    var proposal = new Proposal(LedgerRecords.withoutUnknownFields(record.build()), then);
     proposals.put(lastSequence, proposal);
     proposal.send();
     return proposal;
   }
 
   public Applied apply(ByteString bytes) {
-    LedgerRecord record;
-    try {
-      CodedInputStream uncopied = bytes.newCodedInput();
-      uncopied.enableAliasing(true);
-      record = LedgerRecord.parseFrom(uncopied);
-    } catch (IOException damaged) {
-      throw new IllegalStateException("the log holds a record that can't be read", damaged);
-    }
+    LedgerRecord record = LedgerRecords.read(bytes);
     Applied applied = applyAndTimeFlips(record);
     if (record.getIncarnation() == incarnation && record.getAuthor().equals(self.value())) {
       // Every controller times each tick, and only two are needed.
