@@ -58,8 +58,18 @@ public final class Authority {
   private Authority(Path folder, Duration lifetime) {
     this.folder = folder;
     this.lifetime = lifetime;
-    certificate = PemFiles.readCertificates(certificateFile(folder)).getFirst();
-    key = PemFiles.readKey(PemFiles.keyFile(folder, PemFiles.AUTHORITY));
+    List<X509Certificate> authorities = PemFiles.readCertificates(certificateFile(folder));
+    Path keyFile = PemFiles.keyFile(folder, PemFiles.AUTHORITY);
+    key = PemFiles.readKey(keyFile);
+    certificate =
+        authorities.stream()
+            .filter(each -> RotatingKeys.belongTogether(each, key))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new TrustException(
+                        "%s is not the key of any authority in %s. If the authority was replaced, use the new one's folder"
+                            .formatted(keyFile, certificateFile(folder))));
   }
 
   /** The folder's authority. If it has none, this makes one, and the first admin token with it. */

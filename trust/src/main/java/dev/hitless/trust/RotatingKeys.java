@@ -16,8 +16,9 @@ import javax.net.ssl.X509ExtendedKeyManager;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Presents the certificate that is on disk now. The alias names one generation of the files, so a
- * handshake that spans a rotation still gets a key and a certificate that belong together.
+ * Presents the certificate that is on disk now, unless no authority vouches for it and there was
+ * one before. The alias names one generation of the files, so a handshake that spans a rotation
+ * still gets a key and a certificate that belong together.
  */
 final class RotatingKeys extends X509ExtendedKeyManager {
   private record Pair(String alias, List<X509Certificate> chain, PrivateKey key) {}
@@ -30,12 +31,32 @@ final class RotatingKeys extends X509ExtendedKeyManager {
   RotatingKeys(Path folder, Identity identity) {
     Path certificateFile = PemFiles.certificateFile(folder, identity.name());
     Path keyFile = PemFiles.keyFile(folder, identity.name());
+    Path authorityFile = PemFiles.certificateFile(folder, PemFiles.AUTHORITY);
     files =
         new ReloadingValue<>(
-            List.of(certificateFile, keyFile),
-            () -> noted(load(certificateFile, keyFile, identity)));
+            List.of(certificateFile, keyFile, authorityFile),
+            () -> {
+              Pair pair = load(certificateFile, keyFile, identity);
+              if (!held.isEmpty() && !isSignedByAny(pair.chain.getLast(), authorityFile)) {
+                throw new TrustException(authorityFile + " doesn't vouch for " + certificateFile);
+              }
+              return noted(pair);
+            });
     current = files.get();
     previous = current;
+  }
+
+  private static boolean isSignedByAny(X509Certificate certificate, Path authorityFile) {
+    return PemFiles.readCertificates(authorityFile).stream()
+        .anyMatch(
+            authority -> {
+              try {
+                certificate.verify(authority.getPublicKey());
+                return true;
+              } catch (GeneralSecurityException _) {
+                return false;
+              }
+            });
   }
 
   private Pair noted(Pair pair) {
@@ -65,7 +86,7 @@ final class RotatingKeys extends X509ExtendedKeyManager {
     return new Pair(leaf.getSerialNumber().toString(), chain, key);
   }
 
-  private static boolean belongTogether(X509Certificate certificate, PrivateKey key) {
+  static boolean belongTogether(X509Certificate certificate, PrivateKey key) {
     try {
       Signature signature = Signature.getInstance(Authority.SIGNATURE);
       signature.initSign(key);

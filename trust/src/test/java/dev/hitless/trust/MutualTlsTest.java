@@ -79,6 +79,36 @@ class MutualTlsTest {
   }
 
   @Test
+  void anAuthorityThatWasReplacedIssuesNothing() throws Exception {
+    replace(foreign.resolve("ca.pem"), folder.resolve("ca.pem"));
+
+    assertThatThrownBy(() -> Authority.in(folder)).hasMessageContaining("the new one's folder");
+  }
+
+  @Test
+  void ofTwoAuthoritiesTheOneWithTheKeyIssues() throws Exception {
+    Path both = folder.resolve("ca.pem");
+    Files.writeString(both, Files.readString(foreign.resolve("ca.pem")) + Files.readString(both));
+
+    Authority.in(folder).issueController("c1", List.of());
+
+    assertThat(Identity.ofPeer(handshake(dialer(folder, LEAF), acceptor(Kind.AGENT)))).isPresent();
+  }
+
+  @Test
+  void aCertificateIsTakenUpOnlyOnceAnAuthorityVouchesForIt() throws Exception {
+    Credentials own = Credentials.load(folder, C1);
+    SerialNumber first = own.serial();
+    for (String file : List.of("c1.key", "c1.pem")) {
+      replace(foreign.resolve(file), folder.resolve(file));
+    }
+    await().during(Duration.ofSeconds(2)).until(() -> own.serial().equals(first));
+
+    replace(foreign.resolve("ca.pem"), folder.resolve("ca.pem"));
+    await().atMost(Duration.ofMinutes(1)).until(() -> !own.serial().equals(first));
+  }
+
+  @Test
   void keyOfAnotherCertificateIsNamed() throws Exception {
     replace(foreign.resolve("c1.key"), folder.resolve("c1.key"));
     assertThatThrownBy(() -> Credentials.load(folder, C1)).hasMessageContaining("c1.key");

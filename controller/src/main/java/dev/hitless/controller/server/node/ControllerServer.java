@@ -13,9 +13,9 @@ import dev.hitless.controller.server.loop.HealthLoop;
 import dev.hitless.controller.server.metrics.CommitTimes;
 import dev.hitless.controller.server.metrics.HealthMeters;
 import dev.hitless.controller.server.metrics.MetricsPage;
-import dev.hitless.controller.server.service.AgentCertificates;
 import dev.hitless.controller.server.service.AuditReplication;
 import dev.hitless.controller.server.service.BackupFolder;
+import dev.hitless.controller.server.service.CertificateExpiries;
 import dev.hitless.controller.server.service.FirstAdminWatch;
 import dev.hitless.controller.server.service.LocalQueries;
 import dev.hitless.controller.server.service.OperatorApi;
@@ -212,11 +212,12 @@ public final class ControllerServer implements AutoCloseable {
         "certificate.expiry.timestamp.seconds",
         "When its certificate expires",
         () -> own.expiry().getEpochSecond());
-    var agents = new AgentCertificates(parts.agents());
+    var expiries = new CertificateExpiries(parts);
     scrapes.gauge(
         "agent.certificate.expiry.timestamp.seconds",
         "When the first certificate of a connected agent expires",
-        () -> agents.firstExpiry().map(end -> (double) end.getEpochSecond()).orElse(Double.NaN));
+        () ->
+            expiries.firstOfAgents().map(end -> (double) end.getEpochSecond()).orElse(Double.NaN));
   }
 
   private String waitingFor() {

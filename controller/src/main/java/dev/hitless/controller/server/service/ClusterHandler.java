@@ -60,7 +60,7 @@ final class ClusterHandler {
             .setLevel(map.level())
             .setTerm((int) log.term())
             .addAllAlarms(parts.health().alarms(reader))
-            .addAllAlarms(new AgentCertificates(parts.agents()).alarms())
+            .addAllAlarms(new CertificateExpiries(parts).alarms())
             .addAllAlarms(new PortStatuses(parts.agents()).alarms(reader))
             .addAllAlarms(parts.own().turnedAway().alarms())
             .addAllAlarms(parts.desk().peek(Controller::linkAlarms));

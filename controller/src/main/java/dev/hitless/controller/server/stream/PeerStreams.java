@@ -32,6 +32,7 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -195,6 +197,19 @@ public final class PeerStreams implements AutoCloseable {
             peer ->
                 peer.getValue().quick.channel().isPresent()
                     && incoming.stream().filter(in -> in.from.equals(peer.getKey())).count() >= 3);
+  }
+
+  /** When the certificates end with which the others have connected. */
+  public Map<ControllerId, Instant> certificateExpiries() {
+    var expiries = new HashMap<ControllerId, Instant>();
+    for (Incoming each : incoming) {
+      each.caller
+          .expiry()
+          .filter(_ -> peers.containsKey(each.from))
+          .ifPresent(
+              end -> expiries.merge(each.from, end, BinaryOperator.minBy(Instant::compareTo)));
+    }
+    return expiries;
   }
 
   public Set<ControllerId> others() {

@@ -1,27 +1,47 @@
 package dev.hitless.controller.server.service;
 
 import dev.hitless.controller.server.stream.AgentConnection;
-import dev.hitless.controller.server.stream.ConnectedAgents;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
-/** Tells when the certificates of the agents that are connected here will end. */
-public record AgentCertificates(ConnectedAgents agents) {
+/**
+ * Tells when the certificates of this controller, and of the nodes that are connected to it, will
+ * end.
+ */
+public record CertificateExpiries(ServiceContext parts) {
   private static final Duration NOTICE = Duration.ofDays(30);
 
-  public Optional<Instant> firstExpiry() {
-    return agents.all().stream()
+  public Optional<Instant> firstOfAgents() {
+    return parts.agents().all().stream()
         .flatMap(link -> link.expiry().stream())
         .min(Comparator.naturalOrder());
   }
 
   List<String> alarms() {
     Instant horizon = Instant.now().plus(NOTICE);
+    return Stream.concat(ofControllers(horizon).stream(), ofAgents(horizon).stream()).toList();
+  }
+
+  private List<String> ofControllers(Instant horizon) {
+    var expiries = new TreeMap<>(parts.peers().certificateExpiries());
+    expiries.put(parts.self(), parts.credentials().expiry());
+    return expiries.entrySet().stream()
+        .filter(each -> horizon.isAfter(each.getValue()))
+        .map(
+            each ->
+                "the certificate of controller %s expires at %s. Renew it with hitless certs. Connections that are open take up a new one by then, or when it restarts"
+                    .formatted(each.getKey(), each.getValue()))
+        .toList();
+  }
+
+  private List<String> ofAgents(Instant horizon) {
     List<AgentConnection> ending =
-        agents.all().stream()
+        parts.agents().all().stream()
             .filter(link -> link.expiry().filter(horizon::isAfter).isPresent())
             .sorted(Comparator.comparing(link -> link.expiry().orElseThrow()))
             .toList();
