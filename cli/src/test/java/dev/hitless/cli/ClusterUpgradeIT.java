@@ -17,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The operator's command leaves a file, on which the test restarts that node as systemd would. */
 class ClusterUpgradeIT {
@@ -29,9 +31,11 @@ class ClusterUpgradeIT {
   private int commits;
   private boolean restartsAll;
 
-  @Test
-  void itWalksAClusterOfTheReleaseBeforeToThisOneAndGoesOnAfterAStop() throws Exception {
-    try (var stepped = new SteppedLab(scratch, SWITCHES, EarlierRelease.SECOND.jars(scratch))) {
+  @ParameterizedTest
+  @EnumSource(names = {"SECOND", "THIRD"})
+  void itWalksAClusterOfAnEarlierReleaseToThisOneAndGoesOnAfterAStop(EarlierRelease release)
+      throws Exception {
+    try (var stepped = new SteppedLab(scratch, SWITCHES, release.jars(scratch))) {
       Lab lab = stepped.start(Routes.DIRECT);
       stepped.run("cluster wait").succeeded();
       SteppedLab.until(

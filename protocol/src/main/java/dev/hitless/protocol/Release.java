@@ -1,5 +1,6 @@
 package dev.hitless.protocol;
 
+import java.util.Map;
 import java.util.Objects;
 
 /** Tells operators how far an upgrade has got. Formats depend on {@link FormatLevel} alone. */
@@ -9,5 +10,16 @@ public final class Release {
       Objects.requireNonNullElse(
           Release.class.getPackage().getImplementationVersion(), "unpackaged");
 
+  private static final Map<String, Integer> LEVELS_OF_EARLIER =
+      Map.of(
+          "0.1.0", FormatLevel.FIRST_RELEASE,
+          "0.2.0", FormatLevel.SECOND_RELEASE,
+          "0.3.0", FormatLevel.THIRD_RELEASE);
+
   private Release() {}
+
+  /** False for a name that is not an earlier release's. */
+  public static boolean isTooOldFor(String name, int level) {
+    return LEVELS_OF_EARLIER.getOrDefault(name, level) < level;
+  }
 }

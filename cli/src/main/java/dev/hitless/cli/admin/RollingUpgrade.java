@@ -1,8 +1,5 @@
 package dev.hitless.cli.admin;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toMap;
-
 import dev.hitless.cli.admin.ClusterSnapshot.Node;
 import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.session.CommandFailure;
@@ -22,11 +19,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Restarts the controllers one by one, and then the agents in growing batches. Before and after
- * each step the whole cluster must be well. It stores nothing: what is left to do is whatever
- * doesn't run the release yet, so after a stop it can simply be run again.
+ * each step the whole cluster must be well. What is left to do is whatever doesn't run the release
+ * yet, and what the {@link UpgradeNotes} say, so after a stop it can simply be run again.
  *
  * <p>A controller whose machine is lost is left out, if the others can restart without it.
  */
@@ -54,25 +52,48 @@ final class RollingUpgrade {
     void sleep(long ms) throws InterruptedException;
   }
 
-  /** The controllers or the agents, as they were at the start, and those that were restarted. */
+  /** The controllers or the agents, as they were first heard, and those that were restarted. */
   private final class Group {
     final Function<ClusterSnapshot, List<Node>> in;
     final String command;
-    final Map<String, Node> atStart;
+    final Map<String, Node> atStart = new HashMap<>();
     final Set<String> restarted = new HashSet<>();
     final Set<String> lost = new HashSet<>();
-    final List<String> due;
+    final List<String> due = new ArrayList<>();
 
     Group(Function<ClusterSnapshot, List<Node>> in, String command) {
       this.in = in;
       this.command = command;
-      atStart = in.apply(start).stream().collect(toMap(Node::name, node -> node));
-      due =
-          in.apply(start).stream()
-              .filter(node -> !command.isBlank() && !node.release().isEmpty())
-              .filter(RollingUpgrade.this::isDue)
-              .map(Node::name)
-              .toList();
+      hear(start);
+    }
+
+    void hear(ClusterSnapshot now) {
+      for (Node node : in.apply(now)) {
+        if (isUnheard(node.name())) {
+          atStart.put(node.name(), node);
+          if (!command.isBlank() && !node.release().isEmpty() && isDue(node)) {
+            due.add(node.name());
+            notes.addDue(node);
+          } else if (!command.isBlank() && restartsAll()) {
+            notes.addUnheard(node);
+          }
+        }
+      }
+    }
+
+    boolean isUnheard(String name) {
+      Node first = atStart.get(name);
+      return !restarted.contains(name) && (first == null || first.release().isEmpty());
+    }
+
+    /** The names of those that are not known to be as they should. */
+    Stream<String> left(ClusterSnapshot now) {
+      return in.apply(now).stream()
+          .filter(
+              node ->
+                  !node.release().equals(options.release)
+                      || (notes.isDue(node) && !restarted.contains(node.name())))
+          .map(Node::name);
     }
 
     List<String> troubles(ClusterSnapshot now) {
@@ -102,21 +123,27 @@ final class RollingUpgrade {
   private final UpgradeOptions options;
   private final Outside outside;
   private final ClusterSnapshot start;
-  private final Set<Integer> leftEarlier;
+  private final boolean hasEarlierNotes;
+  private final UpgradeNotes notes;
   private final Group controllers;
   private final Group agents;
-
-  /** Each controller has alarms of its own, and those of its first answer may be old. */
-  private final Map<String, List<String>> firstAlarms = new HashMap<>();
+  private final KnownAlarms alarms;
 
   private RollingUpgrade(UpgradeOptions options, Outside outside, ClusterSnapshot start) {
     this.options = options;
     this.outside = outside;
     this.start = start;
+    alarms = new KnownAlarms(start.cluster());
     var asking = UpgradeLease.newBuilder().setKeepDue(true);
-    leftEarlier = options.resume ? Set.copyOf(outside.lease(asking)) : Set.of();
+    List<Integer> earlier = options.resume || !options.dryRun ? outside.lease(asking) : List.of();
+    hasEarlierNotes = !earlier.isEmpty();
+    notes = new UpgradeNotes(earlier);
+    if (!options.resume) {
+      notes.keepOnlyRestartsOf(start.controllers());
+    }
     controllers = new Group(ClusterSnapshot::controllers, options.controllerCommand);
     agents = new Group(ClusterSnapshot::agents, options.agentCommand);
+    options.without.forEach(notes::endRestart);
   }
 
   /** Returns the cluster as it leaves it, or throws why it has stopped. */
@@ -145,8 +172,11 @@ final class RollingUpgrade {
   }
 
   private boolean isDue(Node node) {
-    return !node.release().equals(options.release)
-        || (options.resume ? leftEarlier.contains(node.startId()) : options.all);
+    return !node.release().equals(options.release) || restartsAll() || notes.isDue(node);
+  }
+
+  private boolean restartsAll() {
+    return options.all && !options.resume;
   }
 
   /** A step is a command and a return, each of which may take the time-out. */
@@ -154,23 +184,12 @@ final class RollingUpgrade {
     return (int) Math.min(2L * options.timeoutMs, Duration.ofHours(1).toMillis());
   }
 
-  /** A node that restarts gets another start id, so this list never names one that is done. */
   private void leaseFor(int ms) {
-    var lease = UpgradeLease.newBuilder().setForMs(ms);
-    for (Group group : List.of(controllers, agents)) {
-      group.due.forEach(
-          name -> lease.addDueStartIds(requireNonNull(group.atStart.get(name)).startId()));
-    }
-    outside.lease(lease);
+    outside.lease(UpgradeLease.newBuilder().setForMs(ms).addAllDueStartIds(notes.numbers()));
   }
 
   private ClusterSnapshot restartAll() throws InterruptedException {
-    ClusterSnapshot now = awaitWell();
-    for (String name : controllers.due) {
-      if (!controllers.restarted.contains(name) && !controllers.lost.contains(name)) {
-        now = restart(controllers, List.of(name), "Controllers");
-      }
-    }
+    ClusterSnapshot now = restartControllers(awaitWell());
     int count = agents.due.size();
     for (int size = 1;
         agents.restarted.size() < count;
@@ -178,7 +197,22 @@ final class RollingUpgrade {
       int done = agents.restarted.size();
       now = restart(agents, agents.due.subList(done, Math.min(count, done + size)), "Agents");
     }
+    now = restartControllers(now);
     outside.say(conclusion(now));
+    return now;
+  }
+
+  /** One that was away becomes due when it is heard. */
+  private ClusterSnapshot restartControllers(ClusterSnapshot now) throws InterruptedException {
+    controllers.hear(now);
+    for (Node next : now.controllers()) {
+      if (controllers.due.contains(next.name())
+          && !controllers.restarted.contains(next.name())
+          && next.trouble().isEmpty()) {
+        notes.beginRestart(next.name());
+        return restartControllers(restart(controllers, List.of(next.name()), "Controllers"));
+      }
+    }
     return now;
   }
 
@@ -195,7 +229,7 @@ final class RollingUpgrade {
           "no agent answers for %s. Mend that, or give --skip-unreachable"
               .formatted(Phrases.some(down)));
     }
-    if (options.resume && leftEarlier.isEmpty()) {
+    if (options.resume && !hasEarlierNotes) {
       reasons.add("the controllers remember no upgrade to resume. Give --all without --resume");
     }
     List<String> voters =
@@ -211,6 +245,11 @@ final class RollingUpgrade {
     }
     if (cluster.getLevel() == FormatLevel.FIRST_RELEASE && options.release.equals(Release.NAME)) {
       reasons.add("this release commits nothing at format level 4. See the changelog");
+    }
+    if (Release.isTooOldFor(options.release, cluster.getLevel())) {
+      reasons.add(
+          "release %s doesn't understand format level %d, and the level never falls"
+              .formatted(options.release, cluster.getLevel()));
     }
     return reasons;
   }
@@ -246,6 +285,9 @@ final class RollingUpgrade {
               .flatMap(seen -> troubles(seen).isEmpty() ? outside.look(true) : Optional.of(seen));
       List<String> troubles = now.map(this::troubles).orElse(List.of("no controller answers"));
       if (troubles.isEmpty()) {
+        now.orElseThrow().controllers().stream()
+            .filter(node -> node.trouble().isEmpty())
+            .forEach(node -> notes.endRestart(node.name()));
         return now.orElseThrow();
       }
       if (now.isPresent()
@@ -266,7 +308,8 @@ final class RollingUpgrade {
 
   /**
    * Only a command that fails shows a lost machine. If it succeeds, the controller has to return,
-   * since it may be the new release that keeps it down. Returns whether there was one to try.
+   * since it may be the new release that keeps it down. So must one that an earlier run has
+   * stopped. Returns whether there was one to try.
    */
   private boolean triesAbsent(ClusterSnapshot now) {
     var absent = new ArrayList<>(now.dispensableControllers());
@@ -274,10 +317,20 @@ final class RollingUpgrade {
     absent.removeAll(controllers.lost);
     for (String name : absent) {
       outside.say(name + " stays unreachable");
-      if (!controllers.command.isBlank()
-          && outside.run(controllers.command, List.of(name)).isEmpty()) {
+      boolean hasCommand = !controllers.command.isBlank();
+      List<String> failures =
+          hasCommand ? outside.run(controllers.command, List.of(name)) : List.of();
+      if (hasCommand && failures.isEmpty()) {
         controllers.restarted.add(name);
+        notes.beginRestart(name);
+        leaseFor(stepMs());
         outside.say("  restarted it");
+      } else if (hasCommand && notes.isRestarting(name)) {
+        stopFor(
+            List.of(
+                failures.getFirst(),
+                "%s has not returned from an earlier run's restart, and the next one may not either. If its machine is lost, give --without %s"
+                    .formatted(name, name)));
       } else {
         controllers.lost.add(name);
         outside.say("  it can't be restarted, so the upgrade goes on without it");
@@ -300,11 +353,7 @@ final class RollingUpgrade {
         .filter(each -> each.getCutFromCount() > 0)
         .map(each -> each.getName() + " is cut from " + Phrases.some(each.getCutFromList()))
         .forEach(troubles::add);
-    List<String> known =
-        firstAlarms.computeIfAbsent(cluster.getAnsweredBy(), _ -> cluster.getAlarmsList());
-    cluster.getAlarmsList().stream()
-        .filter(alarm -> !known.contains(alarm) && !start.cluster().getAlarmsList().contains(alarm))
-        .forEach(alarm -> troubles.add("there is a new alarm: " + alarm));
+    alarms.newIn(cluster).forEach(alarm -> troubles.add("there is a new alarm: " + alarm));
     now.quarantined().stream()
         .filter(id -> !start.quarantined().contains(id))
         .forEach(id -> troubles.add(id + " has been quarantined"));
@@ -326,14 +375,9 @@ final class RollingUpgrade {
   }
 
   private String conclusion(ClusterSnapshot now) {
-    List<String> left =
-        List.of(now.controllers(), now.agents()).stream()
-            .flatMap(List::stream)
-            .filter(node -> !node.release().equals(options.release))
-            .map(Node::name)
-            .toList();
+    List<String> left = Stream.concat(controllers.left(now), agents.left(now)).toList();
     if (!left.isEmpty()) {
-      return "Not on release %s, or unreachable: %s."
+      return "Not restarted on release %s, or unreachable: %s."
           .formatted(options.release, Phrases.some(left));
     }
     boolean canRise =

@@ -2,6 +2,7 @@ package dev.hitless.cli.admin;
 
 import dev.hitless.cli.session.Milliseconds;
 import dev.hitless.protocol.Release;
+import java.util.List;
 import picocli.CommandLine.Option;
 
 /** The options of {@code hitless cluster upgrade}. */
@@ -40,6 +41,13 @@ final class UpgradeOptions {
 
   @Option(names = "--skip-unreachable", description = "Go on without the switches that are down.")
   boolean skipUnreachable;
+
+  @Option(
+      names = "--without",
+      paramLabel = "CONTROLLER",
+      split = ",",
+      description = "Its machine is lost, though it went down in an earlier run's restart.")
+  List<String> without = List.of();
 
   @Option(
       names = "--timeout",

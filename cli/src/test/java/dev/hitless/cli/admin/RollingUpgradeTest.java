@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.api.ClusterStatus;
 import dev.hitless.wire.api.ControllerStatus;
 import dev.hitless.wire.api.SwitchList;
@@ -19,6 +20,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RollingUpgradeTest implements RollingUpgrade.Outside {
   private final UpgradeOptions options = new UpgradeOptions();
@@ -152,6 +155,81 @@ class RollingUpgradeTest implements RollingUpgrade.Outside {
     mishaps.put("c2", () -> down(controller("c2")));
 
     assertStops(Exit.PARTLY_DONE, "c2 is unreachable", "c2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aControllerThatAnEarlierRunStoppedIsLostOnlyIfTheOperatorSaysSo(boolean resume)
+      throws InterruptedException {
+    cluster.getControllersBuilderList().forEach(each -> each.setRestartsUnaided(true));
+    failingCommand = "c2";
+    assertStops(Exit.PARTLY_DONE, "c2 failed");
+    down(controller("c2"));
+
+    options.resume = resume;
+    assertStops(Exit.REFUSED, "give --without c2");
+
+    options.without = List.of("c2");
+    upgrade();
+    assertThat(batches).startsWith("c3", "c1");
+  }
+
+  @Test
+  void aControllerThatIsPausedAtTheStartIsRestartedToo() throws InterruptedException {
+    upgrade();
+    batches.clear();
+    ControllerStatus before = controller("c3").build();
+    down(controller("c3"));
+    later.put(nowMs + 3_000, () -> controller("c3").mergeFrom(before));
+    options.all = true;
+
+    upgrade();
+
+    assertThat(batches).startsWith("c2", "c3", "c1");
+    assertThat(lastSaid).startsWith("All run release new.");
+  }
+
+  @Test
+  void whatAResumedRunLeavesOutIsNamedAndStaysDue() throws InterruptedException {
+    upgrade();
+    options.all = true;
+    options.skipUnreachable = true;
+    agent("s1").setReachable(false).clearRelease();
+    failingCommand = "c1";
+    batches.clear();
+    assertStops(Exit.PARTLY_DONE, "c1 failed", "c2", "c3");
+    agent("s1").setReachable(true).setRelease("new");
+    failingCommand = "";
+    options.resume = true;
+    options.agentCommand = "";
+    upgrade();
+    assertThat(lastSaid).startsWith("Not restarted").contains("s1");
+
+    batches.clear();
+    options.agentCommand = "agent";
+    upgrade();
+
+    assertThat(batches).containsExactly("s1", "s2 s3", "s4 s5 s6", "s7 s8");
+  }
+
+  @Test
+  void anAlarmThatCountsFewerOrNamesAnotherPortIsOldAndOneThatCountsMoreIsNew() {
+    String ending = "the certificates of %d agents expire within 30 days, first that of %s";
+    String turnedAway = "an agent for s1, at 127.0.0.1:%d with certificate 1f, is turned away";
+    cluster.addAlarms(ending.formatted(3, "s1")).addAlarms(turnedAway.formatted(4001));
+    mishaps.put("c2", () -> cluster.setAlarms(0, ending.formatted(2, "s2")));
+    mishaps.put("c3", () -> cluster.setAlarms(1, turnedAway.formatted(4002)));
+    mishaps.put("c1", () -> cluster.setAlarms(0, ending.formatted(4, "s2")));
+
+    assertStops(Exit.PARTLY_DONE, "new alarm: the certificates of 4", "c2", "c3", "c1");
+  }
+
+  @Test
+  void aReleaseThatIsTooOldForTheLevelIsRefused() {
+    cluster.setLevel(FormatLevel.THIRD_RELEASE);
+    options.release = "0.2.0";
+
+    assertStops(Exit.REFUSED, "0.2.0 doesn't understand format level 6");
   }
 
   @Test
