@@ -6,6 +6,8 @@ import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
+import dev.hitless.policy.TenantId;
+import dev.hitless.policy.TenantNumber;
 import dev.hitless.wire.agent.Guard;
 import dev.hitless.wire.agent.GuardSet;
 import dev.hitless.wire.api.MatchSpec;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -24,7 +27,7 @@ public final class GuardSpecs {
   public static final int MAX_GUARDS = 50;
   public static final int MAX_TENANTS = 100;
 
-  /** A switch keeps the guard itself in a note of one entry. */
+  /** A switch keeps the guard itself in a note of one entry, and its tenants' names too. */
   private static final int MAX_BYTES = 8_000;
 
   private static final int MAX_COMMENT = 256;
@@ -64,16 +67,21 @@ public final class GuardSpecs {
             && !spec.hasIpDst()
             && !spec.hasIcmpType()
             && !spec.hasIcmpCode()) {
-          MatchSpec.Builder twin = spec.toBuilder().setIpVersion(IpVersion.V6.number());
-          matches.add(
-              MatchSpecs.read(
-                  (match.ipProto() == Match.ICMP ? twin.setIpProto(Match.ICMPV6) : twin).build()));
+          MatchSpec twin = spec.toBuilder().setIpVersion(IpVersion.V6.number()).build();
+          matches.add(MatchSpecs.read(withIcmpOfItsVersion(twin)));
         }
       } catch (InvalidPolicyException e) {
         throw new InvalidPolicyException("deny[%d]: %s".formatted(deny.indexOf(spec), e.reason()));
       }
     }
     return matches;
+  }
+
+  /** Protocol 1 is ICMP only over IPv4. Takes a valid match. */
+  public static MatchSpec withIcmpOfItsVersion(MatchSpec spec) {
+    return spec.getIpProto() == Match.ICMP
+        ? spec.toBuilder().setIpProto(MatchSpecs.read(spec).ipSrc().version().icmp()).build()
+        : spec;
   }
 
   /** The matches of one flow entry each that make up a valid guard. */
@@ -112,7 +120,13 @@ public final class GuardSpecs {
     InvalidPolicyException.requireRange(
         "the number of tenants", guard.getTenantsCount(), 0, MAX_TENANTS);
     InvalidPolicyException.requireRange(
-        "the guard's size in bytes", guard.getSerializedSize(), 0, MAX_BYTES);
+        "the guard's size in bytes",
+        guard.toBuilder().clearTenantNames().build().getSerializedSize(),
+        0,
+        MAX_BYTES);
+    InvalidPolicyException.requireRange(
+        "the number of tenants' names", guard.getTenantNamesCount(), 0, guard.getTenantsCount());
+    guard.getTenantNamesList().forEach(TenantId::new);
     if (matches(guard.getDenyList()).contains(Match.ALL) && guard.getTenantsCount() == 0) {
       throw new InvalidPolicyException(
           "that would deny every packet of every tenant. Name a protocol, an address or some tenants");
@@ -130,6 +144,17 @@ public final class GuardSpecs {
     } catch (InvalidPolicyException _) {
       return false;
     }
+  }
+
+  /** The number by which a guard covers the tenant of that name. */
+  public static Optional<TenantNumber> numberOf(TenantId tenant, GuardSet set) {
+    for (Guard guard : set.getGuardsList().reversed()) {
+      int index = guard.getTenantNamesList().indexOf(tenant.value());
+      if (index >= 0) {
+        return Optional.of(new TenantNumber(guard.getTenants(index)));
+      }
+    }
+    return Optional.empty();
   }
 
   public static Guard sealed(Guard.Builder guard, DigestKey key) {

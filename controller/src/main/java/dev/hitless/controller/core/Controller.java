@@ -325,6 +325,11 @@ public final class Controller {
     return acceptance().lostLevel();
   }
 
+  /** See {@link RestorePlanner#warnings}. */
+  public List<String> restoreWarnings() {
+    return acceptance().warnings();
+  }
+
   private RestorePlanner acceptance() {
     return new RestorePlanner(ledger(), switches.hellos(), switches::isUnsurveyed, restoreMargin);
   }

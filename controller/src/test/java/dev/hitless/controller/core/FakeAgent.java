@@ -2,17 +2,20 @@ package dev.hitless.controller.core;
 
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.RouteTable;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchIdentity;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.protocol.RouteOrders;
 import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.agent.Cable;
 import dev.hitless.wire.agent.Claim;
 import dev.hitless.wire.agent.Declined;
 import dev.hitless.wire.agent.Echoed;
 import dev.hitless.wire.agent.Fenced;
+import dev.hitless.wire.agent.Guard;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
@@ -49,6 +52,8 @@ final class FakeAgent {
 
   private DigestKey key = new DigestKey(0, 0);
   List<Integer> openLinks = List.of();
+  List<Guard> guards = List.of();
+  RouteTable routes = RouteTable.NONE;
 
   /** Each takes the place of the next answer, after the order has been carried out. */
   final Deque<Report> forged = new ArrayDeque<>();
@@ -69,6 +74,8 @@ final class FakeAgent {
   Report hello() {
     var hello = Hello.newBuilder().setSwitch(claim.getSwitch()).setClaim(claim);
     hello.addAllLinkPorts(openLinks).setLevel(level).setDrainsLinks(!linkDelaysMs.isEmpty());
+    hello.addAllGuards(guards);
+    hello.getHighestBuilder().setTenant(slices.keySet().stream().reduce(0, Math::max));
     return Report.newBuilder()
         .setHello(hello.setEpoch(epoch).setEpochSeal(epochSeal).setMark(mark))
         .build();
@@ -106,12 +113,19 @@ final class FakeAgent {
       case SURVEY -> {
         key = DigestKeys.read(order.getSurvey().getDigestKey());
         openLinks = order.getSurvey().getLinkPortsList();
+        guards = order.getSurvey().getGuards().getGuardsList();
         long[] digests = new long[order.getSurvey().getShardCount()];
         slices.forEach(
             (tenant, slice) ->
                 digests[tenant % digests.length] += slice.digest(new TenantNumber(tenant), key));
         report.setSurveyed(
-            Surveyed.newBuilder().addAllDigests(Arrays.stream(digests).boxed().toList()));
+            Surveyed.newBuilder()
+                .setRoutesDigest(routes.digest())
+                .addAllDigests(Arrays.stream(digests).boxed().toList()));
+      }
+      case SET_ROUTES -> {
+        routes = RouteOrders.apply(order.getSetRoutes(), routes);
+        report.getRoutedBuilder().setDigest(routes.digest());
       }
       case LIST_SLICES -> {
         report.setSliceList(SliceList.getDefaultInstance());

@@ -2,7 +2,6 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hitless.controller.core.event.Event;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Change;
@@ -10,17 +9,14 @@ import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.Stamp;
-import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.agent.Mark;
-import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Resume;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Stage;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The ledger is held as after a forced start, while the switches hold what it never had. */
@@ -150,17 +146,5 @@ class RestoreTest extends ThreeSwitches {
     bench.run(1_000);
 
     assertThat(bench.ledger().quarantines().current()).isEmpty();
-  }
-
-  private void startByForce() {
-    bench.tellAll(new Event.StartedByForce());
-    bench.runUntil(() -> bench.ledger().quarantines().isHeld());
-    bench.run(100);
-  }
-
-  private Answer accept(SwitchId... without) {
-    var accept = AcceptLedger.newBuilder();
-    Stream.of(without).forEach(id -> accept.addWithout(id.value()));
-    return bench.await(bench.administer(AdminRecord.newBuilder().setAcceptLedger(accept)));
   }
 }

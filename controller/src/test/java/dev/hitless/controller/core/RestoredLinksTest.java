@@ -151,6 +151,24 @@ class RestoredLinksTest extends ThreeSwitches {
   }
 
   @Test
+  void aSwitchThatTheLostHistoryHasEmptiedAndRemovedIsRestoredLikeAnyOther() {
+    bench.agent(WEST).openLinks = List.of();
+    bench.agent(CORE).slices.clear();
+    returnAhead(WEST);
+    returnAhead(EAST);
+    connect(CORE);
+
+    confirm();
+    bench.runUntil(
+        () ->
+            bench.agent(WEST).slices.values().stream()
+                .allMatch(slice -> slice.stamp().version().value() > 1));
+
+    assertThat(bench.agent(WEST).openLinks).containsExactly(49);
+    assertThat(bench.agent(CORE).slices).isNotEmpty();
+  }
+
+  @Test
   void aLinkThatIsGoneCanBeRemovedThoughTheRestoredTenantsUseIt() {
     List.of(WEST, CORE, EAST).forEach(this::connect);
     var overTheLink = new Rule(5, Match.ALL, new Action.Output(49, 0, Action.Output.KEEP_DSCP));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.controller.core.event.CoreSettings;
+import dev.hitless.controller.core.event.Event;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.ledger.state.Tenant;
@@ -17,9 +18,12 @@ import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.ledger.AcceptLedger;
+import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 
 /** Each test starts with acme at version 1: edges on west and east, and one rule on core. */
@@ -112,5 +116,17 @@ abstract class ThreeSwitches {
               .isEqualTo(acme().sliceOn(id));
           assertThat(acme().sliceOn(id).isTidy()).isTrue();
         });
+  }
+
+  void startByForce() {
+    bench.tellAll(new Event.StartedByForce());
+    bench.runUntil(() -> bench.ledger().quarantines().isHeld());
+    bench.run(100);
+  }
+
+  Answer accept(SwitchId... without) {
+    var accept = AcceptLedger.newBuilder();
+    Stream.of(without).forEach(id -> accept.addWithout(id.value()));
+    return bench.await(bench.administer(AdminRecord.newBuilder().setAcceptLedger(accept)));
   }
 }

@@ -239,6 +239,7 @@ final class AdminState {
         case RESUME -> obstacle = resume();
         case ACCEPT_LEDGER -> {
           accept(record.getAcceptLedger(), timeMs, random, level);
+          guards.lift(record.getAcceptLedger().getLiftedGuardsList());
           guards.takeBack(record.getAcceptLedger().getFoundGuardsList());
         }
         case ADD_GUARD -> obstacle = guards.add(record.getAddGuard(), timeMs, ledger);

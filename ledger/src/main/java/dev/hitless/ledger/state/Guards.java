@@ -55,7 +55,7 @@ final class Guards {
     GuardSpecs.requireValid(next);
     int entries = GuardSpecs.entryCount(next);
     for (Fabric.Switch on : ledger.fabric().switches()) {
-      int room = Math.max(0, on.capacity() - ledger.use(on.id()).tenants());
+      int room = ledger.roomForGuards(on);
       if (entries > room) {
         return refusal(
             Refusal.Reason.TABLE_FULL,
@@ -81,6 +81,10 @@ final class Guards {
         all.getGuardsList().stream()
             .filter(each -> each.getExpiresMs() == 0 || each.getExpiresMs() > ageMs)
             .toList());
+  }
+
+  void lift(List<String> names) {
+    names.forEach(name -> set(without(name)));
   }
 
   /** Each takes the place of any that has its name. One for which there is no room is left out. */

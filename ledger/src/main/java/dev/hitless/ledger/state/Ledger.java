@@ -17,6 +17,7 @@ import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.protocol.GuardSpecs;
 import dev.hitless.wire.agent.GuardSet;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.api.TenantSummary;
@@ -305,8 +306,16 @@ public final class Ledger {
     return new Applied.Advanced(id, transition.outcomes());
   }
 
-  /** Each start of a controller draws its incarnation at random, so no two histories share one. */
+  /**
+   * Each start of a controller draws its incarnation at random, so no two histories share one. But
+   * a guard that has outlived its tenant in a restore must cover that tenant's first packet.
+   */
   private Tenant newTenant(TenantId id, int shard, LedgerRecord envelope) {
+    Optional<TenantNumber> guarded =
+        GuardSpecs.numberOf(id, guards()).filter(number -> nameOf(number).isEmpty());
+    if (guarded.isPresent() && has(Feature.NAMES_IN_GUARDS)) {
+      return new Tenant(id, guarded.get());
+    }
     return !has(Feature.SAFE_RESTORE)
         ? tenants.create(id, shard, skippedToNumber())
         : tenants.draw(
@@ -700,6 +709,11 @@ public final class Ledger {
   /** The same object for as long as they don't change. */
   public GuardSet guards() {
     return administration.guards();
+  }
+
+  /** The entries that all guards together may take there. They share a table with the stamps. */
+  public int roomForGuards(Fabric.Switch on) {
+    return Math.max(0, on.capacity() - use(on.id()).tenants());
   }
 
   public long fabricRevision() {

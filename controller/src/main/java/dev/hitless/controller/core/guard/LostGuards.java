@@ -1,33 +1,121 @@
 package dev.hitless.controller.core.guard;
 
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.policy.TenantNumber;
+import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.GuardSpecs;
 import dev.hitless.wire.agent.Guard;
 import dev.hitless.wire.agent.Hello;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
-/** A restore goes back to the tenants' earlier policies, but must lift no guard that came since. */
+/**
+ * A restore goes back to the tenants' earlier policies, but must lift no guard that came since. It
+ * keeps the ledger's guards and those that switches show. If they don't fit together, some had
+ * ended, so those go first that are known to have been in force the latest.
+ */
 public final class LostGuards {
-  private LostGuards() {}
+  private final Ledger ledger;
+  private final List<Guard> recorded;
 
-  /**
-   * The guards that switches hold, and that this cluster added after the ledger's last change of
-   * them.
-   */
-  public static List<Guard> among(Collection<Hello> hellos, Ledger ledger) {
-    return hellos.stream()
-        .flatMap(hello -> hello.getGuardsList().stream().limit(GuardSpecs.MAX_GUARDS))
-        .filter(guard -> guard.getRevision() > ledger.guards().getRevision())
-        .distinct()
+  /** The latest revision of the guards that is known to have had each. */
+  private final Map<Guard, Long> lastSeen = new LinkedHashMap<>();
+
+  private final Map<String, Guard> kept = new HashMap<>();
+  private final List<String> leftOut = new ArrayList<>();
+
+  public LostGuards(Collection<Hello> hellos, Ledger ledger) {
+    this.ledger = ledger;
+    recorded = ledger.guards().getGuardsList();
+    recorded.forEach(guard -> lastSeen.put(guard, ledger.guards().getRevision()));
+    hellos.stream().map(Hello::getGuardsList).distinct().forEach(this::see);
+    if (!ledger.has(Feature.LATEST_GUARDS_FIRST)) {
+      recorded.forEach(guard -> kept.put(guard.getName(), guard));
+    }
+    long latest = lastSeen.values().stream().max(Long::compare).orElse(0L);
+    lastSeen.entrySet().stream()
+        .sorted(
+            Map.Entry.<Guard, Long>comparingByValue()
+                .thenComparingLong(each -> each.getKey().getRevision())
+                .reversed())
+        .forEach(each -> offer(each.getKey(), each.getValue() == latest));
+  }
+
+  private void see(List<Guard> ofOneSwitch) {
+    List<Guard> genuine =
+        ofOneSwitch.stream().limit(GuardSpecs.MAX_GUARDS).filter(this::isSealed).toList();
+    long revision = genuine.stream().mapToLong(Guard::getRevision).max().orElse(0);
+    genuine.stream()
         .filter(
             guard ->
-                ledger
-                    .sealingKey()
-                    .filter(key -> GuardSpecs.sealed(guard.toBuilder(), key).equals(guard))
-                    .isPresent())
+                guard.getRevision() > ledger.guards().getRevision() || recorded.contains(guard))
+        .forEach(guard -> lastSeen.merge(guard, revision, Math::max));
+  }
+
+  private boolean isSealed(Guard guard) {
+    return ledger
+        .sealingKey()
+        .filter(key -> GuardSpecs.sealed(guard.toBuilder(), key).equals(guard))
+        .isPresent();
+  }
+
+  /** The latest ones have been on the switches together, so the tables have room for them. */
+  private void offer(Guard guard, boolean isOfTheLatest) {
+    var trial = new HashMap<>(kept);
+    Guard namesake = trial.put(guard.getName(), guard);
+    if (namesake != null && namesake.getRevision() >= guard.getRevision()) {
+      return;
+    }
+    List<Guard> all = List.copyOf(trial.values());
+    if (GuardSpecs.isValid(all) && (isOfTheLatest || hasRoomFor(GuardSpecs.entryCount(all)))) {
+      kept.put(guard.getName(), guard);
+    } else {
+      leftOut.add(guard.getName());
+    }
+  }
+
+  private boolean hasRoomFor(int entries) {
+    return ledger.fabric().switches().stream().allMatch(on -> entries <= ledger.roomForGuards(on));
+  }
+
+  /** Those to keep that the ledger lacks, the oldest first. */
+  public List<Guard> found() {
+    return kept.values().stream()
+        .filter(guard -> !recorded.contains(guard))
         .sorted(Comparator.comparingLong(Guard::getRevision))
         .toList();
+  }
+
+  /** The names of the ledger's guards that make way for those. */
+  public List<String> lifted() {
+    return recorded.stream()
+        .filter(guard -> ledger.has(Feature.LATEST_GUARDS_FIRST) && !kept.containsValue(guard))
+        .map(Guard::getName)
+        .toList();
+  }
+
+  /** What the restore can't keep. */
+  public List<String> warnings() {
+    var warnings = new ArrayList<String>();
+    for (String name : leftOut) {
+      warnings.add(
+          "The guard %s doesn't fit beside the others, and is lifted. Afterwards, see: hitless guard list"
+              .formatted(name));
+    }
+    for (Guard guard : found()) {
+      if (guard.getTenantNamesCount() == 0
+          && guard.getTenantsList().stream()
+              .anyMatch(number -> ledger.nameOf(new TenantNumber(number)).isEmpty())) {
+        warnings.add(
+            "The guard %s is from before format level %d, and will not cover the tenants that this ledger lacks. Add it again once they exist."
+                .formatted(guard.getName(), Feature.NAMES_IN_GUARDS.since()));
+      }
+    }
+    return warnings;
   }
 }

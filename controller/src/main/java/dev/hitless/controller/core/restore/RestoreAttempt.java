@@ -8,6 +8,7 @@ import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.controller.core.switches.LinkDrains;
 import dev.hitless.controller.core.switches.PacketDrain;
 import dev.hitless.controller.core.switches.SurveyScheduler;
+import dev.hitless.controller.core.underlay.LostRoutes;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Footprint;
 import dev.hitless.policy.LiveSlice;
@@ -65,6 +66,8 @@ final class RestoreAttempt {
     CONFIRM,
     /** Remove what stands in the way of tenants that can't be prepared beside it. */
     WITHDRAW,
+    /** Remove an underlay that only the lost history had. */
+    CLEAR_ROUTES,
     FINISH
   }
 
@@ -76,6 +79,7 @@ final class RestoreAttempt {
   private final Deque<TenantNumber> waiting = new ArrayDeque<>();
   private final SortedSet<TenantNumber> group = new TreeSet<>();
   private final Deque<TenantNumber> flipped = new ArrayDeque<>();
+  private final SortedSet<SwitchId> withLostRoutes = new TreeSet<>();
   private final LinkDrains drains;
   private @Nullable PacketDrain drain;
   // Since the last time that no tenant was waiting.
@@ -125,7 +129,7 @@ final class RestoreAttempt {
               : Math.max(tuning.graceMs(), PacketDrain.WITHOUT_EVIDENCE_MS);
       case ECHO -> Math.ceilDiv(tuning.graceMs(), 2);
       case SURVEY, WITHDRAW -> RETRY_MS;
-      case RENEW, PREPARE, FLIP, COLLECT, CONFIRM, FINISH -> 0;
+      case RENEW, PREPARE, FLIP, COLLECT, CONFIRM, CLEAR_ROUTES, FINISH -> 0;
     };
   }
 
@@ -144,7 +148,7 @@ final class RestoreAttempt {
       case ECHO -> collectGroup();
       case COLLECT -> confirm();
       case CONFIRM -> flipped.isEmpty() ? nextGroup() : collectGroup();
-      case WITHDRAW, FINISH -> nextGroup();
+      case WITHDRAW, CLEAR_ROUTES, FINISH -> nextGroup();
     };
   }
 
@@ -154,7 +158,13 @@ final class RestoreAttempt {
       orders.add(
           id,
           () -> Order.newBuilder().setSurvey(SurveyScheduler.orderFor(replica.ledger(), id)),
-          report -> anyUnanswered |= !report.hasSurveyed());
+          report -> {
+            anyUnanswered |= !report.hasSurveyed();
+            if (LostRoutes.show(
+                report.getSurveyed().getRoutesDigest(), replica.ledger().fabric())) {
+              withLostRoutes.add(id);
+            }
+          });
     }
     return Step.SURVEY;
   }
@@ -200,6 +210,10 @@ final class RestoreAttempt {
   private Step nextGroup() {
     if (waiting.isEmpty() && !declined.isEmpty()) {
       return tryDeclinedAgain();
+    } else if (waiting.isEmpty() && !withLostRoutes.isEmpty()) {
+      withLostRoutes.forEach(id -> orders.add(id, LostRoutes::clearing, _ -> {}));
+      withLostRoutes.clear();
+      return Step.CLEAR_ROUTES;
     } else if (waiting.isEmpty()) {
       propose(RestoreRecord.newBuilder().setFinished(true));
       return Step.FINISH;
@@ -288,8 +302,8 @@ final class RestoreAttempt {
   private Step drain() {
     Fabric fabric = replica.ledger().fabric();
     SortedSet<SwitchId> switches = switchesOfFlipped();
-    // The underlay may be carrying their packets anywhere.
-    if (!fabric.labels().isEmpty() && !switches.isEmpty()) {
+    // The underlay may be carrying their packets anywhere, even if only the lost history has one.
+    if (!switches.isEmpty()) {
       fabric.switches().forEach(each -> switches.add(each.id()));
     }
     Footprint packets = Footprint.among(switches, fabric);

@@ -14,6 +14,7 @@ import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.ClosedPort;
 import dev.hitless.wire.ledger.Quarantine;
 import dev.hitless.wire.ledger.ReleaseSwitches;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -161,6 +162,18 @@ public final class RestorePlanner {
         .max();
   }
 
+  /** What a confirmation would cost, besides the lost commits. */
+  public List<String> warnings() {
+    var warnings = new ArrayList<>(new LostGuards(hellos.values(), ledger).warnings());
+    List<SwitchId> shutOut = shutOut(stillLinked(List.of()));
+    if (!shutOut.isEmpty()) {
+      warnings.add(
+          "The lost history has closed links to %s. They hold old rules, so all their links stay closed until the restore has ended, and the tenants that go back to them lose packets until then."
+              .formatted(named(shutOut)));
+    }
+    return warnings;
+  }
+
   /**
    * Takes the names of the switches that the operator agrees to go on without, and a random number.
    */
@@ -215,12 +228,13 @@ public final class RestorePlanner {
   /**
    * Whether a neighbour has closed a link that this switch has open. A lost restore had then left
    * it out, or a lost eviction cut it off, and its open rows would serve packets that they must
-   * not.
+   * not. One that holds no tenant's entries has no such rows.
    */
   private boolean isShutOut(
       Fabric.Switch candidate, boolean afterLostRestore, boolean stillLinked) {
     Hello own = hellos.get(candidate.id());
     return own != null
+        && own.getHighest().getTenant() != 0
         && own.getLinkPortsList().stream()
             .flatMap(port -> Stream.ofNullable(candidate.links().get(port)))
             .map(Fabric.LinkEnd::peer)
@@ -279,17 +293,9 @@ public final class RestorePlanner {
    * if this backup has been restored before, which the switches' epoch shows.
    */
   private Decision skip(List<String> without, long random) {
-    // A quarantine remembers the epoch of a switch that has since fallen silent or lost its disk.
-    Stream<Seen> remembered =
-        ledger.quarantines().current().values().stream()
-            .filter(each -> each.getReason() != Quarantine.Reason.OTHER_CLUSTER)
-            .map(each -> new Seen(unsigned(each.getEpoch()), 0, 0, 0))
-            .filter(this::isBelieved);
-    Seen highest = Stream.concat(heard.values().stream(), remembered).reduce(recorded, Seen::max);
-    long lostRestores = (highest.epoch() - recorded.epoch() + EPOCH_MARGIN / 2) / EPOCH_MARGIN;
     Seen target =
-        highest
-            .max(recorded.afterRestores(lostRestores, margin))
+        highest()
+            .max(recorded.afterRestores(lostRestores(), margin))
             .plus(1, margin)
             .plusVersions(
                 Math.floorMod(
@@ -299,17 +305,7 @@ public final class RestorePlanner {
       return new Refuse(
           "this cluster has too few epochs, versions or tenant numbers left to skip. Found a new one, and commit the policies to it");
     }
-    List<String> stillLinked =
-        ledger.quarantines().current().values().stream()
-            .filter(each -> isStillLinked(each, without))
-            .map(Quarantine::getSwitch)
-            .toList();
-    List<String> shutOut =
-        ledger.fabric().switches().stream()
-            .filter(
-                each -> isShutOut(each, lostRestores > 0, stillLinked.contains(each.id().value())))
-            .map(each -> each.id().value())
-            .toList();
+    List<String> stillLinked = stillLinked(without);
     List<ClosedPort> keptClosed =
         stillLinked.stream()
             .flatMap(each -> farEnds(new SwitchId(each), List.of()).stream())
@@ -321,17 +317,48 @@ public final class RestorePlanner {
                         .setPort(port.number())
                         .build())
             .toList();
+    var guards = new LostGuards(hellos.values(), ledger);
     return new Skip(
         AcceptLedger.newBuilder()
             .addAllWithout(without)
-            .addAllWithout(shutOut)
+            .addAllWithout(shutOut(stillLinked).stream().map(SwitchId::value).toList())
             .addAllTrustedAgain(stillLinked)
             .addAllKeptClosed(keptClosed)
-            .addAllFoundGuards(LostGuards.among(hellos.values(), ledger))
+            .addAllFoundGuards(guards.found())
+            .addAllLiftedGuards(guards.lifted())
             .setEpoch(target.epoch())
             .setVersion((int) target.version())
             .setTenantNumber((int) target.tenant())
             .setRevision(target.revision())
             .build());
+  }
+
+  private Seen highest() {
+    // A quarantine remembers the epoch of a switch that has since fallen silent or lost its disk.
+    Stream<Seen> remembered =
+        ledger.quarantines().current().values().stream()
+            .filter(each -> each.getReason() != Quarantine.Reason.OTHER_CLUSTER)
+            .map(each -> new Seen(unsigned(each.getEpoch()), 0, 0, 0))
+            .filter(this::isBelieved);
+    return Stream.concat(heard.values().stream(), remembered).reduce(recorded, Seen::max);
+  }
+
+  private long lostRestores() {
+    return (highest().epoch() - recorded.epoch() + EPOCH_MARGIN / 2) / EPOCH_MARGIN;
+  }
+
+  private List<String> stillLinked(List<String> without) {
+    return ledger.quarantines().current().values().stream()
+        .filter(each -> isStillLinked(each, without))
+        .map(Quarantine::getSwitch)
+        .toList();
+  }
+
+  private List<SwitchId> shutOut(List<String> stillLinked) {
+    boolean afterLostRestore = lostRestores() > 0;
+    return ledger.fabric().switches().stream()
+        .filter(each -> isShutOut(each, afterLostRestore, stillLinked.contains(each.id().value())))
+        .map(Fabric.Switch::id)
+        .toList();
   }
 }

@@ -91,6 +91,12 @@ public final class Underlay {
   public void onSurveyed(SwitchId id, long routesDigest) {
     if (writer != null && planned != null) {
       writer.onSurveyed(id, routesDigest);
+    } else if (writer != null
+        && replica.ledger().distrusts(id)
+        && LostRoutes.show(routesDigest, replica.ledger().fabric())
+        && sessions.reaches(id)) {
+      // A restore went on without it. Its links are closed, so its routes carry nothing.
+      sessions.send(id, LostRoutes.clearing(), _ -> {});
     }
   }
 

@@ -84,18 +84,17 @@ record GuardHandler(CoreQueries core) {
     return list.build();
   }
 
-  /** A tenant that a restore has lost goes by its number. */
+  /** A tenant that a restore has lost goes by its number, unless the guard has its name. */
   private static View viewOf(Controller controller) {
     Ledger ledger = controller.ledger();
     var names = new HashMap<Integer, String>();
-    ledger.guards().getGuardsList().stream()
-        .flatMap(guard -> guard.getTenantsList().stream())
-        .map(TenantNumber::new)
-        .forEach(
-            number ->
-                names.put(
-                    number.value(),
-                    ledger.nameOf(number).map(TenantId::value).orElse(number.toString())));
+    for (Guard guard : ledger.guards().getGuardsList()) {
+      for (int i = 0; i < guard.getTenantsCount(); i++) {
+        var number = new TenantNumber(guard.getTenants(i));
+        String kept = i < guard.getTenantNamesCount() ? guard.getTenantNames(i) : number.toString();
+        names.put(number.value(), ledger.nameOf(number).map(TenantId::value).orElse(kept));
+      }
+    }
     return new View(controller.guards(), names, ledger.ageMs());
   }
 
@@ -106,11 +105,14 @@ record GuardHandler(CoreQueries core) {
     if (spec.hasExpiresInSeconds()) {
       InvalidPolicyException.requireRange("expiresInSeconds", seconds, 1, Integer.MAX_VALUE);
     }
+    List<String> tenants = spec.getTenantsList().stream().distinct().toList();
+    boolean keepsNames = core.read(ledger -> ledger.has(Feature.NAMES_IN_GUARDS));
     Guard guard =
         Guard.newBuilder()
             .setName(spec.getName())
             .addAllDeny(spec.getDenyList())
-            .addAllTenants(spec.getTenantsList().stream().distinct().map(this::numberOf).toList())
+            .addAllTenants(tenants.stream().map(this::numberOf).toList())
+            .addAllTenantNames(keepsNames ? tenants : List.of())
             .setComment(spec.getComment())
             .setAuthor(author.name())
             .setExpiresMs(seconds * 1_000)
@@ -121,7 +123,10 @@ record GuardHandler(CoreQueries core) {
           "a guard needs format level %d. Raise the level first"
               .formatted(Feature.PROVIDER_GUARDS.since()));
     }
-    return guard;
+    return guard.toBuilder()
+        .clearDeny()
+        .addAllDeny(spec.getDenyList().stream().map(GuardSpecs::withIcmpOfItsVersion).toList())
+        .build();
   }
 
   private int numberOf(String tenant) {

@@ -211,6 +211,7 @@ public final class RestoreHandler {
         .desk()
         .peek(Controller::lostLevel)
         .ifPresent(level -> plan.addWarnings(RestorePlanner.whyLevelIsLost(level)));
+    plan.addAllWarnings(parts.desk().peek(Controller::restoreWarnings));
     for (Fabric.Switch each : fabric.switches()) {
       Echoed echoed = unheard.contains(each.id()) ? null : echoes.get(each.id());
       Optional<SwitchRewrite> rewrite =

@@ -1,0 +1,109 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.ledger.store.MemoryStore;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.GuardSpecs;
+import dev.hitless.wire.agent.Guard;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.peer.Stage;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RestoredGuardsTest extends ThreeSwitches {
+  private static final TenantId FRESH = new TenantId("fresh");
+
+  @Test
+  void aGuardCoversALostTenantThatIsMadeAgain() {
+    MemoryStore backup = bench.copyLedger();
+    add(guard("smb", 1).addTenants(makeFresh()).addTenantNames(FRESH.value()));
+
+    restore(backup);
+
+    assertThat(bench.agent(WEST).guards.getFirst().getTenantsList()).containsExactly(makeFresh());
+  }
+
+  @Test
+  void aGuardThatHadEndedMakesWayForALaterOneAtTheLimit() {
+    IntStream.range(0, GuardSpecs.MAX_GUARDS).forEach(n -> add(guard("old-" + n, 1)));
+    MemoryStore backup = bench.copyLedger();
+    remove("old-7");
+    add(guard("later", 1));
+
+    restore(backup);
+
+    assertThat(names()).hasSize(GuardSpecs.MAX_GUARDS).contains("later").doesNotContain("old-7");
+  }
+
+  @Test
+  void itAlsoDoesWhereATableHasNoRoomForBoth() {
+    add(guard("ended", 60));
+    add(guard("small", 1));
+    MemoryStore backup = bench.copyLedger();
+    remove("ended");
+    remove("small");
+    add(guard("later", 60));
+
+    restore(backup);
+
+    assertThat(names()).containsExactly("small", "later");
+  }
+
+  @Test
+  void soDoesOneThatOnlyASwitchWhichWasAwayStillShows() {
+    MemoryStore backup = bench.copyLedger();
+    add(guard("ended", 60));
+    bench.disconnect(EAST);
+    remove("ended");
+    add(guard("later", 60));
+
+    restore(backup);
+
+    assertThat(names()).containsExactly("later");
+  }
+
+  private int makeFresh() {
+    Change change = new Change.Builder().put(CORE, rule(1)).build(false);
+    bench.await(submit(Bench.commitOf(FRESH, "first", change, Stage.IN_FORCE)));
+    return bench.ledger().tenant(FRESH).orElseThrow().number().value();
+  }
+
+  private void restore(MemoryStore backup) {
+    bench.startFrom(backup);
+    bench.run(15_000);
+    startByForce();
+    List.of(WEST, CORE, EAST).forEach(bench::connect);
+    bench.run(1_000);
+    assertThat(accept().hasDone()).isTrue();
+    bench.runUntil(() -> !bench.ledger().quarantines().isHeld());
+  }
+
+  private static Guard.Builder guard(String name, int entries) {
+    var guard = Guard.newBuilder().setName(name);
+    IntStream.rangeClosed(1, entries)
+        .forEach(
+            port -> guard.addDenyBuilder().setIpVersion(4).setIpProto(Match.TCP).setDstPort(port));
+    return guard;
+  }
+
+  private void add(Guard.Builder guard) {
+    administer(AdminRecord.newBuilder().setAddGuard(guard));
+  }
+
+  private void remove(String name) {
+    administer(AdminRecord.newBuilder().setRemoveGuard(name));
+  }
+
+  private void administer(AdminRecord.Builder change) {
+    assertThat(bench.await(bench.administer(change)).hasDone()).isTrue();
+    bench.run(100);
+  }
+
+  private List<String> names() {
+    return bench.agent(WEST).guards.stream().map(Guard::getName).toList();
+  }
+}
