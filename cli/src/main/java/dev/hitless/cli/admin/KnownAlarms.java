@@ -15,11 +15,16 @@ import java.util.stream.Stream;
 final class KnownAlarms {
   /** One alarm for many subjects. What follows their number only gives examples. */
   private static final Pattern SUMMARY =
-      Pattern.compile(
-          "([a-z ]*?)(\\d{1,9}) (more \\w+ are \\w+|agents expire|of the switches since)");
+      Pattern.compile("([a-z ]*?)(\\d{1,9}) (more \\w+ are \\w+|of the switches since)");
 
   /** An agent that is turned away calls from another port each time. */
   private static final Pattern SOURCE_PORT = Pattern.compile(":\\d+ with certificate \\S+");
+
+  /**
+   * A notice of a certificate's end says nothing against the next restart, which may be its cure.
+   */
+  private static final Pattern NOTICE =
+      Pattern.compile("the certificates? of .* expires? (at|within) ");
 
   private record Alarm(String subject, int count) {
     static Alarm of(String text) {
@@ -47,6 +52,7 @@ final class KnownAlarms {
   List<String> newIn(ClusterStatus now) {
     List<Alarm> known = knownTo(now);
     return now.getAlarmsList().stream()
+        .filter(text -> !NOTICE.matcher(text).lookingAt())
         .filter(text -> known.stream().noneMatch(old -> old.covers(Alarm.of(text))))
         .toList();
   }

@@ -214,14 +214,27 @@ class RollingUpgradeTest implements RollingUpgrade.Outside {
 
   @Test
   void anAlarmThatCountsFewerOrNamesAnotherPortIsOldAndOneThatCountsMoreIsNew() {
-    String ending = "the certificates of %d agents expire within 30 days, first that of %s";
+    String unheard =
+        "nothing has been heard from %d of the switches since all controllers started: %s";
     String turnedAway = "an agent for s1, at 127.0.0.1:%d with certificate 1f, is turned away";
-    cluster.addAlarms(ending.formatted(3, "s1")).addAlarms(turnedAway.formatted(4001));
-    mishaps.put("c2", () -> cluster.setAlarms(0, ending.formatted(2, "s2")));
+    cluster.addAlarms(unheard.formatted(3, "s1")).addAlarms(turnedAway.formatted(4001));
+    mishaps.put("c2", () -> cluster.setAlarms(0, unheard.formatted(2, "s2")));
     mishaps.put("c3", () -> cluster.setAlarms(1, turnedAway.formatted(4002)));
-    mishaps.put("c1", () -> cluster.setAlarms(0, ending.formatted(4, "s2")));
+    mishaps.put("c1", () -> cluster.setAlarms(0, unheard.formatted(4, "s2")));
 
-    assertStops(Exit.PARTLY_DONE, "new alarm: the certificates of 4", "c2", "c3", "c1");
+    assertStops(Exit.PARTLY_DONE, "new alarm: nothing has been heard from 4", "c2", "c3", "c1");
+  }
+
+  @Test
+  void noticesOfCertificatesDoNotStopIt() throws InterruptedException {
+    String notice = "the certificates of %d agents expire within 30 days, first that of %s";
+    cluster.addAlarms(notice.formatted(3, "s1"));
+    mishaps.put("c2", () -> cluster.addAlarms("the certificate of controller c2 expires at noon"));
+    mishaps.put("s1", () -> cluster.setAlarms(0, notice.formatted(2, "s2")));
+
+    upgrade();
+
+    assertThat(lastSaid).startsWith("All run release new.");
   }
 
   @Test
