@@ -60,6 +60,10 @@ public final class StandInLog {
     propose(author, pipeFrom(author), record);
   }
 
+  public List<LedgerRecord> records() {
+    return List.copyOf(records);
+  }
+
   public int size() {
     return records.size();
   }

@@ -28,6 +28,7 @@ import dev.hitless.simulation.workload.Administrator;
 import dev.hitless.simulation.workload.Operators;
 import dev.hitless.simulation.workload.Traffic;
 import dev.hitless.wire.agent.TurnAway;
+import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Refusal;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -118,6 +119,18 @@ public final class Simulation {
       found = new Violation(Check.CORE_KEEPS_RUNNING, trace.toString());
     }
     return new Outcome(seed, Optional.ofNullable(found), engine.coverage());
+  }
+
+  /** The log that a seed leaves. The kinds of run take turns. */
+  static List<LedgerRecord> logOf(long seed) {
+    int turn = Math.floorMod(seed, 6);
+    var run = new Simulation(new Engine(seed, Timeline.discarded()), turn == 0);
+    switch (turn) {
+      case 1, 2 -> run.playOverUnderlay();
+      case 3 -> run.playWithGuards((int) (seed / 6 % 3));
+      default -> run.play(Optional.empty());
+    }
+    return run.cluster.log().records();
   }
 
   /** Every path that a large run must reach, with a count of nought. */
