@@ -17,6 +17,7 @@ import dev.hitless.wire.agent.Echoed;
 import dev.hitless.wire.agent.Fenced;
 import dev.hitless.wire.agent.Guard;
 import dev.hitless.wire.agent.Hello;
+import dev.hitless.wire.agent.Highest;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
@@ -44,6 +45,7 @@ final class FakeAgent {
   boolean connected;
   boolean declinesSurveys;
   boolean declinesWrites;
+  boolean saysItIsEmpty;
   int level = FormatLevel.SUPPORTED;
   int surveys;
 
@@ -75,7 +77,9 @@ final class FakeAgent {
     var hello = Hello.newBuilder().setSwitch(claim.getSwitch()).setClaim(claim);
     hello.addAllLinkPorts(openLinks).setLevel(level).setDrainsLinks(!linkDelaysMs.isEmpty());
     hello.addAllGuards(guards);
-    hello.getHighestBuilder().setTenant(slices.keySet().stream().reduce(0, Math::max));
+    if (saysItIsEmpty) {
+      hello.setHighest(Highest.getDefaultInstance());
+    }
     return Report.newBuilder()
         .setHello(hello.setEpoch(epoch).setEpochSeal(epochSeal).setMark(mark))
         .build();

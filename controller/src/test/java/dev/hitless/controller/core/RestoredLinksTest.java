@@ -154,6 +154,7 @@ class RestoredLinksTest extends ThreeSwitches {
   void aSwitchThatTheLostHistoryHasEmptiedAndRemovedIsRestoredLikeAnyOther() {
     bench.agent(WEST).openLinks = List.of();
     bench.agent(CORE).slices.clear();
+    bench.agent(CORE).saysItIsEmpty = true;
     returnAhead(WEST);
     returnAhead(EAST);
     connect(CORE);

@@ -234,7 +234,7 @@ public final class RestorePlanner {
       Fabric.Switch candidate, boolean afterLostRestore, boolean stillLinked) {
     Hello own = hellos.get(candidate.id());
     return own != null
-        && own.getHighest().getTenant() != 0
+        && (!own.hasHighest() || own.getHighest().getTenant() != 0)
         && own.getLinkPortsList().stream()
             .flatMap(port -> Stream.ofNullable(candidate.links().get(port)))
             .map(Fabric.LinkEnd::peer)
