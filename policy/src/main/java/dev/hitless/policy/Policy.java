@@ -116,6 +116,10 @@ public final class Policy {
             .mapToObj(i -> switches[i]);
   }
 
+  public boolean sendsTowards(SwitchId target, Fabric fabric) {
+    return sendersTowards(target, fabric).findAny().isPresent();
+  }
+
   /** Only a wide slice can name a target, so most policies are not read. */
   public boolean usesUnderlay() {
     return Arrays.stream(slices).anyMatch(slice -> slice.isWide() && slice.usesUnderlay());
@@ -123,7 +127,7 @@ public final class Policy {
 
   /** Whether some rule sends towards that switch, or onto a link that ends there. */
   public boolean sendsTo(Fabric.Switch target, Fabric fabric) {
-    if (sendersTowards(target.id(), fabric).findAny().isPresent()) {
+    if (sendsTowards(target.id(), fabric)) {
       return true;
     }
     return target.links().values().stream()

@@ -132,11 +132,14 @@ public enum Feature {
   /** A restore lifts guards of the backup that had ended, where later ones need their room. */
   LATEST_GUARDS_FIRST(FormatLevel.FOURTH_RELEASE),
 
-// Level 7: the flow tables.
+  // Level 7: the flow tables.
 
-// Level 7: replication and the API.
+  // Level 7: replication and the API.
 
-// Level 7: rollouts and the underlay.
+  // Level 7: rollouts and the underlay.
+
+  /** Evictions and removals allow for packets that the underlay carries past a tenant's rules. */
+  CARRIED_WAYS(FormatLevel.FOURTH_RELEASE),
 
 // Level 7: network files.
 

@@ -6,6 +6,7 @@ import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
@@ -201,21 +202,25 @@ final class AdminState {
     return version.plus(1).max(skippedToVersion);
   }
 
-  SortedSet<SwitchId> inTheWayOf(Tenant tenant) {
-    return cutOffs.inTheWayOf(tenant, versionAfter(tenant.version()), fabric);
+  SortedSet<SwitchId> inTheWayOf(Tenant tenant, int level) {
+    return cutOffs.inTheWayOf(tenant, versionAfter(tenant.version()), fabric, level);
   }
 
-  boolean isInTheWay(SwitchId id, Tenants tenants) {
+  boolean isInTheWay(SwitchId id, Tenants tenants, int level) {
     return wrongSwitches.switches().contains(id)
         || tenants.unfinished().stream()
-            .anyMatch(tenant -> inTheWayOf(tenant).contains(id) || leadsToWrongSwitch(id, tenant));
+            .anyMatch(
+                tenant ->
+                    inTheWayOf(tenant, level).contains(id)
+                        || leadsToWrongSwitch(id, tenant, level));
   }
 
-  private boolean leadsToWrongSwitch(SwitchId id, Tenant tenant) {
+  private boolean leadsToWrongSwitch(SwitchId id, Tenant tenant, int level) {
     return cutOffs.closing().contains(id)
         && wrongSwitches.switches().stream()
             .filter(cutOffs::contains)
-            .anyMatch(wrong -> cutOffs.openWaysTo(wrong, tenant.committed(), fabric).contains(id));
+            .anyMatch(
+                wrong -> cutOffs.openWaysTo(wrong, tenant.committed(), fabric, level).contains(id));
   }
 
   /** The random number is the same on every replica, and another after each start of its author. */
@@ -289,7 +294,7 @@ final class AdminState {
 
   private void evict(Fabric.Switch target, Tenants tenants, int level) {
     evicted.add(target.id());
-    if (Feature.CUT_OFFS.isOnAt(level) && isInTheWay(target.id(), tenants)) {
+    if (Feature.CUT_OFFS.isOnAt(level) && isInTheWay(target.id(), tenants, level)) {
       cutOffs.add(target);
       distrust(List.of(target.id()));
     }
@@ -424,7 +429,11 @@ final class AdminState {
       }
       if (!removed.isEmpty()) {
         List.copyOf(tenants.unfinished())
-            .forEach(tenant -> tenants.save(tenant.forgetting(removed, cutOffs.closing())));
+            .forEach(
+                tenant ->
+                    tenants.save(
+                        tenant.forgetting(
+                            removed, cutOffs.closing(), mayCarryFrom(removed, tenant, level))));
       }
       evicted.removeAll(removed);
       evictedAtRaise.removeAll(removed);
@@ -444,6 +453,18 @@ final class AdminState {
       StoredFabric.save(store, patch);
     }
     return obstacle;
+  }
+
+  /**
+   * Whether the underlay may carry the tenant's packets away from those switches. An evicted one
+   * may stamp a version that the ledger no longer has.
+   */
+  private boolean mayCarryFrom(Set<SwitchId> removed, Tenant tenant, int level) {
+    return Feature.CARRIED_WAYS.isOnAt(level)
+        && !fabric.labels().isEmpty()
+        && (tenant.live().stream().anyMatch(Policy::usesUnderlay)
+            || removed.stream()
+                .anyMatch(id -> evicted.contains(id) || tenant.unclosed().contains(id)));
   }
 
   private Optional<Blocker> release(ReleaseSwitches release) {

@@ -4,6 +4,8 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.Feature;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.StoredAdmin;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -51,10 +53,15 @@ public final class IsolatedSwitches {
    */
   public SortedSet<SwitchId> awaitedFor(
       Tenant tenant, Policy result, Collection<SwitchId> touched, Fabric fabric) {
+    return awaitedFor(tenant, result, touched, fabric, FormatLevel.SUPPORTED);
+  }
+
+  private SortedSet<SwitchId> awaitedFor(
+      Tenant tenant, Policy result, Collection<SwitchId> touched, Fabric fabric, int level) {
     SortedSet<SwitchId> awaited = tenant.neededFor(result, touched, fabric);
     for (SwitchId id : switches) {
       if (!touched.contains(id) && awaited.remove(id)) {
-        awaited.addAll(openWaysTo(id, result, fabric));
+        awaited.addAll(openWaysTo(id, result, fabric, level));
       }
     }
     return awaited;
@@ -64,14 +71,14 @@ public final class IsolatedSwitches {
    * Those that its open wave awaits and doesn't change. With none open, those that even an empty
    * change would await. Also those that have stopped a commit which began to send to them.
    */
-  SortedSet<SwitchId> inTheWayOf(Tenant tenant, Version next, Fabric fabric) {
+  SortedSet<SwitchId> inTheWayOf(Tenant tenant, Version next, Fabric fabric, int level) {
     List<SwitchId> touched = tenant.open().map(Wave::touched).orElse(List.of());
     if (tenant.leftovers().size() == touched.size()) {
       return Collections.emptySortedSet();
     }
     Policy result =
         tenant.open().map(Wave::result).orElseGet(() -> tenant.committed().renewedAs(next));
-    SortedSet<SwitchId> awaited = awaitedFor(tenant, result, touched, fabric);
+    SortedSet<SwitchId> awaited = awaitedFor(tenant, result, touched, fabric, level);
     tenant.blocking().stream().filter(id -> !contains(id)).forEach(awaited::add);
     touched.forEach(awaited::remove);
     return awaited;
@@ -83,13 +90,26 @@ public final class IsolatedSwitches {
    * since a survey goes ahead of any write.
    */
   public Set<SwitchId> openWaysTo(SwitchId target, Policy policy, Fabric fabric) {
+    return openWaysTo(target, policy, fabric, FormatLevel.SUPPORTED);
+  }
+
+  /**
+   * As a record of that level is judged. Routes change without commits, so a packet that the
+   * underlay carries may come over any link, from a switch where its tenant has no rule.
+   */
+  Set<SwitchId> openWaysTo(SwitchId target, Policy policy, Fabric fabric, int level) {
+    boolean isCarried =
+        Feature.CARRIED_WAYS.isOnAt(level)
+            && switches.stream()
+                .filter(id -> id.equals(target) || closing.contains(id))
+                .anyMatch(id -> policy.sendsTowards(id, fabric));
     var open = new TreeSet<SwitchId>();
     var seen = new HashSet<>(Set.of(target));
     for (var next = new ArrayDeque<>(seen); !next.isEmpty(); ) {
       for (Fabric.LinkEnd link : fabric.require(next.remove()).links().values()) {
         SwitchId peer = link.peer().switchId();
         if (closing.contains(peer)
-            && policy.sliceOn(peer).sendsTo(port -> port == link.peer().number())
+            && (isCarried || policy.sliceOn(peer).sendsTo(port -> port == link.peer().number()))
             && seen.add(peer)) {
           (contains(peer) ? next : open).add(peer);
         }

@@ -783,7 +783,7 @@ public final class Ledger {
 
   /** The switches that its commits need though they don't change them (rule 2). */
   public SortedSet<SwitchId> inTheWayOf(Tenant tenant) {
-    return administration.inTheWayOf(tenant);
+    return administration.inTheWayOf(tenant, ownership.level());
   }
 
   /**
@@ -791,7 +791,7 @@ public final class Ledger {
    * wrong or may still send to one that is. An eviction then closes its links, from format level 5.
    */
   public boolean isInTheWay(SwitchId switchId) {
-    return administration.isInTheWay(switchId, tenants);
+    return administration.isInTheWay(switchId, tenants, ownership.level());
   }
 
   /** Switches that have not yet confirmed their new links. Commits that would use them wait. */

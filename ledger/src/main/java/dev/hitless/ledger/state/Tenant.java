@@ -447,13 +447,15 @@ public final class Tenant {
   /**
    * Stops waiting for switches that have left the fabric. Hosts may still get in through one that
    * is pinned, so it waits instead for those of its switches that have yet to close a link.
+   *
+   * @param isCarried whether the underlay may take those packets through any other switch too
    */
-  Tenant forgetting(Set<SwitchId> removed, Set<SwitchId> closing) {
+  Tenant forgetting(Set<SwitchId> removed, Set<SwitchId> closing, boolean isCarried) {
     boolean leavesAWayIn =
         removed.stream().anyMatch(each -> pins.containsKey(each) || unclosed.contains(each));
     List<SwitchId> ways =
         closing.stream()
-            .filter(each -> leavesAWayIn && (untidy.contains(each) || !sliceOn(each).isAbsent()))
+            .filter(each -> leavesAWayIn && (isCarried || mayHaveEntriesOn(each)))
             .toList();
     var nextPins = new TreeMap<>(pins);
     nextPins.keySet().removeAll(removed);
@@ -466,6 +468,10 @@ public final class Tenant {
           next.pins = frozen(nextPins);
           next.unclosed = without(union(unclosed, ways), removed::contains);
         });
+  }
+
+  private boolean mayHaveEntriesOn(SwitchId switchId) {
+    return untidy.contains(switchId) || !sliceOn(switchId).isAbsent();
   }
 
   Tenant closedAt(Set<SwitchId> switches) {

@@ -13,6 +13,7 @@ import dev.hitless.policy.Edit;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchLabels;
@@ -20,13 +21,16 @@ import dev.hitless.policy.WorkBudget;
 import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Judges whether one change can begin, given the tenant, the fabric and the room on the switches.
@@ -87,6 +91,7 @@ final class Admission {
             .or(() -> stopForUnreachable(tenant, edits))
             .or(() -> stopForMissingLinks(edits))
             .or(() -> stopForUnderlay(edits))
+            .or(() -> stopForClosedEnds(tenant, edits).filter(_ -> !request.isAutomatic()))
             .or(() -> obstacle.or(() -> obstacleOfPins(tenant)).map(Stop::new));
     if (stop.isPresent() && cannotFit(stop.get().obstacle())) {
       return stop.get();
@@ -269,9 +274,53 @@ final class Admission {
     return Optional.empty();
   }
 
+  /**
+   * Routes stay when no way is left, so a rule that begins to send towards a switch needs an open
+   * link at both ends of its way. One that sends there already has a cut path.
+   */
+  private Optional<Stop> stopForClosedEnds(Tenant tenant, ResolvedChange.Edits edits) {
+    SwitchLabels labels = replica.ledger().fabric().labels();
+    var closed = new TreeSet<SwitchId>();
+    for (var each : edits.difference().edits().entrySet()) {
+      SwitchId from = each.getKey();
+      if (each.getValue().put().isWide()) {
+        BitSet targets = each.getValue().put().labels();
+        targets.clear(SwitchLabels.UNLABELLED);
+        if (!targets.isEmpty()) {
+          targets.andNot(tenant.committed().sliceOn(from).labels());
+        }
+        targets.stream()
+            .mapToObj(labels::nameOf)
+            .filter(to -> !edits.result().sliceOn(to).isEmpty())
+            .flatMap(to -> Stream.of(from, to))
+            .filter(this::hasOnlyClosedLinks)
+            .forEach(closed::add);
+      }
+    }
+    return stopFor(List.copyOf(closed), tenant);
+  }
+
+  private boolean hasOnlyClosedLinks(SwitchId id) {
+    Map<Integer, Fabric.LinkEnd> links = replica.ledger().fabric().require(id).links();
+    return !links.isEmpty()
+        && links.entrySet().stream()
+            .allMatch(
+                link ->
+                    mayBeClosed(new Port(id, link.getKey()))
+                        || mayBeClosed(link.getValue().peer()));
+  }
+
+  private boolean mayBeClosed(Port end) {
+    return sessions.links().isUnproven(end)
+        || replica.ledger().isUnready(end.switchId(), end.number());
+  }
+
   /** A begin makes a leftover of every switch that it names (rule 2), so it waits for dead ones. */
   private Optional<Stop> stopForUnreachable(Tenant tenant, ResolvedChange.Edits edits) {
-    List<SwitchId> switches = unreachable(tenant, edits.difference(), edits.result());
+    return stopFor(unreachable(tenant, edits.difference(), edits.result()), tenant);
+  }
+
+  private Optional<Stop> stopFor(List<SwitchId> switches, Tenant tenant) {
     return switches.isEmpty()
         ? Optional.empty()
         : Optional.of(

@@ -62,6 +62,10 @@ public final class CablingReports {
   private final Map<SwitchId, Set<Integer>> doubtedPorts = new TreeMap<>();
 
   private final Set<SwitchId> misplaced = new HashSet<>();
+
+  /** Those in whose place some link, which stays open, leads to another machine. */
+  private Set<SwitchId> impersonated = Set.of();
+
   private boolean stale;
 
   CablingReports(LedgerReplica replica) {
@@ -186,10 +190,12 @@ public final class CablingReports {
         placed.add(id);
       }
     }
+    boolean accusesOthers = !accused.equals(impersonated);
+    impersonated = Set.copyOf(accused);
     accused.removeIf(this::isProvenByANeighbour);
     misplaced.addAll(accused);
     misplaced.removeAll(placed);
-    return !doubtedPorts.equals(portsBefore) || !misplaced.equals(misplacedBefore);
+    return accusesOthers || !doubtedPorts.equals(portsBefore) || !misplaced.equals(misplacedBefore);
   }
 
   /** That places a switch which can't ask, as an answer does one that can. */
@@ -274,9 +280,10 @@ public final class CablingReports {
     awaitingProof.stream().filter(id -> !policy.sliceOn(id).isEmpty()).forEach(doubted::add);
     doubtedPorts.forEach(
         (id, ports) -> {
-          if (isMisplaced(id)
-              ? !policy.sliceOn(id).isEmpty()
-              : policy.sliceOn(id).sendsTo(ports::contains)) {
+          Slice slice = policy.sliceOn(id);
+          if ((isMisplaced(id) ? !slice.isEmpty() : slice.sendsTo(ports::contains))
+              || (impersonated.contains(id)
+                  && policy.sendsTowards(id, replica.ledger().fabric()))) {
             doubted.add(id);
           }
         });
@@ -345,7 +352,7 @@ public final class CablingReports {
     };
   }
 
-  private boolean isUnproven(Port end) {
+  public boolean isUnproven(Port end) {
     return unprovenAt(end.switchId()).contains(end.number());
   }
 
