@@ -31,6 +31,15 @@ public record Change(SortedMap<SwitchId, Edit> edits, boolean replace) {
     return edits.values().stream().mapToInt(edit -> edit.delete().size() + edit.put().size()).sum();
   }
 
+  /** What its entries take when they are packed. */
+  public long byteCount() {
+    long bytes = 0;
+    for (Edit edit : edits.values()) {
+      bytes += edit.delete().byteCount() + edit.put().byteCount();
+    }
+    return bytes;
+  }
+
   /** Undoes an exact change, such as {@link Policy#differenceMadeBy} gives. */
   public Change inverse() {
     var inverse = new TreeMap<>(edits);

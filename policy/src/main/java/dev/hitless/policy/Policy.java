@@ -106,6 +106,11 @@ public final class Policy {
     return Arrays.stream(slices).mapToInt(Slice::ruleCount).sum();
   }
 
+  /** What its entries take when they are packed. */
+  public long byteCount() {
+    return Arrays.stream(slices).mapToLong(Slice::byteCount).sum();
+  }
+
   /** The switches that have a rule which sends towards that one. */
   public Stream<SwitchId> sendersTowards(SwitchId target, Fabric fabric) {
     int label = fabric.labels().of(target);

@@ -30,6 +30,14 @@ final class SecondSection {
     return Math.min(at, packed.length);
   }
 
+  static long wordsOf(Extension[] extensions) {
+    long words = 1;
+    for (Extension each : extensions) {
+      words += each.isNone() ? 0 : 1 + each.words().length;
+    }
+    return words;
+  }
+
   static long[] appendTo(long[] heads, Extension[] extensions) {
     LongStream.Builder section = LongStream.builder().add(BEGINNING);
     for (int index = 0; index < extensions.length; index++) {

@@ -53,6 +53,9 @@ public final class Slice implements Iterable<Entry> {
     final Extension[] extensions;
     volatile @Nullable Slice asFlows;
 
+    /** Of the second section; 0 until they are counted. */
+    volatile long words;
+
     Wide(Extension[] extensions) {
       this.extensions = extensions;
     }
@@ -134,6 +137,14 @@ public final class Slice implements Iterable<Entry> {
     var bytes = ByteBuffer.allocate(packed.length * Long.BYTES);
     bytes.asLongBuffer().put(packed);
     return bytes.array();
+  }
+
+  /** The length of {@link #toBytes}. */
+  public long byteCount() {
+    if (wide != null && wide.words == 0) {
+      wide.words = SecondSection.wordsOf(wide.extensions);
+    }
+    return (long) size * ENTRY_BYTES + (wide == null ? 0 : wide.words * Long.BYTES);
   }
 
   private long[] packed() {

@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Edit;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.ledger.PackedChange;
@@ -13,7 +14,27 @@ import java.util.TreeMap;
 
 /** Changes and slices in the compact form that the ledger and the internal streams carry. */
 public final class PackedChanges {
+  /** A record, and a message between controllers, has 64 MiB for a change and all beside it. */
+  public static final int MAX_BYTES = 56 << 20;
+
   private PackedChanges() {}
+
+  /** Refuses a change that could be neither recorded nor passed on to its owner. */
+  public static PackedChange packWithinLimit(Change change) {
+    // A message's own size is an int, which could overflow.
+    requireWithinLimit(change.byteCount());
+    PackedChange packed = pack(change);
+    requireWithinLimit(packed.getSerializedSize());
+    return packed;
+  }
+
+  public static void requireWithinLimit(long bytes) {
+    if (bytes > MAX_BYTES) {
+      throw new InvalidPolicyException(
+          "what this change adds and removes takes %,d bytes to record, and the limit is %,d. Split it"
+              .formatted(bytes, MAX_BYTES));
+    }
+  }
 
   public static PackedChange pack(Change change) {
     var packed = PackedChange.newBuilder().setReplace(change.replace());

@@ -23,8 +23,11 @@ import java.util.Optional;
  * depends on which earlier writes arrived: it is the intended one, or nothing happens.
  */
 public final class SliceWrites {
-  /** Of one slice. That many fit a message of 64 MiB, which any agent and relay takes. */
+  /** Of one slice, if all are of the smallest kind. */
   public static final int MAX_ENTRIES = 2_700_000;
+
+  /** Of one slice. That fits a message of 64 MiB, which any agent and relay takes. */
+  public static final int MAX_BYTES = MAX_ENTRIES * Slice.ENTRY_BYTES;
 
   private SliceWrites() {}
 

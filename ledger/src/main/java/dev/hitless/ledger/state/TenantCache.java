@@ -2,7 +2,6 @@ package dev.hitless.ledger.state;
 
 import com.google.common.collect.MapMaker;
 import dev.hitless.policy.Policy;
-import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantId;
 import dev.hitless.wire.ledger.StoredTenant;
 import java.util.LinkedHashMap;
@@ -66,6 +65,6 @@ final class TenantCache {
     Policy policy = tenant.committed();
     return BYTES_PER_TENANT
         + (long) BYTES_PER_SLICE * policy.switches().size()
-        + (long) Slice.ENTRY_BYTES * policy.ruleCount();
+        + policy.byteCount();
   }
 }

@@ -15,6 +15,7 @@ import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Rule;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchLabels;
 import dev.hitless.policy.WorkBudget;
@@ -165,15 +166,15 @@ final class Admission {
   /** A slice that is too large already may still be changed, as long as it doesn't grow. */
   private static Optional<Blocker> obstacleOfSize(ResolvedChange.Edits edits) {
     for (SwitchId id : edits.difference().edits().keySet()) {
-      int entries = edits.result().sliceOn(id).asFlows().size();
-      if (entries > SliceWrites.MAX_ENTRIES
-          && entries > edits.basis().policy().sliceOn(id).asFlows().size()) {
+      Slice flows = edits.result().sliceOn(id).asFlows();
+      if (flows.byteCount() > SliceWrites.MAX_BYTES
+          && flows.byteCount() > edits.basis().policy().sliceOn(id).asFlows().byteCount()) {
         return Optional.of(
             Blocker.lasting(
                 Refusal.Reason.TABLE_FULL,
-                ("the tenant would have %d rules and attachments on %s. It may have %d on one"
+                ("the tenant would have %d rules and attachments on %s, of %d bytes. It may have %d bytes on one"
                         + " switch, or they couldn't be sent again after a reboot. Split the tenant")
-                    .formatted(entries, id, SliceWrites.MAX_ENTRIES)));
+                    .formatted(flows.size(), id, flows.byteCount(), SliceWrites.MAX_BYTES)));
       }
     }
     return Optional.empty();

@@ -113,6 +113,14 @@ final class Endings {
         || replica.ledger().lacksToken(request.call().getTokenKey());
   }
 
+  long refusalBytes() {
+    long bytes = 0;
+    for (Verdict refusal : refusals) {
+      bytes += refusal.getSerializedSize();
+    }
+    return bytes;
+  }
+
   /** For the next record, which must abort the open wave if one of them is in it. */
   List<Verdict> takeRefusals() {
     List<Verdict> taken = List.copyOf(refusals);

@@ -11,7 +11,6 @@ import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Policy;
-import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Validation;
 import dev.hitless.policy.Version;
@@ -115,11 +114,11 @@ sealed interface ResolvedChange {
      * source that a rollback's call didn't bring.
      */
     long bytes() {
-      long entries = asked.entryCount() + 2L * difference.entryCount();
+      long bytes = asked.byteCount() + 2 * difference.byteCount();
       for (SwitchId id : difference.edits().keySet()) {
-        entries += result.sliceOn(id).size();
+        bytes += result.sliceOn(id).byteCount();
       }
-      return entries * Slice.ENTRY_BYTES
+      return bytes
           + (long) result.switches().size() * BYTES_PER_SWITCH
           + (long) provenance.getSource().length() * Character.BYTES;
     }
@@ -238,6 +237,7 @@ sealed interface ResolvedChange {
         asked = PackedChanges.unpack(call.getChange(), basis.fabric());
       }
       Change difference = Validation.difference(basis.fabric(), basis.policy(), asked);
+      PackedChange packed = PackedChanges.packWithinLimit(difference);
       Policy result = basis.policy().after(difference, basis.next());
 
       // A slice remembers its flow entries, so the deciding thread needn't make them.
@@ -249,8 +249,7 @@ sealed interface ResolvedChange {
       } else if (call.getConfirmWithinMs() != 0) {
         Validation.examineWayBack(basis.fabric(), difference);
       }
-      return new Edits(
-          basis, asked, provenance, difference, PackedChanges.pack(difference), result, examined);
+      return new Edits(basis, asked, provenance, difference, packed, result, examined);
     } catch (NetworkCompiler.Refused refused) {
       return new Invalid(basis, refused.obstacle());
     } catch (InvalidPolicyException invalid) {

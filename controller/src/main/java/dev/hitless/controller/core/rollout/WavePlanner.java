@@ -15,6 +15,7 @@ import dev.hitless.policy.Edit;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.WorkBudget;
+import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.peer.Call;
@@ -107,6 +108,8 @@ final class WavePlanner {
         break;
       } else if (begin.getStepsCount() > 0 && lacksWayBack(judgement, request, tenant)) {
         break;
+      } else if (overfillsRecord(judgement, bytes)) {
+        break;
       }
       Optional<Wait> declined = whyDeclined(judgement, request, tenant);
       if (declined.isPresent()) {
@@ -155,6 +158,13 @@ final class WavePlanner {
     askForRoom(standing.shortOfRoom(), tenant);
     return new Plan(
         begin.getStepsCount() > 0 ? Optional.of(begin.build()) : Optional.empty(), waiting);
+  }
+
+  /** It fits the next, since no change is larger than that by itself. */
+  private boolean overfillsRecord(Admission.Judgement judgement, long waveBytes) {
+    return judgement instanceof Admission.Go(ResolvedChange.Edits edits)
+        && waveBytes + endings.refusalBytes() + edits.packed().getSerializedSize()
+            > PackedChanges.MAX_BYTES;
   }
 
   private static Wait waitFor(Admission.Stop stop, PendingCommit request, StandingWaits standing) {

@@ -153,7 +153,7 @@ final class CommitRequests {
       call.setRollbackTo(request.getRollbackTo());
       call.getProvenanceBuilder().setRollbackTo(request.getRollbackTo());
     } else {
-      call.setChange(PackedChanges.pack(change));
+      call.setChange(PackedChanges.packWithinLimit(change));
     }
     if (request.hasBaseVersion()) {
       call.setBaseVersion(request.getBaseVersion());

@@ -6,6 +6,7 @@ import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.policy.Fabric;
 import dev.hitless.protocol.FabricPatches;
 import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.api.EditFabricRequest;
 import dev.hitless.wire.api.FabricDescription;
 import dev.hitless.wire.api.FabricRevision;
@@ -104,6 +105,7 @@ final class FabricHandler {
             .setPoweredOff(poweredOff);
     if (known.revision == base) {
       put.setPatch(FabricPatches.between(known.fabric, FabricSpecs.read(spec)));
+      PackedChanges.requireWithinLimit(put.getPatch().getSerializedSize());
     } else {
       put.setFabric(spec);
     }

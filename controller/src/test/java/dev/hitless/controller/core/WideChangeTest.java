@@ -1,0 +1,94 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.controller.core.event.CoreSettings;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.PolicyReader;
+import dev.hitless.wire.api.Items;
+import dev.hitless.wire.api.RuleSpec;
+import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.Stage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Changes whose entries are few enough, and take many bytes or make many flow entries. */
+class WideChangeTest {
+  private static final TenantId ACME = new TenantId("acme");
+  private static final List<SwitchId> LEAVES =
+      IntStream.range(0, 11).mapToObj(number -> new SwitchId("leaf-" + number)).toList();
+
+  private final Bench bench = new Bench(fabric(), CoreSettings.DEFAULT, 0);
+  private int requests;
+
+  @Test
+  void aDeletionThatNoRecordCouldHoldIsRefused() {
+    LEAVES.subList(0, 4).forEach(id -> commit(putting(id, ipv6Rules(0, 80_000))));
+
+    Answer answer = ask(putting(LEAVES.getFirst(), List.of()).clearChange().setRollbackTo(0));
+
+    assertThat(bench.records.stream().map(LedgerRecord::getSerializedSize))
+        .allMatch(bytes -> bytes <= 64 << 20);
+    assertThat(answer.getRefused().getReason()).isEqualTo(Refusal.Reason.INVALID);
+    assertThat(answer.getRefused().getMessage()).contains("bytes", "Split it");
+  }
+
+  @Test
+  void aSliceThatNoMessageCouldHoldIsRefused() {
+    commit(putting(LEAVES.getFirst(), ipv6Rules(0, 160_000)));
+
+    Answer answer = ask(putting(LEAVES.getFirst(), ipv6Rules(160_000, 320_000)));
+
+    assertThat(answer.getRefused().getMessage()).contains("Split the tenant");
+  }
+
+  /** Each takes 216 bytes. */
+  private static List<RuleSpec.Builder> ipv6Rules(int from, int until) {
+    var rules = new ArrayList<RuleSpec.Builder>();
+    for (int n = from; n < until; n++) {
+      var rule = RuleSpec.newBuilder().setPriority(1 + n / 100);
+      rule.getActionBuilder().setNextStage(2);
+      rule.getMatchBuilder()
+          .setStage(1)
+          .setSrcGroup(1)
+          .setDstGroup(2)
+          .setIpProto(6)
+          .setIpDst("fd00::%x:%x".formatted(n >> 16, n & 0xffff))
+          .getDstPortRangeBuilder()
+          .setFirst(1024)
+          .setLast(2047);
+      rules.add(rule);
+    }
+    return rules;
+  }
+
+  private static Fabric fabric() {
+    var fabric = new Fabric.Builder();
+    LEAVES.forEach(id -> fabric.add(id, 1_000_000, false));
+    return fabric.build();
+  }
+
+  private Call.Builder putting(SwitchId on, List<RuleSpec.Builder> rules) {
+    var put = Items.newBuilder();
+    rules.forEach(rule -> put.addRules(rule.setSwitch(on.value())));
+    Change change = PolicyReader.read(put.build(), Items.getDefaultInstance(), false);
+    return Bench.commitOf(ACME, "r" + ++requests, change, Stage.COMMITTED);
+  }
+
+  private Answer ask(Call.Builder call) {
+    return bench.await(bench.call(bench.controllers.firstKey(), call));
+  }
+
+  private void commit(Call.Builder call) {
+    Answer answer = ask(call);
+    assertThat(answer.hasCommitted()).as("%s", answer).isTrue();
+  }
+}
