@@ -30,6 +30,16 @@ public final class Validation {
    * as copying the slices that it touches.
    */
   public static Change difference(Fabric fabric, Policy before, Change change) {
+    Change difference = differenceOfReturn(fabric, before, change);
+    requireFewWideFlows(before, difference);
+    return difference;
+  }
+
+  /**
+   * The same, for a change back to a policy that the tenant has had. Its flow entries have been
+   * made before, and it can't be split.
+   */
+  public static Change differenceOfReturn(Fabric fabric, Policy before, Change change) {
     change
         .edits()
         .forEach(
@@ -44,7 +54,6 @@ public final class Validation {
           "this change adds and removes %,d rules and attachments, and the limit is %,d. Split it"
               .formatted(difference.entryCount(), Change.MAX_ENTRIES));
     }
-    requireFewWideFlows(before, difference);
     return difference;
   }
 

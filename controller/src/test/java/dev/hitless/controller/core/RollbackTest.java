@@ -113,6 +113,19 @@ class RollbackTest extends Unconfirmed {
   }
 
   @Test
+  void aRollbackMayTakeAsLongAsItsWorkerNeeds() {
+    dropRulesUnconfirmed();
+    bench.holdsJobs = true;
+    bench.runUntil(() -> !bench.heldJobs.isEmpty());
+    bench.run(15_000);
+
+    bench.heldJobs.remove().run();
+    bench.run(100);
+
+    assertThat(acme().committed().sliceOn(CORE).ruleCount()).isEqualTo(11);
+  }
+
+  @Test
   void aRollbackOutlastsAnAgentThatIsSilentWhileItWrites() {
     loseCoreDuringARollback();
     bench.run(40_000);

@@ -50,6 +50,31 @@ class WideChangeTest {
     assertThat(answer.getRefused().getMessage()).contains("Split the tenant");
   }
 
+  @Test
+  void anUnconfirmedDeletionIsRolledBackHoweverManyFlowEntriesThatMakes() {
+    LEAVES.forEach(id -> commit(putting(id, ranges())));
+    Call.Builder deletion = putting(LEAVES.getFirst(), List.of()).clearChange().setRollbackTo(0);
+
+    commit(deletion.setConfirmWithinMs(100));
+    bench.run(1_000);
+
+    assertThat(bench.alarms).isEmpty();
+    assertThat(bench.ledger().tenantOrUnborn(ACME).committed().ruleCount()).isEqualTo(11 * 120);
+  }
+
+  /** They make 96,600 flow entries, most of which are shared. */
+  private static List<RuleSpec.Builder> ranges() {
+    var rules = new ArrayList<RuleSpec.Builder>();
+    for (int n = 0; n < 120; n++) {
+      var rule = RuleSpec.newBuilder().setPriority(1);
+      rule.getActionBuilder().setDrop(true);
+      rule.getMatchBuilder().setIpProto(6).getSrcPortRangeBuilder().setFirst(1).setLast(65_534);
+      rule.getMatchBuilder().getDstPortRangeBuilder().setFirst(1 + n % 10).setLast(65_523 + n / 10);
+      rules.add(rule);
+    }
+    return rules;
+  }
+
   /** Each takes 216 bytes. */
   private static List<RuleSpec.Builder> ipv6Rules(int from, int until) {
     var rules = new ArrayList<RuleSpec.Builder>();

@@ -88,8 +88,11 @@ final class PendingCommit {
     return arrivedMs;
   }
 
+  /** Nobody could give an automatic rollback more time for the work that it takes. */
   long deadlineMs() {
-    return arrivedMs + Integer.toUnsignedLong(call.getTimeoutMs());
+    return arrivedMs
+        + Integer.toUnsignedLong(call.getTimeoutMs())
+        + (isAutomatic() ? drafter.workedMs() : 0);
   }
 
   /**

@@ -236,7 +236,10 @@ sealed interface ResolvedChange {
       } else {
         asked = PackedChanges.unpack(call.getChange(), basis.fabric());
       }
-      Change difference = Validation.difference(basis.fabric(), basis.policy(), asked);
+      Change difference =
+          call.hasRollbackTo()
+              ? Validation.differenceOfReturn(basis.fabric(), basis.policy(), asked)
+              : Validation.difference(basis.fabric(), basis.policy(), asked);
       PackedChange packed = PackedChanges.packWithinLimit(difference);
       Policy result = basis.policy().after(difference, basis.next());
 
