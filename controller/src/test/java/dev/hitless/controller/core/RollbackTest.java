@@ -253,26 +253,68 @@ class RollbackTest extends Unconfirmed {
 
     assertThat(commit(rules(20, 20), Stage.COMMITTED).hasRefused()).isTrue();
     assertThat(bench.total(CoreCounters.Name.WAVES_ABORTED)).isZero();
+  }
 
+  @Test
+  void aCommitElsewherePassesARollbackThatAwaitsASilentSwitchOnlyAfterAConfirmation() {
+    loseCoreDuringARollback();
     var elsewhere = new Change.Builder().put(WEST, rule(20));
+
+    assertThat(commit(elsewhere, Stage.COMMITTED).getRefused().getMessage())
+        .contains("hitless confirm acme");
+    assertThat(bench.total(CoreCounters.Name.WAVES_ABORTED)).isZero();
+
+    assertThat(commit(new Change.Builder(), Stage.COMMITTED).hasCommitted()).isTrue();
     assertThat(commit(elsewhere, Stage.COMMITTED).hasCommitted()).isTrue();
   }
 
   @Test
-  void aSlowRollbackMakesWayOnlyOnceForCommitsThatThenTimeOut() {
+  void aSlowRollbackMakesNoWayForCommitsThatThenTimeOut() {
     dropRulesUnconfirmed();
-    bench.pause(CORE, 100_000);
-    bench.run(15_000);
-    commit(rules(20, 20), Stage.COMMITTED);
-    bench.pause(CORE, 0);
-    bench.runUntil(() -> acme().open().isPresent());
     bench.pause(CORE, 100_000);
     bench.run(15_000);
     long attempt = acme().open().orElseThrow().attempt();
 
-    assertThat(commit(rules(20, 20), Stage.COMMITTED).hasUndecided()).as("it got no turn").isTrue();
+    assertThat(commit(rules(20, 20), Stage.COMMITTED).hasRefused()).isTrue();
 
     assertThat(acme().open().map(Wave::attempt)).contains(attempt);
+  }
+
+  @Test
+  void aCommitThatStillAwaitsASwitchAtTheEndOfTheWindowFollowsTheRollback() {
+    commitUnconfirmed(2, 3_000);
+    bench.disconnect(CORE);
+    CallId late = submit(call(rules(20, 20), Stage.COMMITTED).setTimeoutMs(28_000));
+    bench.run(7_000);
+    bench.connect(CORE);
+
+    assertFollowsTheRollback(late);
+  }
+
+  @Test
+  void soDoesOneThatIsStillPreparing() {
+    commitUnconfirmed(2, 3_000);
+    bench.run(2_800);
+    bench.pause(CORE, 400);
+
+    assertFollowsTheRollback(submit(call(rules(20, 20), Stage.COMMITTED)));
+  }
+
+  @Test
+  void soDoesOneForAnotherSwitchThatComesWhileTheRollbackWaits() {
+    commitUnconfirmed(2, 3_000);
+    bench.disconnect(CORE);
+    bench.run(5_000);
+    CallId late = submit(call(new Change.Builder().put(WEST, rule(20)), Stage.COMMITTED));
+    bench.run(2_000);
+    bench.connect(CORE);
+
+    assertFollowsTheRollback(late);
+  }
+
+  private void assertFollowsTheRollback(CallId late) {
+    assertThat(bench.await(late).getCommitted().getVersion()).isEqualTo(4);
+    assertThat(acme().committed().sliceOn(CORE)).doesNotContain(rule(2));
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
+import dev.hitless.ledger.state.Blocker;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
@@ -11,6 +12,7 @@ import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.ConfirmWindow;
 import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.ledger.Provenance;
+import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -68,6 +70,20 @@ final class ConfirmTimer {
   /** Whether it has a window that is over, or will be in that time. */
   boolean endsWithin(Tenant tenant, long ms) {
     return tenant.rollback().filter(each -> endsWithin(each.window(), ms)).isPresent();
+  }
+
+  /** Whether nothing but a confirmation may commit before its rollback, which any commit ends. */
+  boolean isOver(Tenant tenant) {
+    return endsWithin(tenant, 0);
+  }
+
+  static Refusal whyOthersWait(Tenant tenant) {
+    return Blocker.passing(
+            Refusal.Reason.TIMED_OUT,
+            ("version %s was not confirmed in time, so its rollback comes first. See what that waits"
+                    + " for: hitless queue. To do without it: hitless confirm %s")
+                .formatted(tenant.version(), tenant.id()))
+        .refusal();
   }
 
   /** Whether its open wave is an attempt at its rollback, and nothing else. */

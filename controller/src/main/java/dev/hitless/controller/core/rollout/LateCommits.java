@@ -57,6 +57,7 @@ record LateCommits(LedgerReplica replica, AgentSessions sessions) {
                   ids -> timedOut("while the change waited to hear from " + Admission.named(ids)));
           case Wait.Declined declined -> naming(blamed, _ -> declined.why());
           case Wait.Room room -> Optional.of(room.why()).filter(_ -> !request.hasLostTime());
+          case Wait.Rollback(Refusal why) -> Optional.of(why).filter(_ -> !request.hasLostTime());
           case Wait.Turn _,
               Wait.Order _,
               Wait.Begin _,

@@ -168,6 +168,9 @@ final class PendingCommit {
    * quarter, to anything but that and the work that every attempt takes.
    */
   long slackMs() {
+    if (times.awaitsEarlier()) {
+      return slackMs(times.forEarlierMs());
+    }
     return slackMs(
         waitsFor() instanceof Wait.Room
             ? times.forRoomMs()

@@ -233,6 +233,7 @@ final class PendingCommits {
           || request.waitsFor() instanceof Wait.Prepare) {
         request.await(Wait.TURN);
       }
+      planner.followWindow(request, tenant);
       if (endings.isBeingRefused(request.id())) {
         continue;
       } else if (timer.reached(request.deadlineMs())) {

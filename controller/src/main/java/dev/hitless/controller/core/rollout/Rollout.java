@@ -233,7 +233,9 @@ final class Rollout {
   private Optional<WaveStep> conclusionOf(Wave wave) {
     if (progress.isOutOfTime(wave)) {
       return Optional.of(new WaveStep.Abort(WaveStep.Cause.OUT_OF_TIME));
-    } else if (isBeingRefused(wave) || replica.ledger().missesSkip(tenant, wave.begin())) {
+    } else if (isBeingRefused(wave)
+        || replica.ledger().missesSkip(tenant, wave.begin())
+        || wouldEndDueRollback(wave)) {
       return Optional.of(new WaveStep.Abort(WaveStep.Cause.CALLED_OFF));
     } else if (progress.isPrepared(wave)) {
       return Optional.of(new WaveStep.Commit());
@@ -241,6 +243,13 @@ final class Rollout {
       return Optional.of(new WaveStep.Abort(WaveStep.Cause.IN_THE_WAY));
     }
     return Optional.empty();
+  }
+
+  /** A commit that is still preparing at the end of a confirm window has not followed in time. */
+  private boolean wouldEndDueRollback(Wave wave) {
+    return !wave.touched().isEmpty()
+        && confirmTimer.isOver(tenant)
+        && !ConfirmTimer.isRollingBack(tenant);
   }
 
   private void onWaveJudged(Wave wave, Optional<WaveStep> step) {

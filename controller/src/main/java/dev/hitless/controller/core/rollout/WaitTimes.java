@@ -15,6 +15,7 @@ final class WaitTimes {
   private final long usualBeginMs;
   private final Map<SwitchId, Long> forSwitchMs = new HashMap<>(0);
   private long forRoomMs;
+  private long forEarlierMs;
   private long beginningMs;
   private Wait wait = Wait.TURN;
   private long sinceMs;
@@ -35,6 +36,7 @@ final class WaitTimes {
       return;
     }
     forRoomMs = forRoomMs();
+    forEarlierMs = forEarlierMs();
     beginningMs = beginningMs();
     awaited().forEach(id -> forSwitchMs.put(id, forSwitchMs(id)));
     wait = next;
@@ -55,6 +57,15 @@ final class WaitTimes {
 
   long forRoomMs() {
     return forRoomMs + (wait instanceof Wait.Room ? currentMs() : 0);
+  }
+
+  /** Whether it can't begin before another commit of its tenant has been made. */
+  boolean awaitsEarlier() {
+    return wait instanceof Wait.Rollback;
+  }
+
+  long forEarlierMs() {
+    return forEarlierMs + (awaitsEarlier() ? currentMs() : 0);
   }
 
   /** For one of the switches that it waits for, or that its wave has just waited for. */

@@ -91,7 +91,8 @@ final class WavePlanner {
         break;
       } else if (endings.isEnding(request)) {
         continue;
-      } else if (standing.stands(request)
+      } else if (request.waitsFor() instanceof Wait.Rollback
+          || standing.stands(request)
           || isStillHeld(request, tenant)
           || isStillBehind(request, tenant, waiting)) {
         waiting.add(request);
@@ -158,6 +159,18 @@ final class WavePlanner {
     askForRoom(standing.shortOfRoom(), tenant);
     return new Plan(
         begin.getStepsCount() > 0 ? Optional.of(begin.build()) : Optional.empty(), waiting);
+  }
+
+  /** Any commit would end the rollback that is due, so only a confirmation goes before it. */
+  void followWindow(PendingCommit request, Tenant tenant) {
+    boolean waits =
+        !request.isAutomatic()
+            && confirmTimer.isOver(tenant)
+            && request.call().getMalformed().isEmpty()
+            && !Admission.isConfirmation(request.call(), tenant);
+    if (waits != (request.waitsFor() instanceof Wait.Rollback)) {
+      request.await(waits ? new Wait.Rollback(ConfirmTimer.whyOthersWait(tenant)) : Wait.TURN);
+    }
   }
 
   /** It fits the next, since no change is larger than that by itself. */
@@ -284,14 +297,8 @@ final class WavePlanner {
   boolean couldBeginInPlaceOf(Wave wave, PendingCommit request, Tenant tenant, WorkBudget budget) {
     return switch (admission.judge(request, tenant, tenant.committed(), budget)) {
       case Admission.Go _ -> true;
-      case Admission.Stop(Blocker obstacle, List<SwitchId> unreachable) -> {
-        if (unreachable.stream().anyMatch(request::changes)) {
-          // That wave may last for minutes, and the request gets no turn to find this out.
-          request.await(new Wait.Switches(unreachable, obstacle.refusal()));
-          yield false;
-        }
-        yield obstacle.passing() && wave.touched().containsAll(unreachable);
-      }
+      case Admission.Stop(Blocker obstacle, List<SwitchId> unreachable) ->
+          obstacle.passing() && wave.touched().containsAll(unreachable);
       case Admission.Pending _, Admission.Unheard _ -> false;
     };
   }

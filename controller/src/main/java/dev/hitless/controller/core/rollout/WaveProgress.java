@@ -6,7 +6,6 @@ import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.Step;
 import java.util.Collections;
 import java.util.List;
@@ -37,7 +36,6 @@ final class WaveProgress {
   private SortedSet<SwitchId> needed = Collections.emptySortedSet();
   private long ownAttempt = -1;
   private OptionalLong silentSinceMs = OptionalLong.empty();
-  private Version rollbackMadeWayAt = Version.NONE;
 
   WaveProgress(
       LedgerReplica replica,
@@ -112,9 +110,6 @@ final class WaveProgress {
     List<SwitchId> unprepared = unprepared(wave);
     List<SwitchId> stuck = unprepared.stream().filter(delivery::isStuck).toList();
     backlog.onWaveFailed(unprepared, stuck, out.nowMs() - begunMs);
-    if (ConfirmTimer.isRollingBack(tenant) && backlog.hasMoreThan(wave)) {
-      rollbackMadeWayAt = tenant.version();
-    }
     switch (cause) {
       case OUT_OF_TIME -> {
         List<PendingCommit> expired =
@@ -129,25 +124,17 @@ final class WaveProgress {
     }
   }
 
-  /**
-   * Commits that fail must not put an automatic rollback off for ever. So it makes way only for one
-   * that looks like succeeding. Once that has been in vain, a rollback that is getting on makes way
-   * only for a confirmation.
-   */
+  /** An automatic rollback makes way only for a confirmation that looks like succeeding. */
   private boolean holdsOthersUp(Wave wave) {
     if (!ConfirmTimer.isRollingBack(tenant)) {
       return backlog.hasMoreThan(wave);
     }
-    boolean yieldsToAny =
-        !rollbackMadeWayAt.equals(tenant.version())
-            || unprepared(wave).stream().anyMatch(delivery::isStuck);
     return backlog.couldBeginInPlaceOf(
         wave,
         tenant,
         request ->
-            yieldsToAny
-                || (Admission.isConfirmation(request.call(), tenant)
-                    && request.deadlineMs() - out.nowMs() >= MIN_CONFIRMATION_MS));
+            Admission.isConfirmation(request.call(), tenant)
+                && request.deadlineMs() - out.nowMs() >= MIN_CONFIRMATION_MS);
   }
 
   /** The commits that need that switch would otherwise take the others into their next wave. */
