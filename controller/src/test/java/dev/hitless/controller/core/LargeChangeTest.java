@@ -18,7 +18,10 @@ import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.protocol.PolicyReader;
 import dev.hitless.protocol.SliceWrites;
+import dev.hitless.wire.api.Items;
+import dev.hitless.wire.api.RuleSpec;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.PackedEdit;
 import dev.hitless.wire.ledger.Provenance;
@@ -146,6 +149,26 @@ class LargeChangeTest {
     Refusal refusal = bench.await(submit(packedDrops(3 * third, 1))).getRefused();
     assertThat(refusal.getReason()).isEqualTo(Refusal.Reason.TABLE_FULL);
     assertThat(refusal.getMessage()).contains("2700001", "other", "Split the tenant");
+  }
+
+  @Test
+  void soIsOneWithFewerEntriesThatAreLarger() {
+    putFabric(fabric(false, Integer.MAX_VALUE));
+    int part = SliceWrites.MAX_ENTRIES / 3 - 1_000;
+    for (int first = 0; first < 3 * part; first += part) {
+      bench.await(submit(packedDrops(first, part)));
+    }
+    var put = Items.newBuilder();
+    for (int host = 0; host < 2_000; host++) {
+      RuleSpec.Builder rule = put.addRulesBuilder().setSwitch("other").setPriority(1);
+      rule.getMatchBuilder().setIpDst("fd00::" + host);
+      rule.getActionBuilder().setDrop(true);
+    }
+    Change wide = PolicyReader.read(put.build(), Items.getDefaultInstance(), false);
+
+    Answer answer = bench.await(submit(Bench.commitOf(ACME, "wide", wide, Stage.COMMITTED)));
+
+    assertThat(answer.getRefused().getMessage()).contains("2699000", "Split the tenant");
   }
 
   @Test

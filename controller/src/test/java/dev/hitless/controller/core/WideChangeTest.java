@@ -31,7 +31,7 @@ class WideChangeTest {
 
   @Test
   void aDeletionThatNoRecordCouldHoldIsRefused() {
-    LEAVES.subList(0, 4).forEach(id -> commit(putting(id, ipv6Rules(0, 80_000))));
+    LEAVES.subList(0, 4).forEach(id -> commit(putting(id, ipv6Rules(80_000))));
 
     Answer answer = ask(putting(LEAVES.getFirst(), List.of()).clearChange().setRollbackTo(0));
 
@@ -39,15 +39,6 @@ class WideChangeTest {
         .allMatch(bytes -> bytes <= 64 << 20);
     assertThat(answer.getRefused().getReason()).isEqualTo(Refusal.Reason.INVALID);
     assertThat(answer.getRefused().getMessage()).contains("bytes", "Split it");
-  }
-
-  @Test
-  void aSliceThatNoMessageCouldHoldIsRefused() {
-    commit(putting(LEAVES.getFirst(), ipv6Rules(0, 160_000)));
-
-    Answer answer = ask(putting(LEAVES.getFirst(), ipv6Rules(160_000, 320_000)));
-
-    assertThat(answer.getRefused().getMessage()).contains("Split the tenant");
   }
 
   @Test
@@ -76,9 +67,9 @@ class WideChangeTest {
   }
 
   /** Each takes 216 bytes. */
-  private static List<RuleSpec.Builder> ipv6Rules(int from, int until) {
+  private static List<RuleSpec.Builder> ipv6Rules(int count) {
     var rules = new ArrayList<RuleSpec.Builder>();
-    for (int n = from; n < until; n++) {
+    for (int n = 0; n < count; n++) {
       var rule = RuleSpec.newBuilder().setPriority(1 + n / 100);
       rule.getActionBuilder().setNextStage(2);
       rule.getMatchBuilder()
@@ -97,7 +88,7 @@ class WideChangeTest {
 
   private static Fabric fabric() {
     var fabric = new Fabric.Builder();
-    LEAVES.forEach(id -> fabric.add(id, 1_000_000, false));
+    LEAVES.forEach(id -> fabric.add(id, 100_000, false));
     return fabric.build();
   }
 
