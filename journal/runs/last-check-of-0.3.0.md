@@ -56,11 +56,11 @@ All but 41005 had the quick compiler, and 20 or 30 commits a second. `7a08c00b` 
 | `6360799d` | 53007, IPv6 | built-in | 46 | 179,444 | 19 to 55 | **Failed.** Five switches rebooted together, and two more reboots followed. Refills took up to 15 s while the check's own client lagged, and 615 probes and 401 packets of hosts were dropped (U7). See below |
 | `6360799d` | 53008, IPv6 | Open vSwitch | 47 | 121,592 | 50 to 55 | **Failed.** After all switches had rebooted, a refill took 12.6 s (U7). Three commits got a 503 after 7 s, beside a frozen spine that they didn't change |
 | `6360799d` | 53009, upgrade | built-in | 28 | 516,445 | 50 to 59 | Passed |
-| `622a7033` | 53003, unchanged | Open vSwitch | 42 | 128,281 | 26 to 52 | **Failed**, on four cores: a refill took 7.4 s (U7). This build mends U13 and U14. Every judged commit had an outcome, and no packet was wrong or dropped |
+| `622a7033` | 53003, unchanged | Open vSwitch | 42 | 128,281 | 26 to 52 | **Failed**, on four cores: a refill took 7.4 s (U7). This build, which never landed, has a mend of U13 and U14. Every judged commit had an outcome, and no packet was wrong or dropped |
 
 In 53007, one tenant's packets from a rebooted leaf were still lost 3 s after all others passed. The cluster then had no majority for 23 s, and they were lost until it had. Why that tenant came last was not traced.
 
-In 53003 and 52009, the commits with no outcome were invalid, or had a `baseVersion` that was out of date already. They waited up to 8 s behind their tenant's others, and got a 503 in place of a refusal. That is U13. It was mended in a later build, and 53003 then no longer showed it.
+In 53003 and 52009, the commits with no outcome were invalid, or had a `baseVersion` that was out of date already. They waited up to 8 s behind their tenant's others, and got a 503 in place of a refusal. That is U13. A later build no longer showed it in 53003, but never landed. It was [mended in 0.4.0](../refusal-behind-a-silent-switch.md).
 
 ### A link that can't answer
 

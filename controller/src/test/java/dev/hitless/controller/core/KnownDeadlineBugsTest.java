@@ -6,7 +6,6 @@ import dev.hitless.controller.core.event.CallId;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Change;
 import dev.hitless.wire.api.CommitPhase;
-import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
 import java.util.Objects;
@@ -40,21 +39,6 @@ class KnownDeadlineBugsTest extends ThreeSwitches {
         "U8",
         "answered in five times its timeout",
         () -> assertThat(bench.isAnswered(call)).as("answered in five times its timeout").isTrue());
-  }
-
-  @Test
-  void anOutdatedBaseVersionIsRefusedThoughAnotherCommitAwaitsASilentSwitch() {
-    Controller owner = Objects.requireNonNull(bench.controllers.get(owner()));
-    submit(change().setTimeoutMs(60_000));
-    bench.runUntil(
-        () -> owner.queued(ACME).stream().anyMatch(q -> q.getPhase() == CommitPhase.BEGINNING));
-    bench.disconnect(CORE);
-
-    Call.Builder outdated = call(new Change.Builder().put(WEST, rule(3)), Stage.COMMITTED);
-    Answer answer = bench.await(submit(outdated.setBaseVersion(0).setTimeoutMs(10_000)));
-
-    KnownBug.shows(
-        "U13", "deadline", () -> assertThat(answer.toString()).contains("reason: CONFLICT"));
   }
 
   private Call.Builder change() {

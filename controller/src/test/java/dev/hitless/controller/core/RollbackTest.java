@@ -240,11 +240,9 @@ class RollbackTest extends Unconfirmed {
     Call.Builder call = call(rules(20, 20), Stage.COMMITTED).setBaseVersion(1);
     Answer stale = bench.await(submit(call));
 
-    assertThat(stale.hasUndecided()).as("it got no turn").isTrue();
+    assertThat(stale.getRefused().getReason()).isEqualTo(Refusal.Reason.CONFLICT);
     assertSettles();
     assertThat(bench.total(CoreCounters.Name.WAVES_ABORTED)).isZero();
-    assertThat(bench.await(submit(call)).getRefused().getReason())
-        .isEqualTo(Refusal.Reason.CONFLICT);
   }
 
   @Test

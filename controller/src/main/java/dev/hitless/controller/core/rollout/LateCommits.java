@@ -58,12 +58,8 @@ record LateCommits(LedgerReplica replica, AgentSessions sessions) {
           case Wait.Declined declined -> naming(blamed, _ -> declined.why());
           case Wait.Room room -> Optional.of(room.why()).filter(_ -> !request.hasLostTime());
           case Wait.Rollback(Refusal why) -> Optional.of(why).filter(_ -> !request.hasLostTime());
-          case Wait.Turn _,
-              Wait.Order _,
-              Wait.Begin _,
-              Wait.Prepare _,
-              Wait.Held _,
-              Wait.Earlier _ ->
+          case Wait.Earlier(Refusal why) -> Optional.of(why);
+          case Wait.Turn _, Wait.Order _, Wait.Begin _, Wait.Prepare _, Wait.Held _ ->
               Optional.empty();
         });
   }

@@ -168,13 +168,14 @@ final class PendingCommit {
    * quarter, to anything but that and the work that every attempt takes.
    */
   long slackMs() {
-    if (times.awaitsEarlier()) {
-      return slackMs(times.forEarlierMs());
-    }
     return slackMs(
-        waitsFor() instanceof Wait.Room
-            ? times.forRoomMs()
-            : times.awaited().stream().mapToLong(times::forSwitchMs).max().orElse(0));
+        switch (waitsFor()) {
+          case Wait.Room _ -> times.forRoomMs();
+          case Wait.Rollback _ -> times.forRollbackMs();
+          // It could have been refused at once.
+          case Wait.Earlier _ -> deadlineMs() - arrivedMs + call.getTimeoutUsedMs();
+          default -> times.awaited().stream().mapToLong(times::forSwitchMs).max().orElse(0);
+        });
   }
 
   private long slackMs(long waitedForCauseMs) {

@@ -234,6 +234,7 @@ final class PendingCommits {
         request.await(Wait.TURN);
       }
       planner.followWindow(request, tenant);
+      planner.refuseIfOutdated(request, tenant);
       if (endings.isBeingRefused(request.id())) {
         continue;
       } else if (timer.reached(request.deadlineMs())) {

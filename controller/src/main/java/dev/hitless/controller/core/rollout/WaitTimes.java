@@ -15,7 +15,7 @@ final class WaitTimes {
   private final long usualBeginMs;
   private final Map<SwitchId, Long> forSwitchMs = new HashMap<>(0);
   private long forRoomMs;
-  private long forEarlierMs;
+  private long forRollbackMs;
   private long beginningMs;
   private Wait wait = Wait.TURN;
   private long sinceMs;
@@ -36,7 +36,7 @@ final class WaitTimes {
       return;
     }
     forRoomMs = forRoomMs();
-    forEarlierMs = forEarlierMs();
+    forRollbackMs = forRollbackMs();
     beginningMs = beginningMs();
     awaited().forEach(id -> forSwitchMs.put(id, forSwitchMs(id)));
     wait = next;
@@ -59,13 +59,8 @@ final class WaitTimes {
     return forRoomMs + (wait instanceof Wait.Room ? currentMs() : 0);
   }
 
-  /** Whether it can't begin before another commit of its tenant has been made. */
-  boolean awaitsEarlier() {
-    return wait instanceof Wait.Rollback;
-  }
-
-  long forEarlierMs() {
-    return forEarlierMs + (awaitsEarlier() ? currentMs() : 0);
+  long forRollbackMs() {
+    return forRollbackMs + (wait instanceof Wait.Rollback ? currentMs() : 0);
   }
 
   /** For one of the switches that it waits for, or that its wave has just waited for. */

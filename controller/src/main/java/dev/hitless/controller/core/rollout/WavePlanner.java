@@ -173,6 +173,19 @@ final class WavePlanner {
     }
   }
 
+  /** No wait can help it, and the wave that it is behind may outlast it. */
+  void refuseIfOutdated(PendingCommit request, Tenant tenant) {
+    Call call = request.call();
+    if (call.hasBaseVersion()
+        && call.getBaseVersion() < tenant.version().value()
+        && (request.waitsFor() instanceof Wait.Rollback
+            || (tenant.open().isPresent() && timer.reached(request.halfTimeMs())))) {
+      admission
+          .obstacleToCall(call, tenant, tenant.committed())
+          .ifPresent(obstacle -> refuse(request, obstacle, List.of(), tenant));
+    }
+  }
+
   /** It fits the next, since no change is larger than that by itself. */
   private boolean overfillsRecord(Admission.Judgement judgement, long waveBytes) {
     return judgement instanceof Admission.Go(ResolvedChange.Edits edits)
@@ -214,7 +227,10 @@ final class WavePlanner {
   void lookAgain(PendingCommit request, Tenant tenant, WorkBudget budget) {
     Wait wait = request.waitsFor();
     var standing = new StandingWaits(replica, sessions, tenant);
-    if (!(wait instanceof Wait.Room || wait instanceof Wait.Switches || wait instanceof Wait.Echoes)
+    if (!(wait instanceof Wait.Room
+            || wait instanceof Wait.Switches
+            || wait instanceof Wait.Echoes
+            || wait instanceof Wait.Earlier)
         || standing.stands(request)) {
       return;
     }
@@ -222,6 +238,10 @@ final class WavePlanner {
         switch (admission.judge(request, tenant, tenant.committed(), budget)) {
           case Admission.Stop stop when stop.obstacle().passing() ->
               waitFor(stop, request, standing);
+          case Admission.Stop stop
+              when wait instanceof Wait.Earlier && request.isFresh(replica, onNews) ->
+              new Wait.Earlier(stop.obstacle().refusal());
+          case Admission.Pending _ when wait instanceof Wait.Earlier -> Wait.TURN;
           case Admission.Pending _ when wait.switches().stream().noneMatch(sessions::isUp) -> wait;
           default -> liveness.remainderOf(wait, tenant);
         });
@@ -305,13 +325,16 @@ final class WavePlanner {
 
   private void refuse(
       PendingCommit request, Blocker obstacle, List<PendingCommit> waiting, Tenant tenant) {
-    if (request.call().getMalformed().isEmpty()
-        && waiting.stream().anyMatch(request::interferesWith)) {
+    Call call = request.call();
+    boolean isMalformed = !call.getMalformed().isEmpty();
+    boolean isCertain = isMalformed || request.isFresh(replica, onNews);
+    boolean mayFollowOthers =
+        !call.hasBaseVersion() || call.getBaseVersion() > tenant.version().value();
+    if (!isMalformed && mayFollowOthers && waiting.stream().anyMatch(request::interferesWith)) {
       // What is missing may be just what an earlier request is waiting to bring.
       request.await(new Wait.Earlier(obstacle.refusal()));
       waiting.add(request);
-    } else if (!request.call().getMalformed().isEmpty() || request.isFresh(replica, onNews)) {
-      Call call = request.call();
+    } else if (isCertain) {
       endings.refuse(
           tenant, request.id(), call.getFingerprint(), call.getProvenance(), obstacle.refusal());
     }
