@@ -68,6 +68,22 @@ class HeldUpPacketTest {
     assertThat(acme(bench).live()).hasSize(1);
   }
 
+  /** That edge loses no rule yet, but the next commit may raise its floor. */
+  @Test
+  void aVersionOutlastsAPacketOnItsWayToAnEdgeThatOnlyDeliversAndHasNoAgent() {
+    Bench bench = start(FormatLevel.SUPPORTED);
+    delay(bench, 3, 5_000);
+    bench.await(submit(bench, new Change.Builder().put(ROW.getFirst(), drop(2)), Stage.IN_FORCE));
+
+    bench.disconnect(LAST);
+    bench.run(4_900);
+
+    assertThat(acme(bench).live()).hasSize(2);
+    delay(bench, 3, 0);
+    bench.run(1_500);
+    assertThat(acme(bench).live()).hasSize(1);
+  }
+
   /** Neither link makes an answer late, nor is either slow for longer than its packet needs. */
   @Test
   void aVersionOutlastsAPacketThatWaitsInEachLinkInTurn() {

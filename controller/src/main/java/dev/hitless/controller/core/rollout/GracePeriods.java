@@ -214,17 +214,18 @@ final class GracePeriods {
     }
     Tenant tenant = replica.ledger().tenantOrUnborn(id);
     Fabric.Switch spec = replica.ledger().fabric().find(on).orElse(null);
-    // An edge that passes nothing on and loses no rule serves its packets whenever it wakes.
+    // An edge that exchanges no packet with another switch has none on its way.
     return spec == null
         || replica.ledger().evicted().contains(on)
         || (!tenant.untidy().contains(on)
             && known.computeIfAbsent(
-                on, _ -> versions.stream().allMatch(version -> onlyDelivers(version, spec))));
+                on, _ -> versions.stream().allMatch(version -> standsAlone(version, spec))));
   }
 
-  private static boolean onlyDelivers(Policy version, Fabric.Switch on) {
+  private boolean standsAlone(Policy version, Fabric.Switch on) {
     return version.sliceOn(on.id()).attachmentCount() > 0
         && !version.usesUnderlay()
+        && !version.sendsTo(on, replica.ledger().fabric())
         && !version.sliceOn(on.id()).sendsTo(on.links()::containsKey);
   }
 
