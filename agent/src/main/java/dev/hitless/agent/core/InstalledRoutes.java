@@ -159,4 +159,10 @@ final class InstalledRoutes {
     labels.forEach((port, bits) -> packed.put(port, ByteString.copyFrom(bits.toByteArray())));
     return packed;
   }
+
+  Optional<SetRoutes> over(List<Integer> ports) {
+    return ports.isEmpty() || table.isNone()
+        ? Optional.empty()
+        : Optional.of(RouteOrders.over(ports, table));
+  }
 }

@@ -182,6 +182,7 @@ final class OrderBatch {
             upkeep.ruleLimit(),
             upkeep.settings().isEmpty());
     answer.getEchoedBuilder().setEpochSeal(epochSeal);
+    upkeep.routes().over(echo.getRoutesOverList()).ifPresent(answer.getEchoedBuilder()::setRoutes);
     if (echo.getWithLinks()) {
       answer.getEchoedBuilder().putAllRoutedTargets(upkeep.routes().targetsByPort());
       answer.getEchoedBuilder().getOpenLinksBuilder().addAllPorts(upkeep.linkPorts());

@@ -101,6 +101,9 @@ final class FakeAgent {
       if (order.getEcho().getWithLinks()) {
         echoed.getOpenLinksBuilder().addAllPorts(openLinks);
       }
+      if (order.getEcho().getRoutesOverCount() > 0 && !routes.isNone()) {
+        echoed.setRoutes(RouteOrders.over(order.getEcho().getRoutesOverList(), routes));
+      }
       return report.setEchoed(echoed).build();
     } else if (Long.compareUnsigned(order.getEpoch(), epoch) < 0) {
       return report

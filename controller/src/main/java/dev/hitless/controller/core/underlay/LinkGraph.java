@@ -2,11 +2,14 @@ package dev.hitless.controller.core.underlay;
 
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.RouteTable;
 import dev.hitless.policy.SwitchId;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -26,6 +29,7 @@ final class LinkGraph {
   final BitSet drainingNodes = new BitSet();
   final BitSet unwritableNodes = new BitSet();
   final BitSet targets = new BitSet();
+  private final Map<Integer, RouteTable> fixedRoutes = new HashMap<>();
 
   LinkGraph(Topology topology) {
     Fabric fabric = topology.fabric();
@@ -38,7 +42,10 @@ final class LinkGraph {
       Fabric.Switch on = fabric.find(names.get(node - 1)).orElse(null);
       if (on != null) {
         drainingNodes.set(node, on.draining());
-        unwritableNodes.set(node, topology.unwritable().contains(on.id()));
+        if (topology.unwritable().get(on.id()) instanceof RouteTable fixed) {
+          unwritableNodes.set(node);
+          fixedRoutes.put(node, fixed);
+        }
         for (Map.Entry<Integer, Fabric.LinkEnd> link : on.links().entrySet()) {
           var own = new Port(on.id(), link.getKey());
           Port peer = link.getValue().peer();
@@ -75,6 +82,22 @@ final class LinkGraph {
     return Arrays.stream(targets.get(base, base + Long.SIZE).toLongArray()).sum();
   }
 
+  /** For each arc of an unwritable node, which of the 64 keys from that one on may take it. */
+  long[] fixedChoices(int node, int firstKey) {
+    long[] choices = new long[firstArc[node + 1] - firstArc[node]];
+    int lastKey = firstKey + Long.SIZE - 1;
+    for (RouteTable.Run run : Objects.requireNonNull(fixedRoutes.get(node)).runs()) {
+      if (run.first() <= lastKey && run.last() >= firstKey) {
+        long keys = PlannedRoutes.bitsOf(run.first(), run.last(), firstKey);
+        run.ports().stream()
+            .mapToInt(number -> arcAt(node, number))
+            .filter(arc -> arc >= 0)
+            .forEach(arc -> choices[arc - firstArc[node]] |= keys);
+      }
+    }
+    return choices;
+  }
+
   int arcAt(int node, int number) {
     return Arrays.binarySearch(port, firstArc[node], firstArc[node + 1], number);
   }
@@ -92,7 +115,10 @@ final class LinkGraph {
   BitSet differingFrom(LinkGraph other) {
     var nodes = new BitSet();
     for (int node = 1; node < nodeCount(); node++) {
-      nodes.set(node, !Arrays.equals(arcsOf(node), other.arcsOf(node)));
+      nodes.set(
+          node,
+          !Arrays.equals(arcsOf(node), other.arcsOf(node))
+              || !Objects.equals(fixedRoutes.get(node), other.fixedRoutes.get(node)));
     }
     return nodes;
   }

@@ -151,11 +151,14 @@ public final class PlannedRoutes {
     long keys = 0;
     for (int at = -2 - found; at >= 0 && last(routes[at]) >= base; at--) {
       if (round(routes[at]) == round) {
-        keys |=
-            -1L << Math.max(0, first(routes[at]) - base)
-                & -1L >>> Math.max(0, base + Long.SIZE - 1 - last(routes[at]));
+        keys |= bitsOf(first(routes[at]), last(routes[at]), base);
       }
     }
     return keys;
+  }
+
+  /** Of the 64 keys from the base on, those of a range that meets them. */
+  static long bitsOf(int first, int last, int base) {
+    return -1L << Math.max(0, first - base) & -1L >>> Math.max(0, base + Long.SIZE - 1 - last);
   }
 }

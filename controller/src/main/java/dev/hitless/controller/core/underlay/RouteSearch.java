@@ -4,7 +4,9 @@ import dev.hitless.policy.RouteTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -15,10 +17,14 @@ import java.util.stream.IntStream;
  *
  * <p>Layer 0 has all shortest paths. Layer 1 stays away from one half of the target's neighbours.
  * Layer 2 stays away from the other half, and from each link that is layer 1's only choice.
+ *
+ * <p>An unwritable switch has its route only once all that it may send to have theirs, so no route
+ * leads through one that could send the frame back.
  */
 final class RouteSearch {
   enum Grade {
     GOOD,
+    UNWRITABLE,
     DRAINING,
     AVOIDED,
     AVOIDED_LAST_HOP,
@@ -76,10 +82,15 @@ final class RouteSearch {
 
   private final LinkGraph graph;
   private final int base;
+  private final int firstKey;
+  private final Map<Integer, long[]> fixedChoices = new HashMap<>();
   private final boolean notesOnlyChoices;
 
   /** A detour over a link that flaps is better than none. */
   private final Grade ofFlappingLinks;
+
+  /** Detours that went around such a switch could both need the same link. */
+  private final Grade ofUnwritableNodes;
 
   private final long[] reached;
   private final long[] avoidedNodes;
@@ -91,8 +102,10 @@ final class RouteSearch {
   RouteSearch(LinkGraph graph, int base, int layer) {
     this.graph = graph;
     this.base = base;
+    firstKey = layer * RouteTable.KEYS_PER_LAYER + base;
     notesOnlyChoices = layer == 1;
     ofFlappingLinks = layer == 0 ? Grade.FLAPPING : Grade.DRAINING;
+    ofUnwritableNodes = layer == 0 ? Grade.UNWRITABLE : Grade.GOOD;
     reached = new long[graph.targetsFrom(base) == 0 ? 0 : graph.nodeCount()];
     avoidedNodes = new long[reached.length];
     forks = new long[reached.length];
@@ -206,11 +219,16 @@ final class RouteSearch {
     int first = graph.firstArc[node];
     int count = graph.firstArc[node + 1] - first;
     taken = taken.length < count ? new long[count] : taken;
-    long once = 0;
-    long twice = 0;
     for (int i = 0; i < count; i++) {
       long offered = reached[graph.head[first + i]] & missing;
       taken[i] = offered == 0 ? 0 : offered & allowed(node, first + i, worst);
+    }
+    if (graph.unwritableNodes.get(node)) {
+      keepTo(fixedChoices.computeIfAbsent(node, _ -> graph.fixedChoices(node, firstKey)));
+    }
+    long once = 0;
+    long twice = 0;
+    for (int i = 0; i < count; i++) {
       twice |= once & taken[i];
       once |= taken[i];
     }
@@ -220,10 +238,22 @@ final class RouteSearch {
     return once;
   }
 
+  /** A switch whose choices can't be changed has all of them for a target, or no route to it. */
+  private void keepTo(long[] choices) {
+    long astray = 0;
+    for (int i = 0; i < choices.length; i++) {
+      astray |= choices[i] & ~taken[i];
+    }
+    for (int i = 0; i < choices.length; i++) {
+      taken[i] = choices[i] & ~astray;
+    }
+  }
+
   private long allowed(int node, int arc, Grade worst) {
     int next = graph.head[arc];
     long toItself = next >= base && next < base + Long.SIZE ? 1L << (next - base) : 0;
-    long allowed = graph.unwritableNodes.get(next) ? toItself : -1L;
+    long allowed =
+        worst.compareTo(ofUnwritableNodes) < 0 && graph.unwritableNodes.get(next) ? toItself : -1L;
     if (worst.compareTo(ofFlappingLinks) < 0 && graph.flappingArcs.get(arc)) {
       return 0;
     }
@@ -233,7 +263,7 @@ final class RouteSearch {
     if (worst.compareTo(Grade.AVOIDED) < 0) {
       allowed &= ~(avoidedNodes[next] | onlyChoices[arc]);
     }
-    if (worst == Grade.GOOD) {
+    if (worst.compareTo(Grade.DRAINING) < 0) {
       allowed &= graph.drainingArcs.get(arc) ? 0 : graph.drainingNodes.get(next) ? toItself : -1L;
     }
     return allowed;
@@ -242,6 +272,7 @@ final class RouteSearch {
   private void report(int node, int step, long found, Sink sink) {
     int first = graph.firstArc[node];
     int count = graph.firstArc[node + 1] - first;
+    int most = graph.unwritableNodes.get(node) ? count : RouteTable.MAX_PORTS;
     long ends = Long.MIN_VALUE;
     for (int i = 0; i < count; i++) {
       ends |= taken[i] ^ taken[i] >>> 1;
@@ -250,7 +281,7 @@ final class RouteSearch {
       int from = Long.numberOfTrailingZeros(rest);
       int to = from + Long.numberOfTrailingZeros(ends >>> from);
       var ports = new ArrayList<Integer>();
-      for (int i = 0; i < count && ports.size() < RouteTable.MAX_PORTS; i++) {
+      for (int i = 0; i < count && ports.size() < most; i++) {
         if ((taken[i] >>> from & 1) != 0) {
           ports.add(graph.port[first + i]);
         }

@@ -3,6 +3,7 @@ package dev.hitless.controller.core.underlay;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.switches.AgentSessions;
+import dev.hitless.policy.Fabric;
 import dev.hitless.policy.RouteTable;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchLabels;
@@ -40,8 +41,11 @@ final class RouteWriter {
   private static final class Target {
     OptionalLong digest = OptionalLong.empty();
 
-    /** That of the planned routes which it is known to hold; 0 if none. */
-    long holds;
+    /** The planned routes which it is known to hold. */
+    @Nullable PlannedRoutes holds;
+
+    /** What its neighbours send there says nothing, until it holds a whole plan again. */
+    boolean isWrong;
 
     boolean isLabelled;
     boolean isWriting;
@@ -51,7 +55,12 @@ final class RouteWriter {
   private final AgentSessions sessions;
   private final Outbox out;
   private final Map<SwitchId, Target> targets = new HashMap<>();
-  private final SortedSet<SwitchId> unwritable = new TreeSet<>();
+
+  /** As {@link Topology} has them. */
+  private final SortedMap<SwitchId, RouteTable> unwritable = new TreeMap<>();
+
+  /** Those that will be unwritable, once their neighbours have told what they must hold. */
+  private final SortedMap<SwitchId, RouteInquiry> inquiries = new TreeMap<>();
 
   /** Those that may not hold the plan. */
   private final SortedMap<SwitchId, PlannedRoutes> behind = new TreeMap<>();
@@ -74,12 +83,14 @@ final class RouteWriter {
     labelled.forEach(id -> target(id).isLabelled = true);
   }
 
-  Set<SwitchId> unwritable() {
+  Map<SwitchId, RouteTable> unwritable() {
     return unwritable;
   }
 
   Set<SwitchId> unlabelled() {
-    return unwritable.stream().filter(id -> !target(id).isLabelled).collect(Collectors.toSet());
+    return unwritable.keySet().stream()
+        .filter(id -> !target(id).isLabelled)
+        .collect(Collectors.toSet());
   }
 
   boolean isDone() {
@@ -90,13 +101,14 @@ final class RouteWriter {
   boolean isGettingOn() {
     return !isDone()
         && out.nowMs() - progressMs < STALLED_AFTER_MS
-        && Collections.disjoint(awaited, unwritable);
+        && Collections.disjoint(awaited, unwritable.keySet());
   }
 
   void follow(RoutePlan next) {
     plan = next;
     targets.keySet().retainAll(next.bySwitch().keySet());
-    unwritable.retainAll(next.bySwitch().keySet());
+    unwritable.keySet().retainAll(next.bySwitch().keySet());
+    inquiries.keySet().retainAll(next.bySwitch().keySet());
     mustBeginAgain = true;
   }
 
@@ -104,9 +116,22 @@ final class RouteWriter {
     Target target = target(id);
     if (!target.digest.equals(OptionalLong.of(digest))) {
       // One that has never been asked may since have taken an order of the last epoch.
-      mustBeginAgain |= target.digest.isPresent() && !unwritable.contains(id);
-      target.digest = OptionalLong.empty();
-      target.holds = 0;
+      forget(id, target.digest.isPresent() || digest == 0);
+    }
+  }
+
+  /**
+   * @param isWrong whether there is a sign that it has lost the routes that it had
+   */
+  private void forget(SwitchId id, boolean isWrong) {
+    Target target = target(id);
+    mustBeginAgain |= target.digest.isPresent() && !unwritable.containsKey(id);
+    target.digest = OptionalLong.empty();
+    target.holds = null;
+    if (isWrong) {
+      target.isWrong = true;
+      inquiries.remove(id);
+      unwritable.replace(id, RouteTable.NONE);
     }
   }
 
@@ -124,14 +149,35 @@ final class RouteWriter {
       nextLookMs = out.nowMs() + LOOK_EVERY_MS;
       SwitchLabels labels = plan.topology().fabric().labels();
       unsent.stream().filter(this::isReady).toList().forEach(id -> sendRound(id, labels.of(id)));
-      unwritable.stream()
+      unwritable.keySet().stream()
           .filter(this::isReady)
           .toList()
           .forEach(id -> send(id, labels.of(id), List.of(), () -> unwritable.remove(id)));
       if (out.nowMs() - progressMs > PATIENCE_MS) {
         progressMs = out.nowMs();
-        unwritable.addAll(awaited);
+        Fabric fabric = plan.topology().fabric();
+        awaited.stream().sorted().forEach(id -> giveUp(id, fabric));
       }
+      for (SwitchId id : List.copyOf(inquiries.keySet())) {
+        RouteInquiry inquiry = Objects.requireNonNull(inquiries.get(id));
+        if (inquiry.isOver(out.nowMs())) {
+          inquiries.remove(id);
+          unwritable.put(id, inquiry.result());
+        }
+      }
+    }
+  }
+
+  private void giveUp(SwitchId id, Fabric fabric) {
+    Target target = target(id);
+    if (unwritable.containsKey(id) || inquiries.containsKey(id)) {
+      return;
+    } else if (target.holds != null) {
+      unwritable.put(id, target.holds.table());
+    } else if (target.isWrong || !target.isLabelled) {
+      unwritable.put(id, RouteTable.NONE);
+    } else {
+      inquiries.put(id, new RouteInquiry(id, fabric, sessions, out.nowMs()));
     }
   }
 
@@ -140,7 +186,7 @@ final class RouteWriter {
     mustBeginAgain = false;
     behind.clear();
     behind.putAll(wanted.bySwitch());
-    behind.keySet().removeAll(wanted.topology().unwritable());
+    behind.keySet().removeAll(wanted.topology().unwritable().keySet());
     begin(-1, behind.keySet().stream().filter(id -> target(id).digest.isEmpty()).toList());
   }
 
@@ -154,9 +200,10 @@ final class RouteWriter {
               if (!target.isWriting
                   && (routes.nextRound(round + 1) == RoutePlan.END
                       || target.digest.equals(OptionalLong.of(routes.digest())))) {
-                target.holds = routes.digest();
+                target.holds = routes;
+                target.isWrong = false;
               }
-              return target.holds == routes.digest();
+              return (target.holds == null ? 0 : target.holds.digest()) == routes.digest();
             });
     int next =
         behind.values().stream()
@@ -210,7 +257,7 @@ final class RouteWriter {
         runs.isEmpty()
             || Objects.requireNonNull(behind.get(id)).nextRound(round + 1)
                 < RoutePlan.CLEARING_ROUND;
-    target.holds = runs.isEmpty() ? target.holds : 0;
+    target.holds = runs.isEmpty() ? target.holds : null;
     out.count(CoreCounters.Name.ROUTE_ORDERS);
     sessions.send(
         id,
@@ -219,15 +266,14 @@ final class RouteWriter {
           target.isWriting = false;
           if (answer.filter(Report::hasRouted).isPresent()) {
             var digest = OptionalLong.of(answer.get().getRouted().getDigest());
-            target.holds = digest.equals(target.digest) ? target.holds : 0;
+            target.holds = digest.equals(target.digest) ? target.holds : null;
+            inquiries.remove(id);
             target.digest = digest;
             target.isLabelled = true;
             onConfirmed.run();
           } else {
             // What it held may be gone too, and the next survey couldn't tell.
-            mustBeginAgain |= target.digest.isPresent() && !unwritable.contains(id);
-            target.digest = OptionalLong.empty();
-            target.holds = 0;
+            forget(id, answer.isPresent());
             target.retryMs = out.nowMs() + (answer.isPresent() ? DECLINED_RETRY_MS : 0);
           }
           if (awaited.contains(id)) {

@@ -101,7 +101,7 @@ final class SweepPlan {
     }
   }
 
-  /** Their routes may be any, and no other switch's lead through them. */
+  /** Their routes may be any, except for those that other switches' lead through. */
   private void leaveUnwritable(BitSet targets) {
     var arcs = new BitSet();
     var left = new BitSet();

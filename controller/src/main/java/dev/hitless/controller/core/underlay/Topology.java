@@ -2,7 +2,9 @@ package dev.hitless.controller.core.underlay;
 
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.RouteTable;
 import dev.hitless.policy.SwitchId;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -10,12 +12,13 @@ import java.util.Set;
  *
  * @param down the links that carry nothing
  * @param flapping those that have not been up for long enough
- * @param unwritable the switches that take no routes now, so that none may lead through them
+ * @param unwritable the switches that take no routes now, each with every port that it may send a
+ *     key to. No route may lead through one for any other key
  * @param unlabelled those of them that don't know their own label, so that none may lead to them
  */
 public record Topology(
     Fabric fabric,
     Set<Port> down,
     Set<Port> flapping,
-    Set<SwitchId> unwritable,
+    Map<SwitchId, RouteTable> unwritable,
     Set<SwitchId> unlabelled) {}

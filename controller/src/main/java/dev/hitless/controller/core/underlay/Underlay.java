@@ -21,6 +21,7 @@ import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.peer.DrainUnderlay;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -198,7 +199,7 @@ public final class Underlay {
   private void planIfChanged(RouteWriter current, Fabric fabric) {
     var now =
         new Topology(
-            fabric, down, flapping, Set.copyOf(current.unwritable()), current.unlabelled());
+            fabric, down, flapping, Map.copyOf(current.unwritable()), current.unlabelled());
     if (now.equals(planned)) {
       return;
     }

@@ -7,6 +7,7 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.RouteTable;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.RouteOrders;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -86,7 +88,7 @@ class RoutePlanTest {
     var tables = new HashMap<SwitchId, RouteTable>();
     RoutePlan.of(
             new Topology(
-                fabric, Set.of(), ports(fabric).collect(Collectors.toSet()), Set.of(), Set.of()))
+                fabric, Set.of(), ports(fabric).collect(Collectors.toSet()), Map.of(), Set.of()))
         .bySwitch()
         .forEach((id, routes) -> tables.put(id, routes.table()));
 
@@ -95,6 +97,82 @@ class RoutePlanTest {
             dead ->
                 new Network(fabric, tables, dead).pairsDelivered()
                     == network(fabric, dead).pairsDelivered());
+  }
+
+  @ParameterizedTest
+  @MethodSource("usualFabrics")
+  void detoursStillLeadThroughASwitchOfWhichOnlyItsNeighboursTell(Fabric fabric) {
+    for (Fabric.Switch silent : fabric.switches()) {
+      Network before = network(fabric, Set.of());
+      Network after = network(fabric, Set.of());
+      writeAround(silent, Set.of(), after, () -> {});
+
+      assertThat(failures(fabric))
+          .as("beside %s", silent.id())
+          .allMatch(
+              dead ->
+                  new Network(fabric, after.tables(), dead).pairsDelivered()
+                      == new Network(fabric, before.tables(), dead).pairsDelivered());
+    }
+  }
+
+  @Test
+  void noFrameLoopsThroughASilentSwitchThatHoldsOldDetours() {
+    for (int seed = 0; seed < 200; seed++) {
+      var random = new Random(seed);
+      Fabric fabric = Topologies.random(9, 6, seed);
+      Supplier<Set<Port>> shunned =
+          () -> ports(fabric).filter(_ -> random.nextInt(8) == 0).collect(Collectors.toSet());
+      Network network = network(fabric, Set.of());
+      network(fabric, shunned.get())
+          .tables()
+          .forEach(
+              (id, later) ->
+                  network
+                      .tables()
+                      .merge(id, later, (old, _) -> old.with(old.label(), later.runs())));
+
+      writeAround(
+          fabric.require(new SwitchId("s" + random.nextInt(9))),
+          shunned.get(),
+          network,
+          () -> assertThat(network.pairsDelivered()).isEqualTo(81));
+      // It fails at a loop in any layer.
+      failures(fabric)
+          .forEach(dead -> new Network(fabric, network.tables(), dead).pairsDelivered());
+    }
+  }
+
+  private static void writeAround(
+      Fabric.Switch silent, Set<Port> down, Network network, Runnable afterRound) {
+    var told = new HashMap<SwitchId, RouteTable>();
+    silent.links().values().stream()
+        .map(Fabric.LinkEnd::peer)
+        .collect(
+            Collectors.groupingBy(
+                Port::switchId, Collectors.mapping(Port::number, Collectors.toList())))
+        .forEach(
+            (id, ports) ->
+                told.put(
+                    id,
+                    RouteOrders.apply(
+                        RouteOrders.over(ports, Objects.requireNonNull(network.tables().get(id))),
+                        RouteTable.NONE)));
+    RouteTable inferred = new InferredRoutes(silent, network.fabric().labels(), told).table();
+    RoutePlan plan =
+        RoutePlan.of(
+            new Topology(
+                network.fabric(), down, Set.of(), Map.of(silent.id(), inferred), Set.of()));
+    for (int round = nextRound(plan, 0);
+        round < RoutePlan.END;
+        round = nextRound(plan, round + 1)) {
+      for (var each : plan.bySwitch().entrySet()) {
+        List<RouteTable.Run> runs =
+            each.getKey().equals(silent.id()) ? List.of() : each.getValue().in(round);
+        network.tables().computeIfPresent(each.getKey(), (_, old) -> old.with(old.label(), runs));
+      }
+      afterRound.run();
+    }
   }
 
   @Test
@@ -178,11 +256,14 @@ class RoutePlanTest {
     Fabric fabric = before.fabric();
     var down = new HashSet<>(before.down());
     var flapping = new HashSet<>(before.flapping());
-    var unwritable = new HashSet<>(before.unwritable());
+    var unwritable = new HashMap<>(before.unwritable());
     switch (how) {
       case 0 -> down.add(at);
       case 1 -> flapping.add(at);
-      case 2 -> unwritable.add(at.switchId());
+      case 2 ->
+          unwritable.put(
+              at.switchId(),
+              Objects.requireNonNull(RoutePlan.of(before).bySwitch().get(at.switchId())).table());
       case 3 ->
           ports(fabric).filter(port -> port.switchId().equals(at.switchId())).forEach(down::add);
       default -> fabric = fabric.toBuilder().put(at.switchId(), 1, true, DatapathId.NONE).build();

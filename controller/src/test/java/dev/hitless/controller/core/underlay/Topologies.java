@@ -65,7 +65,7 @@ final class Topologies {
   }
 
   static Topology without(Set<Port> down, Fabric fabric) {
-    return new Topology(fabric, down, Set.of(), Set.of(), Set.of());
+    return new Topology(fabric, down, Set.of(), Map.of(), Set.of());
   }
 
   private void link(String one, String other) {
