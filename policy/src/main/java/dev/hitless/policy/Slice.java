@@ -368,6 +368,11 @@ public final class Slice implements Iterable<Entry> {
     return false;
   }
 
+  /** Whether some rule sends packets anywhere, by a port or by the underlay. */
+  public boolean passesOn() {
+    return sendsTo(_ -> true) || usesUnderlay();
+  }
+
   /** Those of the switches that its rules send towards. */
   public BitSet labels() {
     var labels = new BitSet(0);

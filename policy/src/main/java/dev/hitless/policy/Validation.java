@@ -3,6 +3,7 @@ package dev.hitless.policy;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Decides whether the policy that results from a change is valid, looking only at what changed. */
 public final class Validation {
@@ -84,10 +85,9 @@ public final class Validation {
   /** The second half, which looks at the rules. A change that takes more steps is refused. */
   public static void examine(Fabric fabric, Change difference, Policy result, long maxSteps) {
     var budget = new WorkBudget(maxSteps);
-    for (var each : difference.edits().entrySet()) {
-      SwitchId id = each.getKey();
+    for (SwitchId id : difference.edits().keySet()) {
       try {
-        checkSlice(fabric, fabric.require(id), each.getValue(), result, budget);
+        checkSlice(fabric, fabric.require(id), difference, result, budget);
       } catch (WorkBudget.ExhaustedException _) {
         throw new InvalidPolicyException(
             "this change takes too long to check for ambiguity, which was given up at "
@@ -106,7 +106,7 @@ public final class Validation {
   public static void examine(Fabric fabric, Change difference, Policy result, WorkBudget budget) {
     difference
         .edits()
-        .forEach((id, edit) -> checkSlice(fabric, fabric.require(id), edit, result, budget));
+        .forEach((id, _) -> checkSlice(fabric, fabric.require(id), difference, result, budget));
   }
 
   /**
@@ -120,9 +120,9 @@ public final class Validation {
       Parallel.bySwitch(
               difference.edits(),
               difference.entryCount(),
-              (id, edit) -> {
+              (id, _) -> {
                 var own = new WorkBudget(share);
-                checkSlice(fabric, fabric.require(id), edit, result, own);
+                checkSlice(fabric, fabric.require(id), difference, result, own);
                 return own.spent();
               })
           .values()
@@ -138,7 +138,9 @@ public final class Validation {
    * changed, so the rules are not compared with each other again, which could take too long.
    */
   public static void examineReturn(Fabric fabric, Change difference, Policy result) {
-    difference.edits().forEach((id, edit) -> checkPlaces(fabric, fabric.require(id), edit, result));
+    difference
+        .edits()
+        .forEach((id, _) -> checkPlaces(fabric, fabric.require(id), difference, result));
   }
 
   /**
@@ -179,10 +181,11 @@ public final class Validation {
   }
 
   private static void checkSlice(
-      Fabric fabric, Fabric.Switch on, Edit edit, Policy policy, WorkBudget budget) {
+      Fabric fabric, Fabric.Switch on, Change difference, Policy policy, WorkBudget budget) {
+    Edit edit = Objects.requireNonNull(difference.edits().get(on.id()));
     Slice result = policy.sliceOn(on.id());
     budget.spend((long) STEPS_TO_UNPACK * (edit.put().size() + delivering(edit, result).size()));
-    checkPlaces(fabric, on, edit, policy);
+    checkPlaces(fabric, on, difference, policy);
     Ambiguity.find(edit.put(), result, budget)
         .ifPresent(
             clash -> {
@@ -200,7 +203,9 @@ public final class Validation {
     return edit.delete().attachmentCount() > 0 ? result : edit.put();
   }
 
-  private static void checkPlaces(Fabric fabric, Fabric.Switch on, Edit edit, Policy policy) {
+  private static void checkPlaces(
+      Fabric fabric, Fabric.Switch on, Change difference, Policy policy) {
+    Edit edit = Objects.requireNonNull(difference.edits().get(on.id()));
     Slice result = policy.sliceOn(on.id());
     for (Attachment attachment : edit.put().attachments()) {
       Fabric.LinkEnd link = on.links().get(attachment.port());
@@ -218,7 +223,7 @@ public final class Validation {
       }
       checkTarget(fabric, on, rule);
     }
-    checkDraining(fabric, on, edit, policy);
+    checkDraining(fabric, on, edit, policy, id -> sliceBefore(difference, policy, id));
     for (Rule rule : delivering(edit, result).rules()) {
       if (rule.action() instanceof Action.Output to
           && to.delivers()
@@ -273,10 +278,11 @@ public final class Validation {
    * No tenant may begin to use a switch or a link that drains, or attach more there. One that uses
    * it may go on changing its rules, and any may drop.
    */
-  private static void checkDraining(Fabric fabric, Fabric.Switch on, Edit edit, Policy policy) {
+  private static void checkDraining(
+      Fabric fabric, Fabric.Switch on, Edit edit, Policy policy, Function<SwitchId, Slice> before) {
     if (on.draining()) {
-      Slice before = edit.inverse().applyTo(policy.sliceOn(on.id()));
-      boolean isUsed = before.attachmentCount() > 0 || before.sendsTo(_ -> true);
+      Slice own = before.apply(on.id());
+      boolean isUsed = own.attachmentCount() > 0 || own.passesOn();
       for (Entry fresh : edit.put().withoutIdentities(edit.delete())) {
         if (!(fresh instanceof Rule rule && (isUsed || rule.action().equals(Action.DROP)))) {
           throw invalid(on, fresh, "is new, and the switch is draining. Use another switch");
@@ -288,19 +294,25 @@ public final class Validation {
       if (rule.action() instanceof Action.Output to && !to.delivers() && !allowed.get(to.port())) {
         Fabric.LinkEnd link = Objects.requireNonNull(on.links().get(to.port()));
         SwitchId peer = link.peer().switchId();
-        boolean drains =
-            link.draining()
-                || (fabric.require(peer).draining() && policy.sliceOn(peer).attachmentCount() == 0);
-        if (drains
-            && !edit.inverse()
-                .applyTo(policy.sliceOn(on.id()))
-                .sendsTo(port -> port == to.port())) {
+        boolean entersAnew =
+            fabric.require(peer).draining()
+                && policy.sliceOn(peer).attachmentCount() == 0
+                && !before.apply(peer).passesOn();
+        boolean crossesAnew =
+            link.draining() && !before.apply(peer).sendsTo(port -> port == link.peer().number());
+        if ((entersAnew || crossesAnew)
+            && !before.apply(on.id()).sendsTo(port -> port == to.port())) {
           throw invalid(
               on, rule, "sends to " + link.peer() + ", which is draining. Use another path");
         }
         allowed.set(to.port());
       }
     }
+  }
+
+  private static Slice sliceBefore(Change difference, Policy result, SwitchId id) {
+    Edit edit = difference.edits().get(id);
+    return edit == null ? result.sliceOn(id) : edit.inverse().applyTo(result.sliceOn(id));
   }
 
   private static InvalidPolicyException invalid(Fabric.Switch on, Entry entry, String problem) {

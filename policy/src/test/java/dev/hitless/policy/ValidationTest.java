@@ -136,6 +136,23 @@ class ValidationTest {
   }
 
   @Test
+  void aTenantThatIsOnADrainingSwitchCanOpenAnotherDirection() {
+    var down = new Rule(2, Match.ALL, new Action.Output(1, 0, -1));
+    var carried = new Rule(2, Match.ALL, new Action.Towards(LEAF, -1));
+    Change back =
+        new Change.Builder()
+            .put(LEAF, new Rule(2, Match.ALL, new Action.Output(49, 0, -1)))
+            .put(SPINE, new Rule(3, Match.ALL, down.action()))
+            .build(false);
+
+    for (Rule there : List.of(down, carried)) {
+      Policy before =
+          Policy.NONE.after(new Change.Builder().put(SPINE, there).build(false), new Version(1));
+      assertThat(Validation.check(fabric(true), before, back)).isEqualTo(back);
+    }
+  }
+
+  @Test
   void refusesPrefixesThatAreNotCanonical() {
     assertThatThrownBy(() -> Prefix.parse("10.0.1.7/24")).hasMessageContaining("write 10.0.1.0/24");
     for (String text :
