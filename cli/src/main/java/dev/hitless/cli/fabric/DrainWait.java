@@ -138,7 +138,11 @@ final class DrainWait {
     status
         .getLeavingTenantsList()
         .forEach(
-            name -> lines.add("tenant " + name + " has another version there that is still live"));
+            name ->
+                lines.add(
+                    "tenant "
+                        + name
+                        + " has another version there that is still live, or that its rollback would bring back"));
     return lines.stream().map(line -> item + ": " + Phrases.printable(line)).toList();
   }
 }

@@ -30,6 +30,7 @@ import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.controller.core.switches.SurveyScheduler;
 import dev.hitless.controller.core.switches.SuspectSliceRecorder;
 import dev.hitless.controller.core.switches.UnderlayQuestions;
+import dev.hitless.controller.core.underlay.DrainView;
 import dev.hitless.controller.core.underlay.Underlay;
 import dev.hitless.controller.core.work.JobScheduler;
 import dev.hitless.ledger.state.Applied;
@@ -346,6 +347,10 @@ public final class Controller {
 
   public GuardProgress.Snapshot guards() {
     return guards.snapshot();
+  }
+
+  public DrainView drainView() {
+    return new DrainView(ledger().fabric(), underlay.deadLinks());
   }
 
   public LinkStates links() {

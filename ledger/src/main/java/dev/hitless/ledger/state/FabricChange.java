@@ -185,6 +185,16 @@ record FabricChange(
             .map(message -> Blocker.lasting(Refusal.Reason.CONFLICT, message));
   }
 
+  /** The switches with a rule or a rollback that sends towards one to which no path would lead. */
+  List<SwitchId> strandedSenders() {
+    return !splitsUnderlay()
+        ? List.of()
+        : before.switches().stream()
+            .map(Fabric.Switch::id)
+            .filter(id -> !targetsCutFrom(id).isEmpty())
+            .toList();
+  }
+
   private boolean splitsUnderlay() {
     return !before.labels().isEmpty()
         && before.switches().stream()

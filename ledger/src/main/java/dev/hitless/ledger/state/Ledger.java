@@ -41,6 +41,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -687,6 +688,13 @@ public final class Ledger {
             .flatMap(
                 change ->
                     change.obstacleOfLastPaths().map(last -> change.obstacle(false).orElse(last)));
+  }
+
+  /** The switches that send towards another, and have no path there without those links. */
+  public List<SwitchId> sendersThatNeed(List<Port> ends) {
+    Fabric.Builder without = fabric().toBuilder();
+    ends.stream().filter(end -> fabric().find(end.switchId()).isPresent()).forEach(without::unlink);
+    return new FabricChange(fabric(), without.build(), Map.of(), tenants).strandedSenders();
   }
 
   private Optional<FabricChange> changeBy(PutFabric edit) {

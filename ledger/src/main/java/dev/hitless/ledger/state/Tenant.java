@@ -171,6 +171,13 @@ public final class Tenant {
     return reserved.getOrDefault(switchId, Slice.EMPTY);
   }
 
+  /** Those of its live versions and its open wave, and what its rollback would put back. */
+  public Stream<Slice> possibleSlicesOn(SwitchId switchId) {
+    Stream<Policy> versions = Stream.concat(live.stream(), open().map(Wave::result).stream());
+    return Stream.concat(
+        versions.map(each -> each.sliceOn(switchId)), Stream.of(reservedOn(switchId)));
+  }
+
   /** The name of the first operator's token that began a change of it; empty if none has. */
   public String chargedTo() {
     return chargedTo;

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,10 +144,19 @@ public final class Underlay {
   private Set<Port> stalledLinks() {
     SortedMap<Port, LinkStatus.State> stalled = sessions.linkStates().down();
     stalled.values().retainAll(Set.of(LinkStatus.State.BFD_DOWN, LinkStatus.State.SILENT));
-    stalled
-        .keySet()
-        .removeIf(link -> damper.isDownSince(link, out.nowMs() - PacketDrain.WITHOUT_EVIDENCE_MS));
+    stalled.keySet().removeIf(this::isLongDown);
     return stalled.keySet();
+  }
+
+  /** By {@linkplain LinkStates#nameOf name}, those that are down for longer than any stall. */
+  public Set<Port> deadLinks() {
+    return sessions.linkStates().down().keySet().stream()
+        .filter(this::isLongDown)
+        .collect(Collectors.toSet());
+  }
+
+  private boolean isLongDown(Port link) {
+    return damper.isDownSince(link, out.nowMs() - PacketDrain.WITHOUT_EVIDENCE_MS);
   }
 
   private void followOwnership(Ledger ledger) {

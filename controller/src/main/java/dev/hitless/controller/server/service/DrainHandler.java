@@ -1,17 +1,16 @@
 package dev.hitless.controller.server.service;
 
-import dev.hitless.controller.core.links.LinkSnapshot;
+import dev.hitless.controller.core.Controller;
+import dev.hitless.controller.core.underlay.DrainView;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.controller.server.stream.ConnectedAgents;
 import dev.hitless.ledger.state.Tenant;
-import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
-import dev.hitless.protocol.LinkFaults;
 import dev.hitless.wire.agent.Echo;
 import dev.hitless.wire.agent.Echoed;
 import dev.hitless.wire.api.DrainStatus;
@@ -20,32 +19,33 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Finds what still uses a switch or a link. Of the routes, it believes only the switches. */
 record DrainHandler(CoreQueries core, ConnectedAgents agents) {
   DrainStatus get(GetDrainRequest request) {
     var id = new SwitchId(request.getId());
     core.catchUp();
-    LinkSnapshot now = core.peek(controller -> controller.links().snapshot());
+    DrainView now = core.peek(Controller::drainView);
     Fabric.Switch on =
         now.fabric()
             .find(id)
             .orElseThrow(() -> ProblemException.notFound("there is no switch " + id));
     var status = DrainStatus.newBuilder();
-    BitSet targets = reachableTargets(now);
+    BitSet targets = now.reachableTargets();
     if (request.getPort() == 0) {
       targets.clear(now.fabric().labels().of(id));
-      addRoutes(
-          on.links().values().stream().map(Fabric.LinkEnd::peer).toList(), targets, now, status);
+      List<Port> entrances = on.links().values().stream().map(Fabric.LinkEnd::peer).toList();
+      addRoutes(entrances, targets, now, status);
       addTenants(
-          List.of(id), slice -> slice.attachmentCount() > 0, (_, slice) -> passesOn(slice), status);
-      return status.setDraining(on.draining()).build();
+          List.of(id),
+          slice -> slice.attachmentCount() > 0,
+          (_, slice) -> slice.passesOn(),
+          status);
+      return withLastPaths(entrances, status.setDraining(on.draining()));
     }
     Fabric.LinkEnd link = on.links().get(request.getPort());
     if (link == null) {
@@ -62,39 +62,26 @@ record DrainHandler(CoreQueries core, ConnectedAgents agents) {
                     end ->
                         end.switchId().equals(at) && slice.sendsTo(port -> port == end.number())),
         status);
-    return status.setDraining(link.draining()).build();
+    return withLastPaths(ends, status.setDraining(link.draining()));
   }
 
-  private static boolean passesOn(Slice slice) {
-    return slice.sendsTo(_ -> true) || slice.usesUnderlay();
-  }
-
-  /** The routes to a switch that has no link left stay as they were, and carry nothing. */
-  private static BitSet reachableTargets(LinkSnapshot now) {
-    var labels = new BitSet();
-    for (Fabric.Switch each : now.fabric().switches()) {
-      if (now.fabric().labels().isTarget(each.id())
-          && each.links().keySet().stream()
-              .anyMatch(port -> mayCarry(new Port(each.id(), port), now))) {
-        labels.set(now.fabric().labels().of(each.id()));
-      }
+  /** However long its links have been down, nothing is safe to unplug that is some last path. */
+  private DrainStatus withLastPaths(List<Port> ends, DrainStatus.Builder status) {
+    if (status.build().equals(DrainStatus.newBuilder().setDraining(true).build())) {
+      core.peek(controller -> controller.ledger().sendersThatNeed(ends))
+          .forEach(id -> status.addRoutingSwitches(id.value()));
     }
-    return labels;
-  }
-
-  private static boolean mayCarry(Port end, LinkSnapshot now) {
-    Fabric.LinkEnd link = now.fabric().require(end.switchId()).links().get(end.number());
-    return !LinkFaults.isDown(now.stateOf(end, Objects.requireNonNull(link).peer()));
+    return status.build();
   }
 
   private void addRoutes(
-      List<Port> entrances, BitSet targets, LinkSnapshot now, DrainStatus.Builder status) {
+      List<Port> entrances, BitSet targets, DrainView now, DrainStatus.Builder status) {
     if (targets.isEmpty()) {
       return;
     }
     Map<SwitchId, List<Port>> bySwitch =
         entrances.stream()
-            .filter(end -> mayCarry(end, now))
+            .filter(now::mayCarry)
             .collect(Collectors.groupingBy(Port::switchId, TreeMap::new, Collectors.toList()));
     Map<SwitchId, Echoed> echoes =
         SwitchHandler.echo(
@@ -135,14 +122,12 @@ record DrainHandler(CoreQueries core, ConnectedAgents agents) {
     }
     for (Tenant tenant :
         core.peek(controller -> List.copyOf(controller.ledger().unfinishedTenants()))) {
-      if (Stream.concat(tenant.live().stream(), tenant.open().map(Wave::result).stream())
+      if (on.stream()
               .anyMatch(
-                  version ->
-                      on.stream()
-                          .anyMatch(
-                              id ->
-                                  isAttached.test(version.sliceOn(id))
-                                      || crosses.test(id, version.sliceOn(id))))
+                  id ->
+                      tenant
+                          .possibleSlicesOn(id)
+                          .anyMatch(slice -> isAttached.test(slice) || crosses.test(id, slice)))
           && listed.add(tenant.id())) {
         status.addLeavingTenants(tenant.id().value());
       }
