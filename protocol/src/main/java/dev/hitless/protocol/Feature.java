@@ -141,6 +141,9 @@ public enum Feature {
   /** Evictions and removals allow for packets that the underlay carries past a tenant's rules. */
   CARRIED_WAYS(FormatLevel.FOURTH_RELEASE),
 
+  /** A deleted tenant counts for its token while a wave or a rollback may bring it back. */
+  RETURNING_TENANTS(FormatLevel.FOURTH_RELEASE),
+
 // Level 7: network files.
 
 // Level 7: links, ports and hosts.

@@ -389,7 +389,7 @@ public final class Ledger {
     }
     TokenUse use = tenants.useOf(token);
     Tenant counted = tenantOrUnborn(tenant.id());
-    return use.obstacleToCreating(tenant, limits)
+    return obstacleToCreating(token, tenant, limits)
         .or(() -> use.obstacleToStoring(limits))
         .or(
             () ->
@@ -397,6 +397,15 @@ public final class Ledger {
                     .map(fabric()::require)
                     .flatMap(on -> use.obstacleOn(on, counted, tenant, result, limits).stream())
                     .min(Comparator.comparing(Blocker::passing)));
+  }
+
+  Optional<Blocker> obstacleToCreating(String token, Tenant tenant, Retention limits) {
+    return tenants
+        .useOf(token)
+        .obstacleToCreating(
+            tenant,
+            () -> has(Feature.RETURNING_TENANTS) ? tenants.returningBeside(tenant.id(), token) : 0,
+            limits);
   }
 
   private Optional<Tenant> keptFrom(Tenant tenant, SwitchTotals holdings, Attachment attachment) {

@@ -188,6 +188,19 @@ public final class Tenant {
     return deleted;
   }
 
+  /** Whether it is deleted, and its open wave or its rollback may bring it back. */
+  boolean mayReturn() {
+    return deleted && (rollback != null || (open != null && !isDeletedAfter(open)));
+  }
+
+  private boolean isDeletedAfter(Wave wave) {
+    boolean gone = deleted;
+    for (Step step : wave.steps()) {
+      gone = step.getProvenance().getDeletes() || (gone && isIdle(step));
+    }
+    return gone;
+  }
+
   /** Whether its owner has anything left to do. */
   public boolean isUnfinished() {
     return open != null
@@ -379,8 +392,8 @@ public final class Tenant {
                     ? null
                     : new Rollback(made, before, windows.apply(step.getConfirmWithinMs()));
             before = made;
-            next.deleted = step.getProvenance().getDeletes() || (next.deleted && isIdle(step));
           }
+          next.deleted = isDeletedAfter(wave);
           next.reserved = next.reservedAfter(wave.steps().getLast(), fabric);
         });
   }

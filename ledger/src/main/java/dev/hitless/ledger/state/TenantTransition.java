@@ -106,7 +106,7 @@ final class TenantTransition {
     Retention limits = Ledger.retentionOf(envelope);
     // A wave that doesn't begin makes its tenant all the same.
     Tenant tenant =
-        token.isEmpty() || tenants.useOf(token).obstacleToCreating(before, limits).isPresent()
+        token.isEmpty() || ledger.obstacleToCreating(token, before, limits).isPresent()
             ? before
             : before.charging(token);
     if (begin.getReadFabricRevision() != ledger.fabricRevision()

@@ -50,6 +50,7 @@ final class Tenants {
   private final Map<TenantId, Tenant> unfinishedByName = new HashMap<>();
   private final Map<TenantNumber, Tenant> unfinishedByNumber = new HashMap<>();
   private final SortedSet<TenantId> unfinishedNames = new TreeSet<>();
+  private final Map<TenantId, String> tokensOfReturning = new HashMap<>();
   private final Map<SwitchId, SwitchTotals> holdings = new HashMap<>();
 
   private int shards;
@@ -199,6 +200,13 @@ final class Tenants {
     return new TokenUse(token, sums);
   }
 
+  /** The token's other tenants that are deleted, and may come back without asking again. */
+  long returningBeside(TenantId id, String token) {
+    return tokensOfReturning.entrySet().stream()
+        .filter(each -> each.getValue().equals(token) && !each.getKey().equals(id))
+        .count();
+  }
+
   /** Call it whenever the archive has changed what it holds of the tenant. */
   void measure(Tenant tenant) {
     if (!tenant.chargedTo().isEmpty()) {
@@ -287,6 +295,11 @@ final class Tenants {
       on(each).revision++;
     }
     tenant.reserved().keySet().forEach(each -> on(each).reservations.add(each, tenant));
+    if (tenant.mayReturn()) {
+      tokensOfReturning.put(tenant.id(), tenant.chargedTo());
+    } else if (before.mayReturn()) {
+      tokensOfReturning.remove(tenant.id());
+    }
     if (tenant.isUnfinished()) {
       unfinishedByNumber.put(tenant.number(), tenant);
       if (unfinishedByName.put(tenant.id(), tenant) == null) {

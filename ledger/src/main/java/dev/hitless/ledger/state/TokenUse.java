@@ -12,6 +12,7 @@ import dev.hitless.wire.ledger.Retention;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /** What the tenants that are charged to one operator's token take together, and its bounds. */
 final class TokenUse {
@@ -79,12 +80,16 @@ final class TokenUse {
         .add(RollbackReservations.roomFor(on, tenant), 1);
   }
 
-  Optional<Blocker> obstacleToCreating(Tenant tenant, Retention limits) {
+  Optional<Blocker> obstacleToCreating(Tenant tenant, LongSupplier returning, Retention limits) {
     boolean isNew = tenant.chargedTo().isEmpty() && tenant.version().equals(Version.NONE);
-    return (isNew || tenant.isDeleted()) && overall.get(TENANTS) >= limits.getTokenTenants()
+    if (!isNew && !tenant.isDeleted()) {
+      return Optional.empty();
+    }
+    long count = overall.get(TENANTS) + returning.getAsLong();
+    return count >= limits.getTokenTenants()
         ? exceeded(
             "token %s has %d tenants, and may create no more. Use one of those, or have --max-token-tenants raised"
-                .formatted(token, overall.get(TENANTS)))
+                .formatted(token, count))
         : Optional.empty();
   }
 

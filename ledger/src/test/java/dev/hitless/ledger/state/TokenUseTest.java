@@ -6,6 +6,7 @@ import dev.hitless.policy.Policy;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
+import dev.hitless.wire.ledger.Abort;
 import dev.hitless.wire.ledger.Commit;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Retention;
@@ -48,6 +49,42 @@ class TokenUseTest extends OneSwitchLedger {
     assertThat(ledger.tenantOrUnborn(BOLT).open()).isPresent();
     assertThat(ledger.tenantOrUnborn(THIRD).open()).isEmpty();
     assertThat(boundOn(THIRD, Slice.EMPTY)).isPresent();
+  }
+
+  @Test
+  void norDoWavesThatBringDeletedTenantsBack() {
+    List.of(ACME, BOLT, THIRD).forEach(id -> createAndDelete(id, 0));
+
+    List.of(ACME, BOLT, THIRD).forEach(id -> ledger.apply(beginAsAna(id, Slice.EMPTY, 1, 0)));
+
+    assertThat(ledger.tenantOrUnborn(BOLT).open()).isPresent();
+    assertThat(ledger.tenantOrUnborn(THIRD).open()).isEmpty();
+    ledger.apply(record(BOLT, record -> record.setAbort(Abort.getDefaultInstance())));
+    assertThat(boundOn(THIRD, Slice.EMPTY)).isEmpty();
+  }
+
+  @Test
+  void aDeletedTenantCountsUntilItsDeletionIsConfirmed() {
+    commitAsAna(ACME, Slice.EMPTY, 0, 0);
+    createAndDelete(BOLT, 60_000);
+    assertThat(boundOn(THIRD, Slice.EMPTY)).isPresent();
+
+    commitAsAna(BOLT, Slice.EMPTY, 0, 0);
+    assertThat(boundOn(THIRD, Slice.EMPTY)).isEmpty();
+  }
+
+  private void createAndDelete(TenantId id, long windowMs) {
+    commitAsAna(id, Slice.EMPTY, 0, 0);
+    LedgerRecord.Builder begin = beginAsAna(id, Slice.EMPTY, 0, windowMs).toBuilder();
+    begin
+        .getTenantBuilder()
+        .getBeginBuilder()
+        .getStepsBuilder(0)
+        .getProvenanceBuilder()
+        .setDeletes(true);
+    ledger.apply(begin.build());
+    ledger.apply(record(id, record -> record.setCommit(Commit.getDefaultInstance())));
+    assertThat(ledger.tenantOrUnborn(id).isDeleted()).isTrue();
   }
 
   @Test
