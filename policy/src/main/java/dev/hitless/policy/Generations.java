@@ -29,6 +29,20 @@ public final class Generations {
     return new LiveSlice.Size(rules, attachments);
   }
 
+  /**
+   * Beside a rule for IPv6, an attachment without addresses takes a second entry to let that in.
+   */
+  public static int ipv6Twins(List<Slice> generations) {
+    return generations.stream().noneMatch(Slice::hasIpv6Rules)
+        ? 0
+        : (int)
+            generations.stream()
+                .flatMap(each -> each.attachments().stream())
+                .filter(each -> each.addressing().isNone())
+                .distinct()
+                .count();
+  }
+
   /** Each of them, without the entries that all of them have. */
   public static List<Slice> varyingParts(List<Slice> generations) {
     var edits = new ArrayList<Edit>(generations.size());

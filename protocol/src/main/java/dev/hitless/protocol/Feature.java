@@ -144,6 +144,9 @@ public enum Feature {
   /** A deleted tenant counts for its token while a wave or a rollback may bring it back. */
   RETURNING_TENANTS(FormatLevel.FOURTH_RELEASE),
 
+  /** The ledger itself counts the second entry that an attachment takes beside a rule for IPv6. */
+  COUNTED_TWINS(FormatLevel.FOURTH_RELEASE),
+
 // Level 7: network files.
 
 // Level 7: links, ports and hosts.

@@ -413,6 +413,9 @@ final class AdminState {
     if (Feature.ROLLBACK_RESERVATIONS.isOnAt(level)) {
       obstacle = obstacle.or(() -> change.obstacleOfRollbacks(mayCut));
     }
+    if (Feature.COUNTED_TWINS.isOnAt(level)) {
+      obstacle = obstacle.or(change::obstacleOfTwins);
+    }
     if (put.getKeepsLastPaths() && !mayCut) {
       obstacle = obstacle.or(change::obstacleOfLastPaths);
     }

@@ -175,6 +175,21 @@ record FabricChange(
                     + ". Move them off before the links there change");
   }
 
+  Optional<Blocker> obstacleOfTwins() {
+    return after.switches().stream()
+        .filter(
+            next ->
+                before.find(next.id()).filter(old -> next.capacity() < old.capacity()).isPresent())
+        .filter(next -> !new TwinUsage(next.id(), tenants).fits(next.capacity()))
+        .findFirst()
+        .map(
+            next ->
+                Blocker.lasting(
+                    Refusal.Reason.CONFLICT,
+                    "the attachments on %s need more than a capacity of %d, since one without addresses counts twice beside a rule for IPv6. Move tenants off it first"
+                        .formatted(next.id(), next.capacity())));
+  }
+
   /** A rule with {@code towards} names no link, and needs only that some path remains. */
   Optional<Blocker> obstacleOfLastPaths() {
     return !splitsUnderlay()

@@ -330,17 +330,17 @@ public final class Ledger {
    * another tenant's attachment. A lasting obstacle is preferred to a passing one.
    */
   public Optional<Blocker> obstacleTo(Tenant tenant, Policy result, Collection<SwitchId> switches) {
-    return obstacleTo(tenant, result, switches, true);
+    return obstacleTo(tenant, result, switches, FormatLevel.SUPPORTED);
   }
 
-  /** The first release knows no reservations, so at its level only owners keep to them. */
+  /** What an earlier release doesn't count, only owners keep to at its level. */
   boolean stops(Tenant tenant, Wave wave) {
-    boolean reserving = has(Feature.ROLLBACK_RESERVATIONS);
-    return obstacleTo(tenant, wave.result(), wave.touched(), reserving).isPresent();
+    return obstacleTo(tenant, wave.result(), wave.touched(), ownership.level()).isPresent();
   }
 
   private Optional<Blocker> obstacleTo(
-      Tenant tenant, Policy result, Collection<SwitchId> switches, boolean reserving) {
+      Tenant tenant, Policy result, Collection<SwitchId> switches, int level) {
+    boolean reserving = Feature.ROLLBACK_RESERVATIONS.isOnAt(level);
     var obstacles = new ArrayList<Blocker>();
     for (SwitchId each : switches) {
       SwitchTotals holdings = tenants.on(each);
@@ -356,7 +356,13 @@ public final class Ledger {
         }
       }
       TableCounts kept = reserving ? holdings.reservations.roomKeptFrom(tenant) : new TableCounts();
-      holdings.room.admit(fabric().require(each), tenant, result, kept).ifPresent(obstacles::add);
+      Fabric.Switch on = fabric().require(each);
+      holdings.room.admit(on, tenant, result, kept).ifPresent(obstacles::add);
+      if (Feature.COUNTED_TWINS.isOnAt(level)) {
+        new TwinUsage(each, tenants)
+            .admit(on.capacity(), tenant, result, kept)
+            .ifPresent(obstacles::add);
+      }
     }
     return obstacles.stream().min(Comparator.comparing(Blocker::passing));
   }

@@ -119,7 +119,11 @@ public final class TableUsage {
   }
 
   int fullestWith(TableCounts kept) {
-    return fullestOf(new TableCounts().add(new TableCounts(held, least), 1).add(kept, 1).held);
+    return fullestOf(with(kept).held);
+  }
+
+  TableCounts with(TableCounts more) {
+    return new TableCounts().add(new TableCounts(held, least), 1).add(more, 1);
   }
 
   private static int fullestOf(int[] use) {
@@ -166,7 +170,7 @@ public final class TableUsage {
     }
     int[] now = Table.in(LiveSlice.of(id, tenant.live(), tenant.committed()));
     int[] then = Table.in(tenant.sliceOn(id, result));
-    TableCounts taken = new TableCounts().add(new TableCounts(held, least), 1).add(kept, 1);
+    TableCounts taken = with(kept);
     Blocker found = null;
     for (Table table : TABLES) {
       int index = table.ordinal();
@@ -209,7 +213,7 @@ public final class TableUsage {
     return Optional.ofNullable(found);
   }
 
-  private static String shortage(SwitchId id, Table table, int free, int needed) {
+  static String shortage(SwitchId id, Table table, int free, int needed) {
     return id
         + " has room for "
         + free

@@ -2,6 +2,7 @@ package dev.hitless.agent.core.pipeline;
 
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.policy.DigestKey;
+import dev.hitless.policy.Generations;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
 import java.util.ArrayList;
@@ -120,16 +121,11 @@ public record PlacedSlice(
     return false;
   }
 
-  /** The entries that let IPv6 in where there are no addresses. The ledger doesn't count them. */
+  /** The entries that let IPv6 in where there are no addresses. */
   public int ipv6Twins() {
-    return !hasIpv6Rules()
-        ? 0
-        : (int)
-            generations.stream()
-                .flatMap(each -> each.slice().attachments().stream())
-                .filter(each -> each.addressing().isNone())
-                .distinct()
-                .count();
+    return hasIpv6Rules()
+        ? Generations.ipv6Twins(generations.stream().map(Generation::slice).toList())
+        : 0;
   }
 
   private boolean isLarge() {
