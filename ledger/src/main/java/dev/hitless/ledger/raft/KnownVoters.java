@@ -1,5 +1,8 @@
 package dev.hitless.ledger.raft;
 
+import dev.hitless.ledger.gate.Voters;
+import java.util.stream.Stream;
+import dev.hitless.ledger.gate.MemberReport;
 import static java.util.Comparator.comparing;
 
 import dev.hitless.ledger.gate.LogPosition;
@@ -20,13 +23,14 @@ final class KnownVoters {
   private final List<Member> named;
   private RollCallAnswer remembered = RollCallAnswer.newBuilder().setLastIndex(-2).build();
   private List<MemberAddress> doubted = List.of();
+  private List<String> namesakes = List.of();
 
   /** Takes the members that this one was started with. */
   KnownVoters(List<Member> named) {
     this.named = named;
   }
 
-  /** The answers to one roll call, this member's among them, each with the voters to go by. */
+  /** The answers that count, this member's first, each with the voters to go by. */
   List<RollCallAnswer> correct(List<RollCallAnswer> answers) {
     List<RollCallAnswer> counted = MemberStatusPoll.withoutLoneBackups(answers);
     RollCallAnswer bestNow = counted.stream().max(comparing(KnownVoters::log)).orElseThrow();
@@ -37,7 +41,9 @@ final class KnownVoters {
       remembered = best;
     }
     doubted = silentButMayVote(best, counted);
+    namesakes = answers.stream().skip(1).filter(each -> joinsUnderAFoundersName(each, best)).map(RollCallAnswer::getName).toList();
     return answers.stream()
+        .filter(answer -> !namesakes.contains(answer.getName()))
         .map(
             answer ->
                 answer.toBuilder()
@@ -51,14 +57,29 @@ final class KnownVoters {
   }
 
   /** Those that the last roll call waited for though the best log doesn't make them voters. */
-  List<String> doubted() {
-    return doubted.stream().map(MemberAddress::getName).toList();
+  List<MemberAddress> doubted() {
+    return doubted;
+  }
+
+  /** Those that answered the last roll call, but are not the voters of those names. */
+  List<String> namesakes() {
+    return namesakes;
+  }
+
+  /** Then that founder has been removed, and the best log is too old to know it. */
+  private static boolean joinsUnderAFoundersName(RollCallAnswer answer, RollCallAnswer best) {
+    String name = answer.getName();
+    return log(answer).equals(LogPosition.EMPTY)
+        && answer.getListenersList().stream().anyMatch(each -> each.getName().equals(name))
+        && !log(best).equals(LogPosition.EMPTY)
+        && !Terms.isFirstOfAnEra(best.getLastTerm())
+        && best.getVotersList().stream().anyMatch(each -> each.getName().equals(name) && each.getAddedAt() == Member.FOUNDING);
   }
 
   /**
    * Even the best log may be from before they were made voters, whether it has them as listeners,
    * as removed, or not at all. A lone voter must hear from all that it was started with. Otherwise
-   * it takes two to hide a commit.
+   * it takes two to hide a commit, or one that has replaced a voter.
    */
   private List<MemberAddress> silentButMayVote(RollCallAnswer best, List<RollCallAnswer> answers) {
     if (answers.stream().anyMatch(KnownVoters::settlesIt)) {
@@ -73,7 +94,30 @@ final class KnownVoters {
     boolean missesAny = lone && !silent.isEmpty();
     best.getListenersList().forEach(each -> silent.putIfAbsent(each.getName(), each));
     silent.keySet().removeAll(known);
-    return missesAny || silent.size() > 1 ? List.copyOf(silent.values()) : List.of();
+    return missesAny || silent.size() > 1 ? List.copyOf(silent.values())
+        : mayHaveReplacedAVoter(best, answers).filter(each -> known.add(each.getName())).toList();
+  }
+
+  /**
+   * A removed voter's disk may be emptied or set back. One bad disk beside it then makes a majority
+   * of the old voters that knows nothing of the change, and a voter that missed the change has old
+   * settings too. So the others' settings count as well. A name that the log explains, as a
+   * listener or as removed, is waited for only beside an empty disk.
+   */
+  private static Stream<MemberAddress> mayHaveReplacedAVoter(RollCallAnswer best, List<RollCallAnswer> answers) {
+    Voters voters = MemberStatusPoll.forGate(best).voters();
+    List<MemberReport> reports = answers.stream().map(MemberStatusPoll::forGate).toList();
+    if (!voters.mayHaveForgotten(reports)) {
+      return Stream.empty();
+    }
+    Stream<MemberAddress> listed = answers.stream().flatMap(each -> each.getStartedWithList().stream());
+    if (voters.includeAnEmptyLog(reports)) {
+      return Stream.concat(listed, best.getListenersList().stream());
+    }
+    Set<String> explained = new HashSet<>();
+    answers.forEach(each -> explained.addAll(each.getRemovedList()));
+    best.getListenersList().forEach(each -> explained.add(each.getName()));
+    return listed.filter(each -> !explained.contains(each.getName()));
   }
 
   private static boolean settlesIt(RollCallAnswer answer) {

@@ -38,6 +38,7 @@ final class MemberStatusPoll {
   private final Transport transport;
   private final ClusterIdFile label;
   private final RollCallRequest request;
+  private final List<MemberAddress> startedWith;
   private final Set<String> ofOtherClusters = ConcurrentHashMap.newKeySet();
 
   MemberStatusPoll(
@@ -45,12 +46,13 @@ final class MemberStatusPoll {
       LocalMemberState standing,
       Transport transport,
       ClusterIdFile label,
-      Optional<Credentials> credentials) {
+      LogSettings settings) {
+    startedWith = settings.members().stream().map(each -> each.withAddedAt(Member.FOUNDING).toWire()).toList();
     this.label = label;
     this.raft = raft;
     this.standing = standing;
     this.transport = transport;
-    callers = new PeerAuthorizer(raft, standing, transport, credentials, this::ask);
+    callers = new PeerAuthorizer(raft, standing, transport, settings.tls(), this::ask);
     transport.serve(
         RaftRpcs.ROLL_CALL,
         asked -> {
@@ -85,7 +87,8 @@ final class MemberStatusPoll {
         .addAllVoters(voters)
         .addAllOutgoingVoters(outgoing)
         .addAllListeners(raft.listeners().stream().map(Member::toWire).toList())
-        .setOverridden(answer.overridden())
+        .addAllStartedWith(startedWith).addAllRemoved(raft.removals().indexes().keySet())
+.setOverridden(answer.overridden())
         .setIntact(answer.intact())
         .setRecordsPromises(standing.recordsPromises())
         .setFitToLead(standing.isFitToLead())

@@ -94,7 +94,7 @@ final class RaftAssembly {
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build());
     promises = new PromiseRecorder(raft, standing, state);
-    rollCall = new MemberStatusPoll(raft, standing, transport, label, settings.tls());
+    rollCall = new MemberStatusPoll(raft, standing, transport, label, settings);
     candidacy = new ElectionGuard(raft, rollCall, standing, alarm, settings.tuning());
     doorkeeper = new InboundRaftFilter(raft, folder, standing, candidacy, receiver, alarm);
     syncTimer = new SyncTimer(raft);

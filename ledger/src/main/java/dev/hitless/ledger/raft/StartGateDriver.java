@@ -84,8 +84,13 @@ final class StartGateDriver implements Runnable {
           .logger()
           .warn(
               "{} may have become voters since these disks were written. If you know that they"
-                  + " haven't, take them out of --member and start again. Only force goes on without two listeners",
-              voters.doubted());
+                  + " haven't, take them out of every --member list and start again. Only force goes on without listeners",
+              voters.doubted().stream().map(MemberAddress::getName).toList());
+    }
+    if (!voters.namesakes().isEmpty()) {
+      standing.logger().warn(
+          "{} count as absent, since they were started with --join on empty disks. If they have never been removed, start them without it",
+          voters.namesakes());
     }
   }
 
@@ -108,6 +113,7 @@ final class StartGateDriver implements Runnable {
     }
     var heard = Stream.concat(Stream.of(rollCall.own()), answers.stream()).toList();
     List<RollCallAnswer> corrected = voters.correct(heard);
+    voters.doubted().forEach(this::meet);
     Optional<String> fork = ForkDetector.among(corrected);
     if (fork.isPresent()) {
       standing.updateGate(gate -> gate.waiting(fork.get()));

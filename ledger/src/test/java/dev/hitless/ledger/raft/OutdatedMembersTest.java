@@ -1,5 +1,7 @@
 package dev.hitless.ledger.raft;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.hitless.ledger.raft.Cluster.eventually;
 import static dev.hitless.ledger.raft.Cluster.staysTrue;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -227,6 +229,42 @@ class OutdatedMembersTest {
       cluster.start("a", List.of("a", "b"), false);
 
       assertThat(cluster.start("b", List.of("a", "b", "c"), false).read()).contains("with two");
+    }
+  }
+
+  /** Only a has a bad disk, since c is no voter any more. b has missed all, and has its old list. */
+  @ParameterizedTest
+  @CsvSource({"true, true, false", "true, false, true", "false, false, true"})
+  void aRemovedVoterDoesNotCompleteAColdStartWithoutItsSuccessor(boolean emptied, boolean joins, boolean listed) throws Exception {
+    List<String> founders = List.of("a", "b", "c");
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      cluster.nodes().forEach(Node::read);
+      for (String name : founders) {
+        cluster.crash(name);
+        cluster.copyDisk(name);
+      }
+      cluster.startAll().crash("b");
+      add(cluster, "d", true);
+      cluster.node("a").log.remove("c").join();
+      cluster.node("d").commit("after the change");
+      cluster.nodes().forEach(node -> cluster.crash(node.name));
+      for (String name : List.of("a", "c")) {
+        if (emptied) {
+          cluster.emptyDisk(name);
+        } else {
+          cluster.rollBackDisk(name);
+        }
+      }
+
+      cluster.start("a", listed ? List.of("a", "b", "d") : founders, false);
+      cluster.start("c", founders, joins);
+      Node behind = cluster.start("b");
+      eventually("b has heard both", () -> behind.phase() != StartPhase.SHUT || behind.log.status().waitingFor().startsWith(listed ? "d:" : "c:"));
+      staysTrue("b waits", () -> behind.phase() == StartPhase.SHUT);
+
+      cluster.start("d");
+      cluster.crash("b");
+      assertThat(cluster.start("b", List.of("a", "b", "d"), false).read()).contains("after the change");
     }
   }
 
