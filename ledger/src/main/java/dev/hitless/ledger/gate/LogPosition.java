@@ -6,6 +6,9 @@ import java.util.Comparator;
 public record LogPosition(long term, long index) implements Comparable<LogPosition> {
   public static final LogPosition EMPTY = new LogPosition(0, -1);
 
+  /** Each member has one parcel under way, and a leader without a majority soon resigns. */
+  private static final int MOST_UNDER_WAY = 8;
+
   private static final Comparator<LogPosition> ORDER =
       Comparator.comparingLong(LogPosition::term).thenComparingLong(LogPosition::index);
 
@@ -16,5 +19,10 @@ public record LogPosition(long term, long index) implements Comparable<LogPositi
 
   public boolean isAtLeast(LogPosition other) {
     return compareTo(other) >= 0;
+  }
+
+  /** Whether so many entries follow that index that some were probably committed. */
+  public boolean isFarPast(long other) {
+    return index - other > MOST_UNDER_WAY;
   }
 }

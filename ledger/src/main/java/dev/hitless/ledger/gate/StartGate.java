@@ -36,9 +36,9 @@ public record StartGate(
     String waitingFor) {
 
   private static final String A_VOTER_WITH_A_LEDGER =
-      "a voter with a ledger: only a listener has one, which empty voters would erase. Stop all"
-          + " controllers, put a copy of the listener's data folder in place of one voter's, and"
-          + " start them all";
+      "a voter with the whole ledger: only a listener has its last entries, which the voters would"
+          + " erase. Stop all controllers, put a copy of that listener's data folder in place of one"
+          + " voter's, and start them all. The listener is ";
 
   public static StartGate shut(String self) {
     return new StartGate(
@@ -108,16 +108,21 @@ public record StartGate(
               .max(comparing(MemberReport::log))
               .orElseThrow();
       // Remembered, since a listener that has been stopped to be copied is not waited for.
-      boolean wasAListeners = phase == StartPhase.SHUT || waitingFor.equals(A_VOTER_WITH_A_LEDGER);
-      LogPosition heard =
+      boolean wasAListeners = phase == StartPhase.SHUT || awaitsAListenersLog();
+ LogPosition heard =
           Stream.concat(
                   Stream.of(bestLog).filter(_ -> wasAListeners),
                   answers.stream().map(MemberReport::log))
               .max(naturalOrder())
               .orElseThrow();
-      if (best.log().equals(LogPosition.EMPTY) && !heard.equals(LogPosition.EMPTY)) {
+      // After any loss of power, a listener may have a few entries that were never committed.
+      boolean looksLost =
+          !missing.isEmpty() || voters.includeAnEmptyLog(answers) || heard.isFarPast(best.log().index());
+      if (!best.log().isAtLeast(heard) && voters.mayHaveForgotten(answers) && looksLost) {
+        String listener =
+            answers.stream().filter(each -> each.log().equals(heard)).map(MemberReport::member).findFirst().orElse("silent now");
         return new StartGate(
-            self, phase, termFloor, heard, overridden, intact, A_VOTER_WITH_A_LEDGER);
+            self, phase, termFloor, heard, overridden, intact, A_VOTER_WITH_A_LEDGER + listener);
       }
       return admit(
           StartPhase.COLD_START,
@@ -183,10 +188,14 @@ public record StartGate(
 
   public StartGate waiting(String awaited) {
     boolean remembersAListener =
-        phase == StartPhase.COLD_START && waitingFor.equals(A_VOTER_WITH_A_LEDGER);
+        phase == StartPhase.COLD_START && awaitsAListenersLog();
     return phase == StartPhase.OPEN || remembersAListener
         ? this
         : new StartGate(self, phase, termFloor, bestLog, overridden, intact, awaited);
+  }
+
+  private boolean awaitsAListenersLog() {
+    return waitingFor.startsWith(A_VOTER_WITH_A_LEDGER);
   }
 
   /** From now on it follows no leader of an earlier term, and backs only later ones. */

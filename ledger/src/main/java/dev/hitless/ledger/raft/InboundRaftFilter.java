@@ -31,6 +31,7 @@ final class InboundRaftFilter {
   private final LocalMemberState standing;
   private final ElectionGuard candidacy;
   private final SnapshotReceiver receiver;
+  private final ReplacedHistory replaced;
   private final FatalErrorHandler alarm;
 
   /**
@@ -47,13 +48,13 @@ final class InboundRaftFilter {
       LogFolder folder,
       LocalMemberState standing,
       ElectionGuard candidacy,
-      SnapshotReceiver receiver,
-      FatalErrorHandler alarm) {
+      SnapshotReceiver receiver, ReplacedHistory replaced, FatalErrorHandler alarm) {
     this.raft = raft;
     this.folder = folder;
     this.standing = standing;
     this.candidacy = candidacy;
     this.receiver = receiver;
+ this.replaced = replaced;
     this.alarm = alarm;
   }
 
@@ -111,6 +112,9 @@ final class InboundRaftFilter {
     if (lists.isEmpty() && !replaces) {
       return raft.server().appendEntries(request);
     }
+    if (replaces) {
+      keepCopy(() -> replaced.beforeOverwritingFrom(TermIndex.valueOf(entries.getFirst())));
+    }
     return candidacy.whileHeld(
         () -> {
           AppendEntriesReplyProto reply = raft.server().appendEntries(request);
@@ -124,6 +128,12 @@ final class InboundRaftFilter {
           }
           return reply;
         });
+  }
+
+  /** A member that can't make the copy stops, with its ledger as it was. */
+  private void keepCopy(FatalErrorHandler.Work copying) throws IOException {
+    alarm.guard("copying a history that is being replaced", copying);
+    requireTakingPart();
   }
 
   /** For entries that come twice, Ratis forgets the lists of members in those that follow them. */
@@ -202,6 +212,7 @@ final class InboundRaftFilter {
     }
     synchronized (writing) {
       requireTakingPart();
+      keepCopy(() -> replaced.beforeInstalling(TermIndex.valueOf(request.getSnapshotChunk().getTermIndex())));
       InstallSnapshotReplyProto reply = candidacy.whileHeld(() -> receiver.receive(raft, request));
       if (request.getSnapshotChunk().getDone()) {
         // The entries that follow are of no use without the snapshot.

@@ -96,7 +96,8 @@ final class RaftAssembly {
     promises = new PromiseRecorder(raft, standing, state);
     rollCall = new MemberStatusPoll(raft, standing, transport, label, settings);
     candidacy = new ElectionGuard(raft, rollCall, standing, alarm, settings.tuning());
-    doorkeeper = new InboundRaftFilter(raft, folder, standing, candidacy, receiver, alarm);
+    var replaced = new ReplacedHistory(settings, raft, shelf, standing.logger());
+doorkeeper = new InboundRaftFilter(raft, folder, standing, candidacy, receiver, replaced, alarm);
     syncTimer = new SyncTimer(raft);
     handover = new LeadershipTransfer(raft, rollCall, standing, transport, settings.tuning());
     var newcomerCheck = new JoiningMemberCheck(raft, transport, otherPorts);

@@ -122,6 +122,13 @@ final class SnapshotStore implements StateMachineStorage {
     return receiving ? Optional.empty() : Optional.of(openLive());
   }
 
+  /** Gives another data folder on this disk the latest snapshot, if there is one. */
+  synchronized void linkLatestInto(Path other) throws IOException {
+    if (latest instanceof Snapshot(Path folder, _)) {
+      Folders.linkStore(folder, other.resolve(directory.relativize(folder)));
+    }
+  }
+
   /** An unused place for a checkpoint. For one thread only. */
   Path freshDraft() throws IOException {
     Folders.delete(draft);

@@ -1,5 +1,6 @@
 package dev.hitless.ledger.raft;
 
+import java.nio.file.Files;
 import static dev.hitless.ledger.raft.Cluster.eventually;
 import static dev.hitless.ledger.raft.Cluster.staysTrue;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -55,6 +56,37 @@ class LostHistoryTest {
       }
 
       requireStoppedOrPutRight(cluster, lost);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVoterThatMissedAForcedStartKeepsACopyOfWhatOnlyItHad(boolean bySnapshot) throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c")) {
+      cluster.tuning = Cluster.FORGETFUL;
+      commit(cluster.startAll(), "early");
+      cluster.crash("b");
+      commit(cluster, "lost");
+      List.of("a", "c").forEach(cluster::crash);
+      cluster.emptyDisk("a");
+      cluster.start("b");
+      cluster.start("a").log.overrideGate();
+      commit(cluster, "new");
+      if (bySnapshot) {
+        Cluster.outrunTheLog(cluster.nodes());
+      }
+
+      assertThat(cluster.start("c").read()).contains("new").doesNotContain("lost");
+
+      ALL.forEach(cluster::crash);
+      List<Path> copies = Folders.list(cluster.disk("c")).stream().filter(each -> each.getFileName().toString().startsWith("replaced-")).toList();
+      assertThat(copies).hasSize(1);
+      Path copy = Files.move(copies.getFirst(), root.resolve("copy"));
+      for (String name : ALL) {
+        cluster.emptyDisk(name);
+      }
+      Files.move(copy, cluster.disk("c"));
+      assertThat(cluster.startAll().node("a").read()).containsExactly("early", "lost");
     }
   }
 

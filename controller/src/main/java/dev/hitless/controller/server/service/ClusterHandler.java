@@ -1,5 +1,7 @@
 package dev.hitless.controller.server.service;
 
+import java.util.concurrent.TimeUnit;
+import dev.hitless.ledger.gate.StartPhase;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.core.switches.QuarantineMessages;
 import dev.hitless.controller.server.access.Principal;
@@ -32,7 +34,10 @@ final class ClusterHandler {
   static final Duration ROLL_CALL_PATIENCE = Duration.ofSeconds(5);
   private static final Duration HANDOVER_PATIENCE = Duration.ofSeconds(15);
 
-  /** A new controller copies the whole ledger before it may vote. */
+  /** Time for a few roll calls. */
+ private static final long FORCED_START_MS = 2_000;
+
+/** A new controller copies the whole ledger before it may vote. */
   private static final Duration MEMBERSHIP_PATIENCE = Duration.ofMinutes(10);
 
   private final ServiceContext parts;
@@ -206,12 +211,21 @@ final class ClusterHandler {
       message = parts.self() + " is not waiting to start. Nothing was done.";
     } else if (request.getAcceptRisk()) {
       parts.log().overrideGate();
-      message = parts.self() + " will start with a bare majority. " + ReplicatedLog.OVERRIDE_RISK;
+      message = parts.self() + " " + outlookOfForcedStart() + ". " + ReplicatedLog.OVERRIDE_RISK;
     } else {
       message =
           "%s is waiting for %s. Nothing was done. If you accept the risk: %s"
               .formatted(parts.self(), waitingFor, ReplicatedLog.OVERRIDE_RISK);
     }
     return Notice.newBuilder().setMessage(message).build();
+  }
+
+  /** Force stands in neither for a majority nor for a listener's better log. */
+  private String outlookOfForcedStart() {
+    StartPhase phase =
+        parts.log().admission().completeOnTimeout(StartPhase.SHUT, FORCED_START_MS, TimeUnit.MILLISECONDS).join();
+    return phase == StartPhase.SHUT
+        ? "will start with a bare majority when it can, but is still waiting for " + parts.log().status().waitingFor()
+        : "will start with a bare majority";
   }
 }
