@@ -166,8 +166,12 @@ doorkeeper = new InboundRaftFilter(raft, folder, standing, candidacy, receiver, 
   }
 
   private void openDisk() throws IOException {
-    TornTail.dropIn(RatisSettings.logFolder(settings), irreplaceable());
+    long irreplaceable = irreplaceable();
+    TornTail.dropIn(RatisSettings.logFolder(settings), irreplaceable);
     shelf.recover();
+    if (settings.members().size() == 1 && shelf.latestIndex() >= 0 && Folders.list(RatisSettings.logFolder(settings)).isEmpty()) {
+      throw new IOException("the log that follows the snapshot is missing");
+    }
     Watchdog.requireRoom(settings);
     LogSegments.mend(RatisSettings.logFolder(settings), shelf.latestIndex());
     folder.syncLeftovers();
@@ -176,6 +180,8 @@ doorkeeper = new InboundRaftFilter(raft, folder, standing, candidacy, receiver, 
     long firstEntry = raft.division().getRaftLog().getStartIndex();
     if (firstEntry > shelf.latestIndex() + 1) {
       throw new IOException("no snapshot reaches entry " + firstEntry + ", where the log begins");
+    } else if (raft.lastPosition().index() < irreplaceable) {
+      throw new IOException("a file is missing: the log ends at entry %d, and entries up to %d were acknowledged".formatted(raft.lastPosition().index(), irreplaceable));
     }
   }
 

@@ -82,6 +82,26 @@ class BadDiskTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"log/.*/log_inprogress_\\d+", "log"})
+  void aLoneVoterDoesNotStartWithoutItsNewestEntries(String pattern) throws Exception {
+    try (var cluster = new Cluster(root, "a").startAll()) {
+      cluster.stop("a");
+      cluster.start("a").commit("acknowledged");
+      cluster.crash("a");
+      Path missing = largest(cluster.disk("a"), pattern);
+      Path aside = Files.move(missing, root.resolve("aside"));
+
+      for (int start = 0; start < 2; start++) {
+        assertThatThrownBy(() -> cluster.start("a")).hasMessageContainingAll(MESSAGE, "missing");
+      }
+
+      Folders.delete(missing);
+      Files.move(aside, missing);
+      assertThat(cluster.start("a").read()).containsExactly("acknowledged");
+    }
+  }
+
   @Test
   void aDiskWithoutRoomStopsTheStart() throws Exception {
     try (var cluster = new Cluster(root, "a")) {
