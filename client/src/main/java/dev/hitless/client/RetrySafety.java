@@ -1,5 +1,6 @@
 package dev.hitless.client;
 
+import java.util.regex.Pattern;
 import com.google.protobuf.MessageLite;
 import dev.hitless.wire.api.AddControllerRequest;
 import dev.hitless.wire.api.BackUpRequest;
@@ -37,37 +38,17 @@ enum RetrySafety {
   /** It acts on the controller that gets it, which has no ledger to keep an id in. */
   UNREPEATABLE;
 
+  /** Any other call is taken for a change, so that a new one is safe by default. */
+  private static final Pattern READS = Pattern.compile("/((Get|List|Read)[A-Z]|(Watch|Ping|Floor)$)");
+
   static RetrySafety of(MethodDescriptor<?, ?> method, MessageLite request) {
     return switch (request) {
       case CommitRequest commit when commit.getValidateOnly() -> NONE;
       case CommitRequest commit -> commit.getRequestId().isEmpty() ? UNREPEATABLE : REPEATABLE;
       case CancelCommitRequest _, RaiseLevelRequest _, UpgradeLease _ -> REPEATABLE;
-      case ForceStartRequest start when start.getAcceptRisk() -> UNREPEATABLE;
-      case FinishRestoreRequest restore when restore.getConfirm() -> BY_REQUEST_ID;
-      case QueueRequest _ when isCancellation(method) -> BY_REQUEST_ID;
-      case PutFabricRequest _,
-          EditFabricRequest _,
-          EvictSwitchRequest _,
-          ReplaceSwitchRequest _,
-          ReleaseSwitchesRequest _,
-          HoldClusterRequest _,
-          ResumeClusterRequest _,
-          AddControllerRequest _,
-          RemoveControllerRequest _,
-          HandOverRequest _,
-          BackUpRequest _,
-          CreateTokenRequest _,
-          RevokeTokenRequest _,
-          RevokeCertificateRequest _,
-          ReinstateCertificateRequest _ ->
-          BY_REQUEST_ID;
-      default -> NONE;
+      case ForceStartRequest start -> start.getAcceptRisk() ? UNREPEATABLE : NONE;
+      case FinishRestoreRequest restore when !restore.getConfirm() -> NONE;
+      default -> READS.matcher(method.getFullMethodName()).find() ? NONE : BY_REQUEST_ID;
     };
-  }
-
-  private static boolean isCancellation(MethodDescriptor<?, ?> method) {
-    return method
-        .getFullMethodName()
-        .equals(OperatorGrpc.getCancelQueuedMethod().getFullMethodName());
   }
 }
