@@ -167,6 +167,7 @@ public final class CallExecutor {
       request = largeAnswers.resultWithin(caller.secretHash(), parser);
       checkToken(endpoint, caller, request);
       authorise(endpoint, caller.principal(), request);
+ request = RequestId.putInto(request);
       if (change) {
         CallDeadline.requireInTime(timeoutOf(request));
         callId = Optional.of(HexFormat.of().toHexDigits(audited.id()));

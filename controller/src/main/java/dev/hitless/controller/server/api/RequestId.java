@@ -1,5 +1,7 @@
 package dev.hitless.controller.server.api;
 
+import com.google.protobuf.Message;
+import dev.hitless.wire.api.CommitRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -41,6 +43,18 @@ public final class RequestId {
     }
     String token = CallAdmission.secretIn(headers.get(HttpHeaderNames.AUTHORIZATION, ""));
     return Optional.of(new RequestId(id, token));
+  }
+
+  /** A commit with the header's id, which would otherwise be made again at each repeat. */
+  static Message putInto(Message request) {
+    if (!(request instanceof CommitRequest commit) || !HEADERS.get().contains(RequestIdHeader.NAME)) {
+      return request;
+    }
+    String id = current().orElseThrow().id;
+    if (!commit.getRequestId().isEmpty() && !commit.getRequestId().equals(id)) {
+      throw ProblemException.invalid("requestId and the header " + RequestIdHeader.NAME + " differ. Give only one of them");
+    }
+    return commit.toBuilder().setRequestId(id).build();
   }
 
   /** For a call that came without one. Nobody can repeat it. */

@@ -67,6 +67,17 @@ class RepeatedCallTest {
   }
 
   @Test
+  void aCommitWithItsIdInTheHeaderIsMadeOnce() {
+    String commits = "/v1/tenants/headed/commits";
+    for (int at = 0; at < 3; at++) {
+      JsonNode made = cluster.api(at).under("deploy").send("POST", commits, "{'timeoutMs': 60000}").ok();
+      assertThat(made.get("version").asInt()).isOne();
+    }
+    admin.get(commits + "/deploy").ok();
+    admin.under("deploy").send("POST", commits, "{'requestId': 'other'}").problem(400, "INVALID");
+  }
+
+  @Test
   void aRefusedCallStaysRefused() {
     admin.under("resume-0").send("POST", "/v1/cluster/resume", "{}").problem(409, "CONFLICT");
     fresh("POST", "/v1/cluster/hold", "{}").ok();
