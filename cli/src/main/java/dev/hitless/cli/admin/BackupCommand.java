@@ -1,5 +1,7 @@
 package dev.hitless.cli.admin;
 
+import java.util.List;
+import dev.hitless.wire.api.GetClusterRequest;
 import dev.hitless.cli.output.ProgressLine;
 import dev.hitless.cli.session.AdminCommand;
 import dev.hitless.cli.session.CommandFailure;
@@ -33,7 +35,7 @@ import picocli.CommandLine.Option;
     })
 public final class BackupCommand extends AdminCommand implements Runnable {
   private static final Duration PATIENCE = Duration.ofMinutes(10);
-  private static final Pattern IN_FOLDER = Pattern.compile("hitless-\\d{8}T\\d{6}\\.\\d{3}Z\\.zip");
+
 
   @Option(
       names = "--to",
@@ -44,7 +46,7 @@ public final class BackupCommand extends AdminCommand implements Runnable {
   @Option(
       names = "--keep",
       paramLabel = "N",
-      description = "Then delete all but the newest N backups in that folder.")
+      description = "Then delete all but the newest N of this cluster's backups in that folder.")
   private @Nullable Integer keep;
 
   @Option(
@@ -98,17 +100,15 @@ public final class BackupCommand extends AdminCommand implements Runnable {
     } else if (!Files.isWritable(folder)) {
       throw CommandFailure.notSent(folder + " is no folder that you can write to");
     }
-    try (HitlessClient controller = session().connectToOne()) {
+    var earlier = isFolder ? EarlierBackups.in(folder) : new EarlierBackups(folder, List.of());
+try (HitlessClient controller = session().connectToOne()) {
       var request = BackUpRequest.newBuilder().setForFetching(true).build();
       Backup backup = controller.call(OperatorGrpc.getBackUpMethod(), request, PATIENCE).join();
       String name = String.valueOf(Path.of(backup.getDirectory()).getFileName());
-      Path file =
-          isFolder
-              ? to.resolve("hitless-" + name.substring(0, name.indexOf('Z') + 1) + ".zip")
-              : to;
-      new BackupFetch(controller, name, new ProgressLine(err())).saveAs(file);
+      String time = name.substring(0, name.indexOf('Z') + 1);
+      Path file = new BackupFetch(controller, name, new ProgressLine(err())).saveIn(folder, history -> isFolder ? earlier.placeForNext(time, history) : to);
       if (keep != null) {
-        deleteOlder(folder, file, keep);
+        deleteOlder(controller, earlier, file, keep);
       }
       print(
           backup.toBuilder().clearDirectory().setFile(file.toString()),
@@ -116,20 +116,17 @@ public final class BackupCommand extends AdminCommand implements Runnable {
     }
   }
 
-  /** The new one stays even if its controller's clock is behind. */
-  private static void deleteOlder(Path folder, Path newest, int kept) throws IOException {
-    try (Stream<Path> files = Files.list(folder)) {
-      for (Path old :
-          files
-              .filter(
-                  each ->
-                      IN_FOLDER.matcher(String.valueOf(each.getFileName())).matches()
-                          && !each.equals(newest))
-              .sorted(Comparator.reverseOrder())
-              .skip(kept - 1L)
-              .toList()) {
-        Files.delete(old);
-      }
+  private void deleteOlder(HitlessClient controller, EarlierBackups earlier, Path newest, int kept) throws IOException {
+    boolean mayLackCommits =
+        controller.call(OperatorGrpc.getGetClusterMethod(), GetClusterRequest.getDefaultInstance())
+            .handle((status, failure) -> failure != null || status.hasHold()).join();
+    if (mayLackCommits) {
+      err().println("warning: no backup was deleted, since the cluster is held or doesn't answer");
+      return;
+    }
+    int spared = earlier.deleteReplacedBy(newest, kept);
+    if (spared > 0) {
+      err().printf("warning: --keep leaves %d in %s that are of another cluster, from before a restore, or unreadable. Delete those when you no longer need them%n", spared, earlier.folder());
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.hitless.cli.admin;
 
+import java.util.function.Function;
 import dev.hitless.cli.output.ProgressLine;
 import dev.hitless.client.HitlessClient;
 import dev.hitless.ledger.raft.BackupFile;
@@ -21,16 +22,16 @@ import java.util.zip.ZipOutputStream;
 /** Brings a backup from the one controller that a client talks to. */
 record BackupFetch(HitlessClient controller, String name, ProgressLine progress) {
   /** The file gets its name only once it is verified. The controller's copy goes in any case. */
-  void saveAs(Path file) throws IOException {
-    Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
+  Path saveIn(Path folder, Function<String, Path> fileForHistory) throws IOException {
     Path draft = folder.resolve("." + name);
     var discard = DiscardBackupRequest.newBuilder().setName(name);
     try {
       download(Files.createFile(draft, PrivateFiles.FILE));
       progress.showNowAndThen("verifying");
-      BackupFile.verify(draft, folder);
+      Path file = fileForHistory.apply(BackupFile.verify(draft, folder));
       BackupFile.publish(draft, file);
       discard.setFetched(true);
+ return file;
     } finally {
       progress.show("");
       // Should this fail, the controller's next backup deletes it.

@@ -21,7 +21,11 @@ public final class Terms {
     return Math.max(term, (term & ~CLOCK_MASK) + Math.clamp(wallMs, 0, CLOCK_MASK / 2));
   }
 
-  public static long firstOfNextEra(long term) {
+  public static long eraOf(long term) {
+ return term >> CLOCK_BITS;
+}
+
+public static long firstOfNextEra(long term) {
     return (term | CLOCK_MASK) + 1;
   }
 

@@ -1,5 +1,7 @@
 package dev.hitless.ledger.raft;
 
+import dev.hitless.ledger.gate.Terms;
+import dev.hitless.ledger.store.RocksStore;
 import dev.hitless.ledger.store.StoreFailure;
 import dev.hitless.trust.PrivateFiles;
 import java.io.EOFException;
@@ -23,13 +25,17 @@ public final class BackupFile {
   /**
    * Reads all of it as a restore would. That takes its size again under {@code scratch}.
    *
+   * @return the history that it is of: the cluster's id, and how often that has been restored or started by force
    * @throws IOException if it would not restore
    */
-  public static void verify(Path file, Path scratch) throws IOException {
+  public static String verify(Path file, Path scratch) throws IOException {
     Path copy = Files.createTempDirectory(scratch, ".verifying");
     try {
       unpack(file, copy);
       Backups.verify(copy, file);
+      try (var store = RocksStore.inspect(copy)) {
+        return StoredCluster.idIn(store) + "-" + Terms.eraOf(new EntryDecoder(store).position().term());
+      }
     } catch (StoreFailure e) {
       throw damaged(file, e);
     } finally {

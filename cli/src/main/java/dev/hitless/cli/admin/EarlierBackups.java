@@ -1,0 +1,79 @@
+package dev.hitless.cli.admin;
+
+import dev.hitless.ledger.raft.BackupFile;
+import java.util.List;
+import java.util.stream.Stream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.Optional;
+import java.time.format.DateTimeFormatter;
+import java.nio.file.Files;
+import java.util.regex.Pattern;
+import java.text.ParsePosition;
+import java.time.LocalDateTime;
+/**
+ * The backups that a folder had before a new one was begun, newest first. Only these are sure to be
+ * older than it, whatever the clocks say and whatever else runs.
+ */
+record EarlierBackups(Path folder, List<Saved> backups) {
+  private static final DateTimeFormatter TIME =
+      DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss.SSS'Z'");
+  private static final Pattern NAME =
+      Pattern.compile("hitless-(\\d{8}T\\d{6}\\.\\d{3}Z)(?:-([0-9a-f]{16}-\\d+))?\\.zip");
+
+  /** Releases before 0.4 put no history in the name. */
+  record Saved(Path file, String time, Optional<String> history) {}
+
+  static EarlierBackups in(Path folder) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return new EarlierBackups(folder, files.sorted(Comparator.reverseOrder()).flatMap(file -> parse(file).stream()).toList());
+    }
+  }
+
+  private static Optional<Saved> parse(Path file) {
+    return Optional.of(NAME.matcher(String.valueOf(file.getFileName())))
+        .filter(name -> name.matches() && TIME.toFormat().parseObject(name.group(1), new ParsePosition(0)) != null)
+        .map(name -> new Saved(file, name.group(1), Optional.ofNullable(name.group(2))));
+  }
+
+  /** Its name sorts last even if a clock is or was wrong. */
+  Path placeForNext(String time, String history) {
+    String latest = backups.isEmpty() ? "" : backups.getFirst().time();
+    String later = time.compareTo(latest) > 0 ? time : TIME.format(LocalDateTime.parse(latest, TIME).plus(Duration.ofMillis(1)));
+    return folder.resolve("hitless-" + later + "-" + history + ".zip");
+  }
+
+  /**
+   * A new backup stands in only for those of its own history. Any other may be the last copy of
+   * what it holds.
+   *
+   * @return how many stay for that reason
+   */
+  int deleteReplacedBy(Path newest, int kept) throws IOException {
+    Optional<String> history = parse(newest).orElseThrow().history();
+    int newer = 1;
+    int spared = 0;
+    for (Saved old : backups) {
+      if (old.history().isPresent() && !old.history().equals(history)) {
+        spared++;
+      } else if (newer < kept) {
+        newer++;
+      } else if (old.history().or(() -> historyInside(old.file())).equals(history)) {
+        Files.deleteIfExists(old.file());
+      } else {
+        spared++;
+      }
+    }
+    return spared;
+  }
+
+  private Optional<String> historyInside(Path file) {
+    try {
+      return Optional.of(BackupFile.verify(file, folder));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+}
