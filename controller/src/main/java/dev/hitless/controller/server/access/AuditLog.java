@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.access;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -72,6 +73,9 @@ public final class AuditLog implements AutoCloseable {
   private final ExecutorService denialWriter = thread("audit-denials");
   private final Map<Trail, AuditQueue> trails = new EnumMap<>(Trail.class);
   private final AuditQueue denials;
+
+  /** Apart, since they come late, and only the end of a file is read. */
+  private final AuditQueue recovered;
   private volatile Function<AuditCopy, List<CompletableFuture<Boolean>>> colleagues =
       _ -> List.of();
   private volatile long slowUntilNanos = System.nanoTime();
@@ -84,6 +88,7 @@ public final class AuditLog implements AutoCloseable {
       trails.put(trail, new AuditQueue(file, writer, this));
     }
     denials = new AuditQueue(directory.resolve("denials.jsonl"), this::writeAndRest, denialWriter);
+ recovered = new AuditQueue(directory.resolve("administration-copied.jsonl"), writer, this);
     for (Trail trail : List.of(Trail.CHANGES, Trail.ATTEMPTS)) {
       Path note = directory.resolveSibling("audit-copied-" + trail.name().toLowerCase(Locale.ROOT));
       copiers.put(trail, new OutcomeCopier(requireNonNull(trails.get(trail)), note));
@@ -154,7 +159,31 @@ public final class AuditLog implements AutoCloseable {
       slowUntilNanos = System.nanoTime() + SLOW_DISK.toNanos();
     }
     var all = Stream.concat(Stream.of(own), colleagues.apply(copy).stream()).toList();
-    return await(anyOf(all), Duration.ofNanos(lastNanos - System.nanoTime()));
+    return await(atLeast(1, all), Duration.ofNanos(lastNanos - System.nanoTime()));
+  }
+
+  /**
+   * For a change of which the ledger has no entry. It waits for a majority of the disks, and then
+   * makes do with one, since a cluster without a majority must still be mended.
+   */
+  public boolean replicate(Trail trail, AuditEntry.Builder entry) {
+    var copy = AuditCopy.newBuilder().setTrail(trail).setEntry(stamped(entry)).build();
+    var all = Stream.concat(Stream.of(write(copy)), colleagues.apply(copy).stream()).toList();
+    return await(atLeast(all.size() / 2 + 1, all), MAX_COPY_WAIT)
+        || await(atLeast(1, all), MAX_WAIT.minus(MAX_COPY_WAIT));
+  }
+
+  /** The latest entries of administrators' calls, their beginnings included. */
+  public List<AuditEntry> administration(int limit) {
+    return newest(Stream.of(requireNonNull(trails.get(Trail.ADMINISTRATION)), recovered).flatMap(each -> each.latest(limit).stream()), limit);
+  }
+
+  /** Writes what it lacks of the others' {@link #administration}. False if the disk fails. */
+  public boolean recover(List<AuditEntry> theirs, int limit) {
+    Set<AuditEntry> own = Set.copyOf(administration(limit));
+    List<AuditEntry> lacking =
+        newest(Stream.concat(own.stream(), theirs.stream()), limit).reversed().stream().filter(entry -> !own.contains(entry)).toList();
+    return lacking.isEmpty() || recovered.write(lacking);
   }
 
   /** Never blocks. The entry is written as soon as the disk can. */
@@ -194,14 +223,14 @@ public final class AuditLog implements AutoCloseable {
     return requireNonNull(trails.get(copy.getTrail())).add(copy.getEntry());
   }
 
-  private static CompletableFuture<Boolean> anyOf(List<CompletableFuture<Boolean>> results) {
-    var any = new CompletableFuture<Boolean>();
+  private static CompletableFuture<Boolean> atLeast(int needed, List<CompletableFuture<Boolean>> results) {
+    var enough = new CompletableFuture<Boolean>();
+    var count = new AtomicInteger();
     CompletableFuture.allOf(
             results.stream()
-                .map(result -> result.thenApply(kept -> kept && any.complete(true)))
+                .map(result -> result.thenApply(kept -> kept && count.incrementAndGet() == needed && enough.complete(true)))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenRun(() -> any.complete(false));
-    return any;
+        .thenRun(() -> enough.complete(false)); return enough;
   }
 
   private static boolean await(CompletableFuture<Boolean> written, Duration patience) {
@@ -228,7 +257,7 @@ public final class AuditLog implements AutoCloseable {
   public List<AuditEntry> latest(int limit) {
     // An administrator's call has both its entries in one file, and so has a dry run.
     List<AuditQueue> twice =
-        Stream.of(Trail.ADMINISTRATION, Trail.ATTEMPTS).map(trails::get).toList();
+        Stream.concat(Stream.of(Trail.ADMINISTRATION, Trail.ATTEMPTS).map(trails::get), Stream.of(recovered)).toList();
     writeUnawaited();
     Stream<AuditEntry> inLedger =
         outcomes.values().stream()
@@ -247,8 +276,12 @@ public final class AuditLog implements AutoCloseable {
             .filter(entry -> !entry.getOutcome().equals(BEGUN))
             .map(AuditEntry::getCallId)
             .collect(toSet());
-    return entries.stream()
-        .filter(entry -> !entry.getOutcome().equals(BEGUN) || !ended.contains(entry.getCallId()))
+    return newest(entries.stream()
+        .filter(entry -> !entry.getOutcome().equals(BEGUN) || !ended.contains(entry.getCallId())), limit);
+  }
+
+  private static List<AuditEntry> newest(Stream<AuditEntry> entries, int limit) {
+    return entries
         .distinct()
         .sorted(Comparator.comparing(AuditEntry::getTime, Timestamps.comparator().reversed()))
         .limit(limit)
@@ -256,7 +289,7 @@ public final class AuditLog implements AutoCloseable {
   }
 
   private Stream<AuditQueue> queues() {
-    return Stream.concat(trails.values().stream(), Stream.of(denials));
+    return Stream.concat(trails.values().stream(), Stream.of(denials, recovered));
   }
 
   /** Writes what is waiting. */

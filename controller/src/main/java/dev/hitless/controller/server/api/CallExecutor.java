@@ -235,8 +235,7 @@ public final class CallExecutor {
       audit.addSoon(trail, entry);
       CallDeadline.requireInTime(timeoutOf(request));
       return;
-    } else if (!audit.sync(trail, entry, auditPatience(request))) {
-      throw ProblemException.askElsewhere(NO_AUDIT_ENTRY + ", so this attempt was not begun");
+    } else if (!isKept(trail, entry, request)) { throw ProblemException.askElsewhere(NO_AUDIT_ENTRY + ", so this attempt was not begun");
     }
     checkToken(endpoint, caller, request);
     CallDeadline.requireInTime(timeoutOf(request));
@@ -263,7 +262,7 @@ public final class CallExecutor {
       } else {
         audit.add(trail, entry);
       }
-    } else if (!audit.sync(trail, entry, auditPatience(request))) {
+    } else if (!isKept(trail, entry, request)) {
       Problem.Builder unknown = ProblemException.askElsewhere(NO_AUDIT_ENTRY).problem().toBuilder();
       if (request instanceof CommitRequest) {
         // The caller needs the request id to ask again, and it may have been made up here.
@@ -272,6 +271,13 @@ public final class CallExecutor {
       return unknown.build();
     }
     return answer;
+  }
+
+  /** A lost disk must not take the only entry of a change. The ledger has those of commits. */
+  private boolean isKept(Trail trail, AuditEntry.Builder entry, Message request) {
+    return trail == Trail.ADMINISTRATION || (trail == Trail.CHANGES && !(request instanceof CommitRequest))
+        ? audit.replicate(trail, entry)
+        : audit.sync(trail, entry, auditPatience(request));
   }
 
   /** Past a commit's deadline, the disks may be silent for as long as any other part. */

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 
-/** Has the other controllers keep an audit entry that this one's disk is slow to take. */
+/** Has the other controllers keep an audit entry. */
 public final class AuditReplication {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 

@@ -162,6 +162,11 @@ public final class LocalQueries extends PeerQueriesGrpc.PeerQueriesImplBase {
   }
 
   @Override
+  public void getAdministration(GetAuditRequest request, StreamObserver<AuditTrail> reply) {
+    answer(reply, () -> AuditTrail.newBuilder().addAllEntries(audit.administration(request.getLimit())).build());
+  }
+
+  @Override
   public void keepAudit(AuditCopy copy, StreamObserver<Notice> reply) {
     answer(
         reply,

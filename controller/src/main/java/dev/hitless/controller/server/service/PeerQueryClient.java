@@ -35,10 +35,14 @@ final class PeerQueryClient {
 
   /** Empty for each that didn't answer. */
   <A> SortedMap<ControllerId, Optional<A>> askAll(Function<PeerQueriesBlockingStub, A> query) {
+    return askAll(GLANCE_PATIENCE, query);
+  }
+
+  <A> SortedMap<ControllerId, Optional<A>> askAll(Duration patience, Function<PeerQueriesBlockingStub, A> query) {
     var answers = new TreeMap<ControllerId, Optional<A>>();
     for (ControllerId id : peers.others()) {
       try {
-        answers.put(id, Optional.of(ask(id, GLANCE_PATIENCE, query)));
+        answers.put(id, Optional.of(ask(id, patience, query)));
       } catch (ProblemException _) {
         answers.put(id, Optional.empty());
       }

@@ -105,6 +105,24 @@ class AuditTrailTest {
                     .contains("shop copied", "\"c1\"", "127.0.0.1", "admin", "version 1"));
   }
 
+  @Test
+  void anAdministratorsEntryOutlastsTheLossOfEachDiskInTurn(@TempDir Path folder) throws Exception {
+    List<ControllerSettings> settings = InProcessCluster.in(folder, List.of("c1", "c2"));
+    try (var two = new TestCluster(settings, _ -> {})) {
+      two.api(0).under("once").send("POST", "/v1/tokens", token("lasting")).ok();
+
+      for (ControllerSettings each : settings) {
+        int index = settings.indexOf(each);
+        two.node(index).close();
+        Files.move(each.dataDirectory().resolve("audit"), folder.resolve("lost-" + index));
+        two.restart(index);
+        await().atMost(TestCluster.PATIENCE).untilAsserted(() -> assertThat(linesOf(each, "administration-copied", "OK")).anyMatch(line -> line.contains("lasting")));
+      }
+
+      assertThat(two.api(0).get("/v1/audit").text()).contains("lasting");
+    }
+  }
+
   private static List<String> linesOf(ControllerSettings controller, String trail, String outcome)
       throws IOException {
     Path file = controller.dataDirectory().resolve("audit/" + trail + ".jsonl");

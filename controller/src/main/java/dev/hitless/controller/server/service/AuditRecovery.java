@@ -1,0 +1,56 @@
+package dev.hitless.controller.server.service;
+
+import java.util.List;
+import dev.hitless.controller.server.access.AuditLog;
+import java.time.Duration;
+import java.io.UncheckedIOException;
+import dev.hitless.controller.server.stream.PeerStreams;
+import java.util.Optional;
+import dev.hitless.wire.api.AuditTrail;
+import java.util.Set;
+import dev.hitless.wire.api.GetAuditRequest;
+import dev.hitless.ledger.state.ControllerId;
+/**
+ * Copies the entries of administrators' calls that this controller has missed or lost, so that they
+ * outlast the replacement of one disk after another.
+ */
+public record AuditRecovery(AuditLog audit, PeerStreams peers) implements Runnable {
+  /** Both entries of as many calls as the API shows. */
+  private static final int ENTRIES = 20_000;
+
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration TICK = Duration.ofMillis(250);
+  private static final int TICKS_PER_ROUND = 2_400;
+
+  /** At once, after a change of members, and every ten minutes, until its thread is interrupted. */
+  @Override
+  public void run() {
+    try {
+      int ticksToRetry = 1;
+      while (true) {
+        Set<ControllerId> others = peers.others();
+        boolean copied = others.isEmpty() || copyFrom(others);
+        ticksToRetry = copied ? 1 : Math.min(2 * ticksToRetry, TICKS_PER_ROUND);
+        for (int left = copied ? TICKS_PER_ROUND : ticksToRetry; left > 0 && others.equals(peers.others()); left--) {
+          Thread.sleep(TICK);
+        }
+      }
+    } catch (InterruptedException _) {
+      // The controller is stopping.
+    }
+  }
+
+  /** Most of the others have every entry between them, so the copies are written in order. */
+  private boolean copyFrom(Set<ControllerId> others) {
+    var request = GetAuditRequest.newBuilder().setLimit(ENTRIES).build();
+    List<AuditTrail> answers =
+        new PeerQueryClient(peers).askAll(PATIENCE, peer -> peer.getAdministration(request)).values().stream().flatMap(Optional::stream).toList();
+    try {
+      return 2 * answers.size() > others.size()
+          && audit.recover(answers.stream().flatMap(each -> each.getEntriesList().stream()).toList(), ENTRIES);
+    } catch (UncheckedIOException _) {
+      // Commits go on without the audit files.
+      return false;
+    }
+  }
+}
