@@ -1,31 +1,14 @@
 package dev.hitless.client;
 
-import java.util.regex.Pattern;
 import com.google.protobuf.MessageLite;
-import dev.hitless.wire.api.AddControllerRequest;
-import dev.hitless.wire.api.BackUpRequest;
 import dev.hitless.wire.api.CancelCommitRequest;
 import dev.hitless.wire.api.CommitRequest;
-import dev.hitless.wire.api.CreateTokenRequest;
-import dev.hitless.wire.api.EditFabricRequest;
-import dev.hitless.wire.api.EvictSwitchRequest;
 import dev.hitless.wire.api.FinishRestoreRequest;
 import dev.hitless.wire.api.ForceStartRequest;
-import dev.hitless.wire.api.HandOverRequest;
-import dev.hitless.wire.api.HoldClusterRequest;
-import dev.hitless.wire.api.OperatorGrpc;
-import dev.hitless.wire.api.PutFabricRequest;
-import dev.hitless.wire.api.QueueRequest;
 import dev.hitless.wire.api.RaiseLevelRequest;
-import dev.hitless.wire.api.ReinstateCertificateRequest;
-import dev.hitless.wire.api.ReleaseSwitchesRequest;
-import dev.hitless.wire.api.RemoveControllerRequest;
-import dev.hitless.wire.api.ReplaceSwitchRequest;
-import dev.hitless.wire.api.ResumeClusterRequest;
-import dev.hitless.wire.api.RevokeCertificateRequest;
-import dev.hitless.wire.api.RevokeTokenRequest;
 import dev.hitless.wire.api.UpgradeLease;
 import io.grpc.MethodDescriptor;
+import java.util.regex.Pattern;
 
 /** What an attempt at a call may do, and so when another is safe. */
 enum RetrySafety {
@@ -39,7 +22,8 @@ enum RetrySafety {
   UNREPEATABLE;
 
   /** Any other call is taken for a change, so that a new one is safe by default. */
-  private static final Pattern READS = Pattern.compile("/((Get|List|Read)[A-Z]|(Watch|Ping|Floor)$)");
+  private static final Pattern READS =
+      Pattern.compile("/((Get|List|Read)[A-Z]|(Watch|Ping|Floor)$)");
 
   static RetrySafety of(MethodDescriptor<?, ?> method, MessageLite request) {
     return switch (request) {

@@ -1,7 +1,5 @@
 package dev.hitless.cli.admin;
 
-import java.util.List;
-import dev.hitless.wire.api.GetClusterRequest;
 import dev.hitless.cli.output.ProgressLine;
 import dev.hitless.cli.session.AdminCommand;
 import dev.hitless.cli.session.CommandFailure;
@@ -9,15 +7,14 @@ import dev.hitless.client.HitlessClient;
 import dev.hitless.ledger.raft.BackupFile;
 import dev.hitless.wire.api.BackUpRequest;
 import dev.hitless.wire.api.Backup;
+import dev.hitless.wire.api.GetClusterRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -35,7 +32,6 @@ import picocli.CommandLine.Option;
     })
 public final class BackupCommand extends AdminCommand implements Runnable {
   private static final Duration PATIENCE = Duration.ofMinutes(10);
-
 
   @Option(
       names = "--to",
@@ -101,12 +97,14 @@ public final class BackupCommand extends AdminCommand implements Runnable {
       throw CommandFailure.notSent(folder + " is no folder that you can write to");
     }
     var earlier = isFolder ? EarlierBackups.in(folder) : new EarlierBackups(folder, List.of());
-try (HitlessClient controller = session().connectToOne()) {
+    try (HitlessClient controller = session().connectToOne()) {
       var request = BackUpRequest.newBuilder().setForFetching(true).build();
       Backup backup = controller.call(OperatorGrpc.getBackUpMethod(), request, PATIENCE).join();
       String name = String.valueOf(Path.of(backup.getDirectory()).getFileName());
       String time = name.substring(0, name.indexOf('Z') + 1);
-      Path file = new BackupFetch(controller, name, new ProgressLine(err())).saveIn(folder, history -> isFolder ? earlier.placeForNext(time, history) : to);
+      Path file =
+          new BackupFetch(controller, name, new ProgressLine(err()))
+              .saveIn(folder, history -> isFolder ? earlier.placeForNext(time, history) : to);
       if (keep != null) {
         deleteOlder(controller, earlier, file, keep);
       }
@@ -116,17 +114,23 @@ try (HitlessClient controller = session().connectToOne()) {
     }
   }
 
-  private void deleteOlder(HitlessClient controller, EarlierBackups earlier, Path newest, int kept) throws IOException {
+  private void deleteOlder(HitlessClient controller, EarlierBackups earlier, Path newest, int kept)
+      throws IOException {
     boolean mayLackCommits =
-        controller.call(OperatorGrpc.getGetClusterMethod(), GetClusterRequest.getDefaultInstance())
-            .handle((status, failure) -> failure != null || status.hasHold()).join();
+        controller
+            .call(OperatorGrpc.getGetClusterMethod(), GetClusterRequest.getDefaultInstance())
+            .handle((status, failure) -> failure != null || status.hasHold())
+            .join();
     if (mayLackCommits) {
       err().println("warning: no backup was deleted, since the cluster is held or doesn't answer");
       return;
     }
     int spared = earlier.deleteReplacedBy(newest, kept);
     if (spared > 0) {
-      err().printf("warning: --keep leaves %d in %s that are of another cluster, from before a restore, or unreadable. Delete those when you no longer need them%n", spared, earlier.folder());
+      err()
+          .printf(
+              "warning: --keep leaves %d in %s that are of another cluster, from before a restore, or unreadable. Delete those when you no longer need them%n",
+              spared, earlier.folder());
     }
   }
 }

@@ -1,6 +1,5 @@
 package dev.hitless.cli.admin;
 
-import java.util.function.Function;
 import dev.hitless.cli.output.ProgressLine;
 import dev.hitless.client.HitlessClient;
 import dev.hitless.ledger.raft.BackupFile;
@@ -14,7 +13,7 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Objects;
+import java.util.function.Function;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -31,7 +30,7 @@ record BackupFetch(HitlessClient controller, String name, ProgressLine progress)
       Path file = fileForHistory.apply(BackupFile.verify(draft, folder));
       BackupFile.publish(draft, file);
       discard.setFetched(true);
- return file;
+      return file;
     } finally {
       progress.show("");
       // Should this fail, the controller's next backup deletes it.

@@ -1,18 +1,19 @@
 package dev.hitless.cli.admin;
 
 import dev.hitless.ledger.raft.BackupFile;
-import java.util.List;
-import java.util.stream.Stream;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.io.IOException;
-import java.util.Comparator;
-import java.util.Optional;
-import java.time.format.DateTimeFormatter;
 import java.nio.file.Files;
-import java.util.regex.Pattern;
+import java.nio.file.Path;
 import java.text.ParsePosition;
+import java.time.Duration;
 import java.time.LocalDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
 /**
  * The backups that a folder had before a new one was begun, newest first. Only these are sure to be
  * older than it, whatever the clocks say and whatever else runs.
@@ -28,20 +29,28 @@ record EarlierBackups(Path folder, List<Saved> backups) {
 
   static EarlierBackups in(Path folder) throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
-      return new EarlierBackups(folder, files.sorted(Comparator.reverseOrder()).flatMap(file -> parse(file).stream()).toList());
+      return new EarlierBackups(
+          folder,
+          files.sorted(Comparator.reverseOrder()).flatMap(file -> parse(file).stream()).toList());
     }
   }
 
   private static Optional<Saved> parse(Path file) {
     return Optional.of(NAME.matcher(String.valueOf(file.getFileName())))
-        .filter(name -> name.matches() && TIME.toFormat().parseObject(name.group(1), new ParsePosition(0)) != null)
+        .filter(
+            name ->
+                name.matches()
+                    && TIME.toFormat().parseObject(name.group(1), new ParsePosition(0)) != null)
         .map(name -> new Saved(file, name.group(1), Optional.ofNullable(name.group(2))));
   }
 
   /** Its name sorts last even if a clock is or was wrong. */
   Path placeForNext(String time, String history) {
     String latest = backups.isEmpty() ? "" : backups.getFirst().time();
-    String later = time.compareTo(latest) > 0 ? time : TIME.format(LocalDateTime.parse(latest, TIME).plus(Duration.ofMillis(1)));
+    String later =
+        time.compareTo(latest) > 0
+            ? time
+            : TIME.format(LocalDateTime.parse(latest, TIME).plus(Duration.ofMillis(1)));
     return folder.resolve("hitless-" + later + "-" + history + ".zip");
   }
 

@@ -109,7 +109,7 @@ public record StartGate(
               .orElseThrow();
       // Remembered, since a listener that has been stopped to be copied is not waited for.
       boolean wasAListeners = phase == StartPhase.SHUT || awaitsAListenersLog();
- LogPosition heard =
+      LogPosition heard =
           Stream.concat(
                   Stream.of(bestLog).filter(_ -> wasAListeners),
                   answers.stream().map(MemberReport::log))
@@ -117,10 +117,16 @@ public record StartGate(
               .orElseThrow();
       // After any loss of power, a listener may have a few entries that were never committed.
       boolean looksLost =
-          !missing.isEmpty() || voters.includeAnEmptyLog(answers) || heard.isFarPast(best.log().index());
+          !missing.isEmpty()
+              || voters.includeAnEmptyLog(answers)
+              || heard.isFarPast(best.log().index());
       if (!best.log().isAtLeast(heard) && voters.mayHaveForgotten(answers) && looksLost) {
         String listener =
-            answers.stream().filter(each -> each.log().equals(heard)).map(MemberReport::member).findFirst().orElse("silent now");
+            answers.stream()
+                .filter(each -> each.log().equals(heard))
+                .map(MemberReport::member)
+                .findFirst()
+                .orElse("silent now");
         return new StartGate(
             self, phase, termFloor, heard, overridden, intact, A_VOTER_WITH_A_LEDGER + listener);
       }
@@ -187,8 +193,7 @@ public record StartGate(
   }
 
   public StartGate waiting(String awaited) {
-    boolean remembersAListener =
-        phase == StartPhase.COLD_START && awaitsAListenersLog();
+    boolean remembersAListener = phase == StartPhase.COLD_START && awaitsAListenersLog();
     return phase == StartPhase.OPEN || remembersAListener
         ? this
         : new StartGate(self, phase, termFloor, bestLog, overridden, intact, awaited);

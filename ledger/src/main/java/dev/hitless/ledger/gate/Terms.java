@@ -22,10 +22,10 @@ public final class Terms {
   }
 
   public static long eraOf(long term) {
- return term >> CLOCK_BITS;
-}
+    return term >> CLOCK_BITS;
+  }
 
-public static long firstOfNextEra(long term) {
+  public static long firstOfNextEra(long term) {
     return (term | CLOCK_MASK) + 1;
   }
 

@@ -29,13 +29,16 @@ public record Voters(Set<String> current, Set<String> outgoing) {
   /** Whether a majority is absent or can't vouch for its disks, so that a commit may be on none. */
   public boolean mayHaveForgotten(Collection<MemberReport> answers) {
     Set<String> doubtful = all();
-    answers.stream().filter(MemberReport::isTrusted).forEach(each -> doubtful.remove(each.member()));
+    answers.stream()
+        .filter(MemberReport::isTrusted)
+        .forEach(each -> doubtful.remove(each.member()));
     return isMajority(doubtful, current);
   }
 
   /** Whether one of them answers from an empty disk. */
   public boolean includeAnEmptyLog(Collection<MemberReport> answers) {
-    return answers.stream().anyMatch(each -> each.log().equals(LogPosition.EMPTY) && all().contains(each.member()));
+    return answers.stream()
+        .anyMatch(each -> each.log().equals(LogPosition.EMPTY) && all().contains(each.member()));
   }
 
   private static boolean isMajority(Set<String> members, Set<String> voters) {

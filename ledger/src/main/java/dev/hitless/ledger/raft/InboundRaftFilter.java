@@ -48,13 +48,15 @@ final class InboundRaftFilter {
       LogFolder folder,
       LocalMemberState standing,
       ElectionGuard candidacy,
-      SnapshotReceiver receiver, ReplacedHistory replaced, FatalErrorHandler alarm) {
+      SnapshotReceiver receiver,
+      ReplacedHistory replaced,
+      FatalErrorHandler alarm) {
     this.raft = raft;
     this.folder = folder;
     this.standing = standing;
     this.candidacy = candidacy;
     this.receiver = receiver;
- this.replaced = replaced;
+    this.replaced = replaced;
     this.alarm = alarm;
   }
 
@@ -212,7 +214,10 @@ final class InboundRaftFilter {
     }
     synchronized (writing) {
       requireTakingPart();
-      keepCopy(() -> replaced.beforeInstalling(TermIndex.valueOf(request.getSnapshotChunk().getTermIndex())));
+      keepCopy(
+          () ->
+              replaced.beforeInstalling(
+                  TermIndex.valueOf(request.getSnapshotChunk().getTermIndex())));
       InstallSnapshotReplyProto reply = candidacy.whileHeld(() -> receiver.receive(raft, request));
       if (request.getSnapshotChunk().getDone()) {
         // The entries that follow are of no use without the snapshot.

@@ -1,18 +1,18 @@
 package dev.hitless.ledger.raft;
 
-import dev.hitless.ledger.gate.Voters;
-import java.util.stream.Stream;
-import dev.hitless.ledger.gate.MemberReport;
 import static java.util.Comparator.comparing;
 
 import dev.hitless.ledger.gate.LogPosition;
+import dev.hitless.ledger.gate.MemberReport;
 import dev.hitless.ledger.gate.Terms;
+import dev.hitless.ledger.gate.Voters;
 import dev.hitless.wire.replication.MemberAddress;
 import dev.hitless.wire.replication.RollCallAnswer;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Who votes, by the best log that this member has heard of since it started. The gate takes the
@@ -41,7 +41,12 @@ final class KnownVoters {
       remembered = best;
     }
     doubted = silentButMayVote(best, counted);
-    namesakes = answers.stream().skip(1).filter(each -> joinsUnderAFoundersName(each, best)).map(RollCallAnswer::getName).toList();
+    namesakes =
+        answers.stream()
+            .skip(1)
+            .filter(each -> joinsUnderAFoundersName(each, best))
+            .map(RollCallAnswer::getName)
+            .toList();
     return answers.stream()
         .filter(answer -> !namesakes.contains(answer.getName()))
         .map(
@@ -73,7 +78,8 @@ final class KnownVoters {
         && answer.getListenersList().stream().anyMatch(each -> each.getName().equals(name))
         && !log(best).equals(LogPosition.EMPTY)
         && !Terms.isFirstOfAnEra(best.getLastTerm())
-        && best.getVotersList().stream().anyMatch(each -> each.getName().equals(name) && each.getAddedAt() == Member.FOUNDING);
+        && best.getVotersList().stream()
+            .anyMatch(each -> each.getName().equals(name) && each.getAddedAt() == Member.FOUNDING);
   }
 
   /**
@@ -94,7 +100,8 @@ final class KnownVoters {
     boolean missesAny = lone && !silent.isEmpty();
     best.getListenersList().forEach(each -> silent.putIfAbsent(each.getName(), each));
     silent.keySet().removeAll(known);
-    return missesAny || silent.size() > 1 ? List.copyOf(silent.values())
+    return missesAny || silent.size() > 1
+        ? List.copyOf(silent.values())
         : mayHaveReplacedAVoter(best, answers).filter(each -> known.add(each.getName())).toList();
   }
 
@@ -104,13 +111,15 @@ final class KnownVoters {
    * settings too. So the others' settings count as well. A name that the log explains, as a
    * listener or as removed, is waited for only beside an empty disk.
    */
-  private static Stream<MemberAddress> mayHaveReplacedAVoter(RollCallAnswer best, List<RollCallAnswer> answers) {
+  private static Stream<MemberAddress> mayHaveReplacedAVoter(
+      RollCallAnswer best, List<RollCallAnswer> answers) {
     Voters voters = MemberStatusPoll.forGate(best).voters();
     List<MemberReport> reports = answers.stream().map(MemberStatusPoll::forGate).toList();
     if (!voters.mayHaveForgotten(reports)) {
       return Stream.empty();
     }
-    Stream<MemberAddress> listed = answers.stream().flatMap(each -> each.getStartedWithList().stream());
+    Stream<MemberAddress> listed =
+        answers.stream().flatMap(each -> each.getStartedWithList().stream());
     if (voters.includeAnEmptyLog(reports)) {
       return Stream.concat(listed, best.getListenersList().stream());
     }

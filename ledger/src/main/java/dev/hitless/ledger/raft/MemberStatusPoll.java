@@ -10,7 +10,6 @@ import dev.hitless.ledger.gate.Voters;
 import dev.hitless.ledger.raft.transport.Transport;
 import dev.hitless.policy.ClusterId;
 import dev.hitless.protocol.Release;
-import dev.hitless.trust.Credentials;
 import dev.hitless.wire.replication.MemberAddress;
 import dev.hitless.wire.replication.RollCallAnswer;
 import dev.hitless.wire.replication.RollCallAnswer.GatePhase;
@@ -47,7 +46,10 @@ final class MemberStatusPoll {
       Transport transport,
       ClusterIdFile label,
       LogSettings settings) {
-    startedWith = settings.members().stream().map(each -> each.withAddedAt(Member.FOUNDING).toWire()).toList();
+    startedWith =
+        settings.members().stream()
+            .map(each -> each.withAddedAt(Member.FOUNDING).toWire())
+            .toList();
     this.label = label;
     this.raft = raft;
     this.standing = standing;
@@ -87,8 +89,9 @@ final class MemberStatusPoll {
         .addAllVoters(voters)
         .addAllOutgoingVoters(outgoing)
         .addAllListeners(raft.listeners().stream().map(Member::toWire).toList())
-        .addAllStartedWith(startedWith).addAllRemoved(raft.removals().indexes().keySet())
-.setOverridden(answer.overridden())
+        .addAllStartedWith(startedWith)
+        .addAllRemoved(raft.removals().indexes().keySet())
+        .setOverridden(answer.overridden())
         .setIntact(answer.intact())
         .setRecordsPromises(standing.recordsPromises())
         .setFitToLead(standing.isFitToLead())

@@ -36,6 +36,7 @@ final class RaftAssembly {
   final Membership membership;
   final ElectionGuard candidacy;
   final SnapshotReceiver receiver;
+  final ReplacedHistory replaced;
   final InboundRaftFilter doorkeeper;
   final Transport transport;
   final SnapshotStore shelf;
@@ -96,8 +97,9 @@ final class RaftAssembly {
     promises = new PromiseRecorder(raft, standing, state);
     rollCall = new MemberStatusPoll(raft, standing, transport, label, settings);
     candidacy = new ElectionGuard(raft, rollCall, standing, alarm, settings.tuning());
-    var replaced = new ReplacedHistory(settings, raft, shelf, standing.logger());
-doorkeeper = new InboundRaftFilter(raft, folder, standing, candidacy, receiver, replaced, alarm);
+    replaced = new ReplacedHistory(settings, raft, shelf, standing.logger());
+    doorkeeper =
+        new InboundRaftFilter(raft, folder, standing, candidacy, receiver, replaced, alarm);
     syncTimer = new SyncTimer(raft);
     handover = new LeadershipTransfer(raft, rollCall, standing, transport, settings.tuning());
     var newcomerCheck = new JoiningMemberCheck(raft, transport, otherPorts);
@@ -169,7 +171,9 @@ doorkeeper = new InboundRaftFilter(raft, folder, standing, candidacy, receiver, 
     long irreplaceable = irreplaceable();
     TornTail.dropIn(RatisSettings.logFolder(settings), irreplaceable);
     shelf.recover();
-    if (settings.members().size() == 1 && shelf.latestIndex() >= 0 && Folders.list(RatisSettings.logFolder(settings)).isEmpty()) {
+    if (settings.members().size() == 1
+        && shelf.latestIndex() >= 0
+        && Folders.list(RatisSettings.logFolder(settings)).isEmpty()) {
       throw new IOException("the log that follows the snapshot is missing");
     }
     Watchdog.requireRoom(settings);
@@ -181,7 +185,9 @@ doorkeeper = new InboundRaftFilter(raft, folder, standing, candidacy, receiver, 
     if (firstEntry > shelf.latestIndex() + 1) {
       throw new IOException("no snapshot reaches entry " + firstEntry + ", where the log begins");
     } else if (raft.lastPosition().index() < irreplaceable) {
-      throw new IOException("a file is missing: the log ends at entry %d, and entries up to %d were acknowledged".formatted(raft.lastPosition().index(), irreplaceable));
+      throw new IOException(
+          "a file is missing: the log ends at entry %d, and entries up to %d were acknowledged"
+              .formatted(raft.lastPosition().index(), irreplaceable));
     }
   }
 

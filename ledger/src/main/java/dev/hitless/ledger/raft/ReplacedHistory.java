@@ -1,12 +1,13 @@
 package dev.hitless.ledger.raft;
 
-import java.io.IOException;
-import java.nio.file.Path;
 import dev.hitless.ledger.gate.LogPosition;
-import java.nio.file.Files;
-import org.slf4j.Logger;
-import org.apache.ratis.server.protocol.TermIndex;
 import dev.hitless.ledger.gate.Terms;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.slf4j.Logger;
+
 /**
  * Keeps a copy of a member's ledger before another history overwrites it. A start that was forced,
  * or made from old disks or a backup, may lack commits of which this member has the last copy.
@@ -16,7 +17,8 @@ record ReplacedHistory(LogSettings settings, LocalRaft raft, SnapshotStore shelf
   void beforeOverwritingFrom(TermIndex leaders) throws IOException {
     LogPosition own = raft.lastPosition();
     if (isOfALaterEra(leaders)
-        || (Terms.haveASkipBetween(own.term(), leaders.getTerm()) && own.isFarPast(leaders.getIndex() - 1))) {
+        || (Terms.haveASkipBetween(own.term(), leaders.getTerm())
+            && own.isFarPast(leaders.getIndex() - 1))) {
       keep();
     }
   }

@@ -88,9 +88,11 @@ final class StartGateDriver implements Runnable {
               voters.doubted().stream().map(MemberAddress::getName).toList());
     }
     if (!voters.namesakes().isEmpty()) {
-      standing.logger().warn(
-          "{} count as absent, since they were started with --join on empty disks. If they have never been removed, start them without it",
-          voters.namesakes());
+      standing
+          .logger()
+          .warn(
+              "{} count as absent, since they were started with --join on empty disks. If they have never been removed, start them without it",
+              voters.namesakes());
     }
   }
 

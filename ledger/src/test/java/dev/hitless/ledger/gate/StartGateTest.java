@@ -69,14 +69,18 @@ class StartGateTest {
     MemberReport listener = restarted("d", new LogPosition(OLD.term(), OLD.index() + 1));
     MemberReport forced = StartGate.shut("b").override().answer(2, false, OLD, THREE);
 
-    assertThat(List.of(
-            afterRollCall(THREE, forced, listener),
-            afterRollCall(THREE, restarted("b", LogPosition.EMPTY), restarted("c", OLD), listener),
-            afterRollCall(THREE, restarted("b", OLD), restarted("c", OLD), restarted("d", BEST))))
-        .allSatisfy(gate -> {
-          assertThat(gate.phase()).isEqualTo(StartPhase.SHUT);
-          assertThat(gate.waitingFor()).endsWith("The listener is d");
-        });
+    assertThat(
+            List.of(
+                afterRollCall(THREE, forced, listener),
+                afterRollCall(
+                    THREE, restarted("b", LogPosition.EMPTY), restarted("c", OLD), listener),
+                afterRollCall(
+                    THREE, restarted("b", OLD), restarted("c", OLD), restarted("d", BEST))))
+        .allSatisfy(
+            gate -> {
+              assertThat(gate.phase()).isEqualTo(StartPhase.SHUT);
+              assertThat(gate.waitingFor()).endsWith("The listener is d");
+            });
     assertThat(afterRollCall(THREE, restarted("b", OLD), restarted("c", OLD), listener).phase())
         .as("an entry that was under way when the power failed")
         .isEqualTo(StartPhase.COLD_START);

@@ -59,7 +59,7 @@ class InboundRaftFilterTest {
     open.updateGate(StartGate::onCaughtUp);
     RaftAssembly parts = member.log.parts;
     return new InboundRaftFilter(
-        raft, parts.folder, open, parts.candidacy, parts.receiver, parts.alarm);
+        raft, parts.folder, open, parts.candidacy, parts.receiver, parts.replaced, parts.alarm);
   }
 
   static AppendEntriesRequestProto.Builder from(String leader, long term) {

@@ -1,6 +1,5 @@
 package dev.hitless.ledger.raft;
 
-import java.nio.file.Files;
 import static dev.hitless.ledger.raft.Cluster.eventually;
 import static dev.hitless.ledger.raft.Cluster.staysTrue;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import dev.hitless.ledger.gate.StartPhase;
 import dev.hitless.ledger.gate.Terms;
 import dev.hitless.wire.replication.RollCallAnswer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -79,7 +79,10 @@ class LostHistoryTest {
       assertThat(cluster.start("c").read()).contains("new").doesNotContain("lost");
 
       ALL.forEach(cluster::crash);
-      List<Path> copies = Folders.list(cluster.disk("c")).stream().filter(each -> each.getFileName().toString().startsWith("replaced-")).toList();
+      List<Path> copies =
+          Folders.list(cluster.disk("c")).stream()
+              .filter(each -> each.getFileName().toString().startsWith("replaced-"))
+              .toList();
       assertThat(copies).hasSize(1);
       Path copy = Files.move(copies.getFirst(), root.resolve("copy"));
       for (String name : ALL) {

@@ -1,7 +1,5 @@
 package dev.hitless.ledger.raft;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.hitless.ledger.raft.Cluster.eventually;
 import static dev.hitless.ledger.raft.Cluster.staysTrue;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +11,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Members whose own list of members is not the cluster's. */
 class OutdatedMembersTest {
@@ -232,10 +232,13 @@ class OutdatedMembersTest {
     }
   }
 
-  /** Only a has a bad disk, since c is no voter any more. b has missed all, and has its old list. */
+  /**
+   * Only a has a bad disk, since c is no voter any more. b has missed all, and has its old list.
+   */
   @ParameterizedTest
   @CsvSource({"true, true, false", "true, false, true", "false, false, true"})
-  void aRemovedVoterDoesNotCompleteAColdStartWithoutItsSuccessor(boolean emptied, boolean joins, boolean listed) throws Exception {
+  void aRemovedVoterDoesNotCompleteAColdStartWithoutItsSuccessor(
+      boolean emptied, boolean joins, boolean listed) throws Exception {
     List<String> founders = List.of("a", "b", "c");
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
       cluster.nodes().forEach(Node::read);
@@ -259,12 +262,17 @@ class OutdatedMembersTest {
       cluster.start("a", listed ? List.of("a", "b", "d") : founders, false);
       cluster.start("c", founders, joins);
       Node behind = cluster.start("b");
-      eventually("b has heard both", () -> behind.phase() != StartPhase.SHUT || behind.log.status().waitingFor().startsWith(listed ? "d:" : "c:"));
+      eventually(
+          "b has heard both",
+          () ->
+              behind.phase() != StartPhase.SHUT
+                  || behind.log.status().waitingFor().startsWith(listed ? "d:" : "c:"));
       staysTrue("b waits", () -> behind.phase() == StartPhase.SHUT);
 
       cluster.start("d");
       cluster.crash("b");
-      assertThat(cluster.start("b", List.of("a", "b", "d"), false).read()).contains("after the change");
+      assertThat(cluster.start("b", List.of("a", "b", "d"), false).read())
+          .contains("after the change");
     }
   }
 

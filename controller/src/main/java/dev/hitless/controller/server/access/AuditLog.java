@@ -1,6 +1,5 @@
 package dev.hitless.controller.server.access;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -29,6 +28,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -76,6 +76,7 @@ public final class AuditLog implements AutoCloseable {
 
   /** Apart, since they come late, and only the end of a file is read. */
   private final AuditQueue recovered;
+
   private volatile Function<AuditCopy, List<CompletableFuture<Boolean>>> colleagues =
       _ -> List.of();
   private volatile long slowUntilNanos = System.nanoTime();
@@ -88,7 +89,7 @@ public final class AuditLog implements AutoCloseable {
       trails.put(trail, new AuditQueue(file, writer, this));
     }
     denials = new AuditQueue(directory.resolve("denials.jsonl"), this::writeAndRest, denialWriter);
- recovered = new AuditQueue(directory.resolve("administration-copied.jsonl"), writer, this);
+    recovered = new AuditQueue(directory.resolve("administration-copied.jsonl"), writer, this);
     for (Trail trail : List.of(Trail.CHANGES, Trail.ATTEMPTS)) {
       Path note = directory.resolveSibling("audit-copied-" + trail.name().toLowerCase(Locale.ROOT));
       copiers.put(trail, new OutcomeCopier(requireNonNull(trails.get(trail)), note));
@@ -175,14 +176,19 @@ public final class AuditLog implements AutoCloseable {
 
   /** The latest entries of administrators' calls, their beginnings included. */
   public List<AuditEntry> administration(int limit) {
-    return newest(Stream.of(requireNonNull(trails.get(Trail.ADMINISTRATION)), recovered).flatMap(each -> each.latest(limit).stream()), limit);
+    return newest(
+        Stream.of(requireNonNull(trails.get(Trail.ADMINISTRATION)), recovered)
+            .flatMap(each -> each.latest(limit).stream()),
+        limit);
   }
 
   /** Writes what it lacks of the others' {@link #administration}. False if the disk fails. */
   public boolean recover(List<AuditEntry> theirs, int limit) {
     Set<AuditEntry> own = Set.copyOf(administration(limit));
     List<AuditEntry> lacking =
-        newest(Stream.concat(own.stream(), theirs.stream()), limit).reversed().stream().filter(entry -> !own.contains(entry)).toList();
+        newest(Stream.concat(own.stream(), theirs.stream()), limit).reversed().stream()
+            .filter(entry -> !own.contains(entry))
+            .toList();
     return lacking.isEmpty() || recovered.write(lacking);
   }
 
@@ -223,14 +229,20 @@ public final class AuditLog implements AutoCloseable {
     return requireNonNull(trails.get(copy.getTrail())).add(copy.getEntry());
   }
 
-  private static CompletableFuture<Boolean> atLeast(int needed, List<CompletableFuture<Boolean>> results) {
+  private static CompletableFuture<Boolean> atLeast(
+      int needed, List<CompletableFuture<Boolean>> results) {
     var enough = new CompletableFuture<Boolean>();
     var count = new AtomicInteger();
     CompletableFuture.allOf(
             results.stream()
-                .map(result -> result.thenApply(kept -> kept && count.incrementAndGet() == needed && enough.complete(true)))
+                .map(
+                    result ->
+                        result.thenApply(
+                            kept ->
+                                kept && count.incrementAndGet() == needed && enough.complete(true)))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenRun(() -> enough.complete(false)); return enough;
+        .thenRun(() -> enough.complete(false));
+    return enough;
   }
 
   private static boolean await(CompletableFuture<Boolean> written, Duration patience) {
@@ -257,7 +269,10 @@ public final class AuditLog implements AutoCloseable {
   public List<AuditEntry> latest(int limit) {
     // An administrator's call has both its entries in one file, and so has a dry run.
     List<AuditQueue> twice =
-        Stream.concat(Stream.of(Trail.ADMINISTRATION, Trail.ATTEMPTS).map(trails::get), Stream.of(recovered)).toList();
+        Stream.concat(
+                Stream.of(Trail.ADMINISTRATION, Trail.ATTEMPTS).map(trails::get),
+                Stream.of(recovered))
+            .toList();
     writeUnawaited();
     Stream<AuditEntry> inLedger =
         outcomes.values().stream()
@@ -276,8 +291,11 @@ public final class AuditLog implements AutoCloseable {
             .filter(entry -> !entry.getOutcome().equals(BEGUN))
             .map(AuditEntry::getCallId)
             .collect(toSet());
-    return newest(entries.stream()
-        .filter(entry -> !entry.getOutcome().equals(BEGUN) || !ended.contains(entry.getCallId())), limit);
+    return newest(
+        entries.stream()
+            .filter(
+                entry -> !entry.getOutcome().equals(BEGUN) || !ended.contains(entry.getCallId())),
+        limit);
   }
 
   private static List<AuditEntry> newest(Stream<AuditEntry> entries, int limit) {

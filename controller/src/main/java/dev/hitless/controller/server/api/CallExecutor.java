@@ -167,7 +167,7 @@ public final class CallExecutor {
       request = largeAnswers.resultWithin(caller.secretHash(), parser);
       checkToken(endpoint, caller, request);
       authorise(endpoint, caller.principal(), request);
- request = RequestId.putInto(request);
+      request = RequestId.putInto(request);
       if (change) {
         CallDeadline.requireInTime(timeoutOf(request));
         callId = Optional.of(HexFormat.of().toHexDigits(audited.id()));
@@ -235,7 +235,8 @@ public final class CallExecutor {
       audit.addSoon(trail, entry);
       CallDeadline.requireInTime(timeoutOf(request));
       return;
-    } else if (!isKept(trail, entry, request)) { throw ProblemException.askElsewhere(NO_AUDIT_ENTRY + ", so this attempt was not begun");
+    } else if (!isKept(trail, entry, request)) {
+      throw ProblemException.askElsewhere(NO_AUDIT_ENTRY + ", so this attempt was not begun");
     }
     checkToken(endpoint, caller, request);
     CallDeadline.requireInTime(timeoutOf(request));
@@ -275,7 +276,8 @@ public final class CallExecutor {
 
   /** A lost disk must not take the only entry of a change. The ledger has those of commits. */
   private boolean isKept(Trail trail, AuditEntry.Builder entry, Message request) {
-    return trail == Trail.ADMINISTRATION || (trail == Trail.CHANGES && !(request instanceof CommitRequest))
+    return trail == Trail.ADMINISTRATION
+            || (trail == Trail.CHANGES && !(request instanceof CommitRequest))
         ? audit.replicate(trail, entry)
         : audit.sync(trail, entry, auditPatience(request));
   }

@@ -1,15 +1,15 @@
 package dev.hitless.controller.server.api;
 
-import com.google.protobuf.Message;
-import dev.hitless.wire.api.CommitRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.RequestHeaders;
 import dev.hitless.protocol.RequestIdHeader;
 import dev.hitless.protocol.Sha256;
 import dev.hitless.trust.Secrets;
+import dev.hitless.wire.api.CommitRequest;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -47,12 +47,14 @@ public final class RequestId {
 
   /** A commit with the header's id, which would otherwise be made again at each repeat. */
   static Message putInto(Message request) {
-    if (!(request instanceof CommitRequest commit) || !HEADERS.get().contains(RequestIdHeader.NAME)) {
+    if (!(request instanceof CommitRequest commit)
+        || !HEADERS.get().contains(RequestIdHeader.NAME)) {
       return request;
     }
     String id = current().orElseThrow().id;
     if (!commit.getRequestId().isEmpty() && !commit.getRequestId().equals(id)) {
-      throw ProblemException.invalid("requestId and the header " + RequestIdHeader.NAME + " differ. Give only one of them");
+      throw ProblemException.invalid(
+          "requestId and the header " + RequestIdHeader.NAME + " differ. Give only one of them");
     }
     return commit.toBuilder().setRequestId(id).build();
   }

@@ -76,7 +76,7 @@ public final class ControllerServer implements AutoCloseable {
   private final ApiServer api;
   private final Thread firstAdminWatch;
   private final Thread lostRevocations;
- private final Thread auditRecovery;
+  private final Thread auditRecovery;
   private final ScheduledExecutorService timers =
       Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("timer-", 1).daemon().factory());
   private final AgentStreamService streams;
@@ -168,8 +168,11 @@ public final class ControllerServer implements AutoCloseable {
         Thread.ofVirtual()
             .name("lost-revocations")
             .unstarted(guarded(new RevocationRecovery(parts)::run));
-    auditRecovery = Thread.ofVirtual().name("audit-recovery").unstarted(guarded(new AuditRecovery(audit, parts.peers())::run));
-health.startingUp(this::waitingFor);
+    auditRecovery =
+        Thread.ofVirtual()
+            .name("audit-recovery")
+            .unstarted(guarded(new AuditRecovery(audit, parts.peers())::run));
+    health.startingUp(this::waitingFor);
     gateway =
         new CallExecutor(health::whyNotServing, tokens, this::catchUp, audit, scrapes.meters());
     addGauges(scrapes, parts, credentials, audit);
@@ -297,7 +300,8 @@ health.startingUp(this::waitingFor);
     decider.connect(new EffectExecutor(decider, workers, parts, audit, scrapes.meters(), logger));
     lane.start(parts.log(), parts.peers()::broadcast, onFatal);
     firstAdminWatch.start();
-    lostRevocations.start(); auditRecovery.start();
+    lostRevocations.start();
+    auditRecovery.start();
     health.started();
     joined = true;
     logger.info("serving on port {}", settings.listening().api().getPort());
@@ -364,7 +368,8 @@ health.startingUp(this::waitingFor);
     health.leave();
     health.close();
     firstAdminWatch.interrupt();
-    lostRevocations.interrupt(); auditRecovery.interrupt();
+    lostRevocations.interrupt();
+    auditRecovery.interrupt();
     lane.close();
     decider.disconnect();
     parts.desk().abandonAll();

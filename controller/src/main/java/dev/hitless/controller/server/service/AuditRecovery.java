@@ -1,15 +1,16 @@
 package dev.hitless.controller.server.service;
 
-import java.util.List;
 import dev.hitless.controller.server.access.AuditLog;
-import java.time.Duration;
-import java.io.UncheckedIOException;
 import dev.hitless.controller.server.stream.PeerStreams;
-import java.util.Optional;
-import dev.hitless.wire.api.AuditTrail;
-import java.util.Set;
-import dev.hitless.wire.api.GetAuditRequest;
 import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.wire.api.AuditTrail;
+import dev.hitless.wire.api.GetAuditRequest;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
 /**
  * Copies the entries of administrators' calls that this controller has missed or lost, so that they
  * outlast the replacement of one disk after another.
@@ -31,7 +32,9 @@ public record AuditRecovery(AuditLog audit, PeerStreams peers) implements Runnab
         Set<ControllerId> others = peers.others();
         boolean copied = others.isEmpty() || copyFrom(others);
         ticksToRetry = copied ? 1 : Math.min(2 * ticksToRetry, TICKS_PER_ROUND);
-        for (int left = copied ? TICKS_PER_ROUND : ticksToRetry; left > 0 && others.equals(peers.others()); left--) {
+        for (int left = copied ? TICKS_PER_ROUND : ticksToRetry;
+            left > 0 && others.equals(peers.others());
+            left--) {
           Thread.sleep(TICK);
         }
       }
@@ -44,10 +47,14 @@ public record AuditRecovery(AuditLog audit, PeerStreams peers) implements Runnab
   private boolean copyFrom(Set<ControllerId> others) {
     var request = GetAuditRequest.newBuilder().setLimit(ENTRIES).build();
     List<AuditTrail> answers =
-        new PeerQueryClient(peers).askAll(PATIENCE, peer -> peer.getAdministration(request)).values().stream().flatMap(Optional::stream).toList();
+        new PeerQueryClient(peers)
+            .askAll(PATIENCE, peer -> peer.getAdministration(request)).values().stream()
+                .flatMap(Optional::stream)
+                .toList();
     try {
       return 2 * answers.size() > others.size()
-          && audit.recover(answers.stream().flatMap(each -> each.getEntriesList().stream()).toList(), ENTRIES);
+          && audit.recover(
+              answers.stream().flatMap(each -> each.getEntriesList().stream()).toList(), ENTRIES);
     } catch (UncheckedIOException _) {
       // Commits go on without the audit files.
       return false;

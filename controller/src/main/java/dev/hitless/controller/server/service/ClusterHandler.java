@@ -1,13 +1,12 @@
 package dev.hitless.controller.server.service;
 
-import java.util.concurrent.TimeUnit;
-import dev.hitless.ledger.gate.StartPhase;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.core.switches.QuarantineMessages;
 import dev.hitless.controller.server.access.Principal;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.controller.server.stream.ControllerAddresses;
+import dev.hitless.ledger.gate.StartPhase;
 import dev.hitless.ledger.raft.LogStatus;
 import dev.hitless.ledger.raft.MemberStatus;
 import dev.hitless.ledger.raft.ReplicatedLog;
@@ -28,6 +27,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /** The controllers: how they are, and adding, removing and handing over. */
 final class ClusterHandler {
@@ -35,9 +35,9 @@ final class ClusterHandler {
   private static final Duration HANDOVER_PATIENCE = Duration.ofSeconds(15);
 
   /** Time for a few roll calls. */
- private static final long FORCED_START_MS = 2_000;
+  private static final long FORCED_START_MS = 2_000;
 
-/** A new controller copies the whole ledger before it may vote. */
+  /** A new controller copies the whole ledger before it may vote. */
   private static final Duration MEMBERSHIP_PATIENCE = Duration.ofMinutes(10);
 
   private final ServiceContext parts;
@@ -223,9 +223,14 @@ final class ClusterHandler {
   /** Force stands in neither for a majority nor for a listener's better log. */
   private String outlookOfForcedStart() {
     StartPhase phase =
-        parts.log().admission().completeOnTimeout(StartPhase.SHUT, FORCED_START_MS, TimeUnit.MILLISECONDS).join();
+        parts
+            .log()
+            .admission()
+            .completeOnTimeout(StartPhase.SHUT, FORCED_START_MS, TimeUnit.MILLISECONDS)
+            .join();
     return phase == StartPhase.SHUT
-        ? "will start with a bare majority when it can, but is still waiting for " + parts.log().status().waitingFor()
+        ? "will start with a bare majority when it can, but is still waiting for "
+            + parts.log().status().waitingFor()
         : "will start with a bare majority";
   }
 }

@@ -163,7 +163,12 @@ public final class LocalQueries extends PeerQueriesGrpc.PeerQueriesImplBase {
 
   @Override
   public void getAdministration(GetAuditRequest request, StreamObserver<AuditTrail> reply) {
-    answer(reply, () -> AuditTrail.newBuilder().addAllEntries(audit.administration(request.getLimit())).build());
+    answer(
+        reply,
+        () ->
+            AuditTrail.newBuilder()
+                .addAllEntries(audit.administration(request.getLimit()))
+                .build());
   }
 
   @Override

@@ -38,7 +38,8 @@ final class PeerQueryClient {
     return askAll(GLANCE_PATIENCE, query);
   }
 
-  <A> SortedMap<ControllerId, Optional<A>> askAll(Duration patience, Function<PeerQueriesBlockingStub, A> query) {
+  <A> SortedMap<ControllerId, Optional<A>> askAll(
+      Duration patience, Function<PeerQueriesBlockingStub, A> query) {
     var answers = new TreeMap<ControllerId, Optional<A>>();
     for (ControllerId id : peers.others()) {
       try {

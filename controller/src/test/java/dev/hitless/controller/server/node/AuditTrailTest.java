@@ -116,7 +116,12 @@ class AuditTrailTest {
         two.node(index).close();
         Files.move(each.dataDirectory().resolve("audit"), folder.resolve("lost-" + index));
         two.restart(index);
-        await().atMost(TestCluster.PATIENCE).untilAsserted(() -> assertThat(linesOf(each, "administration-copied", "OK")).anyMatch(line -> line.contains("lasting")));
+        await()
+            .atMost(TestCluster.PATIENCE)
+            .untilAsserted(
+                () ->
+                    assertThat(linesOf(each, "administration-copied", "OK"))
+                        .anyMatch(line -> line.contains("lasting")));
       }
 
       assertThat(two.api(0).get("/v1/audit").text()).contains("lasting");

@@ -70,7 +70,8 @@ class RepeatedCallTest {
   void aCommitWithItsIdInTheHeaderIsMadeOnce() {
     String commits = "/v1/tenants/headed/commits";
     for (int at = 0; at < 3; at++) {
-      JsonNode made = cluster.api(at).under("deploy").send("POST", commits, "{'timeoutMs': 60000}").ok();
+      JsonNode made =
+          cluster.api(at).under("deploy").send("POST", commits, "{'timeoutMs': 60000}").ok();
       assertThat(made.get("version").asInt()).isOne();
     }
     admin.get(commits + "/deploy").ok();
