@@ -1,5 +1,6 @@
 package dev.hitless.ledger.raft;
 
+import java.util.Map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.hitless.ledger.gate.StartGate;
@@ -42,6 +43,9 @@ final class InboundRaftFilter {
 
   /** The term, and that of the last entry, when the folder was last synced. Under that lock. */
   private List<Long> syncedTerms = List.of();
+
+  /** The last one granted, which {@link VoteCollector} may want repeated at once. Likewise. */
+  private Map<RequestVoteRequestProto, RequestVoteReplyProto> storedVote = Map.of();
 
   InboundRaftFilter(
       LocalRaft raft,
@@ -195,11 +199,22 @@ final class InboundRaftFilter {
     }
     synchronized (writing) {
       requireTakingPart();
-      RequestVoteReplyProto reply = onDisk(() -> decide(request));
-      if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
-        folder.sync();
+      if (raft.term() == request.getCandidateTerm() && storedVote.get(request) instanceof RequestVoteReplyProto again) {
+        return again;
       }
-      return reply;
+      if (!request.getPreVote()) {
+        standing.beginVote();
+      }
+      try {
+        RequestVoteReplyProto reply = onDisk(() -> decide(request));
+        if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+          folder.sync();
+          storedVote = Map.of(request, reply);
+        }
+        return reply;
+      } finally {
+        standing.endVote(storedVote.containsKey(request));
+      }
     }
   }
 

@@ -32,6 +32,8 @@ final class LocalMemberState {
   private volatile long asideUntilNanos = System.nanoTime();
   private volatile long heardNanos = System.nanoTime();
   private volatile long toleratedNanos;
+ private volatile boolean voting;
+ private volatile long votedUntilNanos = System.nanoTime();
   private volatile Duration roundTrip = Duration.ZERO;
   private volatile boolean recordsPromises;
   private boolean startedByForce;
@@ -167,6 +169,22 @@ final class LocalMemberState {
 
   boolean toleratesLeadersSilence() {
     return toleratesSilenceSince(heardNanos);
+  }
+
+  void beginVote() {
+    voting = true;
+  }
+
+  void endVote(boolean granted) {
+    if (granted) {
+      votedUntilNanos = System.nanoTime() + heartbeat.multipliedBy(8).plus(roundTrip).toNanos();
+    }
+    voting = false;
+  }
+
+  /** Ratis's timer runs while a vote is stored, and its candidate needs time to count it. */
+  boolean awaitsItsCandidate() {
+    return voting || System.nanoTime() - votedUntilNanos < 0;
   }
 
   /** Within the shortest election time-out, which is eight heartbeats. */

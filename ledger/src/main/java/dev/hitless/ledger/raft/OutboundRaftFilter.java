@@ -1,5 +1,7 @@
 package dev.hitless.ledger.raft;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import dev.hitless.ledger.gate.StartGate;
 import dev.hitless.ledger.raft.transport.RpcMethod;
 import dev.hitless.ledger.raft.transport.Transport;
@@ -28,16 +30,14 @@ final class OutboundRaftFilter implements RaftServerRpc {
   private final LogSettings settings;
   private final Transport transport;
   private final LocalMemberState standing;
-  private final LogFolder folder;
-  private final VotingWindow window;
+  private final Supplier<VoteCollector> votes;
 
   OutboundRaftFilter(
-      LogSettings settings, Transport transport, LocalMemberState standing, LogFolder folder) {
-    this.folder = folder;
+      LogSettings settings, Transport transport, LocalMemberState standing, Supplier<VoteCollector> votes) { this.votes = votes;
     this.settings = settings;
     this.transport = transport;
     this.standing = standing;
-    window = new VotingWindow(settings.tuning().longestElectionTimeout());
+    
   }
 
   @Override
@@ -45,23 +45,13 @@ final class OutboundRaftFilter implements RaftServerRpc {
     StartGate gate = standing.gate();
     if (!standing.mayStand()
         || !VoteFilter.allowed(gate, request)
-        || (request.getPreVote() && standing.toleratesLeadersSilence())) {
+        || (request.getPreVote() && (standing.toleratesLeadersSilence() || standing.awaitsItsCandidate()))) {
       return VoteFilter.refusal(gate, request);
     }
+    votes.get().prolongElection();
     // Until every voter has replied or timed out, Ratis holds up a rival's votes and appends too.
-    Duration deadline =
-        request.getPreVote()
-            ? settings.tuning().electionTimeout().dividedBy(2).plus(standing.roundTrips(1))
-            : settings.tuning().longestElectionTimeout();
-    long term = request.getCandidateTerm();
-    if (!request.getPreVote()) {
-      folder.sync();
-      window.asking(term, ClockSample.now());
-    }
-    var reply = call(request.getServerRequest(), RaftRpcs.VOTE, request, deadline);
-    if (!request.getPreVote() && !window.isOpen(term, ClockSample.now())) {
-      throw new IOException("a vote in term " + term + " came too late to count");
-    }
+    Duration deadline = settings.tuning().electionTimeout().dividedBy(2).plus(standing.roundTrips(1));
+    var reply = request.getPreVote() ? call(request.getServerRequest(), RaftRpcs.VOTE, request, deadline) : votes.get().ask(request);
     // Ratis ignores the vote of an empty log, which would block a cold start. The gate is exact.
     // And it would stop a newcomer whose promotion was undone. Candidacy decides that.
     return reply.toBuilder().clearLastEntry().clearShouldShutdown().build();
@@ -87,8 +77,12 @@ final class OutboundRaftFilter implements RaftServerRpc {
   private <Q, R> R call(
       RaftRpcRequestProto header, RpcMethod<Q, R> call, Q request, Duration deadline)
       throws IOException {
+    return await(transport.call(header.getReplyId().toStringUtf8(), call, request, deadline));
+  }
+
+  static <R> R await(CompletableFuture<R> reply) throws IOException {
     try {
-      return transport.call(header.getReplyId().toStringUtf8(), call, request, deadline).get();
+      return reply.get();
     } catch (ExecutionException e) {
       throw new IOException(e.getCause());
     } catch (InterruptedException _) {

@@ -46,6 +46,7 @@ final class RaftAssembly {
   private final LogSettings settings;
 
   private final PromiseRecorder promises;
+ private final VoteCollector votes;
   private final RatisStateMachine applier;
   private final List<Thread> threads = new ArrayList<>();
 
@@ -83,7 +84,7 @@ final class RaftAssembly {
         .forEach(each -> transport.learn(each.name(), each.address(), each.addedAt()));
     var plugin =
         new RatisPlugin.Factory(
-            settings, transport, standing, snapshotter, folder, alarm, new ConcurrentHashMap<>());
+            settings, transport, standing, snapshotter, folder, alarm, this::votes, new ConcurrentHashMap<>());
     raft =
         new LocalRaft(
             RaftServer.newBuilder()
@@ -96,7 +97,8 @@ final class RaftAssembly {
                 .build());
     promises = new PromiseRecorder(raft, standing, state);
     rollCall = new MemberStatusPoll(raft, standing, transport, label, settings);
-    candidacy = new ElectionGuard(raft, rollCall, standing, alarm, settings.tuning());
+    votes = new VoteCollector(raft, rollCall, transport, folder, settings.tuning());
+candidacy = new ElectionGuard(raft, rollCall, standing, alarm, settings.tuning());
     replaced = new ReplacedHistory(settings, raft, shelf, standing.logger());
     doorkeeper =
         new InboundRaftFilter(raft, folder, standing, candidacy, receiver, replaced, alarm);
@@ -145,7 +147,9 @@ final class RaftAssembly {
     spawn("handover", handover::yieldWhileUnfit);
   }
 
-  private long commitIndex() {
+  private VoteCollector votes() { return votes; }
+
+private long commitIndex() {
     return raft.commitIndex();
   }
 

@@ -1,5 +1,11 @@
 package dev.hitless.ledger.raft;
 
+import java.time.Duration;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.util.TimeDuration;
+import java.lang.reflect.Proxy;
+import java.lang.reflect.InvocationHandler;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
@@ -82,6 +88,37 @@ final class RatisInternals {
   /** Without the lock, as Ratis does when a leader's request says so. */
   void commitAsFollower(long index, long term) throws IOException {
     call(field(division, "state"), "updateCommitIndex", index, term, false);
+  }
+
+  /**
+   * Without the lock, and from the next phase of the election under way. Ratis would wait no longer
+   * than a follower does for a heartbeat.
+   */
+  void setWaitForVotes(Supplier<Duration> wait) {
+    Object election = ((AtomicReference<?>) field(field(division, "role"), "leaderElection")).get();
+    if (election == null || field(election, "server") instanceof Proxy) {
+      return;
+    }
+    Object server = field(election, "server");
+    InvocationHandler patient =
+        (_, method, arguments) -> {
+          if (method.getName().equals("getRandomElectionTimeout")) {
+            return TimeDuration.valueOf(wait.get().toMillis(), TimeUnit.MILLISECONDS);
+          }
+          try {
+            method.setAccessible(true);
+            return method.invoke(server, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getTargetException();
+          }
+        };
+    try {
+      Field field = declared(election, "server");
+      Class<?> type = field.getType();
+      field.set(election, Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, patient));
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("this release of Ratis times its elections otherwise", e);
+    }
   }
 
   boolean isHeldCandidate() {

@@ -1,5 +1,6 @@
 package dev.hitless.ledger.raft;
 
+import java.util.function.Supplier;
 import dev.hitless.ledger.raft.transport.Transport;
 import java.util.Map;
 import org.apache.ratis.conf.Parameters;
@@ -23,7 +24,7 @@ public final class RatisPlugin implements RpcType {
       LocalMemberState standing,
       Snapshotter snapshotter,
       LogFolder folder,
-      FatalErrorHandler alarm,
+      FatalErrorHandler alarm, Supplier<VoteCollector> votes,
       Map<RaftPeerId, FollowerInfo> followers)
       implements ServerFactory {
 
@@ -35,7 +36,7 @@ public final class RatisPlugin implements RpcType {
 
     @Override
     public RaftServerRpc newRaftServerRpc(RaftServer server) {
-      return new OutboundRaftFilter(settings, transport, standing, folder);
+      return new OutboundRaftFilter(settings, transport, standing, votes);
     }
 
     @Override
