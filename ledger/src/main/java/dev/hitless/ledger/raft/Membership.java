@@ -1,5 +1,9 @@
 package dev.hitless.ledger.raft;
 
+import org.apache.ratis.server.leader.FollowerInfo;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.protocol.RaftPeerId;
+import java.util.Map;
 import static java.util.stream.Collectors.toSet;
 
 import dev.hitless.ledger.raft.transport.Transport;
@@ -22,7 +26,8 @@ final class Membership {
   private static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(5);
 
   private static final Duration LEADER_LIMIT = Duration.ofSeconds(15);
-  private static final Duration PAUSE = Duration.ofMillis(50);
+  private static final Duration STORING_LIMIT = Duration.ofSeconds(5);
+private static final Duration PAUSE = Duration.ofMillis(50);
 
   /** A busy member may miss one. */
   private static final int ROLL_CALLS = 6;
@@ -34,13 +39,15 @@ final class Membership {
   private final LeadershipTransfer handover;
   private final Transport transport;
   private final JoiningMemberCheck newcomerCheck;
+ private final EntryBatcher packer;
+ private final Map<RaftPeerId, FollowerInfo> followers;
 
   Membership(
       LocalRaft raft,
       MemberStatusPoll rollCall,
       LeadershipTransfer handover,
       Transport transport,
-      JoiningMemberCheck newcomerCheck) {
+      JoiningMemberCheck newcomerCheck, EntryBatcher packer, Map<RaftPeerId, FollowerInfo> followers) { this.packer = packer; this.followers = followers;
     this.raft = raft;
     this.rollCall = rollCall;
     this.handover = handover;
@@ -170,6 +177,9 @@ final class Membership {
     for (int call = 1; call < ROLL_CALLS && objection.isPresent(); call++) {
       objection = current.objectionTo(next, healthy(next));
     }
+    if (objection.isEmpty() && !next.voters().equals(current.voters())) {
+      objection = objectionOfDisks(current, next);
+    }
     if (objection.isPresent()) {
       String verb = change.getRole() == Role.NONE ? "remove" : "add";
       return CompletableFuture.completedFuture(
@@ -216,6 +226,32 @@ final class Membership {
         .filter(answer -> answer.getPhase() == GatePhase.OPEN)
         .map(RollCallAnswer::getName)
         .collect(toSet());
+  }
+
+  /** A roll call takes no disk, so the voters must also store an entry that is appended now. */
+  private Optional<String> objectionOfDisks(MemberList current, MemberList next) throws IOException {
+    long fresh = raft.lastPosition().index() + 1;
+    packer.offerRead(() -> {});
+    
+    long start = System.nanoTime();
+    while (raft.leads()) {
+      // One that is no member gets no entries, and Ratis lets it catch up before the change.
+      Set<String> storing = healthy(next).stream().filter(name -> current.roleOf(name) == Role.NONE || storedIndex(name) >= fresh).collect(toSet());
+      Optional<String> objection = current.objectionTo(next, storing);
+      if (objection.isEmpty() || System.nanoTime() - start > STORING_LIMIT.toNanos()) {
+        return objection.map(why -> why + " (it stores nothing new, or is far behind)");
+      }
+      LockSupport.parkNanos(PAUSE.toNanos());
+      
+    }
+    throw new IOException(raft.name() + " is no longer the leader");
+  }
+
+  private long storedIndex(String name) {
+    if (name.equals(raft.name())) {
+      return raft.division().getRaftLog().getFlushIndex();
+    }
+    return followers.get(RaftPeerId.valueOf(name)) instanceof FollowerInfo follower ? follower.getMatchIndex() : -1;
   }
 
   private void stepDown() throws InterruptedIOException {

@@ -105,7 +105,7 @@ candidacy = new ElectionGuard(raft, rollCall, standing, alarm, settings.tuning()
     syncTimer = new SyncTimer(raft);
     handover = new LeadershipTransfer(raft, rollCall, standing, transport, settings.tuning());
     var newcomerCheck = new JoiningMemberCheck(raft, transport, otherPorts);
-    membership = new Membership(raft, rollCall, handover, transport, newcomerCheck);
+    membership = new Membership(raft, rollCall, handover, transport, newcomerCheck, packer, plugin.followers());
   }
 
   private static Optional<Transport.Tls> tls(LogSettings settings) throws SSLException {

@@ -229,6 +229,23 @@ class BadDiskTest {
     }
   }
 
+  @Test
+  void noVoterIsRemovedIfThatLeavesAHungDiskInEveryMajority() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll();
+        var stuck = fullPipe()) {
+      cluster.nodes().forEach(node -> node.log.tolerateSilence(Cluster.PATIENCE));
+      cluster.nodes().forEach(Node::read);
+      Node leader = cluster.leader();
+      Node hung = cluster.others(leader).getFirst();
+      hung.writeLogTo(stuck);
+
+      assertThat(leader.log.remove(cluster.others(leader).getLast().name))
+          .failsWithin(Cluster.PATIENCE).withThrowableThat().withMessageContaining(hung.name + " can't vote");
+
+      leader.commit("with all three");
+    }
+  }
+
   /** A write to it waits in the kernel, as one to a hung disk does. */
   private FileChannel fullPipe() throws IOException, InterruptedException {
     Path pipe = root.resolve("pipe");
