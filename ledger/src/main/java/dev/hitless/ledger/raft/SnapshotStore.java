@@ -181,6 +181,11 @@ final class SnapshotStore implements StateMachineStorage {
     return name.matches() ? Optional.of(Long.parseLong(name.group(1))) : Optional.empty();
   }
 
+  long latestBytes() {
+    Snapshot snapshot = latest;
+    return snapshot == null ? 0 : snapshot.info().getFiles().stream().mapToLong(file -> file.getPath().toFile().length()).sum();
+  }
+
   long latestIndex() {
     Snapshot snapshot = latest;
     return snapshot == null ? -1 : snapshot.info().getIndex();

@@ -81,7 +81,7 @@ final class Snapshotter {
     if (bytesSinceSnapshot.get() >= dueBytes && busy.compareAndSet(false, true)) {
       run(
           () -> {
-            if (System.nanoTime() - lentUntilNanos >= 0) {
+            if (System.nanoTime() - lentUntilNanos >= 0 || hasLoanOutlivedItsUse()) {
               snapshot();
               purge(division);
             }
@@ -90,7 +90,12 @@ final class Snapshotter {
     }
   }
 
-  /** The latest snapshot. It, and the log after it, stay for as long as the loan is extended. */
+  /** A new snapshot would be less to send than the log since. A borrower may fail without end. */
+  private boolean hasLoanOutlivedItsUse() {
+    return bytesSinceSnapshot.get() > Math.max(tuning.retainedBytes(), shelf.latestBytes());
+  }
+
+  /** The latest snapshot. It, and the log after it, stay while the loan is extended and of use. */
   CompletableFuture<SnapshotInfo> lend() {
     var lent = new CompletableFuture<SnapshotInfo>();
     run(
