@@ -1,5 +1,6 @@
 package dev.hitless.ledger.raft;
 
+import io.grpc.Status;
 import dev.hitless.ledger.raft.transport.RpcMethod;
 import dev.hitless.ledger.raft.transport.Transport;
 import java.io.IOException;
@@ -51,8 +52,7 @@ import org.slf4j.LoggerFactory;
  */
 final class FollowerAppender extends LogAppenderBase {
   private static final Logger LOG = LoggerFactory.getLogger(FollowerAppender.class);
-  private static final int BATCH_BYTES = 2 << 20;
-  private static final Duration APPEND_DEADLINE = Duration.ofSeconds(2);
+  
 
   /** The last chunk waits for the whole snapshot to reach the disk. */
   private static final Duration CHUNK_DEADLINE = Duration.ofSeconds(30);
@@ -68,7 +68,8 @@ final class FollowerAppender extends LogAppenderBase {
 
   private final long term;
   private final Deque<Sent> underWay = new ArrayDeque<>();
-  private final Transport transport;
+  private final AppendPace pace = new AppendPace();
+private final Transport transport;
   private final Snapshotter snapshotter;
   private final LogFolder folder;
   private final FatalErrorHandler alarm;
@@ -132,6 +133,9 @@ final class FollowerAppender extends LogAppenderBase {
         return;
       } catch (ExecutionException | IllegalStateException e) {
         LOG.debug("{} failed", this, e);
+        if (!probing && Status.fromThrowable(e).getCode() == Status.Code.DEADLINE_EXCEEDED) {
+          pace.onOverdue();
+        }
         startOver();
         probing = true;
         Thread.sleep(heartbeat);
@@ -243,7 +247,7 @@ final class FollowerAppender extends LogAppenderBase {
             getFollowerId().toString(),
             RaftRpcs.APPEND,
             offered < 0 ? request : standing.earlyCommits.offering(offered, request),
-            APPEND_DEADLINE.multipliedBy(underWay.isEmpty() ? 1 : MAX_BATCHES_UNDER_WAY));
+            (probing ? AppendPace.USUAL_DEADLINE : pace.deadline()).multipliedBy(underWay.isEmpty() ? 1 : MAX_BATCHES_UNDER_WAY));
     underWay.add(new Sent(first, next, offered, reply));
     reply.whenComplete(
         (answer, failure) -> {
@@ -271,7 +275,7 @@ final class FollowerAppender extends LogAppenderBase {
     List<LogEntryProto> entries = new ArrayList<>();
     long end = getRaftLog().getNextIndex();
     long bytes = 0;
-    for (long index = from; index < end && bytes < BATCH_BYTES; index++) {
+    for (long index = from; index < end && bytes < pace.batchBytes(); index++) {
       LogEntryProto entry = readUnlessPurged(index);
       if (entry == null || wouldOutrunThoseWhoStay(entry)) {
         break;
@@ -331,7 +335,8 @@ final class FollowerAppender extends LogAppenderBase {
         }
         getLeaderState().onFollowerCommitIndex(follower, reply.getFollowerCommit());
         if (sent.next() > sent.first()) {
-          follower.updateMatchIndex(sent.next() - 1);
+          pace.onStored();
+follower.updateMatchIndex(sent.next() - 1);
           follower.increaseNextIndex(sent.next());
           getLeaderState().onFollowerSuccessAppendEntries(follower);
         }
@@ -422,7 +427,7 @@ final class FollowerAppender extends LogAppenderBase {
     }
     if (beat.isDone()) {
       beat =
-          send(RaftRpcs.APPEND, request(List.of(), null), APPEND_DEADLINE)
+          send(RaftRpcs.APPEND, request(List.of(), null), AppendPace.USUAL_DEADLINE)
               .thenRun(this::onAnswered);
     }
   }

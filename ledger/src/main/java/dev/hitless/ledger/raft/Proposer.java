@@ -1,5 +1,6 @@
 package dev.hitless.ledger.raft;
 
+import io.grpc.Status;
 import dev.hitless.ledger.gate.StartPhase;
 import dev.hitless.ledger.raft.transport.Transport;
 import dev.hitless.wire.replication.Parcel;
@@ -14,12 +15,16 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Proposer implements Runnable {
   private static final Duration DEADLINE = Duration.ofSeconds(2);
-  private static final Duration RETRY_PAUSE = Duration.ofMillis(5);
+  private static final int SLOWEST_BYTES_PER_MS = 64;
+private static final Duration RETRY_PAUSE = Duration.ofMillis(5);
 
   private final EntryBatcher packer;
   private final LocalMemberState standing;
   private final LocalRaft raft;
   private final Transport transport;
+
+/** For the parcel under way. It grows only by use, since a cut connection is given up then. */
+private Duration deadline = DEADLINE;
 
   Proposer(EntryBatcher packer, LocalMemberState standing, LocalRaft raft, Transport transport) {
     this.packer = packer;
@@ -41,7 +46,8 @@ final class Proposer implements Runnable {
   }
 
   private void deliver(Parcel parcel) throws InterruptedException {
-    while (standing.committedSequence() < parcel.getSequence()) {
+    deadline = DEADLINE;
+while (standing.committedSequence() < parcel.getSequence()) {
       long seen = standing.changes();
       Optional<String> leader = raft.leader();
       if (leader.isEmpty() || standing.gate().phase() == StartPhase.SHUT) {
@@ -58,7 +64,7 @@ final class Proposer implements Runnable {
     CompletableFuture<ParcelPlace> reply =
         leader.equals(packer.origin())
             ? raft.append(parcel)
-            : transport.callInOrder(leader, RaftRpcs.PROPOSE, parcel, DEADLINE);
+            : transport.callInOrder(leader, RaftRpcs.PROPOSE, parcel, deadline);
     reply.whenComplete((_, _) -> standing.signal());
     while (true) {
       long seen = standing.changes();
@@ -70,7 +76,11 @@ final class Proposer implements Runnable {
       }
       if (reply.isDone()) {
         if (reply.isCompletedExceptionally()) {
-          Thread.sleep(RETRY_PAUSE);
+          if (Status.fromThrowable(reply.exceptionNow()).getCode() == Status.Code.DEADLINE_EXCEEDED) {
+   long longestMs = DEADLINE.toMillis() + parcel.getSerializedSize() / SLOWEST_BYTES_PER_MS;
+   deadline = Duration.ofMillis(Math.min(2 * deadline.toMillis(), longestMs));
+ }
+ Thread.sleep(RETRY_PAUSE);
           return false;
         }
         standing.onOwnParcelPlaced(reply.join());

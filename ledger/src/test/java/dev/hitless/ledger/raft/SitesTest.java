@@ -43,4 +43,19 @@ class SitesTest {
     trips.onSilence("far");
     assertThat(trips.longestTo(voters)).hasMillis(1);
   }
+
+  @Test
+  void aMemberCatchesUpOverALinkThatTakesSecondsForOneBatch() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      cluster.crash("c");
+      for (int record = 0; record < 4; record++) {
+        cluster.node("a").log.append(Notebook.record("large", 1_000_000));
+        cluster.node("a").read();
+      }
+      // For each 64 KiB at most.
+      cluster.nodes().forEach(node -> cluster.relay(node.name, "c").setDelayMs(70));
+
+      assertThat(cluster.start("c").read()).hasSize(4);
+    }
+  }
 }

@@ -1,0 +1,35 @@
+package dev.hitless.ledger.raft;
+
+import java.time.Duration;
+/** How much one follower is sent at once, and how long it may take. It suits itself to the link. */
+final class AppendPace {
+  static final Duration USUAL_DEADLINE = Duration.ofSeconds(2);
+
+  private static final int USUAL_BATCH_BYTES = 2 << 20;
+  private static final int MAX_STEPS = 4;
+  private static final Duration RECOVERY = Duration.ofMinutes(1);
+
+  private int steps;
+  private long changedNanos;
+
+  int batchBytes() {
+    return USUAL_BATCH_BYTES >> steps;
+  }
+
+  Duration deadline() {
+    return USUAL_DEADLINE.multipliedBy(1L << steps);
+  }
+
+  /** What was sent until the deadline is lost, so the same again would never arrive. */
+  void onOverdue() {
+    steps = Math.min(steps + 1, MAX_STEPS);
+    changedNanos = System.nanoTime();
+  }
+
+  void onStored() {
+    if (steps > 0 && System.nanoTime() - changedNanos > RECOVERY.toNanos()) {
+      steps--;
+      changedNanos = System.nanoTime();
+    }
+  }
+}
