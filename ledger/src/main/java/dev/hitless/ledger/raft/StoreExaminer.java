@@ -32,7 +32,8 @@ record StoreExaminer(SnapshotStore shelf, ReplicatedState state, FatalErrorHandl
         return;
       }
       folder = copy.directory();
-      state.examine(copy);
+      copy.verify();
+state.examine(copy);
     }
     Folders.delete(folder);
   }

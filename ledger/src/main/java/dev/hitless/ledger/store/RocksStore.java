@@ -172,7 +172,7 @@ public final class RocksStore implements Store, AutoCloseable {
   /** The writes since the last call will reach RocksDB together. It never waits. */
   public void endBatch() {
     if (failure instanceof Throwable cause) {
-      throw new StoreFailure("write to", directory, cause);
+      throw cause instanceof StoreFailure known ? known : new StoreFailure("write to", directory, cause);
     }
     if (unwritten.endBatch() && isWriteDue.compareAndSet(false, true)) {
       WRITERS.execute(this::writeInBackground);
@@ -289,7 +289,10 @@ public final class RocksStore implements Store, AutoCloseable {
       }
       return query.run();
     } catch (RocksDBException e) {
-      throw new StoreFailure(doing, directory, e);
+      // A reader may have nobody to tell, so the next batch fails too.
+      var failed = new StoreFailure(doing, directory, e);
+      failure = failed;
+      throw failed;
     } finally {
       closing.readLock().unlock();
     }

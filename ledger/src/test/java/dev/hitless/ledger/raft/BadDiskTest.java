@@ -1,5 +1,6 @@
 package dev.hitless.ledger.raft;
 
+import dev.hitless.ledger.store.StoreFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -144,6 +145,27 @@ class BadDiskTest {
 
       assertThat(holder.awaitFailure()).contains(MESSAGE, "checksum");
       assertThat(newcomer.failure).isNotDone();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damageThatOnlyAReaderOrTheDailyExaminationMeetsStopsTheMember(boolean read) throws Exception {
+    try (var cluster = new Cluster(root, "a").startAll()) {
+      Node holder = cluster.node("a");
+      IntStream.range(0, 50).forEach(each -> holder.log.append(Notebook.record("r" + each, 9_000)));
+      holder.commit("last");
+      holder.log.parts.snapshotter.snapshotNow();
+      scribbleOn(largest(cluster.disk("a"), "live-.*\\.sst"));
+
+      if (read) {
+        assertThatThrownBy(() -> holder.notebook.store().scan(new byte[1], new byte[] {1}, (_, _) -> true)).isInstanceOf(StoreFailure.class);
+        holder.append("next");
+      } else {
+        holder.log.parts.alarm.guard("examining", holder.log.parts.examiner::examine);
+      }
+
+      assertThat(holder.awaitFailure()).contains(MESSAGE, "checksum");
     }
   }
 

@@ -40,7 +40,9 @@ final class Notebook implements ReplicatedState {
     return List.copyOf(labels);
   }
 
-  synchronized long checksum() {
+  synchronized Store store() { return Objects.requireNonNull(store); }
+
+synchronized long checksum() {
     return checksum.getValue();
   }
 
