@@ -7,11 +7,11 @@
 
 **The cause.** A batch of up to 3 MiB had 2 s. Then its stream was cancelled, and the same batch sent again.
 
-**The fix.** Each missed deadline halves the batch and doubles the deadline, up to four times (`AppendPace`). A minute without one undoes a step. A large parcel's deadline on its way to the leader doubles too.
+**The fix.** Each missed deadline halves the batch and doubles the deadline, up to four times (`LinkPace`). A minute without one undoes a step. A large parcel's deadline on its way to the leader doubles too.
 
 **What we didn't do.** A deadline that always grows with the bytes would leave a large batch on a cut connection for most of a minute. Heartbeats still share the connection, so
 a leader whose majority is only behind such links can lose its office during a large commit.
 
 **The test.** `SitesTest.aMemberCatchesUpOverALinkThatTakesSecondsForOneBatch`.
 
-**The cost.** For a minute after a pause or a cut, a follower gets smaller batches, and a second cut is noticed later.
+**The cost.** For a minute after a pause or a cut, a follower gets smaller batches, and a second cut during a large batch is noticed later.

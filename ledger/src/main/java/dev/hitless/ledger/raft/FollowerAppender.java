@@ -64,11 +64,11 @@ final class FollowerAppender extends LogAppenderBase {
 
   /** A request with the entries from {@code first} up to {@code next}, which may be none. */
   private record Sent(
-      long first, long next, long offered, CompletableFuture<AppendEntriesReplyProto> reply) {}
+      long first, long next, long offered, int bytes, CompletableFuture<AppendEntriesReplyProto> reply) {}
 
   private final long term;
   private final Deque<Sent> underWay = new ArrayDeque<>();
-  private final AppendPace pace = new AppendPace();
+  private final LinkPace pace = new LinkPace();
 private final Transport transport;
   private final Snapshotter snapshotter;
   private final LogFolder folder;
@@ -242,13 +242,14 @@ private final Transport transport;
     commitIndexTold = Math.max(commitIndexTold, Math.min(told, next - 1));
     lastOffered = Math.max(lastOffered, offered);
     sentNanos = underWay.isEmpty() ? System.nanoTime() : sentNanos;
-    var reply =
+    int bytes = request.getSerializedSize();
+var reply =
         transport.callInOrder(
             getFollowerId().toString(),
             RaftRpcs.APPEND,
             offered < 0 ? request : standing.earlyCommits.offering(offered, request),
-            (probing ? AppendPace.USUAL_DEADLINE : pace.deadline()).multipliedBy(underWay.isEmpty() ? 1 : MAX_BATCHES_UNDER_WAY));
-    underWay.add(new Sent(first, next, offered, reply));
+            pace.deadline(bytes + underWay.stream().mapToLong(Sent::bytes).sum()).multipliedBy(underWay.isEmpty() ? 1 : MAX_BATCHES_UNDER_WAY));
+    underWay.add(new Sent(first, next, offered, bytes, reply));
     reply.whenComplete(
         (answer, failure) -> {
           if (failure == null) {
@@ -427,7 +428,7 @@ follower.updateMatchIndex(sent.next() - 1);
     }
     if (beat.isDone()) {
       beat =
-          send(RaftRpcs.APPEND, request(List.of(), null), AppendPace.USUAL_DEADLINE)
+          send(RaftRpcs.APPEND, request(List.of(), null), LinkPace.USUAL_DEADLINE)
               .thenRun(this::onAnswered);
     }
   }

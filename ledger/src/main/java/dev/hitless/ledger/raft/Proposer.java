@@ -15,16 +15,14 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Proposer implements Runnable {
   private static final Duration DEADLINE = Duration.ofSeconds(2);
-  private static final int SLOWEST_BYTES_PER_MS = 64;
+  
 private static final Duration RETRY_PAUSE = Duration.ofMillis(5);
 
   private final EntryBatcher packer;
   private final LocalMemberState standing;
   private final LocalRaft raft;
   private final Transport transport;
-
-/** For the parcel under way. It grows only by use, since a cut connection is given up then. */
-private Duration deadline = DEADLINE;
+  private final LinkPace pace = new LinkPace();
 
   Proposer(EntryBatcher packer, LocalMemberState standing, LocalRaft raft, Transport transport) {
     this.packer = packer;
@@ -46,7 +44,7 @@ private Duration deadline = DEADLINE;
   }
 
   private void deliver(Parcel parcel) throws InterruptedException {
-    deadline = DEADLINE;
+    
 while (standing.committedSequence() < parcel.getSequence()) {
       long seen = standing.changes();
       Optional<String> leader = raft.leader();
@@ -64,7 +62,7 @@ while (standing.committedSequence() < parcel.getSequence()) {
     CompletableFuture<ParcelPlace> reply =
         leader.equals(packer.origin())
             ? raft.append(parcel)
-            : transport.callInOrder(leader, RaftRpcs.PROPOSE, parcel, deadline);
+            : transport.callInOrder(leader, RaftRpcs.PROPOSE, parcel, pace.deadline(parcel.getSerializedSize()));
     reply.whenComplete((_, _) -> standing.signal());
     while (true) {
       long seen = standing.changes();
@@ -77,13 +75,13 @@ while (standing.committedSequence() < parcel.getSequence()) {
       if (reply.isDone()) {
         if (reply.isCompletedExceptionally()) {
           if (Status.fromThrowable(reply.exceptionNow()).getCode() == Status.Code.DEADLINE_EXCEEDED) {
-   long longestMs = DEADLINE.toMillis() + parcel.getSerializedSize() / SLOWEST_BYTES_PER_MS;
-   deadline = Duration.ofMillis(Math.min(2 * deadline.toMillis(), longestMs));
+pace.onOverdue();
  }
  Thread.sleep(RETRY_PAUSE);
           return false;
         }
-        standing.onOwnParcelPlaced(reply.join());
+        pace.onStored();
+standing.onOwnParcelPlaced(reply.join());
         return true;
       }
       standing.awaitChange(seen, DEADLINE);

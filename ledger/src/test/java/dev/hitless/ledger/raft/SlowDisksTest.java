@@ -20,8 +20,7 @@ class SlowDisksTest {
     assertThat(process.waitFor()).as(Files.readString(output)).isZero();
   }
 
-  private static TestDisk diskIn(Path scratch) throws IOException {
-    return new TestDisk(Files.createDirectories(scratch.resolve("disk")), scratch.resolve("work"));
+  private static TestDisk diskIn(Path scratch) { return new TestDisk(scratch.resolve("disk"), scratch.resolve("work"));
   }
 
   static final class Members {
