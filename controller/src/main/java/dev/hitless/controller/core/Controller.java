@@ -1,5 +1,6 @@
 package dev.hitless.controller.core;
 
+import java.util.OptionalLong;
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.core.cluster.ClusterClock;
 import dev.hitless.controller.core.cluster.LedgerReplica;
@@ -280,6 +281,10 @@ public final class Controller {
         replica.pendingRead(),
         switches.upCount());
   }
+
+  public OptionalLong agreedTimeLeadMs() {
+ return replica.clocks().majorityLeadMs();
+ }
 
   /** Whether it has joined the ownership map and is in touch with the ledger. */
   public boolean isReady() {

@@ -176,7 +176,12 @@ public final class ClusterClock {
 
   /** The best guess of the time, for people to read. Decide nothing by it. */
   public long wallMs() {
-    return out.nowMs() + ownOffsetMs + agreed.map(range -> range.leadOver(ownOffsetMs)).orElse(0L);
+    return out.nowMs() + ownOffsetMs + majorityLeadMs().orElse(0);
+  }
+
+  /** How far the agreed time, if there is one, is ahead of this controller's clock for certain. */
+  public OptionalLong majorityLeadMs() {
+    return agreed.isPresent() ? OptionalLong.of(agreed.get().leadOver(ownOffsetMs)) : OptionalLong.empty();
   }
 
   /**

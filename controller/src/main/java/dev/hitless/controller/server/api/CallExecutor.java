@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.api;
 
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -74,6 +75,7 @@ public final class CallExecutor {
   private final Supplier<Optional<String>> whyNotServing;
   private final TokenCheck tokens;
   private final AuditLog audit;
+ private final AgreedTime clock;
   private final MeterRegistry meters;
 
   /** {@code catchUp} blocks until the tokens are up to date, or throws a ProblemException. */
@@ -81,8 +83,7 @@ public final class CallExecutor {
       Supplier<Optional<String>> whyNotServing,
       Tokens tokens,
       Runnable catchUp,
-      AuditLog audit,
-      MeterRegistry meters) {
+      AuditLog audit, AgreedTime clock, MeterRegistry meters) { this.clock = clock;
     this.whyNotServing = whyNotServing;
     this.tokens = new TokenCheck(tokens, catchUp, ClockSample::now);
     this.audit = audit;
@@ -130,7 +131,7 @@ public final class CallExecutor {
     Runnable serve =
         CallArrivalTime.at(
             arrivedNanos - (endpoint.permission().changes() ? stalled.get().toNanos() : 0),
-            CallDeadline.of(call.headers(), stalled, reply));
+            CallDeadline.of(call.headers(), stalled, clock, reply));
     working.incrementAndGet();
     call.work(workOf(endpoint), () -> largeAnswers.within(caller.secretHash(), serve))
         .thenRun(working::decrementAndGet);

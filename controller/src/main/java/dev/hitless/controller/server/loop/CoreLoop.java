@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.loop;
 
+import dev.hitless.controller.server.api.AgreedTime;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Event;
@@ -44,7 +45,8 @@ public final class CoreLoop implements Executor, AutoCloseable {
 
   private final LinkedBlockingQueue<Task> inbox = new LinkedBlockingQueue<>();
   private final long startNanos = System.nanoTime();
-  private final Controller core;
+  final AgreedTime agreedTime = new AgreedTime();
+private final Controller core;
   private final Thread thread;
   private volatile boolean closed;
   private volatile CoreProgress progress = CoreProgress.NONE;
@@ -171,6 +173,7 @@ public final class CoreLoop implements Executor, AutoCloseable {
       Optional.ofNullable(verdict.getAndSet(null)).map(Event.Judged::new).ifPresent(this::deliver);
       outside.carryOut(core.flush(nowMs()), unflushedSinceNanos);
       progress = core.progress();
+ agreedTime.follow(core.agreedTimeLeadMs(), nowMs());
       unflushedSinceNanos = System.nanoTime();
       lastFlushNanos = unflushedSinceNanos - flushing;
     }

@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.loop;
 
+import dev.hitless.controller.server.api.AgreedTime;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.core.event.CallAnswers;
 import dev.hitless.controller.core.event.CallId;
@@ -52,7 +53,9 @@ public final class CoreQueries {
     return decider.stopwatchMs(nanoTime);
   }
 
-  /** Sends an event that the core answers. */
+  public AgreedTime agreedTime() { return decider.agreedTime; }
+
+/** Sends an event that the core answers. */
   public Answer ask(Function<CallId, Event> question, Duration patience) {
     return ask(question, answer -> await(answer, patience));
   }

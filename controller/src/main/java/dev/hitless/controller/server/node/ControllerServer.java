@@ -174,7 +174,7 @@ public final class ControllerServer implements AutoCloseable {
             .unstarted(guarded(new AuditRecovery(audit, parts.peers())::run));
     health.startingUp(this::waitingFor);
     gateway =
-        new CallExecutor(health::whyNotServing, tokens, this::catchUp, audit, scrapes.meters());
+        new CallExecutor(health::whyNotServing, tokens, this::catchUp, audit, desk.agreedTime(), scrapes.meters());
     addGauges(scrapes, parts, credentials, audit);
     var content =
         new ApiServer.Content(

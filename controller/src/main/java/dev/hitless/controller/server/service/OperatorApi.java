@@ -163,7 +163,7 @@ public final class OperatorApi {
         .setFormatLevel(parts.health().level())
         .setReady(parts.health().isReady())
         .addAllOwnsShard(parts.health().ownsShard())
-        .setClock(Timestamps.fromMillis(System.currentTimeMillis()))
+        .setClock(Timestamps.fromMillis(parts.desk().agreedTime().now().toEpochMilli()))
         .build();
   }
 

@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.warmup;
 
+import dev.hitless.controller.server.api.AgreedTime;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.protobuf.ByteString;
@@ -93,7 +94,7 @@ public final class ApiWarmUp {
     // So the first call also takes the way of a token that is yet to be looked up.
     Runnable catchUp = () -> tokens.follow(settings);
     var gateway =
-        new CallExecutor(Optional::empty, tokens, catchUp, audit, new SimpleMeterRegistry());
+        new CallExecutor(Optional::empty, tokens, catchUp, audit, new AgreedTime(), new SimpleMeterRegistry());
     var commit =
         new ApiMethod<>(
             OperatorGrpc.getCommitMethod(),

@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.node;
 
+import dev.hitless.controller.server.api.AgreedTime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -79,7 +80,7 @@ class FrontDeadlineTest {
     var tokens = new Tokens(new AdminToken(certificates));
     audit = new AuditLog(folder.resolve("audit"), "c1");
     var gateway =
-        new CallExecutor(Optional::empty, tokens, () -> {}, audit, new SimpleMeterRegistry());
+        new CallExecutor(Optional::empty, tokens, () -> {}, audit, new AgreedTime(), new SimpleMeterRegistry());
     var commit =
         new ApiMethod<>(
             OperatorGrpc.getCommitMethod(),

@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.node;
 
+import dev.hitless.controller.server.api.AgreedTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -77,7 +78,7 @@ class UnknownTokenTest {
         };
     audit = new AuditLog(folder.resolve("audit"), "c1");
     var gateway =
-        new CallExecutor(Optional::empty, tokens, catchUp, audit, new SimpleMeterRegistry());
+        new CallExecutor(Optional::empty, tokens, catchUp, audit, new AgreedTime(), new SimpleMeterRegistry());
     var commit =
         new ApiMethod<>(
             OperatorGrpc.getCommitMethod(),

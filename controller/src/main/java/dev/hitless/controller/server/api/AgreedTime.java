@@ -1,0 +1,39 @@
+package dev.hitless.controller.server.api;
+
+import java.util.OptionalLong;
+import java.time.Instant;
+/**
+ * This controller's wall clock, corrected by what the majority last said of it. The deciding thread
+ * keeps it up, and any thread reads it.
+ */
+public final class AgreedTime {
+  private static final long TOLERANCE_MS = 1_000;
+
+  /** After a suspend the others' clocks seem slow, until they have been read again. */
+  private static final long SETTLING_MS = 3_000;
+
+  private volatile long correctionMs;
+  private volatile boolean inDoubt;
+  private long doubtedSinceMs;
+
+  /** {@code majorityLeadMs} is empty while no majority agrees, and the last correction stands. */
+  public void follow(OptionalLong majorityLeadMs, long stopwatchMs) {
+    long leadMs = majorityLeadMs.orElse(correctionMs);
+    if (Math.abs(leadMs - correctionMs) <= TOLERANCE_MS || (inDoubt && stopwatchMs - doubtedSinceMs >= SETTLING_MS)) {
+      correctionMs = leadMs;
+      inDoubt = false;
+    } else if (!inDoubt) {
+      doubtedSinceMs = stopwatchMs;
+      inDoubt = true;
+    }
+  }
+
+  public Instant now() {
+    return Instant.now().plusMillis(correctionMs);
+  }
+
+  /** A clock has just jumped, and nothing may be decided by {@link #now}. */
+  public boolean isInDoubt() {
+    return inDoubt;
+  }
+}
