@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.service;
 
+import java.util.stream.Stream;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.core.switches.QuarantineMessages;
 import dev.hitless.controller.server.access.Principal;
@@ -194,7 +195,12 @@ final class ClusterHandler {
   private ControllerId member(String name) {
     var id = new ControllerId(name);
     if (!id.equals(parts.self()) && !parts.peers().others().contains(id)) {
-      throw ProblemException.notFound("there is no controller %.80s".formatted(name));
+      // The refusal is final, so it can't rest on a list that may be behind.
+ parts.desk().catchUp();
+ LogStatus log = parts.log().status();
+ throw Stream.concat(log.voters().stream(), log.listeners().stream()).anyMatch(each -> each.name().equals(name))
+  ? ProblemException.askLater("this controller has yet to dial " + name)
+  : ProblemException.notFound("there is no controller %.80s".formatted(name));
     }
     return id;
   }

@@ -13,10 +13,11 @@ import dev.hitless.wire.api.LinkStatus;
 import dev.hitless.wire.api.ListLinksRequest;
 import java.util.List;
 
-/** Lists the links with their states. It asks no switch, and works without a majority. */
+/** Lists the links with their states. It asks no switch. */
 record LinkHandler(CoreQueries core) {
   LinkList list(ListLinksRequest request) {
-    LinkSnapshot now = core.peek(controller -> controller.links().snapshot());
+    core.catchUp();
+LinkSnapshot now = core.peek(controller -> controller.links().snapshot());
     String at = request.getSwitch();
     if (!at.isEmpty() && now.fabric().find(new SwitchId(at)).isEmpty()) {
       throw ProblemException.notFound("there is no switch " + at);
