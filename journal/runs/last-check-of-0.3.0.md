@@ -4,7 +4,7 @@ This follows [the check of the features](check-of-the-features-of-0.3.0.md). A m
 and ran [the check under load](../../docs/audit.md#overlapping-faults-under-load). Each run had five cores of a shared machine of 32, on which builds and `./check` also ran. Those of `6360799d` had four, and the check asks for eight.
 The machine's load average is beside each. No run was repeated to make it pass.
 
-**It found three wrong answers.** Two are mended: SCTP passed a network file's filter on Open vSwitch, and `apply` called a tenant unchanged while another file of it waited. [A time-out that comes early](#fresh-seeds) was mended in a later build.
+**It found three wrong answers.** Two are mended: SCTP passed a network file's filter on Open vSwitch, and `apply` called a tenant unchanged while another file of it waited. [A time-out that comes early](#fresh-seeds) stayed open in 0.3.0, since its fix was held back. [0.4.0 mends it](../early-time-out-after-a-pause.md).
 No run under load mixed versions, lost an acknowledged commit, gave one request two outcomes, or read stale data.
 
 ## The promises

@@ -12,7 +12,7 @@ final class PeerClockOffset {
   /** Stopwatches drift apart by less than a millisecond in this long. */
   private static final long DRIFT_PERIOD_MS = 1_000;
 
-  /** The quickest of all our readings is taken to have been echoed within this long. */
+  /** A bound that may be looser than this dates nothing. */
   static final long SLOWEST_ECHO_MS = 1_000;
 
   private long incarnation;
@@ -41,12 +41,10 @@ final class PeerClockOffset {
     leastLeadMs = OptionalLong.of(Math.max(echoedLeadMs, leastLeadMs.orElse(echoedLeadMs)));
   }
 
-  /** That time on this controller's stopwatch, rounded up. Empty until that start has echoed. */
+  /** That time on this controller's stopwatch, rounded up. Empty until that start has echoed promptly. */
   OptionalLong latestOwnMs(long ofIncarnation, long peerMs, long nowMs) {
-    return leastLeadMs.isEmpty() || ofIncarnation != incarnation
-        ? OptionalLong.empty()
-        : OptionalLong.of(
-            peerMs + Math.min(mostLeadAt(nowMs), leastLeadMs.getAsLong() + SLOWEST_ECHO_MS));
+return leastLeadMs.isEmpty() || ofIncarnation != incarnation || mostLeadMs.getAsLong() - leastLeadMs.getAsLong() > SLOWEST_ECHO_MS
+ ? OptionalLong.empty() : OptionalLong.of(peerMs + mostLeadAt(nowMs));
   }
 
   private long mostLeadAt(long nowMs) {
