@@ -1,6 +1,5 @@
 package dev.hitless.controller.core;
 
-import java.util.OptionalLong;
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.core.cluster.ClusterClock;
 import dev.hitless.controller.core.cluster.LedgerReplica;
@@ -56,6 +55,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -283,8 +283,8 @@ public final class Controller {
   }
 
   public OptionalLong agreedTimeLeadMs() {
- return replica.clocks().majorityLeadMs();
- }
+    return replica.clocks().majorityLeadMs();
+  }
 
   /** Whether it has joined the ownership map and is in touch with the ledger. */
   public boolean isReady() {

@@ -1,6 +1,7 @@
 package dev.hitless.ledger.raft;
 
 import dev.hitless.ledger.gate.Terms;
+import dev.hitless.ledger.state.StoredCluster;
 import dev.hitless.ledger.store.RocksStore;
 import dev.hitless.ledger.store.StoreFailure;
 import dev.hitless.trust.PrivateFiles;

@@ -1,8 +1,8 @@
 package dev.hitless.ledger.raft;
 
-import io.grpc.Status;
 import dev.hitless.ledger.raft.transport.RpcMethod;
 import dev.hitless.ledger.raft.transport.Transport;
+import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -52,7 +52,6 @@ import org.slf4j.LoggerFactory;
  */
 final class FollowerAppender extends LogAppenderBase {
   private static final Logger LOG = LoggerFactory.getLogger(FollowerAppender.class);
-  
 
   /** The last chunk waits for the whole snapshot to reach the disk. */
   private static final Duration CHUNK_DEADLINE = Duration.ofSeconds(30);
@@ -64,12 +63,16 @@ final class FollowerAppender extends LogAppenderBase {
 
   /** A request with the entries from {@code first} up to {@code next}, which may be none. */
   private record Sent(
-      long first, long next, long offered, int bytes, CompletableFuture<AppendEntriesReplyProto> reply) {}
+      long first,
+      long next,
+      long offered,
+      int bytes,
+      CompletableFuture<AppendEntriesReplyProto> reply) {}
 
   private final long term;
   private final Deque<Sent> underWay = new ArrayDeque<>();
   private final LinkPace pace = new LinkPace();
-private final Transport transport;
+  private final Transport transport;
   private final Snapshotter snapshotter;
   private final LogFolder folder;
   private final FatalErrorHandler alarm;
@@ -243,12 +246,13 @@ private final Transport transport;
     lastOffered = Math.max(lastOffered, offered);
     sentNanos = underWay.isEmpty() ? System.nanoTime() : sentNanos;
     int bytes = request.getSerializedSize();
-var reply =
+    var reply =
         transport.callInOrder(
             getFollowerId().toString(),
             RaftRpcs.APPEND,
             offered < 0 ? request : standing.earlyCommits.offering(offered, request),
-            pace.deadline(bytes + underWay.stream().mapToLong(Sent::bytes).sum()).multipliedBy(underWay.isEmpty() ? 1 : MAX_BATCHES_UNDER_WAY));
+            pace.deadline(bytes + underWay.stream().mapToLong(Sent::bytes).sum())
+                .multipliedBy(underWay.isEmpty() ? 1 : MAX_BATCHES_UNDER_WAY));
     underWay.add(new Sent(first, next, offered, bytes, reply));
     reply.whenComplete(
         (answer, failure) -> {
@@ -337,7 +341,7 @@ var reply =
         getLeaderState().onFollowerCommitIndex(follower, reply.getFollowerCommit());
         if (sent.next() > sent.first()) {
           pace.onStored();
-follower.updateMatchIndex(sent.next() - 1);
+          follower.updateMatchIndex(sent.next() - 1);
           follower.increaseNextIndex(sent.next());
           getLeaderState().onFollowerSuccessAppendEntries(follower);
         }

@@ -1,6 +1,5 @@
 package dev.hitless.ledger.raft;
 
-import java.util.Map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.hitless.ledger.gate.StartGate;
@@ -10,6 +9,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -199,7 +199,8 @@ final class InboundRaftFilter {
     }
     synchronized (writing) {
       requireTakingPart();
-      if (raft.term() == request.getCandidateTerm() && storedVote.get(request) instanceof RequestVoteReplyProto again) {
+      if (raft.term() == request.getCandidateTerm()
+          && storedVote.get(request) instanceof RequestVoteReplyProto again) {
         return again;
       }
       if (!request.getPreVote()) {

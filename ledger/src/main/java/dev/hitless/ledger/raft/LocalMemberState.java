@@ -32,8 +32,8 @@ final class LocalMemberState {
   private volatile long asideUntilNanos = System.nanoTime();
   private volatile long heardNanos = System.nanoTime();
   private volatile long toleratedNanos;
- private volatile boolean voting;
- private volatile long votedUntilNanos = System.nanoTime();
+  private volatile boolean voting;
+  private volatile long votedUntilNanos = System.nanoTime();
   private volatile Duration roundTrip = Duration.ZERO;
   private volatile boolean recordsPromises;
   private boolean startedByForce;

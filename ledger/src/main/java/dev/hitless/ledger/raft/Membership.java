@@ -1,9 +1,5 @@
 package dev.hitless.ledger.raft;
 
-import org.apache.ratis.server.leader.FollowerInfo;
-import java.util.concurrent.locks.LockSupport;
-import org.apache.ratis.protocol.RaftPeerId;
-import java.util.Map;
 import static java.util.stream.Collectors.toSet;
 
 import dev.hitless.ledger.raft.transport.Transport;
@@ -15,10 +11,14 @@ import dev.hitless.wire.replication.RollCallAnswer.GatePhase;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.leader.FollowerInfo;
 
 /** Adds and removes members. Any member asks, and the leader judges and takes each step. */
 final class Membership {
@@ -27,7 +27,7 @@ final class Membership {
 
   private static final Duration LEADER_LIMIT = Duration.ofSeconds(15);
   private static final Duration STORING_LIMIT = Duration.ofSeconds(5);
-private static final Duration PAUSE = Duration.ofMillis(50);
+  private static final Duration PAUSE = Duration.ofMillis(50);
 
   /** A busy member may miss one. */
   private static final int ROLL_CALLS = 6;
@@ -39,15 +39,19 @@ private static final Duration PAUSE = Duration.ofMillis(50);
   private final LeadershipTransfer handover;
   private final Transport transport;
   private final JoiningMemberCheck newcomerCheck;
- private final EntryBatcher packer;
- private final Map<RaftPeerId, FollowerInfo> followers;
+  private final EntryBatcher packer;
+  private final Map<RaftPeerId, FollowerInfo> followers;
 
   Membership(
       LocalRaft raft,
       MemberStatusPoll rollCall,
       LeadershipTransfer handover,
       Transport transport,
-      JoiningMemberCheck newcomerCheck, EntryBatcher packer, Map<RaftPeerId, FollowerInfo> followers) { this.packer = packer; this.followers = followers;
+      JoiningMemberCheck newcomerCheck,
+      EntryBatcher packer,
+      Map<RaftPeerId, FollowerInfo> followers) {
+    this.packer = packer;
+    this.followers = followers;
     this.raft = raft;
     this.rollCall = rollCall;
     this.handover = handover;
@@ -229,20 +233,23 @@ private static final Duration PAUSE = Duration.ofMillis(50);
   }
 
   /** A roll call takes no disk, so the voters must also store an entry that is appended now. */
-  private Optional<String> objectionOfDisks(MemberList current, MemberList next) throws IOException {
+  private Optional<String> objectionOfDisks(MemberList current, MemberList next)
+      throws IOException {
     long fresh = raft.lastPosition().index() + 1;
     packer.offerRead(() -> {});
-    
+
     long start = System.nanoTime();
     while (raft.leads()) {
       // One that is no member gets no entries, and Ratis lets it catch up before the change.
-      Set<String> storing = healthy(next).stream().filter(name -> current.roleOf(name) == Role.NONE || storedIndex(name) >= fresh).collect(toSet());
+      Set<String> storing =
+          healthy(next).stream()
+              .filter(name -> current.roleOf(name) == Role.NONE || storedIndex(name) >= fresh)
+              .collect(toSet());
       Optional<String> objection = current.objectionTo(next, storing);
       if (objection.isEmpty() || System.nanoTime() - start > STORING_LIMIT.toNanos()) {
         return objection.map(why -> why + " (it stores nothing new, or is far behind)");
       }
       LockSupport.parkNanos(PAUSE.toNanos());
-      
     }
     throw new IOException(raft.name() + " is no longer the leader");
   }
@@ -251,7 +258,9 @@ private static final Duration PAUSE = Duration.ofMillis(50);
     if (name.equals(raft.name())) {
       return raft.division().getRaftLog().getFlushIndex();
     }
-    return followers.get(RaftPeerId.valueOf(name)) instanceof FollowerInfo follower ? follower.getMatchIndex() : -1;
+    return followers.get(RaftPeerId.valueOf(name)) instanceof FollowerInfo follower
+        ? follower.getMatchIndex()
+        : -1;
   }
 
   private void stepDown() throws InterruptedIOException {

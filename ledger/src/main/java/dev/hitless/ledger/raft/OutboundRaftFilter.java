@@ -1,7 +1,5 @@
 package dev.hitless.ledger.raft;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import dev.hitless.ledger.gate.StartGate;
 import dev.hitless.ledger.raft.transport.RpcMethod;
 import dev.hitless.ledger.raft.transport.Transport;
@@ -10,7 +8,9 @@ import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -33,11 +33,14 @@ final class OutboundRaftFilter implements RaftServerRpc {
   private final Supplier<VoteCollector> votes;
 
   OutboundRaftFilter(
-      LogSettings settings, Transport transport, LocalMemberState standing, Supplier<VoteCollector> votes) { this.votes = votes;
+      LogSettings settings,
+      Transport transport,
+      LocalMemberState standing,
+      Supplier<VoteCollector> votes) {
+    this.votes = votes;
     this.settings = settings;
     this.transport = transport;
     this.standing = standing;
-    
   }
 
   @Override
@@ -45,13 +48,18 @@ final class OutboundRaftFilter implements RaftServerRpc {
     StartGate gate = standing.gate();
     if (!standing.mayStand()
         || !VoteFilter.allowed(gate, request)
-        || (request.getPreVote() && (standing.toleratesLeadersSilence() || standing.awaitsItsCandidate()))) {
+        || (request.getPreVote()
+            && (standing.toleratesLeadersSilence() || standing.awaitsItsCandidate()))) {
       return VoteFilter.refusal(gate, request);
     }
     votes.get().prolongElection();
     // Until every voter has replied or timed out, Ratis holds up a rival's votes and appends too.
-    Duration deadline = settings.tuning().electionTimeout().dividedBy(2).plus(standing.roundTrips(1));
-    var reply = request.getPreVote() ? call(request.getServerRequest(), RaftRpcs.VOTE, request, deadline) : votes.get().ask(request);
+    Duration deadline =
+        settings.tuning().electionTimeout().dividedBy(2).plus(standing.roundTrips(1));
+    var reply =
+        request.getPreVote()
+            ? call(request.getServerRequest(), RaftRpcs.VOTE, request, deadline)
+            : votes.get().ask(request);
     // Ratis ignores the vote of an empty log, which would block a cold start. The gate is exact.
     // And it would stop a newcomer whose promotion was undone. Candidacy decides that.
     return reply.toBuilder().clearLastEntry().clearShouldShutdown().build();

@@ -1,10 +1,10 @@
 package dev.hitless.ledger.raft;
 
-import io.grpc.Status;
 import dev.hitless.ledger.gate.StartPhase;
 import dev.hitless.ledger.raft.transport.Transport;
 import dev.hitless.wire.replication.Parcel;
 import dev.hitless.wire.replication.ParcelPlace;
+import io.grpc.Status;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -15,8 +15,8 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Proposer implements Runnable {
   private static final Duration DEADLINE = Duration.ofSeconds(2);
-  
-private static final Duration RETRY_PAUSE = Duration.ofMillis(5);
+
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(5);
 
   private final EntryBatcher packer;
   private final LocalMemberState standing;
@@ -44,8 +44,8 @@ private static final Duration RETRY_PAUSE = Duration.ofMillis(5);
   }
 
   private void deliver(Parcel parcel) throws InterruptedException {
-    
-while (standing.committedSequence() < parcel.getSequence()) {
+
+    while (standing.committedSequence() < parcel.getSequence()) {
       long seen = standing.changes();
       Optional<String> leader = raft.leader();
       if (leader.isEmpty() || standing.gate().phase() == StartPhase.SHUT) {
@@ -62,7 +62,8 @@ while (standing.committedSequence() < parcel.getSequence()) {
     CompletableFuture<ParcelPlace> reply =
         leader.equals(packer.origin())
             ? raft.append(parcel)
-            : transport.callInOrder(leader, RaftRpcs.PROPOSE, parcel, pace.deadline(parcel.getSerializedSize()));
+            : transport.callInOrder(
+                leader, RaftRpcs.PROPOSE, parcel, pace.deadline(parcel.getSerializedSize()));
     reply.whenComplete((_, _) -> standing.signal());
     while (true) {
       long seen = standing.changes();
@@ -74,14 +75,15 @@ while (standing.committedSequence() < parcel.getSequence()) {
       }
       if (reply.isDone()) {
         if (reply.isCompletedExceptionally()) {
-          if (Status.fromThrowable(reply.exceptionNow()).getCode() == Status.Code.DEADLINE_EXCEEDED) {
-pace.onOverdue();
- }
- Thread.sleep(RETRY_PAUSE);
+          if (Status.fromThrowable(reply.exceptionNow()).getCode()
+              == Status.Code.DEADLINE_EXCEEDED) {
+            pace.onOverdue();
+          }
+          Thread.sleep(RETRY_PAUSE);
           return false;
         }
         pace.onStored();
-standing.onOwnParcelPlaced(reply.join());
+        standing.onOwnParcelPlaced(reply.join());
         return true;
       }
       standing.awaitChange(seen, DEADLINE);

@@ -46,7 +46,7 @@ final class RaftAssembly {
   private final LogSettings settings;
 
   private final PromiseRecorder promises;
- private final VoteCollector votes;
+  private final VoteCollector votes;
   private final RatisStateMachine applier;
   private final List<Thread> threads = new ArrayList<>();
 
@@ -84,7 +84,14 @@ final class RaftAssembly {
         .forEach(each -> transport.learn(each.name(), each.address(), each.addedAt()));
     var plugin =
         new RatisPlugin.Factory(
-            settings, transport, standing, snapshotter, folder, alarm, this::votes, new ConcurrentHashMap<>());
+            settings,
+            transport,
+            standing,
+            snapshotter,
+            folder,
+            alarm,
+            this::votes,
+            new ConcurrentHashMap<>());
     raft =
         new LocalRaft(
             RaftServer.newBuilder()
@@ -98,14 +105,16 @@ final class RaftAssembly {
     promises = new PromiseRecorder(raft, standing, state);
     rollCall = new MemberStatusPoll(raft, standing, transport, label, settings);
     votes = new VoteCollector(raft, rollCall, transport, folder, settings.tuning());
-candidacy = new ElectionGuard(raft, rollCall, standing, alarm, settings.tuning());
+    candidacy = new ElectionGuard(raft, rollCall, standing, alarm, settings.tuning());
     replaced = new ReplacedHistory(settings, raft, shelf, standing.logger());
     doorkeeper =
         new InboundRaftFilter(raft, folder, standing, candidacy, receiver, replaced, alarm);
     syncTimer = new SyncTimer(raft);
     handover = new LeadershipTransfer(raft, rollCall, standing, transport, settings.tuning());
     var newcomerCheck = new JoiningMemberCheck(raft, transport, otherPorts);
-    membership = new Membership(raft, rollCall, handover, transport, newcomerCheck, packer, plugin.followers());
+    membership =
+        new Membership(
+            raft, rollCall, handover, transport, newcomerCheck, packer, plugin.followers());
   }
 
   private static Optional<Transport.Tls> tls(LogSettings settings) throws SSLException {
@@ -147,9 +156,11 @@ candidacy = new ElectionGuard(raft, rollCall, standing, alarm, settings.tuning()
     spawn("handover", handover::yieldWhileUnfit);
   }
 
-  private VoteCollector votes() { return votes; }
+  private VoteCollector votes() {
+    return votes;
+  }
 
-private long commitIndex() {
+  private long commitIndex() {
     return raft.commitIndex();
   }
 

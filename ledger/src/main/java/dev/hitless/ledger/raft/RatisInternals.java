@@ -1,19 +1,18 @@
 package dev.hitless.ledger.raft;
 
-import java.time.Duration;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
-import org.apache.ratis.util.TimeDuration;
-import java.lang.reflect.Proxy;
-import java.lang.reflect.InvocationHandler;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
@@ -22,6 +21,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.util.JvmPauseMonitor;
 import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.TimeDuration;
 import org.apache.ratis.util.Timestamp;
 import org.jspecify.annotations.Nullable;
 
@@ -115,7 +115,8 @@ final class RatisInternals {
     try {
       Field field = declared(election, "server");
       Class<?> type = field.getType();
-      field.set(election, Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, patient));
+      field.set(
+          election, Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, patient));
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("this release of Ratis times its elections otherwise", e);
     }

@@ -1,8 +1,8 @@
 package dev.hitless.ledger.raft;
 
-import java.util.function.Supplier;
 import dev.hitless.ledger.raft.transport.Transport;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcFactory;
@@ -24,7 +24,8 @@ public final class RatisPlugin implements RpcType {
       LocalMemberState standing,
       Snapshotter snapshotter,
       LogFolder folder,
-      FatalErrorHandler alarm, Supplier<VoteCollector> votes,
+      FatalErrorHandler alarm,
+      Supplier<VoteCollector> votes,
       Map<RaftPeerId, FollowerInfo> followers)
       implements ServerFactory {
 

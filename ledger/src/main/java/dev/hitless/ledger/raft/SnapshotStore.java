@@ -183,7 +183,11 @@ final class SnapshotStore implements StateMachineStorage {
 
   long latestBytes() {
     Snapshot snapshot = latest;
-    return snapshot == null ? 0 : snapshot.info().getFiles().stream().mapToLong(file -> file.getPath().toFile().length()).sum();
+    return snapshot == null
+        ? 0
+        : snapshot.info().getFiles().stream()
+            .mapToLong(file -> file.getPath().toFile().length())
+            .sum();
   }
 
   long latestIndex() {

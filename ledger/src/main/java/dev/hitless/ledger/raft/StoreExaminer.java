@@ -33,7 +33,7 @@ record StoreExaminer(SnapshotStore shelf, ReplicatedState state, FatalErrorHandl
       }
       folder = copy.directory();
       copy.verify();
-state.examine(copy);
+      state.examine(copy);
     }
     Folders.delete(folder);
   }

@@ -1,15 +1,16 @@
 package dev.hitless.ledger.raft;
 
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.ArrayList;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import dev.hitless.ledger.raft.transport.Transport;
-import java.util.List;
 import java.io.IOException;
-import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+
 /**
  * Asks for a candidate's votes. A voter stores its vote before it answers, which on a slow disk
  * takes longer than the {@link VotingWindow}. The window need only bound when votes were last
@@ -31,7 +32,12 @@ final class VoteCollector {
   private final List<RequestVoteRequestProto> granted = new ArrayList<>();
   private volatile Duration patience = FIRST_PATIENCE;
 
-  VoteCollector(LocalRaft raft, MemberStatusPoll rollCall, Transport transport, LogFolder folder, LogTuning tuning) {
+  VoteCollector(
+      LocalRaft raft,
+      MemberStatusPoll rollCall,
+      Transport transport,
+      LogFolder folder,
+      LogTuning tuning) {
     this.raft = raft;
     this.rollCall = rollCall;
     this.transport = transport;
@@ -43,7 +49,8 @@ final class VoteCollector {
 
   /** Leaves it to the requests' own deadlines to end the election under way. */
   void prolongElection() {
-    new RatisInternals(raft.division()).setWaitForVotes(() -> patience.plus(windowLength.multipliedBy(2)));
+    new RatisInternals(raft.division())
+        .setWaitForVotes(() -> patience.plus(windowLength.multipliedBy(2)));
   }
 
   RequestVoteReplyProto ask(RequestVoteRequestProto request) throws IOException {
@@ -68,16 +75,24 @@ final class VoteCollector {
     }
   }
 
-  private RequestVoteReplyProto awaitWhileAlive(RequestVoteRequestProto request, Duration deadline) throws IOException {
+  private RequestVoteReplyProto awaitWhileAlive(RequestVoteRequestProto request, Duration deadline)
+      throws IOException {
     String voter = voterOf(request);
     var heardNanos = new AtomicLong(System.nanoTime());
-    CompletableFuture<RequestVoteReplyProto> reply = transport.call(voter, RaftRpcs.VOTE, request, deadline);
-    while (!OutboundRaftFilter.await(reply.thenApply(_ -> true).completeOnTimeout(false, heartbeat.toNanos(), TimeUnit.NANOSECONDS))) {
+    CompletableFuture<RequestVoteReplyProto> reply =
+        transport.call(voter, RaftRpcs.VOTE, request, deadline);
+    while (!OutboundRaftFilter.await(
+        reply
+            .thenApply(_ -> true)
+            .completeOnTimeout(false, heartbeat.toNanos(), TimeUnit.NANOSECONDS))) {
       // Until this returns, Ratis holds up a rival's votes and appends too.
-      if (!raft.division().getInfo().isCandidate() || System.nanoTime() - heardNanos.get() > windowLength.toNanos()) {
+      if (!raft.division().getInfo().isCandidate()
+          || System.nanoTime() - heardNanos.get() > windowLength.toNanos()) {
         throw new IOException(voter + " has not voted");
       }
-      rollCall.ask(voter).thenAccept(answer -> answer.ifPresent(_ -> heardNanos.set(System.nanoTime())));
+      rollCall
+          .ask(voter)
+          .thenAccept(answer -> answer.ifPresent(_ -> heardNanos.set(System.nanoTime())));
     }
     return reply.join();
   }
@@ -91,8 +106,12 @@ final class VoteCollector {
 
   private void requireRestated(List<RequestVoteRequestProto> requests) throws IOException {
     ClockSample asked = ClockSample.now();
-    for (var reply : requests.stream().map(each -> transport.call(voterOf(each), RaftRpcs.VOTE, each, windowLength)).toList()) {
-      if (!OutboundRaftFilter.await(reply).getServerReply().getSuccess() || ClockSample.now().since(asked).compareTo(windowLength) > 0) {
+    for (var reply :
+        requests.stream()
+            .map(each -> transport.call(voterOf(each), RaftRpcs.VOTE, each, windowLength))
+            .toList()) {
+      if (!OutboundRaftFilter.await(reply).getServerReply().getSuccess()
+          || ClockSample.now().since(asked).compareTo(windowLength) > 0) {
         throw new IOException("a vote came late, and was not repeated in time");
       }
     }

@@ -172,7 +172,9 @@ public final class RocksStore implements Store, AutoCloseable {
   /** The writes since the last call will reach RocksDB together. It never waits. */
   public void endBatch() {
     if (failure instanceof Throwable cause) {
-      throw cause instanceof StoreFailure known ? known : new StoreFailure("write to", directory, cause);
+      throw cause instanceof StoreFailure known
+          ? known
+          : new StoreFailure("write to", directory, cause);
     }
     if (unwritten.endBatch() && isWriteDue.compareAndSet(false, true)) {
       WRITERS.execute(this::writeInBackground);

@@ -1,9 +1,9 @@
 package dev.hitless.ledger.raft;
 
-import dev.hitless.ledger.store.StoreFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hitless.ledger.store.StoreFailure;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -150,7 +150,8 @@ class BadDiskTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void damageThatOnlyAReaderOrTheDailyExaminationMeetsStopsTheMember(boolean read) throws Exception {
+  void damageThatOnlyAReaderOrTheDailyExaminationMeetsStopsTheMember(boolean read)
+      throws Exception {
     try (var cluster = new Cluster(root, "a").startAll()) {
       Node holder = cluster.node("a");
       IntStream.range(0, 50).forEach(each -> holder.log.append(Notebook.record("r" + each, 9_000)));
@@ -159,7 +160,9 @@ class BadDiskTest {
       scribbleOn(largest(cluster.disk("a"), "live-.*\\.sst"));
 
       if (read) {
-        assertThatThrownBy(() -> holder.notebook.store().scan(new byte[1], new byte[] {1}, (_, _) -> true)).isInstanceOf(StoreFailure.class);
+        assertThatThrownBy(
+                () -> holder.notebook.store().scan(new byte[1], new byte[] {1}, (_, _) -> true))
+            .isInstanceOf(StoreFailure.class);
         holder.append("next");
       } else {
         holder.log.parts.alarm.guard("examining", holder.log.parts.examiner::examine);
@@ -262,7 +265,9 @@ class BadDiskTest {
       hung.writeLogTo(stuck);
 
       assertThat(leader.log.remove(cluster.others(leader).getLast().name))
-          .failsWithin(Cluster.PATIENCE).withThrowableThat().withMessageContaining(hung.name + " can't vote");
+          .failsWithin(Cluster.PATIENCE)
+          .withThrowableThat()
+          .withMessageContaining(hung.name + " can't vote");
 
       leader.commit("with all three");
     }

@@ -40,9 +40,11 @@ final class Notebook implements ReplicatedState {
     return List.copyOf(labels);
   }
 
-  synchronized Store store() { return Objects.requireNonNull(store); }
+  synchronized Store store() {
+    return Objects.requireNonNull(store);
+  }
 
-synchronized long checksum() {
+  synchronized long checksum() {
     return checksum.getValue();
   }
 

@@ -1,36 +1,43 @@
 package dev.hitless.ledger.raft;
 
-import java.nio.file.Files;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import dev.hitless.testdisk.TestDisk;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.io.IOException;
+
+import dev.hitless.testdisk.TestDisk;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** A cluster runs in another process, on a disk whose syncs are delayed. */
 class SlowDisksTest {
   @Test
-  void aLeaderIsElectedThoughAVoteTakesLongerToStoreThanTheElectionTimeOut(@TempDir Path scratch) throws Exception {
+  void aLeaderIsElectedThoughAVoteTakesLongerToStoreThanTheElectionTimeOut(@TempDir Path scratch)
+      throws Exception {
     Path output = scratch.resolve("output");
     Process process =
         new ProcessBuilder(diskIn(scratch).java(Members.class, scratch.toString()))
-            .redirectErrorStream(true).redirectOutput(output.toFile()).start();
+            .redirectErrorStream(true)
+            .redirectOutput(output.toFile())
+            .start();
 
     assertThat(process.waitFor()).as(Files.readString(output)).isZero();
   }
 
-  private static TestDisk diskIn(Path scratch) { return new TestDisk(scratch.resolve("disk"), scratch.resolve("work"));
+  private static TestDisk diskIn(Path scratch) {
+    return new TestDisk(scratch.resolve("disk"), scratch.resolve("work"));
   }
 
   static final class Members {
     private Members() {}
 
     static void main(String[] arguments) throws Exception {
-      Thread.currentThread().setUncaughtExceptionHandler((_, failure) -> {
-        System.err.println(failure);
-        Runtime.getRuntime().halt(1);
-      });
+      Thread.currentThread()
+          .setUncaughtExceptionHandler(
+              (_, failure) -> {
+                System.err.println(failure);
+                Runtime.getRuntime().halt(1);
+              });
       TestDisk disk = diskIn(Path.of(arguments[0]));
       var cluster = new Cluster(disk.root(), "a", "b", "c").startAll();
       Node leader = cluster.leader();

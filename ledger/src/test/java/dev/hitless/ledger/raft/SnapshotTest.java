@@ -118,16 +118,20 @@ class SnapshotTest {
       Node lender = cluster.node("a");
       long lent = lender.log.parts.snapshotter.lend().join().getIndex();
 
-      for (long left = 4 * lender.log.parts.shelf.latestBytes() + (4 << 20); left > 0; left -= 100_000) {
+      for (long left = 4 * lender.log.parts.shelf.latestBytes() + (4 << 20);
+          left > 0;
+          left -= 100_000) {
         lender.log.parts.snapshotter.extendLoan();
         lender.log.append(Notebook.record("filler", 100_000));
         lender.read();
       }
 
-      Cluster.eventually("the log is purged past the loan", () -> {
-        lender.log.parts.snapshotter.extendLoan();
-        return lender.log.parts.raft.division().getRaftLog().getStartIndex() > lent + 1;
-      });
+      Cluster.eventually(
+          "the log is purged past the loan",
+          () -> {
+            lender.log.parts.snapshotter.extendLoan();
+            return lender.log.parts.raft.division().getRaftLog().getStartIndex() > lent + 1;
+          });
     }
   }
 }

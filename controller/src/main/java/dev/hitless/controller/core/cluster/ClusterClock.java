@@ -181,7 +181,9 @@ public final class ClusterClock {
 
   /** How far the agreed time, if there is one, is ahead of this controller's clock for certain. */
   public OptionalLong majorityLeadMs() {
-    return agreed.isPresent() ? OptionalLong.of(agreed.get().leadOver(ownOffsetMs)) : OptionalLong.empty();
+    return agreed.isPresent()
+        ? OptionalLong.of(agreed.get().leadOver(ownOffsetMs))
+        : OptionalLong.empty();
   }
 
   /**

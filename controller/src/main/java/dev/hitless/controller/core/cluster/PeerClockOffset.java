@@ -41,10 +41,16 @@ final class PeerClockOffset {
     leastLeadMs = OptionalLong.of(Math.max(echoedLeadMs, leastLeadMs.orElse(echoedLeadMs)));
   }
 
-  /** That time on this controller's stopwatch, rounded up. Empty until that start has echoed promptly. */
+  /**
+   * That time on this controller's stopwatch, rounded up. Empty until that start has echoed
+   * promptly.
+   */
   OptionalLong latestOwnMs(long ofIncarnation, long peerMs, long nowMs) {
-return leastLeadMs.isEmpty() || ofIncarnation != incarnation || mostLeadMs.getAsLong() - leastLeadMs.getAsLong() > SLOWEST_ECHO_MS
- ? OptionalLong.empty() : OptionalLong.of(peerMs + mostLeadAt(nowMs));
+    return leastLeadMs.isEmpty()
+            || ofIncarnation != incarnation
+            || mostLeadMs.getAsLong() - leastLeadMs.getAsLong() > SLOWEST_ECHO_MS
+        ? OptionalLong.empty()
+        : OptionalLong.of(peerMs + mostLeadAt(nowMs));
   }
 
   private long mostLeadAt(long nowMs) {

@@ -1,7 +1,8 @@
 package dev.hitless.controller.server.api;
 
-import java.util.OptionalLong;
 import java.time.Instant;
+import java.util.OptionalLong;
+
 /**
  * This controller's wall clock, corrected by what the majority last said of it. The deciding thread
  * keeps it up, and any thread reads it.
@@ -19,7 +20,8 @@ public final class AgreedTime {
   /** {@code majorityLeadMs} is empty while no majority agrees, and the last correction stands. */
   public void follow(OptionalLong majorityLeadMs, long stopwatchMs) {
     long leadMs = majorityLeadMs.orElse(correctionMs);
-    if (Math.abs(leadMs - correctionMs) <= TOLERANCE_MS || (inDoubt && stopwatchMs - doubtedSinceMs >= SETTLING_MS)) {
+    if (Math.abs(leadMs - correctionMs) <= TOLERANCE_MS
+        || (inDoubt && stopwatchMs - doubtedSinceMs >= SETTLING_MS)) {
       correctionMs = leadMs;
       inDoubt = false;
     } else if (!inDoubt) {

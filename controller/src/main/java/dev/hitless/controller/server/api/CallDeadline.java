@@ -1,6 +1,5 @@
 package dev.hitless.controller.server.api;
 
-
 import com.linecorp.armeria.common.RequestHeaders;
 import dev.hitless.protocol.DeadlineHeader;
 import java.time.Duration;
@@ -24,15 +23,17 @@ public final class CallDeadline {
 
   private final RequestHeaders headers;
   private final Supplier<Duration> stalled;
- private final AgreedTime clock;
+  private final AgreedTime clock;
 
-  private CallDeadline(RequestHeaders headers, Supplier<Duration> stalled, AgreedTime clock) { this.clock = clock;
+  private CallDeadline(RequestHeaders headers, Supplier<Duration> stalled, AgreedTime clock) {
+    this.clock = clock;
     this.headers = headers;
     this.stalled = stalled;
   }
 
   /** The work, for that call, to be run on any thread. */
-  static Runnable of(RequestHeaders headers, Supplier<Duration> stalled, AgreedTime clock, Runnable work) {
+  static Runnable of(
+      RequestHeaders headers, Supplier<Duration> stalled, AgreedTime clock, Runnable work) {
     return () -> ScopedValue.where(CURRENT, new CallDeadline(headers, stalled, clock)).run(work);
   }
 
@@ -53,9 +54,10 @@ public final class CallDeadline {
               .formatted(stalled.toMillis()));
     }
     if (CURRENT.get().clock.isInDoubt() && stated().isPresent()) {
- throw ProblemException.askElsewhere("this controller's clock has just jumped, so it can't judge the " + DeadlineHeader.NAME);
- }
- Instant now = CURRENT.get().clock.now();
+      throw ProblemException.askElsewhere(
+          "this controller's clock has just jumped, so it can't judge the " + DeadlineHeader.NAME);
+    }
+    Instant now = CURRENT.get().clock.now();
     if (stated().filter(now::isAfter).isPresent()) {
       throw ProblemException.askElsewhere(
           "the %s has passed: it is %s by the controllers' clocks"
@@ -65,8 +67,10 @@ public final class CallDeadline {
 
   /** That time from a reading of {@link System#nanoTime}, or less if the deadline comes first. */
   public static Duration shorten(Duration time, long fromNanos) {
-    if (!CURRENT.isBound()) { return time; }
- Instant from = CURRENT.get().clock.now().minusNanos(System.nanoTime() - fromNanos);
+    if (!CURRENT.isBound()) {
+      return time;
+    }
+    Instant from = CURRENT.get().clock.now().minusNanos(System.nanoTime() - fromNanos);
     return stated()
         .filter(deadline -> deadline.isBefore(from.plus(time)))
         .map(deadline -> deadline.isAfter(from) ? Duration.between(from, deadline) : Duration.ZERO)

@@ -1,6 +1,5 @@
 package dev.hitless.controller.server.api;
 
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -75,7 +74,7 @@ public final class CallExecutor {
   private final Supplier<Optional<String>> whyNotServing;
   private final TokenCheck tokens;
   private final AuditLog audit;
- private final AgreedTime clock;
+  private final AgreedTime clock;
   private final MeterRegistry meters;
 
   /** {@code catchUp} blocks until the tokens are up to date, or throws a ProblemException. */
@@ -83,7 +82,10 @@ public final class CallExecutor {
       Supplier<Optional<String>> whyNotServing,
       Tokens tokens,
       Runnable catchUp,
-      AuditLog audit, AgreedTime clock, MeterRegistry meters) { this.clock = clock;
+      AuditLog audit,
+      AgreedTime clock,
+      MeterRegistry meters) {
+    this.clock = clock;
     this.whyNotServing = whyNotServing;
     this.tokens = new TokenCheck(tokens, catchUp, ClockSample::now);
     this.audit = audit;

@@ -1,11 +1,11 @@
 package dev.hitless.controller.server.loop;
 
-import dev.hitless.controller.server.api.AgreedTime;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.core.health.ClusterHealth;
 import dev.hitless.controller.core.health.CoreProgress;
+import dev.hitless.controller.server.api.AgreedTime;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Optional;
@@ -46,7 +46,7 @@ public final class CoreLoop implements Executor, AutoCloseable {
   private final LinkedBlockingQueue<Task> inbox = new LinkedBlockingQueue<>();
   private final long startNanos = System.nanoTime();
   final AgreedTime agreedTime = new AgreedTime();
-private final Controller core;
+  private final Controller core;
   private final Thread thread;
   private volatile boolean closed;
   private volatile CoreProgress progress = CoreProgress.NONE;
@@ -173,7 +173,7 @@ private final Controller core;
       Optional.ofNullable(verdict.getAndSet(null)).map(Event.Judged::new).ifPresent(this::deliver);
       outside.carryOut(core.flush(nowMs()), unflushedSinceNanos);
       progress = core.progress();
- agreedTime.follow(core.agreedTimeLeadMs(), nowMs());
+      agreedTime.follow(core.agreedTimeLeadMs(), nowMs());
       unflushedSinceNanos = System.nanoTime();
       lastFlushNanos = unflushedSinceNanos - flushing;
     }

@@ -1,11 +1,11 @@
 package dev.hitless.controller.server.loop;
 
-import dev.hitless.controller.server.api.AgreedTime;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.core.event.CallAnswers;
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Event;
+import dev.hitless.controller.server.api.AgreedTime;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.ledger.raft.ReplicatedLog;
 import dev.hitless.ledger.state.Ledger;
@@ -53,9 +53,11 @@ public final class CoreQueries {
     return decider.stopwatchMs(nanoTime);
   }
 
-  public AgreedTime agreedTime() { return decider.agreedTime; }
+  public AgreedTime agreedTime() {
+    return decider.agreedTime;
+  }
 
-/** Sends an event that the core answers. */
+  /** Sends an event that the core answers. */
   public Answer ask(Function<CallId, Event> question, Duration patience) {
     return ask(question, answer -> await(answer, patience));
   }

@@ -13,6 +13,7 @@ import dev.hitless.controller.server.loop.HealthLoop;
 import dev.hitless.controller.server.metrics.CommitTimes;
 import dev.hitless.controller.server.metrics.HealthMeters;
 import dev.hitless.controller.server.metrics.MetricsPage;
+import dev.hitless.controller.server.service.AuditRecovery;
 import dev.hitless.controller.server.service.AuditReplication;
 import dev.hitless.controller.server.service.BackupFolder;
 import dev.hitless.controller.server.service.CertificateExpiries;
@@ -174,7 +175,13 @@ public final class ControllerServer implements AutoCloseable {
             .unstarted(guarded(new AuditRecovery(audit, parts.peers())::run));
     health.startingUp(this::waitingFor);
     gateway =
-        new CallExecutor(health::whyNotServing, tokens, this::catchUp, audit, desk.agreedTime(), scrapes.meters());
+        new CallExecutor(
+            health::whyNotServing,
+            tokens,
+            this::catchUp,
+            audit,
+            desk.agreedTime(),
+            scrapes.meters());
     addGauges(scrapes, parts, credentials, audit);
     var content =
         new ApiServer.Content(

@@ -1,6 +1,5 @@
 package dev.hitless.controller.server.service;
 
-import java.util.stream.Stream;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.core.switches.QuarantineMessages;
 import dev.hitless.controller.server.access.Principal;
@@ -29,6 +28,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** The controllers: how they are, and adding, removing and handing over. */
 final class ClusterHandler {
@@ -196,11 +196,12 @@ final class ClusterHandler {
     var id = new ControllerId(name);
     if (!id.equals(parts.self()) && !parts.peers().others().contains(id)) {
       // The refusal is final, so it can't rest on a list that may be behind.
- parts.desk().catchUp();
- LogStatus log = parts.log().status();
- throw Stream.concat(log.voters().stream(), log.listeners().stream()).anyMatch(each -> each.name().equals(name))
-  ? ProblemException.askLater("this controller has yet to dial " + name)
-  : ProblemException.notFound("there is no controller %.80s".formatted(name));
+      parts.desk().catchUp();
+      LogStatus log = parts.log().status();
+      throw Stream.concat(log.voters().stream(), log.listeners().stream())
+              .anyMatch(each -> each.name().equals(name))
+          ? ProblemException.askLater("this controller has yet to dial " + name)
+          : ProblemException.notFound("there is no controller %.80s".formatted(name));
     }
     return id;
   }

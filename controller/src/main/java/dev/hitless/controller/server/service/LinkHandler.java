@@ -17,7 +17,7 @@ import java.util.List;
 record LinkHandler(CoreQueries core) {
   LinkList list(ListLinksRequest request) {
     core.catchUp();
-LinkSnapshot now = core.peek(controller -> controller.links().snapshot());
+    LinkSnapshot now = core.peek(controller -> controller.links().snapshot());
     String at = request.getSwitch();
     if (!at.isEmpty() && now.fabric().find(new SwitchId(at)).isEmpty()) {
       throw ProblemException.notFound("there is no switch " + at);

@@ -1,12 +1,12 @@
 package dev.hitless.controller.server.warmup;
 
-import dev.hitless.controller.server.api.AgreedTime;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.server.access.AuditLog;
 import dev.hitless.controller.server.access.Permission;
 import dev.hitless.controller.server.access.Tokens;
+import dev.hitless.controller.server.api.AgreedTime;
 import dev.hitless.controller.server.api.ApiMethod;
 import dev.hitless.controller.server.api.ApiServer;
 import dev.hitless.controller.server.api.CallExecutor;
@@ -94,7 +94,8 @@ public final class ApiWarmUp {
     // So the first call also takes the way of a token that is yet to be looked up.
     Runnable catchUp = () -> tokens.follow(settings);
     var gateway =
-        new CallExecutor(Optional::empty, tokens, catchUp, audit, new AgreedTime(), new SimpleMeterRegistry());
+        new CallExecutor(
+            Optional::empty, tokens, catchUp, audit, new AgreedTime(), new SimpleMeterRegistry());
     var commit =
         new ApiMethod<>(
             OperatorGrpc.getCommitMethod(),

@@ -30,22 +30,25 @@ class PeerClockOffsetTest {
   }
 
   @Test
-void aReadingThatWasHeldUpDatesNothingAndTheNextShowsTheDeadlineOver() {
+  void aReadingThatWasHeldUpDatesNothingAndTheNextShowsTheDeadlineOver() {
     hear(0, OURS, 30_000);
     assertThat(offset.latestOwnMs(THEIRS, 2_000, 130_000)).isEmpty();
 
     hear(30_000, OURS, 1);
-    assertThat(offset.latestOwnMs(THEIRS, 2_000, 130_001).orElseThrow()).isBetween(102_000L, 103_000L);
+    assertThat(offset.latestOwnMs(THEIRS, 2_000, 130_001).orElseThrow())
+        .isBetween(102_000L, 103_000L);
   }
 
   @Test
   void anEchoFromBeforeOurPauseMakesNoDeadlineEarly() {
-    var reading = ClockReading.newBuilder()
+    var reading =
+        ClockReading.newBuilder()
             .setSent(Stopwatch.newBuilder().setIncarnation(THEIRS).setMs(5_000))
             .setEcho(Stopwatch.newBuilder().setIncarnation(OURS).setMs(100_000));
     offset.onReading(reading.build(), OURS, 105_001);
 
-    assertThat(offset.latestOwnMs(THEIRS, 7_000, 105_001).stream()).allMatch(ownMs -> ownMs >= 107_000);
+    assertThat(offset.latestOwnMs(THEIRS, 7_000, 105_001).stream())
+        .allMatch(ownMs -> ownMs >= 107_000);
   }
 
   @Test

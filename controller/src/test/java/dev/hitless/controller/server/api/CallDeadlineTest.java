@@ -1,14 +1,16 @@
 package dev.hitless.controller.server.api;
 
-import java.time.Instant;
-import com.linecorp.armeria.common.RequestHeaders;
-import dev.hitless.protocol.DeadlineHeader;
-import com.linecorp.armeria.common.HttpMethod;
-import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.RequestHeaders;
+import dev.hitless.protocol.DeadlineHeader;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+
 class CallDeadlineTest {
   private final AgreedTime clock = new AgreedTime();
 
@@ -16,17 +18,20 @@ class CallDeadlineTest {
   void aFastClockShortensNoTimeOut() {
     settle(-3_600_000);
 
-    within(Instant.now().minusSeconds(1_800), () -> {
-      CallDeadline.requireInTime();
-      assertThat(CallDeadline.shorten(Duration.ofMinutes(1), System.nanoTime())).hasMinutes(1);
-    });
+    within(
+        Instant.now().minusSeconds(1_800),
+        () -> {
+          CallDeadline.requireInTime();
+          assertThat(CallDeadline.shorten(Duration.ofMinutes(1), System.nanoTime())).hasMinutes(1);
+        });
   }
 
   @Test
   void aSlowClockLetsNoChangeBeginLate() {
     settle(3_600_000);
 
-    assertThatThrownBy(() -> within(Instant.now().plusSeconds(1_800), CallDeadline::requireInTime)).hasMessageContaining("has passed");
+    assertThatThrownBy(() -> within(Instant.now().plusSeconds(1_800), CallDeadline::requireInTime))
+        .hasMessageContaining("has passed");
   }
 
   /** After a suspend it is the agreed time that is wrong, for a moment. */
@@ -34,7 +39,8 @@ class CallDeadlineTest {
   void nothingIsBegunJustAfterAJump() {
     clock.follow(OptionalLong.of(-3_600_000), 0);
 
-    assertThatThrownBy(() -> within(Instant.now().plusSeconds(1_800), CallDeadline::requireInTime)).hasMessageContaining("jumped");
+    assertThatThrownBy(() -> within(Instant.now().plusSeconds(1_800), CallDeadline::requireInTime))
+        .hasMessageContaining("jumped");
   }
 
   private void settle(long leadMs) {

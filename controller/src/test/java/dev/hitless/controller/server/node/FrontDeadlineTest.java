@@ -1,6 +1,5 @@
 package dev.hitless.controller.server.node;
 
-import dev.hitless.controller.server.api.AgreedTime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import dev.hitless.controller.server.access.AuditLog;
 import dev.hitless.controller.server.access.Permission;
 import dev.hitless.controller.server.access.Tokens;
+import dev.hitless.controller.server.api.AgreedTime;
 import dev.hitless.controller.server.api.ApiMethod;
 import dev.hitless.controller.server.api.ApiServer;
 import dev.hitless.controller.server.api.CallArrivalTime;
@@ -80,7 +80,8 @@ class FrontDeadlineTest {
     var tokens = new Tokens(new AdminToken(certificates));
     audit = new AuditLog(folder.resolve("audit"), "c1");
     var gateway =
-        new CallExecutor(Optional::empty, tokens, () -> {}, audit, new AgreedTime(), new SimpleMeterRegistry());
+        new CallExecutor(
+            Optional::empty, tokens, () -> {}, audit, new AgreedTime(), new SimpleMeterRegistry());
     var commit =
         new ApiMethod<>(
             OperatorGrpc.getCommitMethod(),

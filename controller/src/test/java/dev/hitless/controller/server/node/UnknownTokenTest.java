@@ -1,6 +1,5 @@
 package dev.hitless.controller.server.node;
 
-import dev.hitless.controller.server.api.AgreedTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.hitless.controller.server.access.AuditLog;
 import dev.hitless.controller.server.access.Permission;
 import dev.hitless.controller.server.access.Tokens;
+import dev.hitless.controller.server.api.AgreedTime;
 import dev.hitless.controller.server.api.ApiMethod;
 import dev.hitless.controller.server.api.ApiServer;
 import dev.hitless.controller.server.api.CallArrivalTime;
@@ -78,7 +78,8 @@ class UnknownTokenTest {
         };
     audit = new AuditLog(folder.resolve("audit"), "c1");
     var gateway =
-        new CallExecutor(Optional::empty, tokens, catchUp, audit, new AgreedTime(), new SimpleMeterRegistry());
+        new CallExecutor(
+            Optional::empty, tokens, catchUp, audit, new AgreedTime(), new SimpleMeterRegistry());
     var commit =
         new ApiMethod<>(
             OperatorGrpc.getCommitMethod(),
