@@ -1,15 +1,18 @@
 package dev.hitless.agent.core;
 
 import dev.hitless.agent.core.pipeline.BundleSplitter;
+import dev.hitless.agent.core.pipeline.GuardEntries;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.RouteTable;
 import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Survey;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Lets orders through to the switch, one bundle at a time.
@@ -87,8 +90,9 @@ final class Fence {
         identification.shutOutOlderAgents(level);
         return;
       } else if (bringsSettings(inbox.peek())) {
-        // An agent's first survey is no news to its switch, and must write nothing.
-        upkeep.settings().ifPresent(_ -> tables.raiseMark(inbox.peek().getMark()));
+        if (isNewsToSwitch(inbox.peek().getSurvey())) {
+          tables.raiseMark(inbox.peek().getMark());
+        }
         upkeep.adopt(SwitchSettings.of(inbox.peek().getSurvey()), error -> decline(inbox, error));
         return;
       }
@@ -129,6 +133,14 @@ final class Fence {
         && order.getEpoch() == epoch.value()
         && SwitchSettings.isSensible(order.getSurvey())
         && upkeep.isNews(SwitchSettings.of(order.getSurvey()));
+  }
+
+  /** An agent's first survey must write nothing, unless something changed while it had none. */
+  private boolean isNewsToSwitch(Survey survey) {
+    return upkeep.settings().isPresent()
+        || !Set.copyOf(survey.getLinkPortsList()).equals(Set.copyOf(upkeep.linkPorts()))
+        || !Set.copyOf(survey.getGuards().getGuardsList())
+            .equals(Set.copyOf(GuardEntries.read(upkeep.fixtures())));
   }
 
   /** Empty unless the order passes the fence, and changes them. */
