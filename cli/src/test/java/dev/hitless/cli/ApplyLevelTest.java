@@ -1,6 +1,5 @@
 package dev.hitless.cli;
 
-import static dev.hitless.cli.Finished.inProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.protocol.FormatLevel;
@@ -15,20 +14,15 @@ import dev.hitless.wire.api.FabricRevision;
 import dev.hitless.wire.api.GetClusterRequest;
 import dev.hitless.wire.api.GetFabricRequest;
 import dev.hitless.wire.api.GetTenantRequest;
-import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.PingRequest;
 import dev.hitless.wire.api.Pong;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.SwitchSpec;
 import dev.hitless.wire.api.TenantPolicy;
-import io.grpc.Server;
-import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -82,25 +76,12 @@ class ApplyLevelTest {
   }
 
   private static Finished runAt(Controllers cluster, String... command) throws IOException {
-    Server server =
-        NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
-            .addService(cluster)
-            .build()
-            .start();
-    try {
-      String address = "http://127.0.0.1:" + server.getPort();
-      Finished run =
-          inProcess(
-              Stream.concat(Stream.of(command), Stream.of("--controller", address))
-                  .toArray(String[]::new));
-      run.succeeded();
-      return run;
-    } finally {
-      server.shutdownNow();
-    }
+    Finished run = cluster.answer(command);
+    run.succeeded();
+    return run;
   }
 
-  private static final class Controllers extends OperatorGrpc.OperatorImplBase {
+  private static final class Controllers extends FakeControllers {
     private final int level;
     volatile String network = "";
     volatile boolean seesOpenings;
@@ -149,11 +130,6 @@ class ApplyLevelTest {
     public void editFabric(EditFabricRequest request, StreamObserver<FabricRevision> answer) {
       checksSwitches = request.getOnlyNewSwitches();
       reply(answer, FabricRevision.getDefaultInstance());
-    }
-
-    private static <T> void reply(StreamObserver<T> answer, T message) {
-      answer.onNext(message);
-      answer.onCompleted();
     }
   }
 }

@@ -133,6 +133,16 @@ public enum Feature {
   LATEST_GUARDS_FIRST(FormatLevel.FOURTH_RELEASE),
 
   // Level 7: the flow tables.
+  /** A guard keeps its length, from which a restore works out what is left of it. */
+  RETIMED_GUARDS(FormatLevel.FOURTH_RELEASE),
+
+  /** The only voter advances the ledger's age without its listeners. */
+  LONE_VOTER_TICKS(FormatLevel.FOURTH_RELEASE),
+
+  /** Controllers can be asked to refuse a whole fabric that undoes an edit. */
+  CHECKED_FABRIC_FILES(FormatLevel.FOURTH_RELEASE),
+
+  // Level 7: the flow tables.
 
   // Level 7: replication and the API.
 

@@ -1,5 +1,7 @@
 package dev.hitless.cli.fabric;
 
+import static dev.hitless.protocol.FabricPlan.name;
+
 import com.google.protobuf.ListValue;
 import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.output.Table;
@@ -11,6 +13,7 @@ import dev.hitless.cli.session.TextFiles;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.FabricPlan;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.protocol.Feature;
 import dev.hitless.wire.api.EditFabricRequest;
@@ -111,16 +114,21 @@ public final class FabricCommand extends AdminCommand {
       @Option(names = "--yes", description = "Go on, whatever the plan removes.") boolean yes) {
     PutFabricRequest fabric = file.read();
     FabricPlan plan = planFor(fabric);
+    // A file with a revision is refused unless it is an edit of the present fabric.
+    boolean mayUndo = yes || fabric.hasRevision();
     if (plan.undoesSomething()) {
       plan.lines().forEach(err()::println);
-      // A file with a revision is refused unless it is an edit of the present fabric.
-      if (!yes && !fabric.hasRevision()) {
+      // Only the cluster can tell a repeat from a mistake.
+      if (!mayUndo && !(hasRequestId() && session().has(Feature.CHECKED_FABRIC_FILES))) {
         throw new CommandFailure(
             Exit.REFUSED,
             "refused: this would remove switches or links, or end a drain. If that is meant, add --yes");
       }
     }
-    report(change(OperatorGrpc.getPutFabricMethod(), fabric));
+    report(
+        change(
+            OperatorGrpc.getPutFabricMethod(),
+            fabric.toBuilder().setUndoNothing(!mayUndo).build()));
   }
 
   private FabricPlan planFor(PutFabricRequest file) {
@@ -297,9 +305,5 @@ public final class FabricCommand extends AdminCommand {
                     fabric.getRevision(),
                     Phrases.count(fabric.getSwitchCount(), "switch"),
                     Phrases.count(fabric.getLinkCount(), "link")));
-  }
-
-  static String name(PortSpec port) {
-    return port.getSwitch() + ":" + port.getPort();
   }
 }

@@ -23,6 +23,7 @@ import dev.hitless.wire.api.RemoveGuardRequest;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -140,7 +141,15 @@ public final class GuardCommand extends AdminCommand {
       throws InterruptedException {
     long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(patience.timeoutMs);
     for (int poll = 1; ; poll++) {
-      GuardList list = narrowing.apply(list(session()));
+      GuardList list;
+      try {
+        list = narrowing.apply(list(session()));
+      } catch (CompletionException | CommandFailure e) {
+        throw new CommandFailure(
+            Exit.PARTLY_DONE,
+            "the change is recorded, but was not seen to reach every switch: "
+                + CommandFailure.from(e).orElseThrow(() -> e).getMessage());
+      }
       String standing =
           result
               + " at "

@@ -5,6 +5,7 @@ import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.policy.Fabric;
 import dev.hitless.protocol.FabricPatches;
+import dev.hitless.protocol.FabricPlan;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.api.EditFabricRequest;
@@ -52,7 +53,19 @@ final class FabricHandler {
         () ->
             request.hasRevision()
                 ? replace(call, tidy(spec), request.getRevision(), snapshot(), false)
-                : change(call, _ -> spec, false));
+                : change(
+                    call,
+                    before -> request.getUndoNothing() ? undoingNothing(before, spec) : spec,
+                    false));
+  }
+
+  private static FabricSpec undoingNothing(FabricSpec before, FabricSpec after) {
+    if (FabricPlan.between(FabricSpecs.read(before), FabricSpecs.read(after)).undoesSomething()) {
+      throw new ProblemException(
+          Problem.Reason.CONFLICT,
+          "as the fabric is now, this would remove switches or links, or end a drain. See: hitless fabric plan. If that is meant, add --yes");
+    }
+    return after;
   }
 
   FabricRevision edit(AdminCall call, EditFabricRequest request) {

@@ -1,9 +1,9 @@
-package dev.hitless.cli.fabric;
+package dev.hitless.protocol;
 
 import dev.hitless.policy.Fabric;
-import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.wire.api.FabricSpec;
 import dev.hitless.wire.api.LinkSpec;
+import dev.hitless.wire.api.PortSpec;
 import dev.hitless.wire.api.SwitchSpec;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -11,10 +11,10 @@ import java.util.List;
 import java.util.Map;
 
 /** What replacing one fabric with another would add, change and remove. */
-record FabricPlan(Map<String, String> before, Map<String, String> after) {
+public record FabricPlan(Map<String, String> before, Map<String, String> after) {
   private static final String DRAINING = ", draining";
 
-  static FabricPlan between(Fabric before, Fabric after) {
+  public static FabricPlan between(Fabric before, Fabric after) {
     return new FabricPlan(parts(before), parts(after));
   }
 
@@ -32,14 +32,14 @@ record FabricPlan(Map<String, String> before, Map<String, String> after) {
     }
     for (LinkSpec each : spec.getLinksList()) {
       parts.put(
-          "link " + FabricCommand.name(each.getA()) + "=" + FabricCommand.name(each.getB()),
+          "link " + name(each.getA()) + "=" + name(each.getB()),
           each.getDraining() ? DRAINING : "");
     }
     return parts;
   }
 
   /** Whether it removes something or ends a drain, as a file that is merely out of date would. */
-  boolean undoesSomething() {
+  public boolean undoesSomething() {
     return before.entrySet().stream()
         .anyMatch(
             old -> {
@@ -48,7 +48,7 @@ record FabricPlan(Map<String, String> before, Map<String, String> after) {
             });
   }
 
-  List<String> lines() {
+  public List<String> lines() {
     var lines = new ArrayList<String>();
     after.forEach(
         (name, now) -> {
@@ -65,5 +65,9 @@ record FabricPlan(Map<String, String> before, Map<String, String> after) {
         .filter(name -> !after.containsKey(name))
         .forEach(name -> lines.add("- " + name));
     return lines;
+  }
+
+  public static String name(PortSpec port) {
+    return port.getSwitch() + ":" + port.getPort();
   }
 }
