@@ -132,7 +132,10 @@ public final class Controller {
         post.followRoutes().forEach(reception::onRerouted);
       }
       case Event.LeaderChanged(Optional<ControllerId> leader) -> steward.onLeader(leader);
-      case Event.MembersChanged(Set<ControllerId> members) -> steward.onMembers(members);
+      case Event.MembersChanged(Set<ControllerId> members, Set<ControllerId> voters) -> {
+        steward.onMembers(members);
+        ticker.setOnlyVoter(voters.equals(Set.of(replica.self())));
+      }
       case Event.AgentSaid(StreamId stream, Report report) -> onReport(stream, report);
       case Event.AgentLost(StreamId stream) -> claimants.onLost(stream);
       case Event.PeerSaid(ControllerId from, PeerMessage message) -> onMessage(from, message);

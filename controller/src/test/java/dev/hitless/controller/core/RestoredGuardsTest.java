@@ -13,6 +13,8 @@ import dev.hitless.wire.peer.Stage;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoredGuardsTest extends ThreeSwitches {
   private static final TenantId FRESH = new TenantId("fresh");
@@ -64,6 +66,23 @@ class RestoredGuardsTest extends ThreeSwitches {
     restore(backup);
 
     assertThat(names()).containsExactly("later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGuardEndsOnTimeThoughTheLedgersAgeHasGoneBack(boolean isInBackup) {
+    MemoryStore backup = bench.copyLedger();
+    long endMs = bench.nowMs() + 100_000;
+    add(guard("brief", 1).setExpiresMs(100_000));
+    backup = isInBackup ? bench.copyLedger() : backup;
+    bench.run(60_000);
+
+    restore(backup);
+
+    bench.run(endMs - bench.nowMs());
+    assertThat(names()).containsExactly("brief");
+    bench.run(25_000);
+    assertThat(names()).isEmpty();
   }
 
   private int makeFresh() {

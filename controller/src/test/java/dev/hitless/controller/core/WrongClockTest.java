@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.controller.core.event.CoreSettings;
+import dev.hitless.controller.core.event.Event;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.LedgerClock;
 import dev.hitless.ledger.state.Tenant;
@@ -14,6 +15,7 @@ import dev.hitless.policy.Version;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +56,21 @@ class WrongClockTest {
 
     assertThat(bench.alarms).hasSize(2);
     assertThat(bench.ledger().ownership().owners()).contains(C1, C2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void theLedgerAgesByOneStopwatchOnlyIfThatIsTheOnlyVoters(boolean otherVotes) {
+    Bench bench = start(0, 0);
+    bench.tellAll(
+        new Event.MembersChanged(Set.of(C1, C2), otherVotes ? Set.of(C1, C2) : Set.of(C1)));
+    bench.kill(C2);
+    bench.run(11_000);
+    long ageMs = bench.ledger().ageMs();
+
+    bench.run(25_000);
+
+    assertThat(bench.ledger().ageMs() == ageMs).as("whether it stands still").isEqualTo(otherVotes);
   }
 
   @Test

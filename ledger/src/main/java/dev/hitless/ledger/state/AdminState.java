@@ -246,6 +246,7 @@ final class AdminState {
           accept(record.getAcceptLedger(), timeMs, random, level);
           guards.lift(record.getAcceptLedger().getLiftedGuardsList());
           guards.takeBack(record.getAcceptLedger().getFoundGuardsList());
+          guards.retime(timeMs, ledger);
         }
         case ADD_GUARD -> obstacle = guards.add(record.getAddGuard(), timeMs, ledger);
         case REMOVE_GUARD -> obstacle = guards.remove(record.getRemoveGuard(), ledger);

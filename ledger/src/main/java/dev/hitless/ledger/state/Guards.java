@@ -43,13 +43,12 @@ final class Guards {
           "there is a guard %s already. Add this one under another name, and then remove that"
               .formatted(asked.getName()));
     }
-    // The clock may be about to tick.
-    long expiresMs =
-        asked.getExpiresMs() == 0 ? 0 : ledger.ageMs() + LedgerClock.TICK_MS + asked.getExpiresMs();
+    long expiresMs = asked.getExpiresMs() == 0 ? 0 : ageAfter(asked.getExpiresMs(), ledger);
     Guard.Builder guard =
         asked.toBuilder()
             .setAddedMs(timeMs)
             .setExpiresMs(expiresMs)
+            .setLengthMs(ledger.has(Feature.RETIMED_GUARDS) ? asked.getExpiresMs() : 0)
             .setRevision(ledger.surveyRevision() + 1);
     List<Guard> next = with(GuardSpecs.sealed(guard, ledger.ownership().digestKey()));
     GuardSpecs.requireValid(next);
@@ -94,6 +93,26 @@ final class Guards {
         set(with(guard));
       }
     }
+  }
+
+  /** A restored ledger has another age than the history whose age their ends were set by. */
+  void retime(long timeMs, Ledger ledger) {
+    set(
+        all.getGuardsList().stream()
+            .map(each -> each.getLengthMs() == 0 ? each : retimed(each, timeMs, ledger))
+            .toList());
+  }
+
+  private static Guard retimed(Guard guard, long timeMs, Ledger ledger) {
+    long leftMs =
+        Math.clamp(guard.getAddedMs() + guard.getLengthMs() - timeMs, 0, guard.getLengthMs());
+    return GuardSpecs.sealed(
+        guard.toBuilder().setExpiresMs(ageAfter(leftMs, ledger)), ledger.ownership().digestKey());
+  }
+
+  /** The clock may be about to tick. */
+  private static long ageAfter(long ms, Ledger ledger) {
+    return ledger.ageMs() + LedgerClock.TICK_MS + ms;
   }
 
   private List<Guard> with(Guard guard) {

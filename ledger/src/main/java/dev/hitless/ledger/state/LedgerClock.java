@@ -7,7 +7,7 @@ import dev.hitless.wire.ledger.StoredAge;
 /**
  * The ledger's own time: how long its cluster has run, at least. It rises by one tick when two
  * controllers have each timed one, so no clock that is wrong, steps or runs fast can hurry it. It
- * stands still while the cluster is off.
+ * stands still while the cluster is off. A lone voter needs no second controller.
  */
 public final class LedgerClock {
   public static final long TICK_MS = 10_000;
@@ -26,7 +26,7 @@ public final class LedgerClock {
 
   Applied tick(LedgerRecord record, Ownership ownership) {
     String author = record.getAuthor();
-    boolean alone = ownership.members().size() == 1;
+    boolean alone = ownership.members().size() == 1 || record.getTick().getOnlyVoter();
     if (record.getTick().getReadAgeMs() != ms()
         || !ownership.includes(new ControllerId(author), record.getIncarnation())
         || (author.equals(age.getTimedBy()) && !alone)) {

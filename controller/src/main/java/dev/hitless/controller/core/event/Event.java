@@ -35,7 +35,11 @@ public sealed interface Event {
   record Judged(ClusterHealth verdict) implements Event {}
 
   /** The controllers that the log is replicated to, this one included. */
-  record MembersChanged(Set<ControllerId> members) implements Event {}
+  record MembersChanged(Set<ControllerId> members, Set<ControllerId> voters) implements Event {
+    public MembersChanged(Set<ControllerId> voters) {
+      this(voters, voters);
+    }
+  }
 
   /**
    * A report on a stream. The first is a claim or hello, whose switch the certificate has vouched

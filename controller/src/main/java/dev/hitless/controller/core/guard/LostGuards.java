@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * A restore goes back to the tenants' earlier policies, but must lift no guard that came since. It
@@ -50,10 +51,14 @@ public final class LostGuards {
     List<Guard> genuine =
         ofOneSwitch.stream().limit(GuardSpecs.MAX_GUARDS).filter(this::isSealed).toList();
     long revision = genuine.stream().mapToLong(Guard::getRevision).max().orElse(0);
-    genuine.stream()
-        .filter(
-            guard ->
-                guard.getRevision() > ledger.guards().getRevision() || recorded.contains(guard))
+    Stream.concat(
+            genuine.stream().filter(guard -> guard.getRevision() > ledger.guards().getRevision()),
+            // A lost restore may have given one of the ledger's another end.
+            recorded.stream()
+                .filter(
+                    own ->
+                        genuine.stream()
+                            .anyMatch(shown -> shown.getRevision() == own.getRevision())))
         .forEach(guard -> lastSeen.merge(guard, revision, Math::max));
   }
 

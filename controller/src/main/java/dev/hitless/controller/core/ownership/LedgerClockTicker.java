@@ -3,6 +3,7 @@ package dev.hitless.controller.core.ownership;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.ledger.state.LedgerClock;
+import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Tick;
 
@@ -13,10 +14,15 @@ public final class LedgerClockTicker {
   private long seenAgeMs = -1;
   private long dueMs;
   private boolean proposing;
+  private boolean isOnlyVoter;
 
   public LedgerClockTicker(LedgerReplica replica, Outbox out) {
     this.replica = replica;
     this.out = out;
+  }
+
+  public void setOnlyVoter(boolean onlyVoter) {
+    isOnlyVoter = onlyVoter;
   }
 
   public void flush() {
@@ -27,7 +33,11 @@ public final class LedgerClockTicker {
       dueMs = out.nowMs() + LedgerClock.TICK_MS;
       proposing = true;
       replica.propose(
-          LedgerRecord.newBuilder().setTick(Tick.newBuilder().setReadAgeMs(seenAgeMs)),
+          LedgerRecord.newBuilder()
+              .setTick(
+                  Tick.newBuilder()
+                      .setReadAgeMs(seenAgeMs)
+                      .setOnlyVoter(isOnlyVoter && replica.ledger().has(Feature.LONE_VOTER_TICKS))),
           _ -> proposing = false);
     }
   }

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,7 @@ final class MemberWatch {
   private final ServiceContext parts;
   private final List<ControllerAddresses> configured;
   private List<Member> known = List.of();
+  private Set<ControllerId> knownVoters = Set.of();
 
   MemberWatch(CoreLoop decider, ServiceContext parts, List<ControllerAddresses> configured) {
     this.decider = decider;
@@ -44,13 +46,18 @@ final class MemberWatch {
   /** On the thread that checks the peer streams. */
   synchronized void check() {
     List<Member> members = members();
-    if (members.isEmpty() || members.equals(known)) {
+    Set<ControllerId> voters =
+        parts.log().status().voters().stream()
+            .map(each -> new ControllerId(each.name()))
+            .collect(Collectors.toUnmodifiableSet());
+    if (members.isEmpty() || (members.equals(known) && voters.equals(knownVoters))) {
       return;
     }
     known = members;
+    knownVoters = voters;
     SortedMap<ControllerId, ControllerAddresses> all = addresses(members, configured);
     parts.peers().listenTo(members, parts.self());
-    decider.post(new Event.MembersChanged(Set.copyOf(all.keySet())));
+    decider.post(new Event.MembersChanged(Set.copyOf(all.keySet()), voters));
 
     var peers = new TreeMap<ControllerId, String>();
     all.forEach((id, addresses) -> peers.put(id, addresses.peer()));
