@@ -44,7 +44,10 @@ public final class Agent {
   private final DriftRepair upkeep;
   private final Takeover takeover;
   private final Handover handover;
+  private final boolean hasServedBefore;
   private @Nullable Fence fence;
+  private boolean keptForwarding;
+  private boolean refilling;
   private boolean portsShut;
   private int mendsWithPortsShut;
   private int urgentTurns;
@@ -60,6 +63,7 @@ public final class Agent {
       @Nullable LastKnownTables memory,
       Identification.@Nullable Served served) {
     this.id = id;
+    hasServedBefore = tenure.served() > 0;
     identification = new Identification(id, outbox, streams, served);
     proofs = new CablingChecks(id, outbox, streams, identification);
     upkeep = new DriftRepair(outbox, tables, streams, suspicion, identification, proofs);
@@ -171,6 +175,8 @@ public final class Agent {
         proofs.onCarrier(port, hasCarrier);
         upkeep.ports().onCarrierChanged();
       }
+      case Event.PortsListed listed -> proofs.onPortsListed(listed.numbers());
+      case Event.KeptForwarding _ -> keptForwarding = true;
       case Event.BfdChanged(int port, boolean isDown) -> proofs.onBfd(port, isDown);
       case Event.InterfacesChanged _ -> upkeep.ports().onInterfacesChanged();
       case Event.BridgeJudged judged -> bridge.judge(judged.flaws());
@@ -205,6 +211,13 @@ public final class Agent {
           .ifPresent(memory -> memory.tables().forget(InstalledSlice.Damaged.class::isInstance));
     }
     takeover.memory().ifPresentOrElse(upkeep::restore, () -> upkeep.keep(takeover.fixtures()));
+    boolean blank = CablingChecks.isBlank(takeover.fixtures());
+    if (blank || (restored && !keptForwarding)) {
+      proofs.onSwitchWasOff(blank);
+      refilling = true;
+    } else if (restored || hasServedBefore) {
+      proofs.onCarriersUnwatched();
+    }
     if (restored || !identification.isInTables()) {
       suspicion.add(TablePartition.FIXTURES);
     }
@@ -222,6 +235,10 @@ public final class Agent {
     if (proofs.takeStale()) {
       upkeep.rewriteFixtures();
       return;
+    }
+    if (refilling && !portsShut && !suspicion.exists()) {
+      refilling = false;
+      proofs.onRefilled();
     }
     proofs.speak();
     if (upkeep.routes().takeStale() || upkeep.macs().takeStale()) {

@@ -10,7 +10,7 @@ import java.util.OptionalLong;
 
 /**
  * What is known of the far end of one link. A wrong answer or a lost carrier closes it, and only
- * the right answer opens it. Silence does neither.
+ * the right answer opens it. Silence does neither, unless a lost carrier may have been missed.
  */
 final class CablingCheck {
   private static final int CHECKS_PER_QUESTION = 3;
@@ -23,6 +23,9 @@ final class CablingCheck {
 
   /** One for the carrier, and one each for the far end's entries and its opening. */
   private static final int MAX_PROMPTS_PER_CHECK = 3;
+
+  /** Longer than a link that is whole may hold a frame. */
+  private static final int CHECKS_OF_PROBATION = 16;
 
   final int port;
   final long expected;
@@ -45,6 +48,9 @@ final class CablingCheck {
   private int unanswered;
   private int checksToWait;
   private boolean putOff;
+
+  /** Until it closes for want of an answer; 0 if it never does. */
+  private int checksLeft;
 
   /** It starts out closed if {@code lastAnswerFrom} is neither 0 nor the expected port. */
   CablingCheck(int port, long expected, long lastAnswerFrom) {
@@ -76,6 +82,20 @@ final class CablingCheck {
     answered = State.UNKNOWN;
     nonce = OptionalLong.empty();
     open.clear();
+  }
+
+  /** Nobody has watched its carrier for a while, but it may well be carrying packets. */
+  void putOnProbation() {
+    checksLeft = CHECKS_OF_PROBATION;
+  }
+
+  /** This end could hear no answer so far, and give none. */
+  void startOver() {
+    if (closedFor != 0) {
+      checksToWait = 0;
+      unanswered = 0;
+      owesPrompt = true;
+    }
   }
 
   /** Something shows that a question may get an answer now. */
@@ -113,9 +133,13 @@ final class CablingCheck {
     putOff = true;
   }
 
-  void onCheck() {
+  /** Returns whether the link has just closed. */
+  boolean onCheck() {
     prompts = 0;
     checksToWait = Math.max(0, checksToWait - 1);
+    boolean closes = checksLeft > 0 && --checksLeft == 0 && closedFor == 0;
+    closedFor = closes ? LinkEntries.UNPROVEN : closedFor;
+    return closes;
   }
 
   boolean isDue() {
@@ -142,6 +166,7 @@ final class CablingCheck {
     }
     onHeard(answer);
     if (answer.farEnd() == expected) {
+      checksLeft = 0;
       owesPrompt |= closedFor != 0;
       // However slow a link is, it must open in the end.
       closedFor = closedFor == LinkEntries.UNPROVEN ? 0 : closedFor;

@@ -101,15 +101,52 @@ final class CablingChecks {
     return nonces != null;
   }
 
+  static boolean isBlank(List<Flow> fixtures) {
+    return fixtures.stream().noneMatch(flow -> flow.table() == PipelineLayout.PORTS);
+  }
+
   /** Goes on from where those fixtures' author was. */
   void recall(List<Flow> fixtures) {
     SortedMap<Integer, Long> closed = LinkEntries.wrongAmong(fixtures);
     expect(LinkEntries.expectedAmong(fixtures), port -> closed.getOrDefault(port, 0L));
     trust = LinkEntries.trustAmong(fixtures);
-    blank = fixtures.stream().noneMatch(flow -> flow.table() == PipelineLayout.PORTS);
+    blank = isBlank(fixtures);
     awaitSurvey();
     // Answering as a former instance, it would pass for a clone, and might get no survey.
     entriesAreStale |= !byPort.values().stream().map(this::answering).allMatch(fixtures::contains);
+  }
+
+  /**
+   * That is just when cables are moved and ports are numbered afresh, and no lost carrier is told.
+   * So what was recalled proves no link.
+   */
+  void onSwitchWasOff(boolean cameBlank) {
+    if (trust != Trust.LINKS_START_OPEN && nonces != null) {
+      byPort.replaceAll(
+          (port, link) ->
+              link.isWrong() ? link : new CablingCheck(port, link.expected, LinkEntries.UNPROVEN));
+      trust = cameBlank ? Trust.UNPLACED : trust;
+    }
+  }
+
+  /** The switch has gone on forwarding, so to close its links at once would lose packets. */
+  void onCarriersUnwatched() {
+    if (trust != Trust.LINKS_START_OPEN && nonces != null) {
+      byPort.values().forEach(CablingCheck::putOnProbation);
+    }
+  }
+
+  /** The links' entries are back, and the ports take frames. */
+  void onRefilled() {
+    byPort.values().forEach(CablingCheck::startOver);
+    hasNews = true;
+  }
+
+  /** Whatever interface gets the number of a link's missing port may be anybody's. */
+  void onPortsListed(Set<Integer> present) {
+    byPort.keySet().stream()
+        .filter(port -> !present.contains(port))
+        .forEach(port -> onCarrier(port, false));
   }
 
   /** This agent may have missed an edit of the fabric. */
@@ -235,7 +272,7 @@ final class CablingChecks {
   }
 
   void onCheck() {
-    byPort.values().forEach(CablingCheck::onCheck);
+    byPort.values().forEach(link -> entriesAreStale |= link.onCheck());
     returning.onCheck();
     checksSinceSurvey += surveyed && checksSinceSurvey < EARLY_CHECKS ? 1 : 0;
     hasNews = true;

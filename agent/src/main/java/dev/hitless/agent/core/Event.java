@@ -82,6 +82,12 @@ public sealed interface Event {
    */
   record NeedsGuards() implements Event {}
 
+  /**
+   * The switch is being restarted, and its cache has forwarded throughout. If so, this comes before
+   * {@link Agent#start}.
+   */
+  record KeptForwarding() implements Event {}
+
   /** Packets see a bundle only some time after it. If so, this comes before {@link Agent#start}. */
   record CachesFlows() implements Event {}
 
@@ -108,6 +114,9 @@ public sealed interface Event {
    * has none. Those that have none when the agent begins to serve are told then.
    */
   record CarrierChanged(int port, boolean hasCarrier) implements Event {}
+
+  /** All ports that the switch has when the agent begins to serve, if it lists them. */
+  record PortsListed(Set<Integer> numbers) implements Event {}
 
   /**
    * Comes before each {@link CarrierChanged}: whether the port has a carrier, and BFD hears

@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
 import static dev.hitless.agent.Examples.LINK;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -97,6 +98,78 @@ class UnprovenLinksTest extends CablingChecksTest {
     assertOpen();
     assertThat(told().getUnprovenList()).isEmpty();
     assertThat(told().getUnplaced()).isFalse();
+  }
+
+  @Test
+  void aSwitchThatRebootsUnderItsAgentIsRefilledWithItsLinkClosedUntilItAnswers() {
+    rig.reboot();
+
+    agent = passingFrames(agent.reconnected());
+    while (agent.pending != null) {
+      agent.step();
+      assertThat(departures(1, Examples.frame(20, 1))).isEmpty();
+    }
+
+    assertThat(agent.reports.getLast().getHello().getCabling().getUnplaced()).isTrue();
+    agent.ask(survey(1, RIGHT));
+    pass(30);
+    assertClosed();
+    answerFrom(RIGHT, INSTANCE);
+    assertOpen();
+    assertThat(told().getUnplaced()).isFalse();
+  }
+
+  @Test
+  void savedFlowsProveNoLinkToANewAgent() {
+    rig.writeAsAStranger(List.of(FlowMod.add(SavedFlowsGuard.CLOSED)));
+
+    restart();
+
+    assertThat(LinkEntries.wrongAmong(List.copyOf(rig.flows()))).containsOnlyKeys(LINK);
+    answerFrom(RIGHT, INSTANCE);
+    assertThat(LinkEntries.wrongAmong(List.copyOf(rig.flows()))).isEmpty();
+  }
+
+  @Test
+  void aRestartUnderWhichTheCacheForwardsClosesOnlyALinkThatStaysSilent() {
+    rig.tables.apply(List.of(FlowMod.add(SavedFlowsGuard.CLOSED)));
+
+    agent = passingFrames(agent.reconnected());
+    agent.tell(new Event.KeptForwarding());
+    agent.settle();
+
+    pass(14);
+    assertOpen();
+    pass(2);
+    assertClosed();
+  }
+
+  @Test
+  void aLinkMustAnswerOnceAfterTheAgentWasCutOffFromItsSwitch() {
+    agent = passingFrames(agent.reconnected());
+    agent.settle();
+    pass(3);
+    answerFrom(RIGHT, INSTANCE);
+    pass(30);
+    assertOpen();
+
+    agent = passingFrames(agent.reconnected());
+    agent.settle();
+    pass(30);
+    assertClosed();
+
+    answerFrom(RIGHT, INSTANCE);
+    assertOpen();
+  }
+
+  @Test
+  void aLinkWhosePortIsGoneWhenAnAgentStartsIsClosedToWhateverGetsItsNumber() {
+    restart();
+
+    agent.tell(new Event.PortsListed(Set.of(1)));
+    setCarrier(true);
+
+    assertClosed();
   }
 
   @Test

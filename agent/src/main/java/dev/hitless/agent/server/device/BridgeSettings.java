@@ -18,7 +18,7 @@ import java.util.function.Predicate;
  * @param version of Open vSwitch, as its start script has recorded it; empty if none has
  * @param servedAs the switch that an agent has served it as; empty if none has
  * @param inBand whether hidden flows may let a manager's or controller's traffic past all tables
- * @param restoring whether saved flows are about to replace whatever the tables hold
+ * @param restoreWait the value of {@code flow-restore-wait}; empty if it has none
  */
 record BridgeSettings(
     Ovsdb database,
@@ -28,7 +28,7 @@ record BridgeSettings(
     String servedAs,
     boolean inBand,
     List<Flaw> flaws,
-    boolean restoring) {
+    String restoreWait) {
 
   private static final String DATAPATH_ID = "datapath-id";
   private static final String DISABLE_IN_BAND = "disable-in-band";
@@ -76,7 +76,7 @@ record BridgeSettings(
             bridge,
             ids(tables.get(1), table -> table.text("overflow_policy").equals("evict")),
             ids(tables.get(2), mirror -> mirror.optional("output_vlan").isPresent())),
-        isRestoring(tables.get(3)));
+        restoreWaitIn(tables.get(3)));
   }
 
   /** An agent that was pointed at somebody else's bridge must not clear its flows. */
@@ -167,11 +167,21 @@ record BridgeSettings(
     return rows.stream().filter(which).map(Row::id).toList();
   }
 
+  /** Whether saved flows are about to replace whatever the tables hold. */
+  boolean restoring() {
+    return restoreWait.equalsIgnoreCase("true") && !awaitsAgents();
+  }
+
   /** By TRUE, hitless-restart-ovs says that the flows are back, and keeps Open vSwitch waiting. */
-  private static boolean isRestoring(List<Row> root) {
+  boolean awaitsAgents() {
+    return restoreWait.equals("TRUE");
+  }
+
+  private static String restoreWaitIn(List<Row> root) {
     return root.stream()
         .map(row -> row.map("other_config").getOrDefault("flow-restore-wait", ""))
-        .anyMatch(value -> value.equalsIgnoreCase("true") && !value.equals("TRUE"));
+        .findFirst()
+        .orElse("");
   }
 
   private static String datapathOf(Row bridge) {

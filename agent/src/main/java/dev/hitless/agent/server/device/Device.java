@@ -201,10 +201,12 @@ public final class Device implements AutoCloseable {
       client
           .ports()
           .thenAccept(
-              ports ->
-                  ports.stream()
-                      .filter(port -> !port.hasCarrier() || port.isFailing())
-                      .forEach(tell));
+              ports -> {
+                listener.accept(
+                    new Event.PortsListed(
+                        Set.copyOf(ports.stream().map(PortState::number).toList())));
+                ports.stream().filter(port -> !port.hasCarrier() || port.isFailing()).forEach(tell);
+              });
     }
   }
 
@@ -224,6 +226,11 @@ public final class Device implements AutoCloseable {
   /** Whether it may come back from a restart with flows that were saved earlier. */
   public boolean savesFlows() {
     return vendor instanceof OpenVswitch;
+  }
+
+  /** Whether it is being restarted, and its cache has forwarded throughout. */
+  public boolean hasKeptForwarding() {
+    return vendor instanceof OpenVswitch bridge && bridge.hasKeptForwarding();
   }
 
   /** By this agent or another, for a restart. */

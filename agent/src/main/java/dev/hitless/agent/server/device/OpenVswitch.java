@@ -117,6 +117,10 @@ final class OpenVswitch implements Vendor {
     fragments.setListener(listener);
   }
 
+  boolean hasKeptForwarding() {
+    return bridge.awaitsAgents() && isInKernel();
+  }
+
   @Override
   public CompletableFuture<Event.Reply> sync(Effect.SyncInterfaces request, SwitchClient client) {
     bfd.onInterfacesChanged();

@@ -207,6 +207,9 @@ final class SwitchSession {
       handle(new Event.NeedsGuards());
       handle(new Event.InterfacesChanged());
     }
+    if (device.hasKeptForwarding()) {
+      handle(new Event.KeptForwarding());
+    }
     handle(new Event.CarriesIpv6(device.ipv6Fixtures()));
     if (device.cachesFlows()) {
       handle(new Event.CachesFlows());
