@@ -31,17 +31,8 @@ class PortsIT {
 
   @Test
   void aMissingPortAndAnUnsafeSettingAreShownWithWhatToDo() throws IOException {
-    Files.writeString(
-        Files.createDirectory(scratch.resolve("w")).resolve("fabric.json"),
-        "{\"links\": [], \"switches\": [{\"id\": \"s1\", \"capacity\": 100}]}");
     try (var lab = new TestLab(scratch, "lab")) {
-      lab.lab("up --dir DIR --workload w --controllers 1 --dataplane ovs").succeeded();
-      plug(lab, "till", 101);
-      plug(lab, "vault", 102);
-      run("apply -f " + Files.writeString(scratch.resolve("shop.yaml"), NETWORK)).succeeded();
-      await()
-          .atMost(PATIENCE)
-          .until(() -> run("switch show s1").out().matches("(?s).*vault +102 +up.*"));
+      startWithShop(lab);
       run(TRACE).succeeded();
 
       vsctl(lab, "del-port vault");
@@ -62,6 +53,41 @@ class PortsIT {
       vsctl(lab, "-- --id=@m create mirror name=m output_vlan=9 -- add bridge br0 mirrors @m");
       awaitShown("cluster status", "a mirror into a VLAN");
     }
+  }
+
+  @Test
+  void aRollbackGivesAPortTheInterfaceThatItHadAndANewCommitTheOneWithItsNumber()
+      throws IOException {
+    try (var lab = new TestLab(scratch, "lab")) {
+      startWithShop(lab);
+      run("delete shop --wait collected --timeout 2m").succeeded();
+      vsctl(lab, "del-port vault");
+      plug(lab, "lodger", 102);
+
+      run("rollback shop --to 1 --timeout 2m").succeeded();
+      awaitShown("status", "s1 port 102 is closed: its interface vault is gone");
+
+      run("delete shop --wait collected --timeout 2m").succeeded();
+      run("apply --timeout 2m -f " + scratch.resolve("shop.yaml")).succeeded();
+      awaitServing("lodger");
+    }
+  }
+
+  private void startWithShop(TestLab lab) throws IOException {
+    Files.writeString(
+        Files.createDirectory(scratch.resolve("w")).resolve("fabric.json"),
+        "{\"links\": [], \"switches\": [{\"id\": \"s1\", \"capacity\": 100}]}");
+    lab.lab("up --dir DIR --workload w --controllers 1 --dataplane ovs").succeeded();
+    plug(lab, "till", 101);
+    plug(lab, "vault", 102);
+    run("apply -f " + Files.writeString(scratch.resolve("shop.yaml"), NETWORK)).succeeded();
+    awaitServing("vault");
+  }
+
+  private void awaitServing(String name) {
+    await()
+        .atMost(PATIENCE)
+        .until(() -> run("switch show s1").out().matches("(?s).*" + name + " +102 +up.*"));
   }
 
   private void awaitShown(String command, String text) {

@@ -66,6 +66,10 @@ public record Attachment(int port, int vlan, long mac, Addressing addressing) im
     return place >>> 12;
   }
 
+  public static int vlanOf(int place) {
+    return place & 0xfff;
+  }
+
   @Override
   public String toString() {
     return "attachment [port " + port + ", " + describeVlan("vlan ", vlan) + "]";

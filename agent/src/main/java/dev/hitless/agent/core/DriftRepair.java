@@ -207,7 +207,7 @@ final class DriftRepair {
     limitsInDoubt = true;
     mendsOwnWrite = true;
     suspicion.add(TablePartition.FIXTURES);
-    ports.onPortsAdded(tables.edgePorts(), memory.tables().edgePorts(), true);
+    ports.onRefill(memory.tables().edgePorts());
     tables.revertTo(memory.tables()).forEach(suspicion::add);
   }
 

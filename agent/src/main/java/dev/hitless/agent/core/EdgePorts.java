@@ -5,6 +5,8 @@ import dev.hitless.agent.core.ports.BridgeInterface;
 import dev.hitless.agent.core.ports.PortBindings;
 import dev.hitless.agent.core.ports.PortReleases;
 import dev.hitless.agent.core.ports.PortReports;
+import dev.hitless.agent.core.ports.PortUse;
+import dev.hitless.agent.core.ports.StoredBindings;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.openflow.flow.Flow;
@@ -13,13 +15,14 @@ import dev.hitless.policy.Attachment;
 import dev.hitless.protocol.Feature;
 import dev.hitless.wire.agent.EdgePortList;
 import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.agent.Write;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -40,10 +43,13 @@ final class EdgePorts {
   private final Set<Long> toldStreams = new HashSet<>();
 
   /**
-   * Ports that have had their first attachment before. If one has no binding, the switch has lost
-   * its database, and whatever has the number now may be anybody's.
+   * Ports that have had their first attachment before, so that whatever has the number now may be
+   * anybody's. Each is with the binding that it gets if none is stored.
    */
-  private final Set<Integer> notNew = new HashSet<>();
+  private final Map<Integer, String> notNew = new HashMap<>();
+
+  /** Stored bindings whose attachments went with no commit's write, as while the switch was off. */
+  private final Map<Integer, String> ended = new HashMap<>();
 
   private Event.@Nullable InterfacesRead bridge;
   private boolean hasInterfaces;
@@ -64,7 +70,7 @@ final class EdgePorts {
   /** What the next four were worked out for. Null if something else has changed since. */
   private @Nullable Set<Integer> decidedFor;
 
-  private Map<Integer, String> wantedBindings = Map.of();
+  private StoredBindings wantedBindings = StoredBindings.NONE;
   private Map<BridgeInterface, Integer> pinChanges = Map.of();
   private Set<Integer> missing = Set.of();
   private EdgePortList report = EdgePortList.getDefaultInstance();
@@ -96,17 +102,42 @@ final class EdgePorts {
 
   /** These are the fixtures that an agent has found, or remembers. */
   void recall(List<Flow> fixtures) {
-    notNew.addAll(PortEntries.closedAmong(fixtures));
+    PortEntries.divertedAmong(fixtures).forEach(this::doubt);
   }
 
-  /** The tables are about to get attachments on ports that have none, by a commit or a refill. */
-  void onPortsAdded(Set<Integer> before, Set<Integer> after, boolean isRefill) {
-    var added = new HashSet<>(after);
+  /** The agent remembers attachments on those ports from its last connection. */
+  void onRefill(Set<Integer> ports) {
+    if (Feature.BOUND_PORTS.isOnAt(level)) {
+      ports.forEach(this::doubt);
+    }
+  }
+
+  private void doubt(int port) {
+    notNew.putIfAbsent(port, PortBindings.AWAITS);
+  }
+
+  /** A write is about to change which ports have attachments. */
+  void onPortsAdded(Set<Integer> before, Set<Integer> after, PortUse use) {
+    if (bridge == null || !isOn(bridge)) {
+      return;
+    }
+    StoredBindings stored = bridge.bindings();
+    Map<Integer, String> stale = stored.used();
+    stale.keySet().removeIf(port -> before.contains(port) || !use.isFree(port));
+    ended.putAll(stale);
+    decidedFor = null;
+    var added = new TreeSet<>(after);
     added.removeAll(before);
-    if (isRefill && Feature.BOUND_PORTS.isOnAt(level)) {
-      notNew.addAll(added);
-    } else {
-      notNew.removeAll(added);
+    notNew.keySet().removeAll(added);
+    PortBindings others = resolve(bridge, before);
+    for (int port : added) {
+      if (use.comesBack(port)) {
+        notNew.put(port, stored.lastOf(port));
+      } else if (use.isUsed(port)
+          || (stored.hadMoved(port) && others.hasFree(stored.lastOf(port)))) {
+        // In the second case, a file that is applied again may mean either interface.
+        doubt(port);
+      }
     }
   }
 
@@ -160,13 +191,15 @@ final class EdgePorts {
             number -> outbox.emit(new Effect.SendFrames(List.of(new PortFrame(number, frame)))));
   }
 
-  /** The switch has taken a write for a commit, or else for a repair. */
-  void onWritten(InstalledSlice before, InstalledSlice after, boolean isRepair) {
+  /** The switch has taken that write. */
+  void onWritten(InstalledSlice before, InstalledSlice after, Write write) {
     if (bridge == null || !isOn(bridge)) {
       return;
     }
-    if (!isRepair) {
-      releases.onCommit(before, after, missing);
+    if (!write.getBackground()) {
+      var use = new PortUse(write, after.live());
+      releases.onCommit(
+          before, after, each -> missing.contains(each.port()) && use.isNewcomer(each));
     }
     mustRead |=
         !handedOver.isEmpty()
@@ -186,7 +219,10 @@ final class EdgePorts {
       decide(bridge);
     }
     boolean mustStore =
-        bridge != null && (!releases.isEmpty() || !wantedBindings.equals(bridge.bindings()));
+        bridge != null
+            && (!releases.isEmpty()
+                || !ended.isEmpty()
+                || !wantedBindings.equals(bridge.bindings()));
     mustRead |= !pinChanges.isEmpty();
     wentLast = mustStore || (mustRead && !wentLast);
     if (wentLast) {
@@ -219,9 +255,12 @@ final class EdgePorts {
           }
         };
     ask(
-        new Effect.SyncInterfaces(Map.of(), Map.of(), Map.of()),
+        new Effect.SyncInterfaces(StoredBindings.NONE, StoredBindings.NONE, Map.of()),
         now -> {
-          SortedMap<Integer, String> next = releases.takeFrom(wantedBindings);
+          var next =
+              new StoredBindings(
+                  releases.takeFrom(wantedBindings.present()), wantedBindings.last());
+          ended.clear();
           var pins = new LinkedHashMap<>(pinChanges);
           if (pins.containsValue(0) && !before.equals(Set.copyOf(upkeep.fixtures()))) {
             pins.values().removeIf(pin -> pin == 0);
@@ -240,6 +279,9 @@ final class EdgePorts {
         Event.InterfacesRead.class,
         now -> {
           bridge = now;
+          notNew.replaceAll(
+              (port, last) ->
+                  now.bindings().present().containsKey(port) ? PortBindings.AWAITS : last);
           wantedBindings = now.bindings();
           pinChanges = Map.of();
           decidedFor = null;
@@ -255,7 +297,7 @@ final class EdgePorts {
     PortBindings bindings = resolve(now, tables.edgePorts());
     barred =
         tables.edgePorts().stream()
-            .filter(port -> PortBindings.AWAITS.equals(now.bindings().get(port)))
+            .filter(port -> PortBindings.AWAITS.equals(now.bindings().present().get(port)))
             .filter(port -> !bindings.serving(port).isEmpty())
             .flatMap(tables::attachmentsAt)
             .filter(place -> !tables.isCurrent(place))
@@ -266,8 +308,9 @@ final class EdgePorts {
   private void decide(Event.InterfacesRead known) {
     decidedFor = Set.copyOf(tables.edgePorts());
     PortBindings bindings = resolve(known, decidedFor);
-    wantedBindings = new TreeMap<>(bindings.bindings());
-    handedOver.forEach(port -> wantedBindings.replace(port, PortBindings.AWAITS));
+    var wanted = new TreeMap<>(bindings.bindings());
+    handedOver.forEach(port -> wanted.replace(port, PortBindings.AWAITS));
+    wantedBindings = known.bindings().with(wanted, withoutLinks(decidedFor), bindings);
     pinChanges = bindings.pinChanges();
     missing = withoutLinks(decidedFor);
     missing.removeIf(port -> !bindings.serving(port).isEmpty());
@@ -282,14 +325,13 @@ final class EdgePorts {
   /** A new agent learns the level only from a controller, and must not wait for one. */
   private boolean isOn(Event.InterfacesRead known) {
     return Feature.BOUND_PORTS.isOnAt(level)
-        || (level == 0 && !(known.bindings().isEmpty() && notNew.isEmpty()));
+        || (level == 0 && !(known.bindings().present().isEmpty() && notNew.isEmpty()));
   }
 
   private PortBindings resolve(Event.InterfacesRead known, Set<Integer> portsInUse) {
-    var stored = new TreeMap<>(known.bindings());
-    portsInUse.stream()
-        .filter(notNew::contains)
-        .forEach(port -> stored.putIfAbsent(port, PortBindings.AWAITS));
+    var stored = new TreeMap<>(known.bindings().present());
+    ended.forEach(stored::remove);
+    portsInUse.forEach(port -> stored.computeIfAbsent(port, notNew::get));
     return new PortBindings(
         known.interfaces().stream().filter(each -> !linkPorts.contains(each.number())).toList(),
         stored,

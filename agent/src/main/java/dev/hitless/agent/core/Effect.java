@@ -2,6 +2,7 @@ package dev.hitless.agent.core;
 
 import dev.hitless.agent.core.pipeline.BundleSplitter;
 import dev.hitless.agent.core.ports.BridgeInterface;
+import dev.hitless.agent.core.ports.StoredBindings;
 import dev.hitless.agent.core.tables.TableCopy;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMod;
@@ -76,7 +77,7 @@ public sealed interface Effect {
    * unless they have changed. Answered by {@link Event.InterfacesRead}.
    */
   record SyncInterfaces(
-      Map<Integer, String> before, Map<Integer, String> after, Map<BridgeInterface, Integer> pins)
+      StoredBindings before, StoredBindings after, Map<BridgeInterface, Integer> pins)
       implements Request {}
 
   /** Answered by {@link Event.DiskRead}, once what it reports is durable. */

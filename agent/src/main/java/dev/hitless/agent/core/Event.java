@@ -2,7 +2,7 @@ package dev.hitless.agent.core;
 
 import dev.hitless.agent.core.pipeline.Ipv6Fixtures;
 import dev.hitless.agent.core.ports.BridgeInterface;
-import dev.hitless.agent.core.ports.PortBindings;
+import dev.hitless.agent.core.ports.StoredBindings;
 import dev.hitless.agent.core.tables.TableCopy;
 import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.openflow.flow.OpenFlowError;
@@ -14,7 +14,6 @@ import dev.hitless.policy.Epoch;
 import dev.hitless.wire.agent.BridgeFlaw;
 import dev.hitless.wire.agent.Order;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -137,8 +136,7 @@ public sealed interface Event {
 
   record TablesCopied(Optional<TableCopy> copy) implements Reply {}
 
-  /** With what each port is bound to, as {@link PortBindings} has that. */
-  record InterfacesRead(List<BridgeInterface> interfaces, Map<Integer, String> bindings)
+  record InterfacesRead(List<BridgeInterface> interfaces, StoredBindings bindings)
       implements Reply {}
 
   /** The state's generation is the last master's, which was an agent or somebody else. */

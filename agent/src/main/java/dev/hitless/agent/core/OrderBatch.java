@@ -8,6 +8,7 @@ import dev.hitless.agent.core.pipeline.MarkEntry;
 import dev.hitless.agent.core.pipeline.PlacedSlice;
 import dev.hitless.agent.core.pipeline.StagedWriteSplitter;
 import dev.hitless.agent.core.pipeline.TrackerFlows;
+import dev.hitless.agent.core.ports.PortUse;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.agent.core.tables.TablePartition;
@@ -248,14 +249,14 @@ final class OrderBatch {
     }
     tally.accept(diff, held instanceof InstalledSlice.Damaged);
     List<Flow> tracking = held.zone() == next.zone() ? List.of() : upkeep.trackerFixtures();
-    replace(tenant, held, next, settings, write.getBackground());
+    replace(tenant, held, next, settings, write);
     if (held.zone() != next.zone()) {
       FlowDiff.between(tracking, upkeep.trackerFixtures()).addTo(bundle);
       if (next.zone() != TrackerFlows.NO_ZONE) {
         newZones.add(next.zone());
       }
     }
-    whenApplied.add(() -> upkeep.ports().onWritten(held, next, write.getBackground()));
+    whenApplied.add(() -> upkeep.ports().onWritten(held, next, write));
     return ReportBuilder.written();
   }
 
@@ -282,7 +283,7 @@ final class OrderBatch {
       InstalledSlice held,
       InstalledSlice next,
       SwitchSettings settings,
-      boolean isRepair) {
+      Write write) {
     replaced.add(new Replaced(tenant, held));
     written.add(tenant.value());
     if (Set.copyOf(held.claims()).equals(Set.copyOf(next.claims()))) {
@@ -293,10 +294,10 @@ final class OrderBatch {
     tables.put(tenant, next);
     SortedSet<Integer> after = settings.portsInUse(tables);
     if (!before.equals(after)) {
-      upkeep.ports().onPortsAdded(before, after, isRepair);
+      List<Flow> entries = upkeep.ports().entriesFor(before);
+      upkeep.ports().onPortsAdded(before, after, new PortUse(write, next.live()));
       FlowDiff.between(BaseFlows.turnbacks(before), BaseFlows.turnbacks(after)).addTo(bundle);
-      FlowDiff.between(upkeep.ports().entriesFor(before), upkeep.ports().entriesFor(after))
-          .addTo(bundle);
+      FlowDiff.between(entries, upkeep.ports().entriesFor(after)).addTo(bundle);
     }
   }
 }

@@ -1,12 +1,12 @@
 package dev.hitless.agent.core;
 
-import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
 import static dev.hitless.agent.Examples.LINK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.Examples;
 import dev.hitless.agent.core.pipeline.LinkEntries;
 import dev.hitless.agent.core.pipeline.LinkFrames;
+import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.policy.Port;

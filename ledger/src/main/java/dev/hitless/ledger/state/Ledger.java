@@ -19,6 +19,7 @@ import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.GuardSpecs;
 import dev.hitless.wire.agent.GuardSet;
+import dev.hitless.wire.agent.KnownPorts;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.api.TenantSummary;
 import dev.hitless.wire.ledger.AdminRecord;
@@ -619,6 +620,11 @@ public final class Ledger {
   /** That of all that the tenant should have on the switch; 0 for nothing. */
   public long digest(SwitchId switchId, TenantNumber tenant) {
     return tenants.on(switchId).digest(tenant);
+  }
+
+  /** For the agent there, if the tenant's open wave adds an attachment on that switch. */
+  public Optional<KnownPorts> portsBeside(Tenant tenant, SwitchId on) {
+    return AttachedPorts.beside(tenant, on, this, tenants.on(on));
   }
 
   /** Reads that slice alone. */

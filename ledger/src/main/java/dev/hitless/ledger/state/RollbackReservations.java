@@ -75,6 +75,14 @@ final class RollbackReservations {
     return byTenant.keySet();
   }
 
+  /** Those of the attachments that are kept for other tenants. */
+  List<Integer> portsKeptFrom(Tenant tenant) {
+    return places.stream()
+        .filter(key -> key.intValue() != tenant.number().value())
+        .map(key -> Attachment.portOf((int) (key >>> Integer.SIZE)))
+        .toList();
+  }
+
   /** The tenants for which that port and VLAN are kept. */
   List<TenantNumber> claimants(Attachment attachment) {
     long first = (long) attachment.place() << Integer.SIZE;

@@ -8,6 +8,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.objects.ReferenceArrayList;
 import java.util.ArrayList;
@@ -154,6 +155,11 @@ final class SwitchTotals {
 
   List<TenantNumber> tenants() {
     return digestByTenant.all().keySet().intStream().sorted().mapToObj(TenantNumber::new).toList();
+  }
+
+  /** Their numbers, by the places of their attachments in live or open versions. */
+  Int2LongMap tenantsByPlace() {
+    return tenantByPlace.all();
   }
 
   /** The tenant that has this port and VLAN in a live or open version. */

@@ -87,9 +87,11 @@ public final class PortEntries {
     };
   }
 
-  public static Set<Integer> closedAmong(List<Flow> fixtures) {
+  /** The ports that are closed, or served by other numbers than their own. */
+  public static Set<Integer> divertedAmong(List<Flow> fixtures) {
     return fixtures.stream()
-        .filter(flow -> flow.equals(closing(portOf(flow))))
+        .filter(flow -> flow.table() == PipelineLayout.DELIVERY && flow.priority() == DELIVERING)
+        .filter(flow -> flow.match().equals(stampedFor(portOf(flow))))
         .map(PortEntries::portOf)
         .collect(Collectors.toSet());
   }

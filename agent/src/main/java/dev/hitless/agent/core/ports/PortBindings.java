@@ -70,6 +70,12 @@ public final class PortBindings {
     return Optional.ofNullable(byNumber.get(number));
   }
 
+  /** Whether the bridge has an interface or a bond of that name which serves no port. */
+  public boolean hasFree(String binding) {
+    return byName.getOrDefault(binding, byGroup.getOrDefault(binding, List.of())).stream()
+        .anyMatch(each -> serving.values().stream().noneMatch(all -> all.contains(each)));
+  }
+
   /** Whether some member of that interface's bond doesn't serve the port. */
   public boolean splitsBond(int port) {
     return serving(port).stream().anyMatch(each -> !serving(port).containsAll(bondOf(each)));

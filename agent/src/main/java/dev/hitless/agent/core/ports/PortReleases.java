@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /**
  * Ends a port's binding once commits have removed the attachments that it was made for: when they
@@ -28,15 +29,19 @@ public final class PortReleases {
     this.tables = tables;
   }
 
-  /** The tables have taken a commit's write. */
-  public void onCommit(InstalledSlice before, InstalledSlice after, Set<Integer> missing) {
+  /**
+   * The tables have taken a commit's write.
+   *
+   * @param waits whether an attachment is a newcomer to a port whose interface is missing
+   */
+  public void onCommit(InstalledSlice before, InstalledSlice after, Predicate<Attachment> waits) {
     for (Attachment claim : before.claims()) {
       if (!tables.edgePorts().contains(claim.port())) {
         released.add(claim.port());
       }
     }
     for (Attachment claim : after.claims()) {
-      if (missing.contains(claim.port()) && after.isCurrent(claim) && !before.isCurrent(claim)) {
+      if (waits.test(claim) && after.isCurrent(claim) && !before.isCurrent(claim)) {
         newcomers
             .computeIfAbsent(claim.port(), _ -> new HashSet<>())
             .add(new Attachment(claim.port(), claim.vlan(), Attachment.NO_MAC));

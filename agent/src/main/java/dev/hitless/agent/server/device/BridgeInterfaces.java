@@ -7,6 +7,7 @@ import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.ports.BridgeInterface;
 import dev.hitless.agent.core.ports.BridgeInterface.Role;
+import dev.hitless.agent.core.ports.StoredBindings;
 import dev.hitless.agent.server.device.Ovsdb.Row;
 import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.openflow.flow.PortState;
@@ -30,6 +31,8 @@ import java.util.regex.Pattern;
  */
 record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
   private static final String IDS = "external_ids";
+  private static final String PRESENT = "port";
+  private static final String LAST = "last";
   private static final String REQUEST = "ofport_request";
 
   /** Its value is the agent's request, and then the one that it has replaced, or 0. */
@@ -48,7 +51,8 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
           try {
             var changes = new ArrayList<Map<String, ?>>();
             if (!request.before().equals(request.after())) {
-              changes.add(storing(request.before(), request.after()));
+              changes.add(storing(PRESENT, request.before().present(), request.after().present()));
+              changes.add(storing(LAST, request.before().last(), request.after().last()));
             }
             request.pins().forEach((each, pin) -> changes.addAll(pinning(each, pin)));
             if (!changes.isEmpty()) {
@@ -87,22 +91,25 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
         }
       }
     }
-    return new Event.InterfacesRead(found, bindings(tables.get(3).getFirst()));
+    Row root = tables.get(3).getFirst();
+    return new Event.InterfacesRead(
+        found, new StoredBindings(bindings(PRESENT, root), bindings(LAST, root)));
   }
 
   /** A binding that an operator has changed meanwhile stays as it is. */
-  private Map<String, ?> storing(Map<Integer, String> before, Map<Integer, String> after) {
+  private Map<String, ?> storing(
+      String kind, Map<Integer, String> before, Map<Integer, String> after) {
     var mutations = new ArrayList<List<?>>();
     before.forEach(
         (port, name) -> {
           if (!name.equals(after.get(port))) {
-            mutations.add(Ovsdb.delete(IDS, Ovsdb.pair(prefix() + port, name)));
+            mutations.add(Ovsdb.delete(IDS, Ovsdb.pair(prefix(kind) + port, name)));
           }
         });
     after.forEach(
         (port, name) -> {
           if (!name.equals(before.get(port))) {
-            mutations.add(Ovsdb.insert(IDS, prefix() + port, name));
+            mutations.add(Ovsdb.insert(IDS, prefix(kind) + port, name));
           }
         });
     return Ovsdb.mutate(Ovsdb.ROOT, List.of(), mutations);
@@ -143,12 +150,13 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
         .toList();
   }
 
-  private Map<Integer, String> bindings(Row root) {
+  private Map<Integer, String> bindings(String kind, Row root) {
     var bindings = new TreeMap<Integer, String>();
     root.map(IDS)
         .forEach(
             (key, name) -> {
-              String port = key.startsWith(prefix()) ? key.substring(prefix().length()) : "";
+              String port =
+                  key.startsWith(prefix(kind)) ? key.substring(prefix(kind).length()) : "";
               if (port.matches("[1-9][0-9]{0,4}")) {
                 bindings.put(Integer.valueOf(port), name);
               }
@@ -156,8 +164,8 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
     return bindings;
   }
 
-  private String prefix() {
-    return "hitless-" + id + "-port-";
+  private String prefix(String kind) {
+    return "hitless-" + id + "-" + kind + "-";
   }
 
   private static BridgeInterface describe(Row row, Row port, PortState state) {

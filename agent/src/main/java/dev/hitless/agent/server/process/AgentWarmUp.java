@@ -3,6 +3,7 @@ package dev.hitless.agent.server.process;
 import dev.hitless.agent.core.Agent;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
+import dev.hitless.agent.core.ports.StoredBindings;
 import dev.hitless.agent.server.disk.WriteLog;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.flow.RoleState;
@@ -35,7 +36,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.ByteArrayInputStream;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -119,7 +119,7 @@ final class AgentWarmUp {
 
   private static Event.Reply replyTo(Effect.Request request) {
     return switch (request) {
-      case Effect.SyncInterfaces _ -> new Event.InterfacesRead(List.of(), Map.of());
+      case Effect.SyncInterfaces _ -> new Event.InterfacesRead(List.of(), StoredBindings.NONE);
       case Effect.AskPredecessor _ -> new Event.TablesCopied(Optional.empty());
       case Effect.Monitor _ -> new Event.Monitoring();
       case Effect.ReadFlows _ -> new Event.FlowsRead(new FlowDump());

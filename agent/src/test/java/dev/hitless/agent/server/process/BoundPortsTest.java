@@ -14,6 +14,7 @@ import dev.hitless.openflow.ovs.PrivateOvs;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.agent.KnownPorts;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.api.PortStatus;
 import dev.hitless.wire.api.PortStatus.State;
@@ -276,6 +277,93 @@ class BoundPortsTest {
   }
 
   @Test
+  void anUrgentRefillBindsNoPortByItsNumber() throws Exception {
+    plug("lodger");
+
+    writeAfter(7, 1, settled(1, SLICE), KnownPorts.newBuilder());
+
+    awaitState(State.MISSING);
+    assertShutOut("lodger");
+  }
+
+  @Test
+  void norDoesAnotherTenantsCommitThatComesBeforeTheRefill() throws Exception {
+    plug("lodger");
+
+    writeAfter(8, 0, settled(1, Slice.of(attachment(2, 30))), KnownPorts.newBuilder().addUsed(2));
+    writeAfter(7, 1, settled(1, SLICE), KnownPorts.newBuilder());
+
+    awaitState(State.MISSING);
+    assertShutOut("lodger");
+  }
+
+  @Test
+  void aPortWhoseAttachmentsWentWhileTheSwitchWasOffIsFree() throws Exception {
+    plug("vault");
+    commit(1, SLICE);
+    awaitState(State.UP);
+    agent.stop(Site.ID);
+    ovs.powerOff();
+    ovs.powerOn();
+    vsctl("set interface vault ofport_request=9");
+    plug("next", "ofport_request=2");
+    restartAgent();
+
+    writeAfter(8, 0, settled(1, SLICE), KnownPorts.newBuilder());
+
+    assertThat(exits("till", 2)).containsExactly("next");
+    assertThat(exits("vault", 1)).isEmpty();
+    surveyAt(FormatLevel.THIRD_RELEASE);
+    assertThat(vsctl("get Open_vSwitch . external_ids:hitless-leaf-1-port-2")).isEqualTo("next");
+  }
+
+  @Test
+  void aBindingThatAnOperatorSetsBeforeTheFirstAttachmentHolds() throws Exception {
+    plug("lodger");
+    plug("vault");
+    vsctl("set Open_vSwitch . external_ids:hitless-leaf-1-port-2=vault");
+    agent.stop(Site.ID);
+    restartAgent();
+
+    writeAfter(7, 0, settled(1, SLICE), KnownPorts.newBuilder());
+
+    awaitServing("vault");
+  }
+
+  @Test
+  void aPortThatHadMovedIsNotBoundByNumberWhileItsLastInterfaceIsStillThere() throws Exception {
+    plug("lodger");
+    plug("vault");
+    commit(1, SLICE);
+    awaitState(State.UP);
+    vsctl("set Open_vSwitch . external_ids:hitless-leaf-1-port-2=vault");
+    awaitState(State.MOVED);
+    peer.ask(write(1, 7, LiveSlice.ABSENT)).join();
+
+    writeAfter(7, 2, settled(3, SLICE), KnownPorts.newBuilder());
+
+    awaitState(State.MISSING);
+    assertShutOut("lodger");
+  }
+
+  @Test
+  void aRollbackBeforeTheCollectionHandsNoPortOver() throws Exception {
+    plug("vault");
+    commit(1, SLICE);
+    awaitState(State.UP);
+    Slice rest = Slice.of(attachment(1, 20));
+    peer.ask(write(1, 7, Examples.live(2, SLICE, rest))).join();
+    vsctl("del-port vault");
+    awaitState(State.MISSING);
+    plug("lodger", "ofport_request=2");
+
+    writeAfter(7, 2, Examples.live(3, SLICE, rest, SLICE), KnownPorts.newBuilder().addReturning(2));
+    surveyAt(FormatLevel.THIRD_RELEASE);
+
+    assertShutOut("lodger");
+  }
+
+  @Test
   void aMachineIsKnownByItsIdAndNotByANameThatAnotherMayGet() throws Exception {
     plug("vnet0", "external_ids:iface-id=vault");
     commit(1, SLICE);
@@ -355,6 +443,17 @@ class BoundPortsTest {
 
   private void commit(int version, Slice slice) {
     assertThat(peer.ask(write(1, 7, settled(version, slice))).join().hasWritten()).isTrue();
+  }
+
+  private void writeAfter(int tenant, int committed, LiveSlice slice, KnownPorts.Builder ports) {
+    Order.Builder order = write(1, tenant, slice);
+    order
+        .getWriteBuilder()
+        .setKnownPorts(ports)
+        .getCommittedBuilder()
+        .setVersion(committed)
+        .setSeries(committed);
+    assertThat(peer.ask(order).join().hasWritten()).isTrue();
   }
 
   private void awaitServing(String name) {

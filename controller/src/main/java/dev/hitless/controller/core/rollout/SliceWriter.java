@@ -227,10 +227,12 @@ final class SliceWriter {
       tenant.live().forEach(policy -> held.add(policy.sliceOn(target.id).asFlows()));
     }
     LiveSlice next = target.needsClearing() ? LiveSlice.ABSENT : target.desired();
-    return SliceWrites.describe(tenant.number(), next, held, target.key)
-        .setCommitted(SliceWrites.nameOf(tenant.stamp()))
-        .setBackground(target.isSuspect() && !tenant.isUnfinished())
-        .build();
+    Write.Builder write =
+        SliceWrites.describe(tenant.number(), next, held, target.key)
+            .setCommitted(SliceWrites.nameOf(tenant.stamp()))
+            .setBackground(target.isSuspect() && !tenant.isUnfinished());
+    replica.ledger().portsBeside(tenant, target.id).ifPresent(write::setKnownPorts);
+    return write.build();
   }
 
   private void send(SliceProgress target, Round round) {

@@ -4,6 +4,7 @@ import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.pipeline.Ipv6Fixtures;
 import dev.hitless.agent.core.ports.BridgeInterface;
+import dev.hitless.agent.core.ports.StoredBindings;
 import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.policy.ClusterId;
@@ -31,6 +32,7 @@ final class Bridge {
   final SortedMap<Integer, String> interfaces = new TreeMap<>();
 
   final SortedMap<Integer, String> bindings = new TreeMap<>();
+  Map<Integer, String> lastBindings = Map.of();
   final Map<String, Integer> pins = new TreeMap<>();
   final List<PortFrame> sentByAgent = new ArrayList<>();
   Ipv6Fixtures ipv6 = Ipv6Fixtures.NONE;
@@ -89,7 +91,8 @@ final class Bridge {
                 pins.put(each.name(), pin);
               }
             });
-        yield sync(before, after);
+        lastBindings = after.equals(before) ? lastBindings : after.last();
+        yield sync(before.present(), after.present());
       }
       case Effect.ReadDisk _, Effect.TakeOverDisk _ -> disk;
       case Effect.StoreGeneration(long generation) ->
@@ -119,7 +122,7 @@ final class Bridge {
         interfaces.entrySet().stream()
             .map(each -> describe(each.getKey(), each.getValue()))
             .toList();
-    return new Event.InterfacesRead(all, new TreeMap<>(bindings));
+    return new Event.InterfacesRead(all, new StoredBindings(new TreeMap<>(bindings), lastBindings));
   }
 
   private BridgeInterface describe(int number, String name) {

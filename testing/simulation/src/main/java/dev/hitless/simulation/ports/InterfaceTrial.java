@@ -21,6 +21,7 @@ import dev.hitless.wire.agent.Report;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -44,6 +45,9 @@ public final class InterfaceTrial {
 
   /** By port, the interface that its attachment is meant for. */
   private final SortedMap<Integer, String> meant = new TreeMap<>();
+
+  /** By port, the interface that served it under another number when its attachment went. */
+  private final Map<Integer, String> hadMoved = new TreeMap<>();
 
   /** The numbers that the tables may still serve as they did. */
   private final Set<Integer> inService = new HashSet<>();
@@ -109,6 +113,8 @@ public final class InterfaceTrial {
     if (dice.percent(20)) {
       engine.note(this, () -> "it has lost its database too");
       bridge.bindings.clear();
+      bridge.lastBindings = Map.of();
+      hadMoved.clear();
       meant.replaceAll((_, _) -> "");
     }
     List<String> names = dice.shuffled(NAMES);
@@ -125,8 +131,13 @@ public final class InterfaceTrial {
   private void attachOrDetach(int port) {
     settle();
     String holder = bridge.interfaces.get(port);
-    if (meant.remove(port) == null) {
-      meant.put(port, holder == null || meant.containsValue(holder) ? "" : holder);
+    String former = meant.remove(port);
+    if (former == null) {
+      String last = hadMoved.remove(port);
+      boolean inDoubt = last != null && isFree(last);
+      meant.put(port, holder != null && isFree(holder) && !inDoubt ? holder : "");
+    } else if (bridge.interfaces.containsValue(former) && !former.equals(holder)) {
+      hadMoved.put(port, former);
     }
     engine.note(this, () -> "a commit leaves the ports as " + meant);
     version++;
@@ -135,6 +146,10 @@ public final class InterfaceTrial {
     settle();
     Check.SETTLES.require(
         bridge.bindings.equals(meant), () -> bridge.bindings + " is stored for " + meant);
+  }
+
+  private boolean isFree(String name) {
+    return bridge.interfaces.containsValue(name) && !meant.containsValue(name);
   }
 
   private void giveAway(int port, String name) {

@@ -1,0 +1,53 @@
+package dev.hitless.agent.core.ports;
+
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Slice;
+import dev.hitless.policy.Version;
+import dev.hitless.wire.agent.Write;
+import java.util.HashSet;
+import java.util.Set;
+
+/** What a write says of its attachments: which are new, and which come back. */
+public final class PortUse {
+  private final boolean isCommit;
+  private final boolean listsAll;
+  private final Slice committed;
+  private final Set<Integer> used;
+  private final Set<Integer> returning;
+  private final Set<Integer> refilled = new HashSet<>();
+
+  public PortUse(Write write, LiveSlice result) {
+    isCommit = !write.getBackground() && !write.getKeepStamp() && write.getKeptStampsCount() == 0;
+    listsAll = write.hasKnownPorts();
+    used = Set.copyOf(write.getKnownPorts().getUsedList());
+    returning = Set.copyOf(write.getKnownPorts().getReturningList());
+    var version = new Version(write.getCommitted().getVersion());
+    committed = result.at(version);
+    result.rows().stream()
+        .filter(row -> !version.isBefore(row.version()))
+        .forEach(row -> row.slice().attachments().forEach(each -> refilled.add(each.port())));
+  }
+
+  /** For a port that the tables lack: whether it must get the interface that it had. */
+  public boolean comesBack(int port) {
+    return !isCommit || refilled.contains(port) || returning.contains(port);
+  }
+
+  /** Whether attachments other than this write's new ones are known to name that port. */
+  public boolean isUsed(int port) {
+    return used.contains(port);
+  }
+
+  /** Whether all attachments that the port has had are known to be gone for good. */
+  public boolean isFree(int port) {
+    return listsAll && !isUsed(port) && !comesBack(port);
+  }
+
+  /** Whether it may be meant for another interface than its port's earlier attachments. */
+  public boolean isNewcomer(Attachment place) {
+    return isCommit
+        && !returning.contains(place.port())
+        && !committed.hasAttachment(place.port(), place.vlan());
+  }
+}

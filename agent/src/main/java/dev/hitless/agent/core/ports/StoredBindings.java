@@ -1,0 +1,54 @@
+package dev.hitless.agent.core.ports;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * What a switch keeps of its ports' bindings, each as {@link PortBindings} names it.
+ *
+ * @param present which an operator may set too
+ * @param last what each port was bound to when it last had attachments. It outlasts the binding,
+ *     since a rollback may bring them back
+ */
+public record StoredBindings(Map<Integer, String> present, Map<Integer, String> last) {
+  public static final StoredBindings NONE = new StoredBindings(Map.of(), Map.of());
+
+  /** Before a last binding whose interface had another number than its port. */
+  private static final String MOVED = "moved:";
+
+  /** Beyond so many free ports, those whose interfaces have gone are forgotten. */
+  private static final int MAX_FREE_PORTS = 1_024;
+
+  /** With those bindings, and a note of each that is in use. */
+  public StoredBindings with(Map<Integer, String> next, Set<Integer> inUse, PortBindings ports) {
+    var notes = new TreeMap<>(last);
+    if (notes.size() > next.size() + MAX_FREE_PORTS) {
+      notes.keySet().removeIf(port -> !next.containsKey(port) && !ports.hasFree(lastOf(port)));
+    }
+    for (int port : inUse) {
+      List<BridgeInterface> serving = ports.serving(port);
+      boolean moved = !serving.isEmpty() && serving.stream().noneMatch(it -> it.number() == port);
+      notes.put(port, (moved ? MOVED : "") + next.getOrDefault(port, PortBindings.AWAITS));
+    }
+    return new StoredBindings(next, notes);
+  }
+
+  /** {@link PortBindings#AWAITS} if none is known. */
+  public String lastOf(int port) {
+    String note = last.getOrDefault(port, PortBindings.AWAITS);
+    return hadMoved(port) ? note.substring(MOVED.length()) : note;
+  }
+
+  public boolean hadMoved(int port) {
+    return last.getOrDefault(port, "").startsWith(MOVED);
+  }
+
+  /** Leaves out those that an operator has set for attachments that are yet to come. */
+  public Map<Integer, String> used() {
+    var used = new TreeMap<>(present);
+    used.entrySet().removeIf(each -> !each.getValue().equals(lastOf(each.getKey())));
+    return used;
+  }
+}

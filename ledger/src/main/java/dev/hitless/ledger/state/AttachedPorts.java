@@ -1,0 +1,79 @@
+package dev.hitless.ledger.state;
+
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Edit;
+import dev.hitless.policy.Slice;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantNumber;
+import dev.hitless.protocol.PackedChanges;
+import dev.hitless.wire.agent.KnownPorts;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Which of a switch's ports are bound to an interface already. Its agent can't tell that from its
+ * tables, which lack all that is yet to be refilled or rolled back.
+ */
+final class AttachedPorts {
+  private AttachedPorts() {}
+
+  /** Empty unless the tenant's open wave adds an attachment there. */
+  static Optional<KnownPorts> beside(Tenant tenant, SwitchId on, Ledger ledger, SwitchTotals all) {
+    Wave wave = tenant.open().orElse(null);
+    if (wave == null) {
+      return Optional.empty();
+    }
+    Slice committed = tenant.committed().sliceOn(on);
+    Set<Integer> added = portsAdded(Stream.of(wave.result().sliceOn(on)), committed);
+    if (added.isEmpty()) {
+      return Optional.empty();
+    }
+    Set<Integer> returning = portsAdded(rolledBackBy(wave, on, ledger), committed);
+    returning.addAll(all.reservations.portsKeptFrom(tenant));
+    var used = new TreeSet<Integer>();
+    for (var each : Int2LongMaps.fastIterable(all.tenantsByPlace())) {
+      int place = each.getIntKey();
+      if (!added.contains(Attachment.portOf(place))
+          || ledger
+              .unfinishedTenant(new TenantNumber((int) each.getLongValue()))
+              .map(holder -> isLive(place, holder, on))
+              .orElse(true)) {
+        used.add(Attachment.portOf(place));
+      }
+    }
+    return Optional.of(KnownPorts.newBuilder().addAllUsed(used).addAllReturning(returning).build());
+  }
+
+  private static boolean isLive(int place, Tenant holder, SwitchId on) {
+    return holder.live().stream()
+        .anyMatch(
+            policy ->
+                policy
+                    .sliceOn(on)
+                    .hasAttachment(Attachment.portOf(place), Attachment.vlanOf(place)));
+  }
+
+  private static Stream<Slice> rolledBackBy(Wave wave, SwitchId on, Ledger ledger) {
+    var rollbacks = wave.steps().stream().filter(step -> step.getProvenance().hasRollbackTo());
+    return wave.steps().size() == 1
+        ? rollbacks.map(_ -> wave.result().sliceOn(on))
+        : rollbacks
+            .map(step -> PackedChanges.unpack(step.getDifference(), ledger.fabric()))
+            .map(difference -> difference.edits().get(on))
+            .filter(Objects::nonNull)
+            .map(Edit::put);
+  }
+
+  private static Set<Integer> portsAdded(Stream<Slice> slices, Slice committed) {
+    var ports = new TreeSet<Integer>();
+    slices
+        .flatMap(slice -> slice.attachments().stream())
+        .filter(each -> !committed.hasAttachment(each.port(), each.vlan()))
+        .forEach(each -> ports.add(each.port()));
+    return ports;
+  }
+}
