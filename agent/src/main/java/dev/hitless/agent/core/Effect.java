@@ -124,8 +124,11 @@ public sealed interface Effect {
   /** Out of the switch's ports. They may be lost. */
   record SendFrames(List<PortFrame> frames) implements Effect {}
 
-  /** Has a switch that can do so watch the links of these ports, and no others, by BFD. */
-  record RunBfd(Set<Integer> ports) implements Effect {}
+  /**
+   * Has a switch that can do so watch the links of these ports, and no others, by BFD. Without
+   * routes it starts no session, but an operator may have.
+   */
+  record RunBfd(Set<Integer> links, boolean hasRoutes) implements Effect {}
 
   record EndStream(long stream, String why) implements Effect {}
 

@@ -44,7 +44,7 @@ final class InstalledRoutes {
   private Set<Integer> doubted = Set.of();
 
   private Optional<Cabling> seen = Optional.empty();
-  private Optional<Set<Integer>> watched = Optional.empty();
+  private Effect.RunBfd watched = new Effect.RunBfd(Set.of(), false);
 
   InstalledRoutes(Outbox outbox, CablingChecks links, DirtyPartitions dirty) {
     this.dirty = dirty;
@@ -105,12 +105,12 @@ final class InstalledRoutes {
 
   /** Follows the links, and returns whether the caller must write the fixtures anew. */
   boolean takeStale() {
+    if (!watched.equals(new Effect.RunBfd(links.ports(), !table.isNone()))) {
+      watched = new Effect.RunBfd(new TreeSet<>(links.ports()), !table.isNone());
+      outbox.emit(watched);
+    }
     if (table.isNone()) {
       return false;
-    }
-    if (watched.filter(links.ports()::equals).isEmpty()) {
-      watched = Optional.of(new TreeSet<>(links.ports()));
-      outbox.emit(new Effect.RunBfd(watched.get()));
     }
     if (!seen.equals(links.told())) {
       seen = links.told();

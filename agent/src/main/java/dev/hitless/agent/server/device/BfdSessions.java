@@ -1,5 +1,6 @@
 package dev.hitless.agent.server.device;
 
+import dev.hitless.agent.core.Effect;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps BFD on at the interfaces of links. Open vSwitch runs it by itself, so it goes on without an
- * agent. An interface whose {@code bfd:enable} an operator has set is left alone.
+ * agent. An interface whose {@code bfd:enable} an operator has set keeps its settings, but is told
+ * which packets are its own like any other.
  */
 final class BfdSessions {
   private static final Logger log = LoggerFactory.getLogger(BfdSessions.class);
@@ -23,15 +25,21 @@ final class BfdSessions {
   private static final Map<String, String> SETTINGS =
       Map.of("enable", "true", "min_rx", "20", "min_tx", "20", MARK, "true");
 
+  /** Without it, a session takes every packet for UDP port 3784, also a tenant's. */
+  private static final String OWN_PACKETS = "bfd_remote_dst_mac";
+
+  /** Where Open vSwitch sends by default, so the far end needs no change. No tenant's tag is this. */
+  private static final String USUAL_DESTINATION = "00:23:20:00:00:01";
+
   private final BridgeInterfaces interfaces;
-  private volatile @Nullable Set<Integer> wanted;
+  private volatile Effect.@Nullable RunBfd wanted;
 
   BfdSessions(BridgeInterfaces interfaces) {
     this.interfaces = interfaces;
   }
 
-  void runOn(Set<Integer> ports) {
-    wanted = ports;
+  void run(Effect.RunBfd plan) {
+    wanted = plan;
     onInterfacesChanged();
   }
 
@@ -42,19 +50,13 @@ final class BfdSessions {
   }
 
   private synchronized void update() {
-    Set<Integer> ports = Objects.requireNonNull(wanted);
+    Effect.RunBfd plan = Objects.requireNonNull(wanted);
     try {
       var changes = new ArrayList<Map<String, ?>>();
       for (Ovsdb.Row row : interfaces.rows(List.of("name", "ofport", COLUMN))) {
-        boolean isLink = ports.contains(row.optional("ofport").map(Integer::valueOf).orElse(0));
-        if (isLink ? !row.map(COLUMN).containsKey("enable") : row.map(COLUMN).containsKey(MARK)) {
-          var mutations = new ArrayList<List<?>>();
-          SETTINGS.forEach(
-              (key, value) ->
-                  mutations.add(
-                      isLink
-                          ? Ovsdb.insert(COLUMN, key, value)
-                          : Ovsdb.delete(COLUMN, Ovsdb.pair(key, value))));
+        int number = row.optional("ofport").map(Integer::valueOf).orElse(0);
+        List<List<?>> mutations = mutationsFor(row.map(COLUMN), number, plan);
+        if (!mutations.isEmpty()) {
           changes.add(Ovsdb.mutate("Interface", Ovsdb.named(row.text("name")), mutations));
         }
       }
@@ -67,5 +69,21 @@ final class BfdSessions {
           interfaces.id(),
           e.getMessage());
     }
+  }
+
+  private static List<List<?>> mutationsFor(Map<String, String> has, int number, Effect.RunBfd plan) {
+    var mutations = new ArrayList<List<?>>();
+    if (plan.links().contains(number)) {
+      if (!has.containsKey(OWN_PACKETS) && !has.containsKey("bfd_local_dst_mac")) {
+        mutations.add(Ovsdb.insert(COLUMN, OWN_PACKETS, USUAL_DESTINATION));
+      }
+      if (plan.hasRoutes() && !has.containsKey("enable")) {
+        SETTINGS.forEach((key, value) -> mutations.add(Ovsdb.insert(COLUMN, key, value)));
+      }
+    } else if (has.containsKey(MARK)) {
+      SETTINGS.forEach((key, value) -> mutations.add(Ovsdb.delete(COLUMN, Ovsdb.pair(key, value))));
+      mutations.add(Ovsdb.delete(COLUMN, Ovsdb.pair(OWN_PACKETS, USUAL_DESTINATION)));
+    }
+    return mutations;
   }
 }

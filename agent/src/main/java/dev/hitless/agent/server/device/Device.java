@@ -210,8 +210,8 @@ public final class Device implements AutoCloseable {
     }
   }
 
-  public void runBfd(Set<Integer> ports) {
-    vendor.runBfd(ports);
+  public void runBfd(Effect.RunBfd plan) {
+    vendor.runBfd(plan);
   }
 
   public void send(List<PortFrame> frames) {

@@ -139,8 +139,8 @@ final class OpenVswitch implements Vendor {
   }
 
   @Override
-  public void runBfd(Set<Integer> ports) {
-    bfd.runOn(ports);
+  public void runBfd(Effect.RunBfd plan) {
+    bfd.run(plan);
   }
 
   @Override

@@ -53,7 +53,7 @@ interface Vendor extends AutoCloseable {
   default void pin(DatapathId datapath) {}
 
   /** Returns at once. */
-  default void runBfd(Set<Integer> ports) {}
+  default void runBfd(Effect.RunBfd plan) {}
 
   @Override
   void close();

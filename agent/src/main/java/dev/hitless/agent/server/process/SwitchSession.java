@@ -309,7 +309,7 @@ final class SwitchSession {
           device.awaitFlowCache(number).whenCompleteAsync(this::finish, loop);
       case Effect.Send(long stream, List<Report> reports) -> links.send(stream, reports);
       case Effect.TellSuccessor(var copy) -> wantedCopy.complete(copy);
-      case Effect.RunBfd(Set<Integer> ports) -> device.runBfd(ports);
+      case Effect.RunBfd plan -> device.runBfd(plan);
       case Effect.SendFrames(List<PortFrame> frames) -> device.send(frames);
       case Effect.EndStream(long stream, String why) -> {
         log.debug("{} ends a stream: {}", assignment.id(), why);

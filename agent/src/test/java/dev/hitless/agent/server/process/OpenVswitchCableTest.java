@@ -1,5 +1,6 @@
 package dev.hitless.agent.server.process;
 
+import org.awaitility.Awaitility;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.Examples;
@@ -101,6 +102,30 @@ class OpenVswitchCableTest {
 
       ovs.vsctl("set", "interface", "p50", "bfd:enable=true");
       awaitMetrics(port, "hitless_agent_link_up{switch=\"%s\",port=\"49\"} 1");
+    }
+  }
+
+  @Test
+  void aSessionOfBfdTakesNoTenantsPacketAndStillHearsItsPeer(@TempDir Path folder) throws Exception {
+    try (var site = new Site(folder)) {
+      PrivateOvs ovs = site.own(PrivateOvs.start(folder));
+      ovs.addPorts(List.of(1, 50), Map.of());
+      ovs.addPorts(List.of(), Map.of(49, PrivateOvs.port(folder, 50)));
+      ovs.vsctl("set interface p49 bfd:enable=true -- set interface p50 bfd:enable=true".split(" "));
+      site.startAgent(ovs.openflow());
+      Peer peer = site.nextHello();
+      peer.ask(survey()).join();
+      Slice slice = Slice.of(Examples.attachment(1, 20), Examples.deliver(2, 1, 20));
+      peer.ask(Examples.write(1, 7, Examples.settled(1, slice))).join();
+      String packet = "in_port=49,udp,udp_dst=3784,nw_ttl=255,nw_dst=10.0.0.2,dl_dst=";
+      String tenants = packet + "02:00:00:00:00:07,dl_src=02:01:00:00:00:01";
+
+      Awaitility.await()
+          .atMost(Site.PATIENCE)
+          .untilAsserted(() -> assertThat(ovs.appctl("ofproto/trace", "br0", tenants)).contains("output:1"));
+      Awaitility.await()
+          .atMost(Site.PATIENCE)
+          .until(() -> ovs.appctl("bfd/show", "p49").contains("Forwarding: true"));
     }
   }
 
