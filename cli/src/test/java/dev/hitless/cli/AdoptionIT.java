@@ -167,8 +167,72 @@ class AdoptionIT {
     everythingIsUndoneWithNoController();
   }
 
-  private Process prepareAndImport() throws IOException {
-    assertThat(adopt("prepare", "--link-vlan=10").exitedWith(3)).contains("VLAN 10 is used by");
+  @Test
+  void noStepThatGoesWrongOrIsUndoneCutsATenantOff() throws IOException {
+    Map<String, List<Integer>> links =
+        Map.of("leaf-1", List.of(49), "leaf-2", List.of(49), "spine", List.of(1, 2));
+    for (var each : links.entrySet()) {
+      for (int port : each.getValue()) {
+        fabric.ovs(each.getKey()).vsctl("set", "interface", "p" + port, "bfd:enable=true");
+      }
+    }
+    startHitless();
+    prepare();
+    apply(
+        "shop.yaml",
+        endpoints("shop", 1)
+            + "subnets: {main: {prefix: 10.0.1.0/24}}\nrules: [allow: {from: h1, to: h2}]");
+
+    bothBridgesKeepTheirOwnBfd();
+    aTrackedTenantIsNotLeftHalfMoved();
+    adopt("finish", "shop", "--accept=different,uncarried").succeeded();
+    noBridgeIsRemovedUnderATenant();
+    aModifiedSteeringFlowIsShownAndMended();
+
+    adopt("complete").succeeded();
+    apply("lab.yaml", endpoints("lab", 2) + "rules: [allow: {from: any, to: any}]");
+    adopt("complete", "--undo").succeeded();
+    assertThat(adopt("status").succeeded()).contains("lab: finished", "shop: finished");
+    assertThat(trace("in_port=2,ipv6")).contains("bridge(\"hitless\")");
+
+    fabric.ofctl("leaf-1", "add-flow br0 table=1,priority=30,arp,actions=drop");
+    assertThat(adopt("back", "shop").exitedWith(3)).contains("an ARP request of 10.0.1.1");
+  }
+
+  private void bothBridgesKeepTheirOwnBfd() {
+    for (String name : List.of("hitless-49", "p49")) {
+      await()
+          .atMost(PATIENCE)
+          .until(() -> fabric.ovs("leaf-1").appctl("bfd/show", name).contains("Forwarding: true"));
+    }
+  }
+
+  private void aTrackedTenantIsNotLeftHalfMoved() {
+    String broken = "--via=sed 's/^leaf-2 steer$//' | " + via;
+    assertThat(hitless("adopt", "move", "shop", "--accept=different", broken).exitedWith(6))
+        .contains("steered back");
+    assertThat(adopt("status", "shop").succeeded()).contains("shop: old");
+  }
+
+  private void noBridgeIsRemovedUnderATenant() throws IOException {
+    assertThat(adopt("prepare", "--undo").exitedWith(3)).contains("leaf-1 still steers");
+    assertThat(adopt("prepare", "--undo", "spine").exitedWith(3)).contains("leaf-1 still steers");
+    assertThat(fabric.ovs("spine").vsctl("list-br")).contains("hitless-gate");
+  }
+
+  private void aModifiedSteeringFlowIsShownAndMended() throws IOException {
+    fabric.ofctl("leaf-1", "mod-flows br0 in_port=1,actions=goto_table:1");
+    assertThat(adopt("status").exitedWith(3)).contains("leaf-1", "steering flows wrong");
+    fabric.launch("keep", new ProcessBuilder("sh", "-c", via + " keep", "sh", "leaf-1"));
+    await().atMost(PATIENCE).until(() -> adopt("status").code() == 0);
+    assertThat(trace("in_port=1,udp")).contains("bridge(\"hitless\")");
+  }
+
+  private String trace(String packet) throws IOException {
+    return fabric.ovs("leaf-1").appctl("ofproto/trace", "br0", packet);
+  }
+
+  private Process prepare() throws IOException {
     assertThat(adopt("prepare").succeeded()).contains("3 of 3 switches prepared");
     var agent =
         new ArrayList<>(
@@ -182,6 +246,12 @@ class AdoptionIT {
             () ->
                 hitless("link", "list").out().lines().filter(line -> line.endsWith(" up")).count()
                     == 2);
+    return agents;
+  }
+
+  private Process prepareAndImport() throws IOException {
+    assertThat(adopt("prepare", "--link-vlan=10").exitedWith(3)).contains("VLAN 10 is used by");
+    Process agents = prepare();
     String rule = "{\"switch\": \"leaf-%d\", \"priority\": %d, \"action\": {\"drop\": true}}";
     apply(
         "filler.json",

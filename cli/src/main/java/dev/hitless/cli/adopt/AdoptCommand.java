@@ -119,7 +119,9 @@ public final class AdoptCommand extends OperatorCommand {
     if (!bridge.matches("[A-Za-z_][\\w.-]{0,62}")) {
       throw CommandFailure.notSent("--bridge takes the name of a bridge, such as br0");
     } else if (undo) {
-      return tellAll(shell, ids == null ? allSwitches() : named(ids), _ -> "remove", "as before");
+      List<SwitchId> switches = ids == null ? allSwitches() : named(ids);
+      new RemovalCheck(this, shell).requireUnused(switches);
+      return tellAll(switches, id -> shell.tell(id, "remove"), "as before");
     } else if (!session().has(Feature.HOST_SERVICES)) {
       throw new CommandFailure(
           Exit.REFUSED, "refused: adopting needs format level 6. Raise the level first");
@@ -128,14 +130,17 @@ public final class AdoptCommand extends OperatorCommand {
     List<SwitchId> switches = ids == null ? allSwitches() : named(ids);
     switches.forEach(fabric::require);
     return tellAll(
-        shell, switches, id -> preparation(fabric.require(id), bridge, vlan), "prepared");
+        switches, id -> shell.tell(id, preparation(fabric.require(id), bridge, vlan)), "prepared");
   }
 
   private static String preparation(Fabric.Switch at, String bridge, int vlan) {
     var request = new StringJoiner(" ").add("prepare " + bridge + " " + vlan);
     request.add(at.datapath().equals(DatapathId.NONE) ? "-" : at.datapath().toString());
     at.links().keySet().forEach(port -> request.add(port.toString()));
-    return request.toString();
+    return request
+        + RemovalCheck.neighboursOf(at).stream()
+            .map(SwitchId::value)
+            .collect(Collectors.joining(".", "\n.", ""));
   }
 
   @Command(
@@ -254,10 +259,13 @@ public final class AdoptCommand extends OperatorCommand {
       })
   int complete(
       @Mixin SwitchShell shell,
-      @Option(names = "--undo", description = "Steer tenant by tenant again.") boolean undo) {
+      @Option(names = "--undo", description = "Steer tenant by tenant again. All stay finished.")
+          boolean undo) {
     shell.required();
     if (undo) {
-      return tellAll(shell, allSwitches(), _ -> "complete false", "steering tenant by tenant");
+      var places = new CompletedPlaces(this);
+      return tellAll(
+          allSwitches(), id -> places.undoCompletion(shell, id), "steering tenant by tenant");
     }
     var status = new AdoptionStatus(this, shell, allSwitches());
     var obstacles = new ArrayList<>(status.faults());
@@ -270,19 +278,15 @@ public final class AdoptCommand extends OperatorCommand {
     if (!obstacles.isEmpty()) {
       throw new CommandFailure(Exit.REFUSED, "refused: " + Phrases.some(obstacles));
     }
-    return tellAll(shell, allSwitches(), _ -> "complete true", "sending everything to hitless");
+    return tellAll(
+        allSwitches(), id -> shell.tell(id, "complete true"), "sending everything to hitless");
   }
 
   private int tellAll(
-      SwitchShell shell,
-      List<SwitchId> switches,
-      Function<SwitchId, String> request,
-      String result) {
+      List<SwitchId> switches, Function<SwitchId, Optional<String>> tell, String result) {
     List<String> failures =
         new Batches(err(), "switches asked", switches.size())
-            .map(switches, id -> shell.tell(id, request.apply(id))).stream()
-                .flatMap(Optional::stream)
-                .toList();
+            .map(switches, tell).stream().flatMap(Optional::stream).toList();
     int done = switches.size() - failures.size();
     failures.forEach(each -> err().println(Phrases.escaped(each)));
     print(

@@ -92,12 +92,15 @@ final class AdoptionStatus {
                     + Phrases.some(List.copyOf(some)));
   }
 
+  static Policy policyOf(OperatorCommand command, String tenant) {
+    return ClusterSession.ifFound(() -> command.session().policy(tenant, null, true))
+        .map(ClusterSession::itemsOf)
+        .map(PolicyReader::whole)
+        .orElse(Policy.NONE);
+  }
+
   private TenantReport reportOn(String tenant) {
-    Policy policy =
-        ClusterSession.ifFound(() -> command.session().policy(tenant, null, true))
-            .map(ClusterSession::itemsOf)
-            .map(PolicyReader::whole)
-            .orElse(Policy.NONE);
+    Policy policy = policyOf(command, tenant);
     var stages = new ArrayList<Stage>();
     for (SwitchId edge : policy.edges()) {
       Steering there = steering.get(edge);

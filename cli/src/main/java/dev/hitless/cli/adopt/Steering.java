@@ -1,9 +1,13 @@
 package dev.hitless.cli.adopt;
 
+import com.google.common.base.Splitter;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.SwitchId;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -11,13 +15,19 @@ import java.util.regex.Pattern;
 /**
  * What a switch says that it sends to hitless.
  *
- * @param wrongFlows how many steering flows are missing, or left over
+ * @param wrongFlows how many steering flows are missing, altered or left over
+ * @param neighbours as of its preparation; empty if it is not prepared, or was by 0.3.0
  */
 record Steering(
-    boolean isPrepared, boolean isComplete, int wrongFlows, Map<Place, Steered> places) {
+    boolean isPrepared,
+    boolean isComplete,
+    int wrongFlows,
+    Map<Place, Steered> places,
+    Optional<List<SwitchId>> neighbours) {
   private static final Pattern PLACE =
       Pattern.compile(
-          "(?m)^at-(\\d{1,5})-(\\d{1,4}) ([a-z0-9-]+)\\.(moved|finished|returning|moved-again)$");
+          "(?m)^at-(\\d{1,5})-(\\d{1,4}) ([a-z0-9-]+)\\.(moved|finished|completed|returning|moved-again)$");
+  private static final Pattern NEIGHBOURS = Pattern.compile("(?m)^neighbours (\\.[a-z0-9.-]*)$");
   private static final Pattern WRONG = Pattern.compile("(?m)^wrong (\\d{1,9})$");
 
   record Place(int port, int vlan) {
@@ -43,7 +53,18 @@ record Steering(
         isPrepared,
         report.lines().anyMatch("complete true"::equals),
         isPrepared ? Integer.parseInt(wrong.group(1)) : 0,
-        places);
+        places,
+        NEIGHBOURS
+            .matcher(report)
+            .results()
+            .findFirst()
+            .map(
+                line ->
+                    Splitter.on('.')
+                        .omitEmptyStrings()
+                        .splitToStream(line.group(1))
+                        .map(SwitchId::new)
+                        .toList()));
   }
 
   static String request(Map<Place, Steered> changes) {
@@ -52,6 +73,10 @@ record Steering(
         (at, to) ->
             text.add(at.port() + " " + at.vlan() + " " + to.tenant() + " " + to.stage().word()));
     return text.toString();
+  }
+
+  boolean steersAny() {
+    return isComplete || !places.isEmpty();
   }
 
   Stage stageOf(Place place) {

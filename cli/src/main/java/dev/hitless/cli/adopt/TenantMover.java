@@ -7,11 +7,13 @@ import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.OperatorCommand;
+import dev.hitless.network.adopt.ArpCheck;
 import dev.hitless.network.adopt.Comparison;
 import dev.hitless.network.adopt.Finding;
 import dev.hitless.network.adopt.OldFabric;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.PortStatus;
@@ -35,7 +37,8 @@ import java.util.stream.Stream;
 /**
  * Checks tenants, and steers their attachments to a stage. The attachments may change in any order,
  * since both networks deliver to all of them. So it keeps no record, and a run that was cut short
- * is simply made again.
+ * is simply made again. Only a tenant whose connections are tracked doesn't work in between, since
+ * its replies cross the network that saw no request.
  */
 final class TenantMover {
   /** Each switch is asked twice for a batch, however many of its tenants are there. */
@@ -46,6 +49,7 @@ final class TenantMover {
   private final Stage goal;
   private final Map<SwitchId, FutureTask<Steering>> before = new ConcurrentHashMap<>();
   private final Map<String, Map<SwitchId, Map<Place, Steered>>> planned = new ConcurrentHashMap<>();
+  private final Set<String> indivisible = ConcurrentHashMap.newKeySet();
   private boolean hasWritten;
 
   TenantMover(OperatorCommand command, SwitchShell shell, Stage goal) {
@@ -118,11 +122,20 @@ final class TenantMover {
     List<Finding> findings =
         changesNothing(policy)
             ? List.of()
-            : Comparison.of(old, policy).stream()
+            : Stream.concat(
+                    Comparison.of(old, policy).stream(),
+                    !isToHitless && stagesOf(policy).anyMatch(Stage::isFinished)
+                        ? ArpCheck.of(old, policy).stream()
+                        : Stream.empty())
                 .filter(each -> goal == Stage.FINISHED || each.kind() != Finding.Kind.UNCARRIED)
                 .toList();
     TenantReport report = TenantReport.judged(tenant, "", findings, accepted);
     if (report.isDone()) {
+      // A flow that can't be followed may track connections too.
+      if (policy.edges().stream().map(policy::sliceOn).anyMatch(Slice::tracksConnections)
+          || findings.stream().anyMatch(each -> each.kind() == Finding.Kind.UNKNOWN)) {
+        indivisible.add(tenant);
+      }
       edges.forEach(
           edge -> placesOf(tenant, policy, edge).forEach(place -> plan(tenant, edge, place)));
     }
@@ -139,13 +152,16 @@ final class TenantMover {
   }
 
   private boolean changesNothing(Policy policy) {
+    return stagesOf(policy).allMatch(stage -> stage.towards(goal) == stage);
+  }
+
+  private Stream<Stage> stagesOf(Policy policy) {
     return policy.edges().stream()
         .flatMap(
             edge ->
                 policy.sliceOn(edge).attachments().stream()
                     .map(Place::of)
-                    .map(steeringOf(edge)::stageOf))
-        .allMatch(stage -> stage.towards(goal) == stage);
+                    .map(steeringOf(edge)::stageOf));
   }
 
   /** Also those that its policy has lost since they were steered. */
@@ -165,8 +181,41 @@ final class TenantMover {
   }
 
   private List<TenantReport> write(List<TenantReport> checked) {
+    Map<SwitchId, String> failures = steer(planned);
+    var undoing = new HashMap<String, Map<SwitchId, Map<Place, Steered>>>();
+    planned.forEach(
+        (tenant, plan) -> {
+          if (indivisible.contains(tenant)
+              && plan.keySet().stream().anyMatch(failures::containsKey)) {
+            undoing.put(tenant, reversed(plan));
+          }
+        });
+    // Also where the request failed, since it may only have lost its answer.
+    steer(undoing);
+    List<TenantReport> reports =
+        checked.stream().map(each -> each.isDone() ? outcome(each, failures) : each).toList();
+    planned.clear();
+    before.clear();
+    return reports;
+  }
+
+  private Map<SwitchId, Map<Place, Steered>> reversed(Map<SwitchId, Map<Place, Steered>> plan) {
+    var back = new TreeMap<SwitchId, Map<Place, Steered>>();
+    plan.forEach(
+        (at, places) -> {
+          var there = new HashMap<>(places);
+          there.replaceAll(
+              (place, to) ->
+                  new Steered(to.tenant(), to.stage().backTo(steeringOf(at).stageOf(place))));
+          back.put(at, there);
+        });
+    return back;
+  }
+
+  /** Returns what went wrong at each switch. */
+  private Map<SwitchId, String> steer(Map<String, Map<SwitchId, Map<Place, Steered>>> plans) {
     var bySwitch = new TreeMap<SwitchId, Map<Place, Steered>>();
-    planned
+    plans
         .values()
         .forEach(
             plan ->
@@ -182,11 +231,7 @@ final class TenantMover {
                 shell
                     .tell(each.getKey(), Steering.request(each.getValue()))
                     .map(why -> failures.put(each.getKey(), why)));
-    List<TenantReport> reports =
-        checked.stream().map(each -> each.isDone() ? outcome(each, failures) : each).toList();
-    planned.clear();
-    before.clear();
-    return reports;
+    return failures;
   }
 
   private TenantReport outcome(TenantReport checked, Map<SwitchId, String> failures) {
@@ -201,7 +246,10 @@ final class TenantMover {
                     .toList()))
         : TenantReport.failed(
             checked.tenant(),
-            "not steered everywhere, which is safe. Run this again after mending "
+            (indivisible.contains(checked.tenant())
+                    ? "not steered everywhere. Its connections may be tracked, and would fail between two networks, so it was steered back wherever that could be done. See: hitless adopt status"
+                    : "not steered everywhere, which is safe")
+                + ". Run this again after mending "
                 + Phrases.some(own));
   }
 

@@ -27,5 +27,9 @@ sealed interface Fate {
   }
 
   /** The reason is a sentence about the deciding flow, or about the dump if there is none. */
-  record Unknown(String reason) implements Fate {}
+  record Unknown(String reason) implements Fate {
+    boolean needsController() {
+      return reason.contains("the old controller");
+    }
+  }
 }

@@ -19,6 +19,9 @@ enum HeaderField {
   DSCP(6, "ip_dscp"),
   REPLY(1),
   RELATED(1),
+  ARP_OP(16, "arp_op"),
+  ARP_SPA(32, "arp_spa"),
+  ARP_TPA(32, "arp_tpa"),
   // Last, so that all sets of a walk share the nodes that leave the hosts' addresses out.
   ETH_DST(48, "dl_dst", "eth_dst"),
   // The rest have one value in any walk.

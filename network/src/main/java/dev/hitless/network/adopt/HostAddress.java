@@ -13,6 +13,8 @@ import java.util.List;
 
 /** One address or prefix of an attachment. */
 record HostAddress(Port port, Attachment attachment, Prefix prefix) {
+  private static final int USUAL_TTL = 64;
+
   /** Inner prefixes come before those around them. */
   static List<HostAddress> allOf(Policy policy) {
     var all = new ArrayList<HostAddress>();
@@ -30,6 +32,18 @@ record HostAddress(Port port, Attachment attachment, Prefix prefix) {
     }
     all.sort(Comparator.comparingInt(each -> -each.prefix().length()));
     return all;
+  }
+
+  /** What all its frames have in common as they enter. */
+  Header frame() {
+    int vlan = attachment.vlan();
+    return Header.UNKNOWN
+        .arrivingAt(port.number())
+        .with(
+            HeaderField.ETH_SRC.is(attachment.mac()),
+            HeaderField.TTL.is(USUAL_TTL),
+            HeaderField.VLAN_TCI.is(
+                vlan == Attachment.UNTAGGED ? 0 : HeaderField.VLAN_PRESENT | vlan));
   }
 
   boolean sharesAttachmentWith(HostAddress other) {

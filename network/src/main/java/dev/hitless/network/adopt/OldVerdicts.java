@@ -1,7 +1,6 @@
 package dev.hitless.network.adopt;
 
 import dev.hitless.network.adopt.OldWalk.Branch;
-import dev.hitless.policy.Attachment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,7 +19,6 @@ import java.util.stream.Stream;
  */
 final class OldVerdicts {
   private static final FieldBits UNICAST = new FieldBits(HeaderField.ETH_DST, 0, 1L << 40);
-  private static final int USUAL_TTL = 64;
 
   /** Packets that agree in that header, and the ways that they take. */
   record Walk(HostAddress source, Header header, int packets, List<Branch> branches) {}
@@ -67,15 +65,7 @@ final class OldVerdicts {
   }
 
   Sent sentBy(HostAddress source) {
-    int vlan = source.attachment().vlan();
-    Header frame =
-        Header.UNKNOWN
-            .arrivingAt(source.port().number())
-            .with(
-                HeaderField.ETH_SRC.is(source.attachment().mac()),
-                HeaderField.TTL.is(USUAL_TTL),
-                HeaderField.VLAN_TCI.is(
-                    vlan == Attachment.UNTAGGED ? 0 : HeaderField.VLAN_PRESENT | vlan));
+    Header frame = source.frame();
     FieldBits ipv4 = HeaderField.ETH_TYPE.is(HeaderField.IPV4);
     Header packet = frame.with(ipv4, UNICAST, source.as(HeaderField.IP_SRC));
     int own = sets.minus(wellFormed, inside(source, HeaderField.IP_SRC));
@@ -133,7 +123,7 @@ final class OldVerdicts {
         .toList();
   }
 
-  private Walk walk(HostAddress source, Header header, int packets) {
+  Walk walk(HostAddress source, Header header, int packets) {
     return new Walk(
         source, header, packets, OldWalk.of(old, sets, source.port().switchId(), header, packets));
   }

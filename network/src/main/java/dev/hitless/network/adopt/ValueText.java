@@ -76,7 +76,10 @@ final class ValueText {
   }
 
   private static boolean isAddress(HeaderField field) {
-    return field == HeaderField.IP_SRC || field == HeaderField.IP_DST;
+    return switch (field) {
+      case IP_SRC, IP_DST, ARP_SPA, ARP_TPA -> true;
+      default -> false;
+    };
   }
 
   private static long maskOfLength(String text) {
@@ -88,7 +91,8 @@ final class ValueText {
   private static long value(HeaderField field, String text) {
     return switch (field) {
       case IN_PORT -> port(text);
-      case IP_SRC, IP_DST -> Integer.toUnsignedLong(Prefix.parseAddress(field.dumpName(), text));
+      case IP_SRC, IP_DST, ARP_SPA, ARP_TPA ->
+          Integer.toUnsignedLong(Prefix.parseAddress(field.dumpName(), text));
       case ETH_SRC, ETH_DST ->
           Attachment.parseMac(text)
               .orElseThrow(

@@ -17,6 +17,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Validation;
 import dev.hitless.policy.Version;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -124,6 +125,29 @@ class AdoptionTest {
             "5432,dl_dst=0e:00:00:00:00:01,nw_dst=10.0.0.2 actions=dec_ttl,mod_dl_dst:52:54:00:00:00:02,");
 
     assertThat(importOf(routed)).isEqualTo(importOf(ON_A));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          table=1,arp actions=output:49                  |
+          table=1,arp actions=NORMAL                     |
+          table=1,udp actions=drop                       | request of 10.0.0.1 at a:1 is dropped
+          table=1,arp,arp_spa=10.0.0.9 actions=output:49 | request of 10.0.0.1 at a:1 is dropped
+          table=1,arp,arp_op=1 actions=output:49         | reply of 10.0.0.1 at a:1 is dropped
+          table=1,arp actions=CONTROLLER:65535           | left to the old controller
+          """)
+  void arpThatTheOldFlowsWouldNotCarryIsFound(String flow, @Nullable String why) {
+    String onA = ON_A + "arp,in_port=49 actions=1\n" + flow;
+    String onB =
+        ON_B + "arp,in_port=1 actions=mod_vlan_vid:10,49\narp,in_port=49 actions=pop_vlan,1";
+    var old = new OldFabric(FABRIC, id -> FlowDump.read(id.value(), id.equals(A) ? onA : onB));
+
+    assertThat(ArpCheck.of(old, compiled(ENDPOINTS)))
+        .hasSize(why == null ? 0 : 1)
+        .allSatisfy(each -> assertThat(each.message()).contains(why));
   }
 
   @Test

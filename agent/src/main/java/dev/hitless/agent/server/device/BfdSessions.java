@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +27,9 @@ final class BfdSessions {
   /** Without it, a session takes every packet for UDP port 3784, also a tenant's. */
   private static final String OWN_PACKETS = "bfd_remote_dst_mac";
 
-  /** Where Open vSwitch sends by default, so the far end needs no change. No tenant's tag is this. */
+  /**
+   * Where Open vSwitch sends by default, so the far end needs no change. No tenant's tag is this.
+   */
   private static final String USUAL_DESTINATION = "00:23:20:00:00:01";
 
   private final BridgeInterfaces interfaces;
@@ -71,7 +72,8 @@ final class BfdSessions {
     }
   }
 
-  private static List<List<?>> mutationsFor(Map<String, String> has, int number, Effect.RunBfd plan) {
+  private static List<List<?>> mutationsFor(
+      Map<String, String> has, int number, Effect.RunBfd plan) {
     var mutations = new ArrayList<List<?>>();
     if (plan.links().contains(number)) {
       if (!has.containsKey(OWN_PACKETS) && !has.containsKey("bfd_local_dst_mac")) {

@@ -1,6 +1,5 @@
 package dev.hitless.agent.server.process;
 
-import org.awaitility.Awaitility;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.Examples;
@@ -26,6 +25,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -106,12 +106,14 @@ class OpenVswitchCableTest {
   }
 
   @Test
-  void aSessionOfBfdTakesNoTenantsPacketAndStillHearsItsPeer(@TempDir Path folder) throws Exception {
+  void aSessionOfBfdTakesNoTenantsPacketAndStillHearsItsPeer(@TempDir Path folder)
+      throws Exception {
     try (var site = new Site(folder)) {
       PrivateOvs ovs = site.own(PrivateOvs.start(folder));
       ovs.addPorts(List.of(1, 50), Map.of());
       ovs.addPorts(List.of(), Map.of(49, PrivateOvs.port(folder, 50)));
-      ovs.vsctl("set interface p49 bfd:enable=true -- set interface p50 bfd:enable=true".split(" "));
+      ovs.vsctl(
+          "set interface p49 bfd:enable=true -- set interface p50 bfd:enable=true".split(" "));
       site.startAgent(ovs.openflow());
       Peer peer = site.nextHello();
       peer.ask(survey()).join();
@@ -122,7 +124,8 @@ class OpenVswitchCableTest {
 
       Awaitility.await()
           .atMost(Site.PATIENCE)
-          .untilAsserted(() -> assertThat(ovs.appctl("ofproto/trace", "br0", tenants)).contains("output:1"));
+          .untilAsserted(
+              () -> assertThat(ovs.appctl("ofproto/trace", "br0", tenants)).contains("output:1"));
       Awaitility.await()
           .atMost(Site.PATIENCE)
           .until(() -> ovs.appctl("bfd/show", "p49").contains("Forwarding: true"));
