@@ -37,6 +37,7 @@ public record DhcpMessage(
   public static final int TYPE = 53;
   public static final int SERVER_ID = 54;
   public static final int RENEWAL_SECONDS = 58;
+  public static final int REBINDING_SECONDS = 59;
   public static final int CLIENT_ID = 61;
 
   // Types.

@@ -30,6 +30,11 @@ public final class DhcpServer {
   /** It learns of a change within this. */
   static final int RENEWAL_SECONDS = 600;
 
+  /**
+   * It then broadcasts. A renewal needs ARP, which is not answered once its address has changed.
+   */
+  private static final int REBINDING_SECONDS = RENEWAL_SECONDS + 10;
+
   private DhcpServer() {}
 
   /**
@@ -87,6 +92,7 @@ public final class DhcpServer {
     if (lease != 0) {
       options.put(DhcpMessage.LEASE_SECONDS, Ints.toByteArray(LEASE_SECONDS));
       options.put(DhcpMessage.RENEWAL_SECONDS, Ints.toByteArray(RENEWAL_SECONDS));
+      options.put(DhcpMessage.REBINDING_SECONDS, Ints.toByteArray(REBINDING_SECONDS));
     }
     if (type != DhcpMessage.NAK) {
       describe(addressing, options);

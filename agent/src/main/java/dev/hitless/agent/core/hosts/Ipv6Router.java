@@ -20,6 +20,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Gives the hosts of IPv6 subnets with DHCP their routes, by router advertisements, and their
@@ -31,7 +33,7 @@ public final class Ipv6Router {
   private static final int ROUTE_SECONDS = 0xffff;
 
   private static final long ALL_NODES_MAC = 0x3333_0000_0001L;
-  private static final int MAX_ADVERTISEMENT_BYTES = 256;
+  private static final int MAX_ADVERTISEMENT_BYTES = 256 + 32 * OwnAddresses.MAX_PER_HOST;
 
   // The flags of an advertisement, and those of a prefix.
   private static final int USE_DHCP = 0xc0;
@@ -44,7 +46,10 @@ public final class Ipv6Router {
   private static final int DNS_SERVERS = 25 << 8 | 1;
 
   private final InstalledTables tables;
-  private long untilAdvertisementsMs;
+  private final OwnAddresses ownAddresses = new OwnAddresses();
+  private Set<Attachment> renumbered = Set.of();
+  private long nowMs;
+  private long nextAdvertisementsMs;
 
   public Ipv6Router(InstalledTables tables) {
     this.tables = tables;
@@ -65,7 +70,7 @@ public final class Ipv6Router {
                     arrived.port(), vlan == 0 ? Attachment.UNTAGGED : vlan, Attachment.NO_MAC))
             .filter(at -> hasLease(at) && (at.mac() == Attachment.NO_MAC || at.mac() == mac));
     if (headers.get(Field.IP_PROTO) == Field.IP_PROTO_ICMPV6) {
-      return served.map(Ipv6Router::advertisement);
+      return served.map(this::advertise);
     }
     return served.flatMap(
         at ->
@@ -81,30 +86,44 @@ public final class Ipv6Router {
                                 reply.toBytes())));
   }
 
-  /** The advertisements that are due. A new agent's are due at once, and then every ten minutes. */
+  /**
+   * The advertisements that are due. A new agent's are due at once, and then every ten minutes. So
+   * is one for a host that has lost an address of its own making.
+   */
   public List<PortFrame> after(long elapsedMs) {
-    untilAdvertisementsMs -= elapsedMs;
-    if (untilAdvertisementsMs > 0) {
+    nowMs += elapsedMs;
+    boolean allAreDue = nowMs >= nextAdvertisementsMs;
+    if (allAreDue) {
+      nextAdvertisementsMs = nowMs + DhcpServer.RENEWAL_SECONDS * 1_000L;
+      ownAddresses.forgetLapsed(nowMs);
+    } else if (ownAddresses.isEmpty()) {
       return List.of();
     }
-    untilAdvertisementsMs = DhcpServer.RENEWAL_SECONDS * 1_000L;
-    return tables
-        .admittingIpv6()
-        .filter(Ipv6Router::hasLease)
-        .map(at -> new PortFrame(at.port(), advertisement(at)))
+    List<Attachment> served = tables.admittingIpv6().filter(Ipv6Router::hasLease).toList();
+    Set<Attachment> told = renumbered;
+    renumbered =
+        served.stream()
+            .filter(at -> !ownAddresses.lostBy(at).isEmpty())
+            .collect(Collectors.toSet());
+    return served.stream()
+        .filter(at -> allAreDue || (renumbered.contains(at) && !told.contains(at)))
+        .map(at -> new PortFrame(at.port(), advertise(at)))
         .toList();
   }
 
   /** With a default route, a host has one neighbour to ask for, however many it talks to. */
-  private static byte[] advertisement(Attachment at) {
+  private byte[] advertise(Attachment at) {
+    ownAddresses.onAdvertised(at, nowMs);
     Subnet subnet = at.addressing().subnet(IpVersion.V6).orElseThrow();
     Prefix lease = leaseOf(at);
     boolean isDefault = subnet.gateway().filter(gateway -> !gateway.equals(lease)).isPresent();
-    boolean isAutonomous =
-        subnet.prefix().length() == Long.SIZE && lease.low() == interfaceIdOf(at.mac());
+    Optional<Prefix> own = OwnAddresses.of(at);
+    boolean isAutonomous = own.isPresent();
     ByteBuffer out = ByteBuffer.allocate(MAX_ADVERTISEMENT_BYTES);
     out.putInt(NeighbourDiscovery.ROUTER_ADVERTISEMENT << 24);
-    out.putInt((isAutonomous ? 0 : USE_DHCP) << 16 | (isDefault ? ROUTE_SECONDS : 0)).putLong(0);
+    out.putInt(
+            (own.equals(Optional.of(lease)) ? 0 : USE_DHCP) << 16 | (isDefault ? ROUTE_SECONDS : 0))
+        .putLong(0);
     out.putLong(
         NeighbourDiscovery.option(NeighbourDiscovery.SOURCE_MAC, PipelineLayout.GATEWAY_ADDRESS));
     out.putInt(
@@ -112,8 +131,12 @@ public final class Ipv6Router {
             | subnet.prefix().length() << 8
             | (isDefault ? 0 : ON_LINK)
             | (isAutonomous ? AUTONOMOUS : 0));
-    out.putInt(DhcpServer.LEASE_SECONDS).putInt(DhcpServer.LEASE_SECONDS).putInt(0);
+    out.putInt(DhcpServer.LEASE_SECONDS).putInt(OwnAddresses.PREFERRED_SECONDS).putInt(0);
     out.put(Ipv6Matches.addressOf(subnet.prefix()).toBytes());
+    for (Prefix lost : ownAddresses.lostBy(at)) {
+      out.putInt(PREFIX << 16 | Long.SIZE << 8 | AUTONOMOUS).putLong(0).putInt(0);
+      out.putLong(lost.high()).putLong(0);
+    }
     dhcpOf(at).mtu().ifPresent(mtu -> out.putInt(MTU << 16).putInt(mtu));
     List<Prefix> dns = dhcpOf(at).dns();
     if (!dns.isEmpty()) {
@@ -123,11 +146,6 @@ public final class Ipv6Router {
     return envelope(
             at, at.mac() == Attachment.NO_MAC ? ALL_NODES_MAC : at.mac(), Ipv6Address.ALL_NODES)
         .aroundIcmp(Arrays.copyOf(out.array(), out.position()));
-  }
-
-  /** The half of its address that a host makes from its Ethernet address (RFC 4291). */
-  private static long interfaceIdOf(long mac) {
-    return (mac >>> 24 << 40 | 0xfffeL << 24 | mac & 0xff_ffff) ^ 2L << 56;
   }
 
   private static Ipv6Envelope envelope(Attachment at, long mac, Ipv6Address to) {

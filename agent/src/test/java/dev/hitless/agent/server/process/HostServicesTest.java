@@ -161,6 +161,9 @@ class HostServicesTest {
     assertThat(offer.leased()).isEqualTo(address(1));
     assertThat(offer.number(DhcpMessage.ROUTER)).hasValue(address(254));
     assertThat(offer.number(DhcpMessage.MTU)).hasValue(1400);
+    assertThat(offer.number(DhcpMessage.REBINDING_SECONDS))
+        .as("when a host whose address has changed asks by broadcast")
+        .hasValue(610);
     assertThat(offer.options().get(DhcpMessage.DNS_SERVERS))
         .containsExactly(10, 0, 0, 53, 10, 0, 0, 54);
 
