@@ -11,6 +11,7 @@ from .. import plan
 from ..plan import Json
 from ..processes import PATIENCE_S, run, wait_until
 from .hosts import Host
+from .neighbour import Neighbour
 from .traffic import Traffic
 from .wiring import agents, wire
 
@@ -26,6 +27,7 @@ class Machine:
     def __init__(self) -> None:
         run(OVS_CTL, "start", "--system-id=random")
         self._hosts = wire("system", (*plan.TENANTS, plan.GROUPED))
+        self._neighbour = Neighbour()
         self._traffic: dict[str, Traffic] = {}
         self._agents: list[subprocess.Popen[bytes]] = []
         self._using_arp: list[Host] = []
@@ -46,6 +48,7 @@ class Machine:
         ofctl = ["ovs-ofctl", "-O", "OpenFlow14"]
         run(*ofctl, "add-flow", plan.LEAVES[0], "table=20,cookie=0x20,actions=drop")
         command = [f"{build}/packaging/bin/hitless-restart-ovs", "--timeout", str(PATIENCE_S // 2)]
+        self._neighbour.await_usual_session()
         restart = subprocess.Popen(command)
         self._expire_neighbours(restart, "ovs-vswitchd has ended", lambda: not _has_bridges())
         self._expire_neighbours(restart, "the next one has its bridges", _has_bridges)
@@ -55,6 +58,7 @@ class Machine:
             raise RuntimeError("a daemon of Open vSwitch has not been restarted")
         if "cookie=0x20" not in run(*ofctl, "dump-flows", plan.LEAVES[0], "table=20"):
             raise RuntimeError("the restart has lost another program's flow")
+        self._neighbour.await_usual_session()
 
     def _expire_neighbours(self, restart: subprocess.Popen[bytes], moment: str, has_come: Callable[[], bool]) -> None:
         """The restart stands still until each host has its answer, which so can't be the next daemon's."""
@@ -65,6 +69,8 @@ class Machine:
         for host in self._using_arp:
             host.expire_neighbour()
             wait_until(f"{host.cable} has an answer from its neighbour, when {moment}", host.has_been_answered)
+        if not self._neighbour.hears_the_leaf():
+            raise RuntimeError(f"a neighbouring switch would send by a detour when {moment}")
         restart.send_signal(signal.SIGCONT)
 
     def start_traffic(self, by_dhcp: bool) -> None:
