@@ -1,0 +1,24 @@
+# A rollback gave a port to a stranger (3-E2)
+<!-- topic: Bugs -->
+
+**Found by** a model testing the fence, at `9af0c8e3`.
+
+**How it showed.** A port had followed its interface to another number. Its tenant was deleted with `--confirm-within`, and rolled back. The interface with the old number then
+got 10 of 10 packets.
+
+**The cause.** The binding ended when the attachment was collected, and the agent took the returning attachment for the port's first. A rollback before the collection
+could likewise pass for a new machine's attachment.
+
+**The fix.** The switch keeps a note of each port's last binding (`StoredBindings`). A prepare that adds an attachment says which ports a rollback brings back, or may
+(`AttachedPorts`), and those get their last interface. Any other commit binds by number, unless the port had moved and its last interface is still there and free. That may be the old file applied again, so
+the port waits for an `ofport_request`. The release before ignores both the note and the field, so neither needs a format level.
+
+**What we didn't do.** An entry that holds the place until the window ends would need a write at each confirmation, and would not help a rollback by hand.
+
+**The test.** `PortsIT.aRollbackGivesAPortTheInterfaceThatItHadAndANewCommitTheOneWithItsNumber`, `AttachedPortsTest`, and two in `BoundPortsTest`.
+The simulation's `InterfaceTrial` demanded that such a port go to whatever has its number, so seed 38 failed. It now demands that the port serve nobody.
+
+**The cost.** A second key in Open vSwitch's database for each port. Another tenant that attaches a port while a rollback may need it gets that port's last interface, and stays closed
+if that is gone, until the binding is set by hand.
+
+**What is left.** If another tenant has used the port since, a rollback by hand gets that tenant's interface, as it would if that tenant were still there.
