@@ -144,6 +144,15 @@ public enum Feature {
 
   // Level 7: the flow tables.
 
+  /**
+   * Fixtures work the connection tracker: they admit a packet again after it, and note who opened
+   * each connection. Copies of delivered packets pass no entry that admits.
+   */
+  MARKED_CONNECTIONS(FormatLevel.FOURTH_RELEASE),
+
+  /** Open vSwitch has an entry that drops a host's frames with two VLAN tags. */
+  NO_SECOND_TAGS(FormatLevel.FOURTH_RELEASE),
+
   // Level 7: replication and the API.
 
   // Level 7: rollouts and the underlay.

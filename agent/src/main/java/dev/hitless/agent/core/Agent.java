@@ -37,11 +37,11 @@ public final class Agent {
   private final Streams streams = new Streams(outbox, suspicion, cache);
   private final ProgressCheck progress = new ProgressCheck(outbox, streams, cache);
   private final BridgeSafety bridge = new BridgeSafety(outbox, streams, suspicion);
-  private final FragmentBans fragmentBans = new FragmentBans(outbox, tables);
   private final Ipv6Router ipv6Router = new Ipv6Router(tables);
   private final Identification identification;
   private final CablingChecks proofs;
   private final DriftRepair upkeep;
+  private final SliceRewrites rewrites;
   private final Takeover takeover;
   private final Handover handover;
   private final boolean hasServedBefore;
@@ -67,6 +67,7 @@ public final class Agent {
     identification = new Identification(id, outbox, streams, served);
     proofs = new CablingChecks(id, outbox, streams, identification);
     upkeep = new DriftRepair(outbox, tables, streams, suspicion, identification, proofs);
+    rewrites = new SliceRewrites(outbox, tables, upkeep, cache);
     handover = new Handover(outbox, tables, suspicion, identification);
     this.takeover =
         new Takeover(outbox, tables, suspicion, identification, tenure, memory, this::beginServing);
@@ -137,6 +138,7 @@ public final class Agent {
           streams.receive(stream, proofs.hear(stream, identification.hear(orders)));
       case Event.RereadDue _ -> {
         upkeep.advanceCycle();
+        rewrites.retry();
         identification.lookAgain();
       }
       case Event.TablesChanged(List<FlowUpdate> updates) -> {
@@ -160,7 +162,7 @@ public final class Agent {
       }
       case Event.Woke _ -> proofs.awaitSurvey();
       case Event.PassesFrames(long secret) -> proofs.enable(secret);
-      case Event.IgnoresSctpPorts _ -> upkeep.distrustSctpReplies();
+      case Event.HasTracker tracker -> upkeep.forms().describe(tracker);
       case Event.NeedsGuards _ -> upkeep.guard();
       case Event.CarriesIpv6 carries -> upkeep.setIpv6(carries.fixtures());
       case Event.CachesFlows _ -> cache.enable();
@@ -180,7 +182,7 @@ public final class Agent {
       case Event.BfdChanged(int port, boolean isDown) -> proofs.onBfd(port, isDown);
       case Event.InterfacesChanged _ -> upkeep.ports().onInterfacesChanged();
       case Event.BridgeJudged judged -> bridge.judge(judged.flaws());
-      case Event.FragmentsBanned banned -> fragmentBans.set(banned.zones());
+      case Event.FragmentsBanned banned -> rewrites.banFragments(banned.zones());
       case Event.PortsShut _ -> portsShut = true;
       case Event.HasPredecessor _ -> handover.expectPredecessor();
       case Event.SuccessorAsked _ -> handover.onAsked();
@@ -252,7 +254,7 @@ public final class Agent {
       upkeep.mendNext();
     } else if (streams.holdsReports()) {
       outbox.confirmMaster(streams::release);
-    } else if (!fragmentBans.takeTurn()) {
+    } else if (!rewrites.takeTurn(streams)) {
       work(fence);
     }
   }

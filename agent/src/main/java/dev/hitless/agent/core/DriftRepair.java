@@ -6,6 +6,7 @@ import dev.hitless.agent.core.pipeline.BundleSplitter;
 import dev.hitless.agent.core.pipeline.CacheKeyEntry;
 import dev.hitless.agent.core.pipeline.CookiePages;
 import dev.hitless.agent.core.pipeline.FlowDiff;
+import dev.hitless.agent.core.pipeline.HostMeter;
 import dev.hitless.agent.core.pipeline.Ipv6Fixtures;
 import dev.hitless.agent.core.pipeline.MarkEntry;
 import dev.hitless.agent.core.pipeline.PerTenantSplitter;
@@ -13,7 +14,6 @@ import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.PriorityOrderSplitter;
 import dev.hitless.agent.core.pipeline.RowsOutSplitter;
 import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
-import dev.hitless.agent.core.pipeline.TrackerFlows;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.agent.core.tables.PartitionDump;
@@ -67,6 +67,7 @@ final class DriftRepair {
   private final EdgePorts ports;
   private final InstalledRoutes routes;
   private final LearnedMacs macs;
+  private final EntryForms forms;
   private final BitSet due = new BitSet();
 
   /** The parts that the switch has refused to have mended, since it last took any mending. */
@@ -82,7 +83,6 @@ final class DriftRepair {
   private int ruleLimit;
   private boolean limitsInDoubt;
   private int nextInCycle;
-  private boolean ignoresSctpPorts;
   private boolean maySweep = true;
   private boolean needsGuards;
   private Ipv6Fixtures ipv6 = Ipv6Fixtures.NONE;
@@ -109,6 +109,7 @@ final class DriftRepair {
     this.proofs = proofs;
     routes = new InstalledRoutes(outbox, proofs, suspicion);
     macs = new LearnedMacs(tables);
+    forms = new EntryForms(tables.zones());
     ports = new EdgePorts(outbox, streams, tables);
     this.identification = identification;
     this.outbox = outbox;
@@ -187,6 +188,7 @@ final class DriftRepair {
     keptFixtures = SavedFlowsGuard.opened(fixtures);
     proofs.recall(fixtures);
     routes.recall(fixtures);
+    forms.recall(fixtures);
     ports.recall(fixtures);
     macs.recall(fixtures);
     ports.follow(fixtures(), level);
@@ -225,13 +227,11 @@ final class DriftRepair {
     if (needsGuards && Feature.CACHE_KEY.isOnAt(level)) {
       fixtures = CacheKeyEntry.addTo(fixtures);
     }
+    if (needsGuards && Feature.NO_SECOND_TAGS.isOnAt(level)) {
+      fixtures = BaseFlows.droppingSecondTags(fixtures);
+    }
     fixtures = settings == null ? fixtures : settings.guards().addTo(fixtures, ipv6);
-    fixtures =
-        Stream.concat(
-                fixtures.stream().filter(flow -> !TrackerFlows.isFixture(flow)),
-                trackerFixtures().stream())
-            .toList();
-    fixtures = macs.addTo(fixtures);
+    fixtures = forms.addTo(macs.addTo(fixtures), ipv6);
     if (Feature.IPV6.isOnAt(level)) {
       fixtures = ipv6.addTo(fixtures);
     }
@@ -240,13 +240,11 @@ final class DriftRepair {
   }
 
   List<Flow> trackerFixtures() {
-    return tables.zones().anyInUse()
-        ? ipv6.withTwins(TrackerFlows.fixtures(ignoresSctpPorts))
-        : List.of();
+    return forms.trackerFixtures(ipv6);
   }
 
-  void distrustSctpReplies() {
-    ignoresSctpPorts = true;
+  EntryForms forms() {
+    return forms;
   }
 
   boolean isNews(SwitchSettings offered) {
@@ -263,6 +261,7 @@ final class DriftRepair {
     settings = newer;
     capacity = newer.capacity();
     level = newer.level();
+    Runnable keepForm = forms.follow(level);
     ports.follow(fixtures(), level);
     setLimits(
         () ->
@@ -272,6 +271,7 @@ final class DriftRepair {
                 _ -> {},
                 (_, error) -> {
                   settings = older;
+                  keepForm.run();
                   onRefusal.accept(error);
                 }));
   }
@@ -537,8 +537,9 @@ final class DriftRepair {
         .forEach(
             (tenant, holding) -> {
               if (tables.of(tenant) instanceof InstalledSlice.Intact remembered) {
-                found.addAll(holding.flows(tenant));
-                wanted.addAll(remembered.flows(tenant));
+                List<Flow> right = remembered.flows(tenant);
+                found.addAll(HostMeter.withoutUnbound(holding.flows(tenant), right));
+                wanted.addAll(right);
               } else {
                 unknown.put(tenant, holding);
               }

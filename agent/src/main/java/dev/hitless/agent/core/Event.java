@@ -56,8 +56,13 @@ public sealed interface Event {
   /** The bridge's settings now have these flaws, or none any more. */
   record BridgeJudged(List<BridgeFlaw> flaws) implements Event {}
 
-  /** The switch's tracker knows an association of SCTP by its addresses alone. */
-  record IgnoresSctpPorts() implements Event {}
+  /**
+   * What the switch's connection tracker is like.
+   *
+   * @param ignoresSctpPorts whether it knows an association of SCTP by its addresses alone
+   */
+  record HasTracker(boolean hasMarks, boolean ignoresSctpPorts, boolean isInKernel)
+      implements Event {}
 
   /** The tracker must get no IP fragments in these zones, and may in all others. */
   record FragmentsBanned(Set<Integer> zones) implements Event {}

@@ -39,7 +39,9 @@ final class FlowCache {
     return exists
         && !(keysHoldStamps
             && write.hasCommitted()
-            && held instanceof InstalledSlice.Intact
+            && held instanceof InstalledSlice.Intact before
+            && next instanceof InstalledSlice.Intact after
+            && before.placement().form() == after.placement().form()
             && held.zone() == next.zone()
             && held.live().stamp().equals(next.live().stamp())
             && Set.copyOf(next.claims()).containsAll(held.claims())
@@ -59,7 +61,9 @@ final class FlowCache {
 
   /** The tables have taken a write that the cache {@link #mayContradict}. */
   void onSliceChanged(TenantNumber tenant) {
-    waitByTenant.put(tenant, wantWait());
+    if (exists) {
+      waitByTenant.put(tenant, wantWait());
+    }
   }
 
   /** Anything may have changed, and so may the bits that the cache's keys hold. */

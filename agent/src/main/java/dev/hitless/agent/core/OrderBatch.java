@@ -220,7 +220,8 @@ final class OrderBatch {
     PlacedSlice placement =
         held.place(
                 desired.get(), settings.key(), Feature.HIDDEN_OLD_ENTRIES.isOnAt(settings.level()))
-            .inZone(zone.getAsInt());
+            .inZone(zone.getAsInt())
+            .inForm(upkeep.forms().after(held, desired.get().stamp()));
     InstalledSlice next = InstalledSlice.of(placement);
     Optional<Report.Builder> refusal = admit(tenant, next, settings.capacity());
     if (refusal.isPresent()) {

@@ -113,7 +113,7 @@ class HandoverTest {
                     LiveSlice.Row.class)
                 .map(type -> type.getRecordComponents().length))
         .as("a new component belongs in handover.proto and TableCopyCodec too")
-        .containsExactly(5, 3, 3, 3);
+        .containsExactly(6, 3, 3, 3);
   }
 
   @Test

@@ -178,8 +178,9 @@ class OrdersTest {
   @Test
   void anEmptiedTenantLeavesNothingBehind() {
     Set<Flow> blank = rig.flows();
+    int fixtures = rig.flowsIn(PipelineLayout.EGRESS).size();
     agent.ask(write(1, 7, settled(1, Slice.of(attachment(1, 20), deliver(1, 1, 20)))));
-    assertThat(rig.flowsIn(PipelineLayout.EGRESS)).hasSize(4);
+    assertThat(rig.flowsIn(PipelineLayout.EGRESS)).hasSize(fixtures + 1);
     agent.ask(write(1, 7, LiveSlice.ABSENT));
 
     assertThat(rig.flows()).isEqualTo(blank);
@@ -229,6 +230,6 @@ class OrdersTest {
     assertThat(rig.flowsIn(PipelineLayout.PORTS))
         .filteredOn(flow -> !flow.match().has(Field.IP_PROTO))
         .map(flow -> flow.match().value(Field.IN_PORT))
-        .containsExactlyInAnyOrder(0L, (long) LINK, 50L);
+        .containsExactlyInAnyOrder(0L, (long) LINK, (long) LINK, 50L, 50L);
   }
 }

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.JsonFormat;
 import dev.hitless.agent.core.pipeline.BaseFlows;
+import dev.hitless.agent.core.pipeline.EntryForm;
 import dev.hitless.agent.core.pipeline.Ipv6Fixtures;
 import dev.hitless.agent.core.pipeline.Ipv6Matches;
+import dev.hitless.agent.core.pipeline.MacLearningFlows;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.PlacedSlice;
 import dev.hitless.agent.core.pipeline.RouteEntries;
 import dev.hitless.agent.core.pipeline.SliceFlows;
+import dev.hitless.agent.core.pipeline.TrackerFixtures;
 import dev.hitless.agent.core.pipeline.TrackerFlows;
 import dev.hitless.checker.model.Json;
 import dev.hitless.checker.model.Prefix;
@@ -20,6 +23,7 @@ import dev.hitless.network.trace.Packet;
 import dev.hitless.network.trace.PacketPath;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowAction.CommitCopy.Turning;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.Probe;
@@ -154,13 +158,15 @@ final class Judges {
         IPV6.withTwins(
             RouteEntries.of(routesOf(on), new TreeSet<>(on.links().keySet()), Set.of(), Set.of())));
     boolean tracks = slice.generations().stream().anyMatch(Slice::tracksConnections);
-    flows.addAll(tracks ? IPV6.withTwins(TrackerFlows.fixtures(false)) : List.of());
+    flows.addAll(IPV6.withTwins(TrackerFixtures.current(false, Turning.AT_ONCE)));
+    flows.add(MacLearningFlows.ENDING_COPIES);
     flows.addAll(
         SliceFlows.of(
             TENANT,
             PlacedSlice.ABSENT
                 .next(slice, new DigestKey(1, 2))
-                .inZone(tracks ? ZONE : TrackerFlows.NO_ZONE)));
+                .inZone(tracks ? ZONE : TrackerFlows.NO_ZONE)
+                .inForm(EntryForm.CURRENT)));
     var tables = new FlowTables(on.capacity());
     tables.setFragmentMode(PipelineLayout.FRAGMENT_MODE);
     tables.apply(flows.stream().<FlowMod>map(FlowMod::add).toList());

@@ -2,6 +2,7 @@ package dev.hitless.openflow.connection;
 
 import static dev.hitless.openflow.wire.Messages.FACTORY;
 
+import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.FlowSink;
@@ -61,6 +62,7 @@ public final class SwitchClient implements AutoCloseable {
 
   private final Channel channel;
   private volatile boolean offersIpv6;
+  private volatile boolean offersMarks;
   private final Exchanges exchanges;
 
   private SwitchClient(Channel channel, Exchanges exchanges) {
@@ -262,6 +264,11 @@ public final class SwitchClient implements AutoCloseable {
     return offersIpv6;
   }
 
+  /** Whether it can mark tracked connections. It is known likewise. */
+  public boolean offersMarks() {
+    return offersMarks;
+  }
+
   /** Open vSwitch refuses this: its limits are set in its database. */
   public CompletableFuture<Void> setTableLimit(int table, int limit) {
     return tableFeatures(Map.of(table, limit)).thenAccept(_ -> {});
@@ -312,7 +319,10 @@ public final class SwitchClient implements AutoCloseable {
     return stream(
             (out, xid) -> TableFeaturesCodec.writeRequest(out, xid, toSet),
             part -> {
-              offersIpv6 = offersIpv6 || TableFeaturesCodec.offersIpv6(part.duplicate());
+              offersIpv6 =
+                  offersIpv6 || TableFeaturesCodec.offers(part.duplicate(), Field.IPV6_SRC);
+              offersMarks =
+                  offersMarks || TableFeaturesCodec.offers(part.duplicate(), Field.CT_MARK);
               limits.putAll(TableFeaturesCodec.readLimits(part));
             })
         .thenApply(_ -> limits);

@@ -31,6 +31,9 @@ public enum Field {
   REG8(8, 32, 32, 8, Layer.ANY),
   REG9(9, 0, 32, 9, Layer.ANY),
   REG10(9, 32, 32, 10, Layer.ANY),
+  /** Of these two, only the low bits are in use. */
+  REG11(5, 40, 4, 11, Layer.ANY),
+  REG12(5, 48, 16, 12, Layer.ANY),
   /** TCP's, UDP's or SCTP's, as {@link #IP_PROTO} says. The number is TCP's. */
   SRC_PORT(4, 16, 16, 13, Layer.PORTS),
   DST_PORT(4, 0, 16, 14, Layer.PORTS),
@@ -50,6 +53,8 @@ public enum Field {
   ARP_TPA(3, 0, 32, 23, Layer.ARP),
   /** Open vSwitch's extension: what {@link FlowAction.Track} has found, or 0. */
   CT_STATE(5, 32, 8, 105, Layer.ANY),
+  /** Likewise, the low bits of the connection's mark. */
+  CT_MARK(5, 44, 4, 107, Layer.ANY),
   /**
    * On the wire, each of these halves is one field with the half after it. IPv6's rows come last.
    */
@@ -96,6 +101,7 @@ public enum Field {
   public static final int FRAGMENT = 1;
   public static final int LATER = 2;
   public static final int CT_NEW = 0x01;
+  public static final int CT_ESTABLISHED = 0x02;
   public static final int CT_RELATED = 0x04;
   public static final int CT_REPLY = 0x08;
 
@@ -147,7 +153,7 @@ public enum Field {
   /** The size of a value on the wire. */
   public int bytes() {
     return switch (this) {
-      case IN_PORT, CT_STATE -> Integer.BYTES;
+      case IN_PORT, REG11, REG12, CT_STATE, CT_MARK -> Integer.BYTES;
       case ARP_OP -> Short.BYTES;
       case IPV6_SRC, IPV6_DST, ND_TARGET -> 2 * Long.BYTES;
       default -> Math.ceilDiv(width, Byte.SIZE);
@@ -164,7 +170,7 @@ public enum Field {
   }
 
   public boolean isRegister() {
-    return compareTo(REG2) >= 0 && compareTo(REG10) <= 0;
+    return compareTo(REG2) >= 0 && compareTo(REG12) <= 0;
   }
 
   public boolean settable() {

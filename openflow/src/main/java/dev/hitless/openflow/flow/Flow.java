@@ -17,6 +17,10 @@ public record Flow(
     actions = List.copyOf(actions);
   }
 
+  public Flow withMatch(FlowMatch other) {
+    return new Flow(table, priority, cookie, other, actions);
+  }
+
   public Flow withActions(List<FlowAction> others) {
     return new Flow(table, priority, cookie, match, others);
   }

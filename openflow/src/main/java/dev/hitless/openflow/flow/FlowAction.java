@@ -155,11 +155,15 @@ public sealed interface FlowAction {
   }
 
   /**
-   * Open vSwitch's extension: sets some bits of an Ethernet address or of the metadata, at once.
+   * Open vSwitch's extension: sets some bits of an Ethernet address, the metadata or {@link
+   * Field#REG11}, at once.
    */
   record Load(Field field, int offset, int bits, long value) implements FlowAction {
     public Load {
-      if (!(field == Field.ETH_DST || field == Field.ETH_SRC || field == Field.METADATA)
+      if (!(field == Field.ETH_DST
+              || field == Field.ETH_SRC
+              || field == Field.METADATA
+              || field == Field.REG11)
           || offset < 0
           || bits < 1
           || bits >= Long.SIZE
@@ -185,9 +189,12 @@ public sealed interface FlowAction {
    * Field#CT_STATE}, and goes on in that table. It comes last.
    */
   record Track(int zone, int table) implements FlowAction {
+    /** The one that {@link Field#REG12} names. */
+    public static final int NAMED_ZONE = 0;
+
     @Override
     public String toString() {
-      return "ct(table=%d,zone=%d)".formatted(table, zone);
+      return "ct(table=%d,zone=%s)".formatted(table, zone == NAMED_ZONE ? "reg12[0..15]" : zone);
     }
   }
 
@@ -292,6 +299,38 @@ public sealed interface FlowAction {
     @Override
     public String toString() {
       return "clone(ct(commit,force,zone=ct_zone))";
+    }
+  }
+
+  /**
+   * Open vSwitch's extension: commits a copy in the zone that {@link Field#REG12} names.
+   *
+   * @param marks whether {@link Field#CT_MARK} becomes 1
+   */
+  record CommitCopy(Turning turning, boolean marks) implements FlowAction {
+    /** Whether a connection that the tracker has the other way round is made anew. */
+    public enum Turning {
+      NEVER,
+      AT_ONCE,
+      /** The kernel turns only the connection of a packet that it has looked up before. */
+      AFTER_LOOKUP
+    }
+
+    @Override
+    public String toString() {
+      return "clone(%sct(commit,%szone=reg12[0..15]%s))"
+          .formatted(
+              turning == Turning.AFTER_LOOKUP ? "ct(zone=reg12[0..15])," : "",
+              turning == Turning.NEVER ? "" : "force,",
+              marks ? ",exec(set_field:1->ct_mark)" : "");
+    }
+  }
+
+  /** Open vSwitch's extension: puts the Ethernet destination on the stack, or takes it off. */
+  record StackDestination(boolean pushes) implements FlowAction {
+    @Override
+    public String toString() {
+      return pushes ? "push:eth_dst" : "pop:eth_dst";
     }
   }
 

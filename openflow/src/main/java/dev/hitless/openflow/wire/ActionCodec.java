@@ -149,6 +149,8 @@ final class ActionCodec {
               .writeInt(meter);
       case FlowAction.Track track -> HostActionCodec.write(out, track);
       case FlowAction.ReopenConnection _ -> HostActionCodec.writeReopening(out);
+      case FlowAction.CommitCopy commit -> HostActionCodec.write(out, commit);
+      case FlowAction.StackDestination stack -> HostActionCodec.write(out, stack);
       case FlowAction.ClearState _ -> HostActionCodec.writeClearState(out);
       case FlowAction.SetInPortFromSource _ -> HostActionCodec.writeInPortFromSource(out);
       case FlowAction.CommitConnection commit -> {

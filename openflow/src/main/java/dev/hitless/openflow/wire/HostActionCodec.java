@@ -2,6 +2,7 @@ package dev.hitless.openflow.wire;
 
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.FlowAction;
+import dev.hitless.openflow.flow.FlowAction.CommitCopy.Turning;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.frame.Arp;
 import dev.hitless.openflow.frame.NeighbourDiscovery;
@@ -30,6 +31,7 @@ final class HostActionCodec {
   // The headers of fields: class, number and bytes.
   private static final int NXM_IN_PORT = 2;
   private static final int NXM_CT_ZONE = 1 << 16 | 106 << 9 | 2;
+  private static final int NXM_REG12 = 1 << 16 | 12 << 9 | 4;
   private static final int NXM_ETH_DST = 1 << 9 | 6;
   private static final int NXM_ETH_SRC = 2 << 9 | 6;
   private static final int NXM_ARP_SPA = 16 << 9 | 4;
@@ -49,6 +51,7 @@ final class HostActionCodec {
   private static final int NOTE_AT = 16;
   private static final int MOVED_FIELD_AT = 16;
   private static final int ZONE_AT = 16;
+  private static final int CONNTRACK_BYTES = 24;
   private static final int CLONED_AT = 16;
   private static final int COPY_TABLE_AT = 28;
   private static final int ARP_REPLY_BYTES = 8 * STACK_BYTES + 3 * 16;
@@ -100,33 +103,57 @@ final class HostActionCodec {
   }
 
   static void write(ByteBuf out, FlowAction.Track track) {
-    extension(
-        out,
-        CONNTRACK,
-        () -> out.writeShort(0).writeInt(0).writeShort(track.zone()).writeByte(track.table()));
+    conntrack(out, 0, track.zone(), NXM_REG12, track.table(), false);
   }
 
   static void write(ByteBuf out, FlowAction.CommitConnection commit) {
-    commitCopy(out, COMMIT_FLAG, commit.zone());
+    cloning(out, () -> conntrack(out, COMMIT_FLAG, commit.zone(), NXM_CT_ZONE, NO_TABLE, false));
     writeClearState(out);
   }
 
   static void writeReopening(ByteBuf out) {
-    commitCopy(out, COMMIT_FLAG | FORCE_FLAG, FlowAction.CommitConnection.SAME_ZONE);
+    cloning(out, () -> conntrack(out, COMMIT_FLAG | FORCE_FLAG, 0, NXM_CT_ZONE, NO_TABLE, false));
   }
 
-  private static void commitCopy(ByteBuf out, int flags, int zone) {
-    Runnable conntrack =
+  static void write(ByteBuf out, FlowAction.CommitCopy commit) {
+    int flags = commit.turning() == Turning.NEVER ? COMMIT_FLAG : COMMIT_FLAG | FORCE_FLAG;
+    cloning(
+        out,
         () -> {
-          out.writeShort(flags);
-          if (zone == FlowAction.CommitConnection.SAME_ZONE) {
-            out.writeInt(NXM_CT_ZONE).writeShort(Short.SIZE - 1);
-          } else {
-            out.writeInt(0).writeShort(zone);
+          if (commit.turning() == Turning.AFTER_LOOKUP) {
+            conntrack(out, 0, 0, NXM_REG12, NO_TABLE, false);
           }
-          out.writeByte(NO_TABLE);
-        };
-    extension(out, CLONE, () -> extension(out.writeZero(6), CONNTRACK, conntrack));
+          conntrack(out, flags, 0, NXM_REG12, NO_TABLE, commit.marks());
+        });
+  }
+
+  static void write(ByteBuf out, FlowAction.StackDestination stack) {
+    stack(out, stack.pushes() ? PUSH : POP, NXM_ETH_DST);
+  }
+
+  /** A zone of 0 stands for the low 16 bits of that field. */
+  private static void conntrack(
+      ByteBuf out, int flags, int zone, int zoneField, int table, boolean marks) {
+    extension(
+        out,
+        CONNTRACK,
+        () -> {
+          out.writeShort(flags).writeInt(zone == 0 ? zoneField : 0);
+          out.writeShort(zone == 0 ? Short.SIZE - 1 : zone).writeByte(table).writeZero(5);
+          if (marks) {
+            setField(out, MatchCodec.header(Field.CT_MARK, 0, false), 1L << Integer.SIZE);
+          }
+        });
+  }
+
+  private static void cloning(ByteBuf out, Runnable actions) {
+    extension(
+        out,
+        CLONE,
+        () -> {
+          out.writeZero(6);
+          actions.run();
+        });
   }
 
   static void writeClearState(ByteBuf out) {
@@ -134,13 +161,11 @@ final class HostActionCodec {
   }
 
   static void write(ByteBuf out, FlowAction.ResubmitCopy copy) {
-    extension(
+    cloning(
         out,
-        CLONE,
         () -> {
           ActionCodec.write(
-              out.writeZero(6),
-              new FlowAction.SetField(Field.REG2, Integer.toUnsignedLong(copy.reg2())));
+              out, new FlowAction.SetField(Field.REG2, Integer.toUnsignedLong(copy.reg2())));
           ActionCodec.write(out, new FlowAction.Resubmit(copy.table()));
         });
   }
@@ -183,14 +208,17 @@ final class HostActionCodec {
       case CLEAR_CONNTRACK -> new FlowAction.ClearState();
       case CONNTRACK ->
           run.readableBytes() > ZONE_AT
-              ? new FlowAction.Track(
-                  run.getUnsignedShort(ZONE_AT), run.getUnsignedByte(ZONE_AT + 2))
+              ? new FlowAction.Track(zoneIn(run), run.getUnsignedByte(ZONE_AT + 2))
               : null;
       case CLONE ->
           run.readableBytes() > CLONED_AT + ZONE_AT
               ? guessClone(run.skipBytes(CLONED_AT).slice())
               : null;
-      case PUSH -> guessAnswer(run);
+      case PUSH ->
+          run.getInt(STACKED_FIELD_AT) == NXM_ETH_DST
+              ? new FlowAction.StackDestination(true)
+              : guessAnswer(run);
+      case POP -> new FlowAction.StackDestination(false);
       default -> null;
     };
   }
@@ -217,12 +245,24 @@ final class HostActionCodec {
   }
 
   private static FlowAction guessCommit(ByteBuf conntrack) {
-    if ((conntrack.getShort(ZONE_AT - 6) & FORCE_FLAG) != 0) {
+    int flags = conntrack.getShort(ZONE_AT - 6);
+    if (conntrack.getInt(ZONE_AT - 4) == NXM_REG12) {
+      int commitAt = flags == 0 ? CONNTRACK_BYTES : 0;
+      return new FlowAction.CommitCopy(
+          flags == 0
+              ? Turning.AFTER_LOOKUP
+              : flags == COMMIT_FLAG ? Turning.NEVER : Turning.AT_ONCE,
+          conntrack.readableBytes() > commitAt + CONNTRACK_BYTES
+              && conntrack.getUnsignedShort(commitAt + 2) > CONNTRACK_BYTES);
+    } else if ((flags & FORCE_FLAG) != 0) {
       return new FlowAction.ReopenConnection();
     }
-    boolean fromField = conntrack.getInt(ZONE_AT - 4) != 0;
-    return new FlowAction.CommitConnection(
-        fromField ? FlowAction.CommitConnection.SAME_ZONE : conntrack.getUnsignedShort(ZONE_AT));
+    return new FlowAction.CommitConnection(zoneIn(conntrack));
+  }
+
+  /** 0 if a field names it. */
+  private static int zoneIn(ByteBuf conntrack) {
+    return conntrack.getInt(ZONE_AT - 4) == 0 ? conntrack.getUnsignedShort(ZONE_AT) : 0;
   }
 
   static void stack(ByteBuf out, int kind, int field) {

@@ -16,6 +16,7 @@ final class LoadCodec {
   private static final int NXM_IN_PORT = 2;
   private static final int NXM_ETH_DST = 1 << 9 | 6;
   private static final int NXM_ETH_SRC = 2 << 9 | 6;
+  private static final int NXM_REG11 = 1 << 16 | 11 << 9 | 4;
   private static final int OXM_METADATA = 0x8000 << 16 | 2 << 9 | 8;
 
   /** The highest random weight, of a hash of addresses and of TCP's, UDP's or SCTP's ports. */
@@ -33,6 +34,7 @@ final class LoadCodec {
         switch (load.field()) {
           case ETH_DST -> NXM_ETH_DST;
           case ETH_SRC -> NXM_ETH_SRC;
+          case REG11 -> NXM_REG11;
           default -> OXM_METADATA;
         });
     out.writeLong(load.value());
@@ -52,6 +54,7 @@ final class LoadCodec {
         switch (in.readInt()) {
           case NXM_ETH_DST -> Field.ETH_DST;
           case NXM_ETH_SRC -> Field.ETH_SRC;
+          case NXM_REG11 -> Field.REG11;
           case OXM_METADATA -> Field.METADATA;
           default -> throw OpenFlowError.BAD_SET_FIELD.exception();
         };

@@ -189,7 +189,10 @@ final class MatchCodec {
   }
 
   private static int classOf(Field field) {
-    return field.isRegister() || field == Field.IP_FRAG || field == Field.CT_STATE
+    return field.isRegister()
+            || field == Field.IP_FRAG
+            || field == Field.CT_STATE
+            || field == Field.CT_MARK
         ? NICIRA_CLASS
         : BASIC_CLASS;
   }

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
-/** Table features: of what a switch says there, only the limits and IPv6 are read. */
+/** Table features: of what a switch says there, only the limits and the matches are read. */
 public final class TableFeaturesCodec {
   private static final int TABLE_AT = 2;
   private static final int LIMIT_AT = 60;
@@ -47,14 +47,14 @@ public final class TableFeaturesCodec {
     return limits;
   }
 
-  /** Whether the first table that a reply lists can match IPv6's addresses. */
-  public static boolean offersIpv6(ByteBuf message) {
+  /** Whether the first table that a reply lists can match that field. */
+  public static boolean offers(ByteBuf message, Field field) {
     ByteBuf in = Multipart.body(message);
     if (!in.isReadable()) {
       return false;
     }
     ByteBuf table = in.readSlice(in.getUnsignedShort(in.readerIndex()));
-    int wanted = MatchCodec.header(Field.IPV6_SRC, 0, false) >>> 9;
+    int wanted = MatchCodec.header(field, 0, false) >>> 9;
     for (int at = LIMIT_AT + Integer.BYTES; at < table.capacity(); ) {
       int length = Math.max(Integer.BYTES, table.getUnsignedShort(at + 2));
       for (int item = Integer.BYTES;

@@ -55,16 +55,20 @@ public final class LearnedMacs {
     Bits headers = Headers.of(frame.bytes());
     int tag = (int) headers.get(Field.VLAN_VID) & ~Field.VLAN_PRESENT;
     var others = new Neighbour(frame.port(), tag == 0 ? Attachment.UNTAGGED : tag, Prefix.ANY);
-    Optional<Addressing> addressing = learningAt(others);
     long mac = headers.get(Field.ETH_SRC);
     boolean isArp = headers.get(Field.ETH_TYPE) == Field.ETH_TYPE_ARP;
     boolean isDelivered = !isArp && mac == PipelineLayout.GATEWAY_ADDRESS;
     int address =
         (int) headers.get(isArp ? Field.ARP_SPA : isDelivered ? Field.IPV4_DST : Field.IPV4_SRC);
+    Optional<Addressing> addressing =
+        learningAt(others)
+            .filter(known -> known.admits(new Prefix(address, Integer.SIZE)))
+            .findFirst();
+    boolean isTcp = headers.get(Field.IP_PROTO) == Field.IP_PROTO_TCP;
     if (address == 0
         || !isAHosts(mac)
-        || !(isArp || headers.get(Field.TCP_OPENING) == 1)
-        || addressing.filter(known -> known.admits(new Prefix(address, Integer.SIZE))).isEmpty()) {
+        || !(isArp || headers.get(Field.TCP_OPENING) == 1 || (isDelivered && isTcp))
+        || addressing.isEmpty()) {
       return Optional.empty();
     }
     var host = new Neighbour(others.port(), others.vlan(), new Prefix(address, Integer.SIZE));
@@ -88,9 +92,9 @@ public final class LearnedMacs {
         : Optional.empty();
   }
 
-  private Optional<Addressing> learningAt(Neighbour at) {
+  private Stream<Addressing> learningAt(Neighbour at) {
     return tables
-        .admittingAt(new Attachment(at.port(), at.vlan(), Attachment.NO_MAC))
+        .liveAt(new Attachment(at.port(), at.vlan(), Attachment.NO_MAC))
         .map(Attachment::addressing)
         .filter(Addressing::learnsMac);
   }
@@ -128,7 +132,9 @@ public final class LearnedMacs {
     stale |=
         macs.keySet()
             .removeIf(
-                each -> ended.computeIfAbsent(othersBeside(each), at -> learningAt(at).isEmpty()));
+                each ->
+                    ended.computeIfAbsent(
+                        othersBeside(each), at -> learningAt(at).findAny().isEmpty()));
   }
 
   /** Whether the fixtures must now be written again. */

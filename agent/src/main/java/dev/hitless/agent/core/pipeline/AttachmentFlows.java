@@ -67,7 +67,9 @@ public final class AttachmentFlows {
 
   /** Whether such an entry names its tenant by a port and VLAN, and not by the tag. */
   public static boolean goesByPlace(int table, FlowMatch match) {
-    return table == PipelineLayout.ATTACHMENTS || ArpLimit.isAt(table, match);
+    return table == PipelineLayout.ATTACHMENTS
+        || ArpLimit.isAt(table, match)
+        || MacLearningFlows.takesDelivered(table, match);
   }
 
   /** As {@link #readIngress}. */

@@ -19,6 +19,13 @@ public final class BaseFlows {
   private static final List<Flow> GUARDED = guarded();
   private static final Flow SHORT_SCTP = dropFirstFragmentsWithoutPorts(Field.IP_PROTO_SCTP);
 
+  /** Above the stamps. An untagged delivery would bare that tag, which may be another tenant's. */
+  private static final Flow SECOND_TAG =
+      fixture(
+          PipelineLayout.STAMPS,
+          50,
+          FlowMatch.ANY.with(Field.VLAN_VID, Field.VLAN_PRESENT, Field.VLAN_PRESENT));
+
   private BaseFlows() {}
 
   /**
@@ -42,6 +49,13 @@ public final class BaseFlows {
    */
   public static List<Flow> withSctp(List<Flow> flows) {
     return Stream.concat(flows.stream(), Stream.of(SHORT_SCTP)).toList();
+  }
+
+  /**
+   * Those, for Open vSwitch, which takes a frame with two tags for IP if its vlan-limit says so.
+   */
+  public static List<Flow> droppingSecondTags(List<Flow> flows) {
+    return Stream.concat(flows.stream(), Stream.of(SECOND_TAG)).distinct().toList();
   }
 
   /** The entries that drop what no rule could judge. */
@@ -71,6 +85,7 @@ public final class BaseFlows {
     return CONSTANT.contains(flow)
         || GUARDED.contains(flow)
         || SHORT_SCTP.equals(flow)
+        || SECOND_TAG.equals(flow)
         || GuardEntries.isAt(flow)
         || List.of(link(inPortOf(flow)), send(port), turnback(port)).contains(flow);
   }

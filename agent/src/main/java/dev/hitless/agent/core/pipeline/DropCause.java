@@ -36,7 +36,9 @@ public enum DropCause {
   public static Optional<DropCause> of(Flow fixture) {
     if (GuardEntries.isAt(fixture)) {
       return Optional.of(GUARD);
-    } else if (!fixture.actions().stream().allMatch(FlowAction.WriteMetadata.class::isInstance)) {
+    } else if (TrackerFixtures.isAt(fixture)
+        || fixture.equals(MacLearningFlows.ENDING_COPIES)
+        || !fixture.actions().stream().allMatch(FlowAction.WriteMetadata.class::isInstance)) {
       return Optional.empty();
     } else if (LinkEntries.isAt(fixture)) {
       return Optional.of(LINK_CLOSED);
@@ -45,6 +47,7 @@ public enum DropCause {
         switch (fixture.table()) {
           case PipelineLayout.PORTS ->
               fixture.match().has(Field.IP_PROTO) ? MALFORMED : NOT_ADMITTED;
+          case PipelineLayout.STAMPS -> NOT_ADMITTED;
           case PipelineLayout.FLOOR -> UNKNOWN_VERSION;
           case PipelineLayout.EGRESS -> NO_ROUTE;
           default -> null;

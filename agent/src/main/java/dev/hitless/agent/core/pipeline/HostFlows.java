@@ -26,14 +26,7 @@ public final class HostFlows {
   private static final int REMOTE = 4;
   private static final int PROBE = 5;
 
-  /** Plus the attachment's place, which has 28 bits. */
-  private static final int FIRST_METER = 0x4000_0000;
-
   private HostFlows() {}
-
-  public static boolean isOwnMeter(int id) {
-    return id >>> 28 == FIRST_METER >>> 28;
-  }
 
   /** In the table of attachments, as many as {@link Addressing#flowCount} says. */
   static List<Flow> of(TenantNumber tenant, Attachment at) {
@@ -127,12 +120,11 @@ public final class HostFlows {
   }
 
   static List<FlowAction> toAgent(Attachment at) {
-    return List.of(new FlowAction.ToController(meter(at)));
+    return HostMeter.SERVICES.toAgent(at);
   }
 
-  /** Each attachment has its own, so that no host can use up another's answers. */
   static int meter(Attachment at) {
-    return FIRST_METER | at.place();
+    return HostMeter.SERVICES.of(at);
   }
 
   private static FlowMatch arpRequests(Attachment at) {

@@ -2,7 +2,6 @@ package dev.hitless.agent.core.pipeline;
 
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
-import dev.hitless.openflow.flow.FlowMatch;
 import dev.hitless.openflow.frame.Ipv6Address;
 import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Prefix;
@@ -21,8 +20,7 @@ public final class Ipv6Matches {
 
   /** The same entry for IPv6. It must match no address. */
   static Flow twinOf(Flow flow) {
-    FlowMatch match = flow.match().with(Field.ETH_TYPE, Field.ETH_TYPE_IPV6);
-    return new Flow(flow.table(), flow.priority(), flow.cookie(), match, flow.actions());
+    return flow.withMatch(flow.match().with(Field.ETH_TYPE, Field.ETH_TYPE_IPV6));
   }
 
   public static Ipv6Address addressOf(Prefix prefix) {

@@ -27,14 +27,28 @@ public final class MacLearningFlows {
   private static final FlowAction SEND_COPY =
       new FlowAction.ResubmitCopy(COPY, PipelineLayout.ATTACHMENTS);
 
+  /** The table of attachments follows the stamp, and a delivered packet may be of any version. */
+  private static final FlowAction SEND_DELIVERED_COPY =
+      new FlowAction.ResubmitCopy(COPY, PipelineLayout.EGRESS);
+
   // Above all else in the table of attachments.
   private static final int ARP_REPLY = 29;
   private static final int UNWANTED_COPY = 30;
   private static final int WANTED_COPY = 31;
 
-  // Above all else in the last table.
+  // Above all that output in the last table.
+  private static final int DELIVERED_COPY = 26;
   private static final int ANY_ADDRESS = 30;
   private static final int ONE_ADDRESS = 31;
+
+  /** The fixture that ends the copies which no tenant's entry wants. */
+  public static final Flow ENDING_COPIES =
+      new Flow(
+          PipelineLayout.EGRESS,
+          DELIVERED_COPY,
+          0,
+          FlowMatch.ANY.with(Field.REG2, COPY),
+          List.of());
 
   /** One address behind an attachment, or {@link Prefix#ANY} for all that have no entry. */
   public record Neighbour(int port, int vlan, Prefix address) {}
@@ -63,7 +77,7 @@ public final class MacLearningFlows {
     return actions.remove(SEND_COPY) ? flow.withActions(actions) : flow;
   }
 
-  static List<Flow> ownEntries(TenantNumber tenant, Attachment at) {
+  private static List<Flow> ownEntries(TenantNumber tenant, Attachment at) {
     FlowMatch arp = AttachmentFlows.entering(at, Field.ETH_TYPE_ARP).with(Field.REG2, COPY);
     FlowMatch reply =
         AttachmentFlows.entering(at, Field.ETH_TYPE_ARP).with(Field.ARP_OP, Field.ARP_REPLY);
@@ -75,6 +89,64 @@ public final class MacLearningFlows {
         new Flow(PipelineLayout.ATTACHMENTS, UNWANTED_COPY, cookie, ip, List.of()),
         new Flow(PipelineLayout.ATTACHMENTS, WANTED_COPY, cookie, arp, HostFlows.toAgent(at)),
         new Flow(PipelineLayout.ATTACHMENTS, WANTED_COPY, cookie, opening, HostFlows.toAgent(at)));
+  }
+
+  /**
+   * For each place where some generation learns. They show the agent what opens a connection, and
+   * any segment for a host that it doesn't know.
+   */
+  static List<Flow> takingDelivered(TenantNumber tenant, Attachment at) {
+    FlowMatch tcp =
+        AttachmentFlows.entering(at, Field.ETH_TYPE_IPV4)
+            .with(Field.REG2, COPY)
+            .with(Field.IP_PROTO, Field.IP_PROTO_TCP);
+    long cookie = PipelineLayout.cookie(tenant);
+    return List.of(
+        new Flow(
+            PipelineLayout.EGRESS,
+            DELIVERED_COPY + 2,
+            cookie,
+            tcp.with(Field.TCP_OPENING, 1),
+            HostMeter.OPENINGS.toAgent(at)),
+        new Flow(
+            PipelineLayout.EGRESS,
+            DELIVERED_COPY + 1,
+            cookie,
+            tcp.with(Field.ETH_DST, PipelineLayout.BROADCAST_ADDRESS),
+            HostMeter.SEGMENTS.toAgent(at)));
+  }
+
+  /** Whether only those entries can have that match. */
+  static boolean takesDelivered(int table, FlowMatch match) {
+    return table == PipelineLayout.EGRESS
+        && match.value(Field.REG2) == COPY
+        && match.has(Field.IN_PORT);
+  }
+
+  /** Any entry of {@link EntryForm#EARLIER}, as the later forms have it. */
+  static Flow inCurrentForm(Flow flow) {
+    if (flow.table() == PipelineLayout.DELIVERY && flow.actions().contains(SEND_COPY)) {
+      var actions = new ArrayList<>(flow.actions());
+      actions.set(actions.indexOf(SEND_COPY), SEND_DELIVERED_COPY);
+      return flow.withActions(actions);
+    } else if (flow.table() == PipelineLayout.ATTACHMENTS && flow.match().has(Field.TCP_OPENING)) {
+      // A tracked packet is admitted twice, and one copy will do.
+      return flow.withMatch(flow.match().with(TrackerFlags.FIELD, 0))
+          .withActions(HostMeter.OPENINGS.toAgent(AttachmentFlows.readIngress(flow)));
+    }
+    return flow;
+  }
+
+  static boolean deliversInCurrentForm(Flow flow) {
+    return flow.table() == PipelineLayout.DELIVERY && flow.actions().contains(SEND_DELIVERED_COPY);
+  }
+
+  /** Whether it is one that only a learning attachment has, in any form. */
+  static boolean isOwnEntry(TenantNumber tenant, Flow flow) {
+    Attachment at = AttachmentFlows.readIngress(flow);
+    return takingDelivered(tenant, at).contains(flow)
+        || ownEntries(tenant, at).stream()
+            .anyMatch(own -> flow.equals(own) || flow.equals(inCurrentForm(own)));
   }
 
   /** In place of an output. The last table sends back what seems to have come by that port. */
@@ -100,6 +172,13 @@ public final class MacLearningFlows {
             new FlowAction.Resubmit(PipelineLayout.EGRESS)));
   }
 
+  /** Any fixture, as it is beside {@link #takingDelivered}: a guess hides no segment from that. */
+  public static Flow sparingCopies(Flow fixture) {
+    return fixture.table() == PipelineLayout.EGRESS && fixture.priority() == ANY_ADDRESS
+        ? fixture.withMatch(fixture.match().with(Field.REG2, 0, COPY))
+        : fixture;
+  }
+
   /** Whether the entry is in a place that only {@link #fixture} takes. */
   public static boolean isFixture(Flow flow) {
     return flow.table() == PipelineLayout.EGRESS
@@ -112,7 +191,10 @@ public final class MacLearningFlows {
       Attachment at = AttachmentFlows.readIngress(flow);
       var to = new Neighbour(at.port(), at.vlan(), RuleFlows.prefix(flow.match(), Field.IPV4_DST));
       long mac = ActionValues.field(flow, Field.ETH_DST, 0);
-      return flow.equals(fixture(to, mac)) ? Optional.of(Map.entry(to, mac)) : Optional.empty();
+      Flow plain = fixture(to, mac);
+      return flow.equals(plain) || flow.equals(sparingCopies(plain))
+          ? Optional.of(Map.entry(to, mac))
+          : Optional.empty();
     } catch (InvalidPolicyException unreadable) {
       return Optional.empty();
     }

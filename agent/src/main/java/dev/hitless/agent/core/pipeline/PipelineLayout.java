@@ -18,10 +18,12 @@ import java.util.List;
  * Ethernet source        the series, then the version        replaced on delivery
  *          0-31          the version
  *          32-39, 42-47  the series' low bits, around the two that make an address local and unicast
+ *          40            on a link, the {@link OpenerBit}
  * metadata  0-31         one bit: the generation that this packet sees
  * metadata 32-63         the row's version, on the way from VERSIONS to FLOOR
  * metadata 32-47         the output port, from RULES on
  * reg2, 3-6, 7-10        in RULES: the stage, the source's groups and the destination's
+ * reg11, 12              the {@link TrackerFlags}, and the tracker's zone
  * cookie    0-31         the tenant's number; 0 for a fixture
  * cookie   32-63         in VERSIONS, half of the digest of the row's slice
  * cookie   32-37         in RULES on Open vSwitch, one of the {@link CookiePages}
@@ -95,7 +97,10 @@ public final class PipelineLayout {
   /** The most entries that a table may hold on a switch of that capacity. */
   public static int limit(int table, int capacity) {
     if (table == STAMPS) {
-      return Math.clamp((long) capacity + GuardSpecs.MAX_ENTRIES, 0, Integer.MAX_VALUE);
+      return Math.clamp((long) capacity + GuardSpecs.MAX_ENTRIES + 1, 0, Integer.MAX_VALUE);
+    } else if (table == EGRESS) {
+      // No attachment has twice as many entries there as the capacity counts for it.
+      return Math.clamp(2L * capacity + FIXTURE_ROOM, 0, Integer.MAX_VALUE);
     }
     return TENANT_TABLES.contains(table) ? capacity : FIXTURE_ROOM;
   }

@@ -1,6 +1,7 @@
 package dev.hitless.agent.core.pipeline;
 
 import dev.hitless.openflow.flow.Flow;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Generations;
 import dev.hitless.policy.LiveSlice;
@@ -8,6 +9,7 @@ import dev.hitless.policy.Slice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A live slice as it lies on one switch: each of its generations has a bit of the metadata.
@@ -23,13 +25,14 @@ public record PlacedSlice(
     List<Generation> generations,
     int zone,
     boolean dropsFragments,
-    boolean hidesOldEntries) {
+    boolean hidesOldEntries,
+    EntryForm form) {
   public static final PlacedSlice ABSENT =
       new PlacedSlice(LiveSlice.ABSENT, List.of(), TrackerFlows.NO_ZONE, false);
 
   public PlacedSlice(
       LiveSlice live, List<Generation> generations, int zone, boolean dropsFragments) {
-    this(live, generations, zone, dropsFragments, false);
+    this(live, generations, zone, dropsFragments, false, EntryForm.EARLIER);
   }
 
   /**
@@ -91,12 +94,31 @@ public record PlacedSlice(
 
   public PlacedSlice inZone(int other) {
     return new PlacedSlice(
-        live, generations, other, dropsFragments && other == zone, hidesOldEntries);
+        live, generations, other, dropsFragments && other == zone, hidesOldEntries, form);
+  }
+
+  /** It takes the first form that has the same entries, so that it is read back alike. */
+  public PlacedSlice inForm(EntryForm wanted) {
+    EntryForm last;
+    if (zone == TrackerFlows.NO_ZONE) {
+      last = learning().findAny().isEmpty() ? EntryForm.EARLIER : EntryForm.CURRENT;
+    } else {
+      last = live.stamp().isNone() ? EntryForm.CURRENT : EntryForm.NAMING_OPENERS;
+    }
+    EntryForm taken = wanted.compareTo(last) < 0 ? wanted : last;
+    return new PlacedSlice(live, generations, zone, dropsFragments, hidesOldEntries, taken);
+  }
+
+  /** The attachments of all generations that learn their hosts' addresses. */
+  Stream<Attachment> learning() {
+    return generations.stream()
+        .flatMap(each -> each.slice().attachments().stream())
+        .filter(each -> each.addressing().learnsMac());
   }
 
   /** Only for one that has a zone. */
   public PlacedSlice droppingFragments(boolean drops) {
-    return new PlacedSlice(live, generations, zone, drops, hidesOldEntries);
+    return new PlacedSlice(live, generations, zone, drops, hidesOldEntries, form);
   }
 
   /**
@@ -109,7 +131,7 @@ public record PlacedSlice(
             && bits() != -1
             && generations.stream()
                 .anyMatch(each -> !each.slice().minus(generations.getLast().slice()).isEmpty());
-    return new PlacedSlice(live, generations, zone, dropsFragments, hides);
+    return new PlacedSlice(live, generations, zone, dropsFragments, hides, form);
   }
 
   public boolean hasIpv6Rules() {

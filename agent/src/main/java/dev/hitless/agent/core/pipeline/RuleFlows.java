@@ -201,7 +201,7 @@ public final class RuleFlows {
               (int) ActionValues.field(flow, STAGE, 0),
               GroupRegisters.SOURCE.writtenBy(flow),
               GroupRegisters.DESTINATION.writtenBy(flow),
-              flow.actions().getFirst() instanceof FlowAction.ReopenConnection);
+              TrackerFlows.reopens(flow));
       return new Rule(flow.priority(), packets, next);
     }
     if (flow.actions().isEmpty()) {

@@ -39,10 +39,18 @@ public final class SliceFlows {
   }
 
   static void forEach(TenantNumber tenant, PlacedSlice placement, Consumer<Flow> sink) {
-    Consumer<Flow> flows = TrackerFlows.inZone(placement, sink);
+    Consumer<Flow> flows = finishing(placement, sink);
     addEntries(flows, Generation::slice, tenant, placement);
     addRows(flows, tenant, placement);
     addEdge(flows, tenant, placement);
+  }
+
+  private static Consumer<Flow> finishing(PlacedSlice placement, Consumer<Flow> sink) {
+    return TrackerFlows.inZone(
+        placement,
+        placement.form() == EntryForm.EARLIER
+            ? sink
+            : flow -> sink.accept(MacLearningFlows.inCurrentForm(flow)));
   }
 
   /**
@@ -52,19 +60,21 @@ public final class SliceFlows {
   public static FlowDiff between(TenantNumber tenant, PlacedSlice before, PlacedSlice after) {
     if (before.zone() != after.zone()
         || (after.zone() != TrackerFlows.NO_ZONE && before.hasIpv6Rules() != after.hasIpv6Rules())
+        || (before.form() == EntryForm.EARLIER) != (after.form() == EntryForm.EARLIER)
         || before.dropsFragments() != after.dropsFragments()) {
       return FlowDiff.between(of(tenant, before), of(tenant, after));
     }
     boolean sameEntries =
         before.generations().equals(after.generations())
             && before.hidesOldEntries() == after.hidesOldEntries();
-    if (sameEntries && isOnlyFlip(before.live(), after.live())) {
-      return new FlowDiff(List.of(), List.of(stamp(tenant, after.live().stamp())), List.of());
-    }
     var old = new ArrayList<Flow>();
     var fresh = new ArrayList<Flow>();
-    Consumer<Flow> toOld = TrackerFlows.inZone(before, old::add);
-    Consumer<Flow> toFresh = TrackerFlows.inZone(after, fresh::add);
+    Consumer<Flow> toOld = finishing(before, old::add);
+    Consumer<Flow> toFresh = finishing(after, fresh::add);
+    if (sameEntries && isOnlyFlip(before.live(), after.live())) {
+      toFresh.accept(stamp(tenant, after.live().stamp()));
+      return new FlowDiff(List.of(), fresh, List.of());
+    }
     if (!sameEntries) {
       Function<Generation, Slice> varying = varyingPartsOf(before, after);
       if (before.hidesOldEntries() && after.hidesOldEntries()) {
@@ -221,10 +231,16 @@ public final class SliceFlows {
     for (Generation generation : placement.generations()) {
       for (Attachment attachment : generation.slice().attachments()) {
         if (places.add(attachment.place())) {
-
           flows.accept(AttachmentFlows.ingress(tenant, attachment, false));
         }
       }
+    }
+    if (placement.form() != EntryForm.EARLIER) {
+      placement
+          .learning()
+          .flatMap(at -> MacLearningFlows.takingDelivered(tenant, at).stream())
+          .distinct()
+          .forEach(flows);
     }
   }
 }

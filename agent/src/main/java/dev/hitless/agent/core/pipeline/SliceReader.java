@@ -26,6 +26,7 @@ public final class SliceReader {
   private final List<Row> rows = new ArrayList<>();
   private final List<Versioned> entries = new ArrayList<>();
   private Stamp stamp = Stamp.NONE;
+  private EntryForm form = EntryForm.EARLIER;
 
   private SliceReader() {}
 
@@ -44,7 +45,7 @@ public final class SliceReader {
       return AttachmentFlows.isPlainIngress(tenant, untracked)
           || HostFlows.isOneOf(
               tenant, AttachmentFlows.readIngress(flow), MacLearningFlows.withoutCopy(untracked))
-          || MacLearningFlows.ownEntries(tenant, AttachmentFlows.readIngress(flow)).contains(flow)
+          || MacLearningFlows.isOwnEntry(tenant, flow)
           || IngressMark.isMarked(tenant, flow);
     } catch (InvalidPolicyException noSuchPlace) {
       return false;
@@ -91,6 +92,11 @@ public final class SliceReader {
 
   private void take(Flow flow) {
     int lacking = PipelineLayout.generationsIn(flow.match().mask(Field.METADATA));
+    EntryForm shown =
+        MacLearningFlows.deliversInCurrentForm(flow)
+            ? EntryForm.CURRENT
+            : TrackerFlows.formOf(flow);
+    form = shown.compareTo(form) > 0 ? shown : form;
     switch (flow.table()) {
       case PipelineLayout.RULES -> entries.add(new Versioned(RuleFlows.read(flow), lacking));
       case PipelineLayout.DELIVERY ->
@@ -134,7 +140,7 @@ public final class SliceReader {
     var live = new LiveSlice(List.copyOf(liveRows), rows.getLast().open(), stamp);
     boolean drops =
         zone != TrackerFlows.NO_ZONE && flows.stream().anyMatch(TrackerFlows::missesFragments);
-    var placed = new PlacedSlice(live, List.copyOf(generations.values()), zone, drops);
+    var placed = new PlacedSlice(live, List.copyOf(generations.values()), zone, drops).inForm(form);
     int unused = ~placed.bits();
     return Optional.of(
         placed.hidingOldEntries(entries.stream().anyMatch(each -> (each.lacking() & unused) != 0)));

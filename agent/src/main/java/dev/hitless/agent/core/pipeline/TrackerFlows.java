@@ -5,7 +5,8 @@ import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowAction;
 import dev.hitless.openflow.flow.FlowAction.CommitConnection;
 import dev.hitless.openflow.flow.FlowAction.GotoTable;
-import dev.hitless.openflow.flow.FlowMatch;
+import dev.hitless.openflow.flow.FlowAction.ResubmitCopy;
+import dev.hitless.openflow.flow.FlowAction.SetField;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,63 +24,23 @@ import java.util.stream.Stream;
 public final class TrackerFlows {
   public static final int NO_ZONE = 0;
 
-  // Above all else in their table.
-  private static final int COMMITTING = 20;
-  private static final int RETURNING = 21;
-  private static final int DISBELIEVING = 22;
+  /** Where a tenant's entries name its zone to the {@link TrackerFixtures}. */
+  static final Field ZONE = Field.REG12;
 
-  private static final FlowMatch IPV4 = FlowMatch.ANY.with(Field.ETH_TYPE, Field.ETH_TYPE_IPV4);
+  /** With the port, the source of a packet on its way through the tracker. */
+  static final long ADMITTED = 1L << 32;
 
-  private static final List<Flow> FIXTURES =
-      List.of(
-          new Flow(
-              PipelineLayout.EGRESS,
-              RETURNING,
-              0,
-              IPV4.with(Field.METADATA, 0)
-                  .with(Field.VLAN_VID, 0)
-                  .with(Field.ETH_SRC, 0, Field.ETH_SRC.fullMask() & ~Field.IN_PORT.fullMask()),
-              List.of(
-                  new FlowAction.SetInPortFromSource(),
-                  new FlowAction.Resubmit(PipelineLayout.STAMPS))),
-          new Flow(
-              PipelineLayout.EGRESS,
-              COMMITTING,
-              0,
-              IPV4.with(Field.CT_STATE, Field.CT_NEW, Field.CT_NEW),
-              List.of(
-                  new CommitConnection(CommitConnection.SAME_ZONE),
-                  new FlowAction.Resubmit(PipelineLayout.EGRESS))));
+  // These mark the tracker's copies. No stage has such a number.
+  static final int TO_COMMIT = 0x110;
+  static final int TO_REOPEN = 0x111;
 
-  /** It takes a packet just as that returns from the tracker. */
-  private static final Flow NO_SCTP_REPLIES =
-      new Flow(
-          PipelineLayout.EGRESS,
-          DISBELIEVING,
-          0,
-          IPV4.with(Field.IP_PROTO, Field.IP_PROTO_SCTP)
-              .with(Field.CT_STATE, Field.CT_REPLY, Field.CT_REPLY),
-          List.of(new FlowAction.ClearState(), new FlowAction.Resubmit(PipelineLayout.EGRESS)));
+  private static final FlowAction REOPEN_ANY = new FlowAction.ReopenConnection();
+  private static final FlowAction REOPEN = new ResubmitCopy(TO_REOPEN, PipelineLayout.EGRESS);
+  private static final FlowAction COMMIT = new ResubmitCopy(TO_COMMIT, PipelineLayout.EGRESS);
+  private static final FlowAction STAMP = new GotoTable(PipelineLayout.STAMPS);
+  private static final FlowAction POP_VLAN = new FlowAction.PopVlan();
 
   private TrackerFlows() {}
-
-  /**
-   * A switch has them only while some tenant there has a zone.
-   *
-   * @param ignoresSctpPorts whether its tracker would take SCTP to any port for a reply
-   */
-  public static List<Flow> fixtures(boolean ignoresSctpPorts) {
-    return ignoresSctpPorts
-        ? Stream.concat(FIXTURES.stream(), Stream.of(NO_SCTP_REPLIES)).toList()
-        : FIXTURES;
-  }
-
-  /** Whether the entry is in a place that only those take. */
-  public static boolean isFixture(Flow flow) {
-    return flow.table() == PipelineLayout.EGRESS
-        && flow.priority() >= COMMITTING
-        && flow.priority() <= DISBELIEVING;
-  }
 
   /** Passes on a tenant's entries, as they are in that placement's zone. */
   static Consumer<Flow> inZone(PlacedSlice placement, Consumer<Flow> flows) {
@@ -88,12 +49,12 @@ public final class TrackerFlows {
     }
     boolean hasIpv6 = placement.hasIpv6Rules();
     return flow -> {
-      Flow tracking = tracking(flow, placement.zone());
+      Flow tracking = tracking(flow, placement.zone(), placement.form());
       if (placement.dropsFragments() && zoneOf(tracking) != NO_ZONE) {
         tracking = withFragmentMask(tracking, Field.IP_FRAG.fullMask());
       }
       flows.accept(tracking);
-      // Only an entry that names a version of IP can commit.
+      // Only an entry that names a version of IP can commit, or miss fragments.
       if (hasIpv6 && flow.table() == PipelineLayout.DELIVERY) {
         flows.accept(Ipv6Matches.twinOf(tracking));
       }
@@ -105,45 +66,82 @@ public final class TrackerFlows {
     return flow.match().has(Field.IP_FRAG) && zoneOf(flow) != NO_ZONE;
   }
 
-  private static Flow withFragmentMask(Flow flow, long mask) {
-    FlowMatch match = flow.match().with(Field.IP_FRAG, 0, mask);
-    return new Flow(flow.table(), flow.priority(), flow.cookie(), match, flow.actions());
+  static boolean reopens(Flow rule) {
+    return rule.actions().contains(REOPEN) || rule.actions().contains(REOPEN_ANY);
   }
 
-  private static Flow tracking(Flow flow, int zone) {
-    if (flow.table() == PipelineLayout.DELIVERY) {
-      var actions = new ArrayList<>(flow.actions());
-      actions.addFirst(new CommitConnection(zone));
-      return new Flow(
-          flow.table(),
-          flow.priority(),
-          flow.cookie(),
-          flow.match().with(Field.ETH_TYPE, Field.ETH_TYPE_IPV4),
-          actions);
+  /** The first that has such an entry. */
+  static EntryForm formOf(Flow flow) {
+    if (flow.table() == PipelineLayout.STAMPS
+        && flow.actions().contains(TrackerFlags.setting(TrackerFlags.MAY_TELL))) {
+      return EntryForm.NAMING_OPENERS;
     }
-    return withEnding(flow, List.of(new GotoTable(PipelineLayout.STAMPS)), lookUp(flow, zone));
+    return ActionValues.field(flow, ZONE, NO_ZONE) != NO_ZONE || flow.actions().contains(REOPEN)
+        ? EntryForm.CURRENT
+        : EntryForm.EARLIER;
+  }
+
+  private static Flow withFragmentMask(Flow flow, long mask) {
+    return flow.withMatch(flow.match().with(Field.IP_FRAG, 0, mask));
+  }
+
+  private static Flow tracking(Flow flow, int zone, EntryForm form) {
+    boolean isEarlier = form == EntryForm.EARLIER;
+    if (flow.table() == PipelineLayout.DELIVERY) {
+      return withStart(
+          flow.withMatch(flow.match().with(Field.ETH_TYPE, Field.ETH_TYPE_IPV4)),
+          0,
+          isEarlier
+              ? List.of(new CommitConnection(zone))
+              : List.of(new SetField(ZONE, zone), COMMIT, TrackerFlags.becoming(0)));
+    } else if (flow.table() == PipelineLayout.STAMPS && form == EntryForm.NAMING_OPENERS) {
+      return withStart(flow, 0, List.of(TrackerFlags.setting(TrackerFlags.MAY_TELL)));
+    } else if (!isEarlier && flow.actions().contains(REOPEN_ANY)) {
+      return withStart(flow, 1, List.of(REOPEN, TrackerFlags.setting(TrackerFlags.OPENER)));
+    } else if (!flow.actions().contains(STAMP)) {
+      return flow;
+    }
+    var actions = new ArrayList<>(flow.actions());
+    actions.remove(STAMP);
+    if (!isEarlier) {
+      actions.remove(POP_VLAN);
+    }
+    actions.addAll(lookUp(flow, zone, form));
+    return flow.withActions(actions);
   }
 
   /** An entry of the attachment table as it would be without a zone. */
   static Flow untracked(Flow ingress) {
-    return withEnding(
-        missesFragments(ingress) ? withFragmentMask(ingress, 0) : ingress,
-        lookUp(ingress, zoneOf(ingress)),
-        List.of(new GotoTable(PipelineLayout.STAMPS)));
+    int zone = zoneOf(ingress);
+    EntryForm form = formOf(ingress);
+    int kept = ingress.actions().size() - lookUp(ingress, zone, form).size();
+    if (zone == NO_ZONE || kept < 1) {
+      return ingress;
+    }
+    Flow whole = withFragmentMask(ingress, 0);
+    var actions = new ArrayList<>(whole.actions().subList(0, kept));
+    if (form != EntryForm.EARLIER && whole.match().value(Field.VLAN_VID) != 0) {
+      actions.add(kept - 1, POP_VLAN);
+    }
+    actions.add(STAMP);
+    Flow plain = whole.withActions(actions);
+    return tracking(plain, zone, form).equals(whole) ? plain : ingress;
   }
 
-  private static List<FlowAction> lookUp(Flow ingress, int zone) {
-    return List.of(
-        new FlowAction.SetField(Field.ETH_SRC, ingress.match().value(Field.IN_PORT)),
-        new FlowAction.Track(zone, PipelineLayout.EGRESS));
+  private static List<FlowAction> lookUp(Flow ingress, int zone, EntryForm form) {
+    long port = ingress.match().value(Field.IN_PORT);
+    return form == EntryForm.EARLIER
+        ? List.of(
+            new SetField(Field.ETH_SRC, port), new FlowAction.Track(zone, PipelineLayout.EGRESS))
+        : List.of(
+            new SetField(Field.ETH_SRC, ADMITTED | port),
+            new SetField(ZONE, zone),
+            new GotoTable(PipelineLayout.EGRESS));
   }
 
-  private static Flow withEnding(Flow flow, List<FlowAction> old, List<FlowAction> fresh) {
-    int kept = flow.actions().size() - old.size();
-    return kept >= 0 && flow.actions().subList(kept, flow.actions().size()).equals(old)
-        ? flow.withActions(
-            Stream.concat(flow.actions().stream().limit(kept), fresh.stream()).toList())
-        : flow;
+  private static Flow withStart(Flow flow, int replaced, List<FlowAction> start) {
+    return flow.withActions(
+        Stream.concat(start.stream(), flow.actions().stream().skip(replaced)).toList());
   }
 
   /** The first that any of a tenant's entries names. */
@@ -164,6 +162,6 @@ public final class TrackerFlows {
         return commit.zone();
       }
     }
-    return NO_ZONE;
+    return (int) ActionValues.field(flow, ZONE, NO_ZONE);
   }
 }

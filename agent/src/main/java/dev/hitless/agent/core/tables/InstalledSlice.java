@@ -1,6 +1,7 @@
 package dev.hitless.agent.core.tables;
 
 import dev.hitless.agent.core.pipeline.AttachmentFlows;
+import dev.hitless.agent.core.pipeline.EntryForm;
 import dev.hitless.agent.core.pipeline.FlowDiff;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.PlacedSlice;
@@ -93,7 +94,8 @@ public sealed interface InstalledSlice {
         floor,
         stamp.version().value(),
         stamp.series().value(),
-        placement.zone());
+        placement.zone(),
+        placement.form());
   }
 
   static InstalledSlice read(TenantNumber tenant, List<Flow> flows) {
@@ -150,7 +152,8 @@ public sealed interface InstalledSlice {
   }
 
   /** One open-ended row. Millions of slices are so at any time, hence the flat form. */
-  record Tidy(Slice slice, int bit, int label, int floor, int stamp, int series, int zone)
+  record Tidy(
+      Slice slice, int bit, int label, int floor, int stamp, int series, int zone, EntryForm form)
       implements Intact {
     @Override
     public Usage usage() {
@@ -164,7 +167,9 @@ public sealed interface InstalledSlice {
           new LiveSlice(List.of(row), true, new Stamp(new Version(stamp), new Version(series))),
           List.of(new Generation(slice, bit, label)),
           zone,
-          false);
+          false,
+          false,
+          form);
     }
   }
 

@@ -107,6 +107,10 @@ public final class InstalledTables {
     return holdings.isEmpty();
   }
 
+  public List<TenantNumber> tenants() {
+    return holdings.keySet().intStream().sorted().mapToObj(TenantNumber::new).toList();
+  }
+
   /** 0 if there is none. */
   public int highestTenant() {
     return holdings.keySet().intStream().max().orElse(0);
@@ -140,6 +144,16 @@ public final class InstalledTables {
     LiveSlice live =
         holdings.getOrDefault(tenantByPlace.get(place.place()), InstalledSlice.NOTHING).live();
     return live.seenBy(live.stamp()).attachmentAt(place.port(), place.vlan());
+  }
+
+  /** The attachment at that place, as each live version has it. */
+  public Stream<Attachment> liveAt(Attachment place) {
+    return holdings
+        .getOrDefault(tenantByPlace.get(place.place()), InstalledSlice.NOTHING)
+        .live()
+        .generations()
+        .stream()
+        .flatMap(slice -> slice.attachmentAt(place.port(), place.vlan()).stream());
   }
 
   /** The attachments with IPv6 addresses, as the versions that are stamped there have them. */

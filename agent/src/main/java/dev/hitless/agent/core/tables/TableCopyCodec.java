@@ -7,6 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.hitless.agent.core.pipeline.EntryForm;
 import dev.hitless.agent.core.pipeline.PlacedSlice;
 import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.policy.DatapathId;
@@ -34,6 +35,7 @@ import java.util.stream.IntStream;
 public final class TableCopyCodec {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int MAX_SHARDS = 1 << 16;
+  private static final List<EntryForm> FORMS = List.of(EntryForm.values());
 
   private TableCopyCodec() {}
 
@@ -71,7 +73,8 @@ public final class TableCopyCodec {
             .setStampSeries(live.stamp().series().value())
             .setZone(placement.zone())
             .setDropsFragments(placement.dropsFragments())
-            .setHidesOldEntries(placement.hidesOldEntries());
+            .setHidesOldEntries(placement.hidesOldEntries())
+            .setForm(FORMS.indexOf(placement.form()));
     held.fingerprint().ifPresent(slice::setFingerprint);
     var contents = new ArrayList<Slice>();
     for (PlacedSlice.Generation each : placement.generations()) {
@@ -148,7 +151,8 @@ public final class TableCopyCodec {
                 List.copyOf(generations),
                 slice.getZone(),
                 slice.getDropsFragments(),
-                slice.getHidesOldEntries())),
+                slice.getHidesOldEntries(),
+                FORMS.get(slice.getForm()))),
         slice.hasFingerprint() ? OptionalLong.of(slice.getFingerprint()) : OptionalLong.empty());
   }
 

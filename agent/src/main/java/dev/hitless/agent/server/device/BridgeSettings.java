@@ -32,6 +32,8 @@ record BridgeSettings(
 
   private static final String DATAPATH_ID = "datapath-id";
   private static final String DISABLE_IN_BAND = "disable-in-band";
+  private static final String VLAN_LIMIT = "vlan-limit";
+  private static final String KERNEL = "system@ovs-system";
   private static final String SERVED_AS = "hitless-switch";
 
   /**
@@ -65,6 +67,17 @@ record BridgeSettings(
                 Ovsdb.select("Mirror", "_uuid", "output_vlan"),
                 Ovsdb.select(Ovsdb.ROOT, "other_config", "ovs_version")));
     Row bridge = choose(tables.get(0), name);
+    List<Flaw> flaws =
+        flawsOf(
+            bridge,
+            ids(tables.get(1), table -> table.text("overflow_policy").equals("evict")),
+            ids(tables.get(2), mirror -> mirror.optional("output_vlan").isPresent()));
+    boolean readsSecondTags =
+        tables.get(3).stream()
+            .anyMatch(root -> !root.map("other_config").getOrDefault(VLAN_LIMIT, "1").equals("1"));
+    if (readsSecondTags && !datapathOf(bridge).equals(KERNEL)) {
+      flaws.add(passesSecondTags());
+    }
     return new BridgeSettings(
         database,
         bridge.text("name"),
@@ -72,11 +85,12 @@ record BridgeSettings(
         tables.get(3).stream().map(root -> root.text("ovs_version")).findAny().orElse(""),
         bridge.map("external_ids").getOrDefault(SERVED_AS, ""),
         !"true".equals(bridge.map("other_config").get(DISABLE_IN_BAND)),
-        flawsOf(
-            bridge,
-            ids(tables.get(1), table -> table.text("overflow_policy").equals("evict")),
-            ids(tables.get(2), mirror -> mirror.optional("output_vlan").isPresent())),
+        flaws,
         restoreWaitIn(tables.get(3)));
+  }
+
+  boolean isInKernel() {
+    return datapath.equals(KERNEL);
   }
 
   /** An agent that was pointed at somebody else's bridge must not clear its flows. */
@@ -157,6 +171,15 @@ record BridgeSettings(
             .formatted(bridge),
         "ovs-vsctl remove bridge %s mirrors %s".formatted(bridge, mirror),
         mutate(bridge, Ovsdb.delete("mirrors", List.of("uuid", mirror))));
+  }
+
+  /** In user space, the flow that is cached for one tag also takes frames with two. */
+  private static Flaw passesSecondTags() {
+    return new Flaw(
+        BridgeFlaw.VLAN_LIMIT,
+        "with its vlan-limit, a host's second VLAN tag could take a packet to another tenant",
+        "ovs-vsctl remove Open_vSwitch . other_config " + VLAN_LIMIT,
+        Ovsdb.mutate(Ovsdb.ROOT, List.of(), List.of(Ovsdb.delete("other_config", VLAN_LIMIT))));
   }
 
   private static Map<String, ?> mutate(String bridge, List<?>... mutations) {

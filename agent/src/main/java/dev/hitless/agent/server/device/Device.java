@@ -159,8 +159,9 @@ public final class Device implements AutoCloseable {
     return vendor.sync(request, client);
   }
 
-  public boolean tracksSctpPorts() {
-    return vendor.tracksSctpPorts();
+  public Event.HasTracker tracker() {
+    return new Event.HasTracker(
+        client.offersMarks(), !vendor.tracksSctpPorts(), vendor.isInKernel());
   }
 
   public DatapathId datapath() {
@@ -171,7 +172,7 @@ public final class Device implements AutoCloseable {
     if (!client.offersIpv6()) {
       return Ipv6Fixtures.NONE;
     }
-    return vendor.writesAdvertisements() ? Ipv6Fixtures.ADVERTISING : Ipv6Fixtures.SOLICITING;
+    return vendor.isInKernel() ? Ipv6Fixtures.SOLICITING : Ipv6Fixtures.ADVERTISING;
   }
 
   /** The built-in switch of the release before has neither packet-out nor packet-in. */

@@ -1,6 +1,6 @@
 package dev.hitless.agent.server.device;
 
-import dev.hitless.agent.core.pipeline.HostFlows;
+import dev.hitless.agent.core.pipeline.HostMeter;
 import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowAction;
@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
  * just before. Nothing is remembered, since deleting a meter deletes its entries, which is drift.
  */
 final class Meters {
-  /** Of ARP and DHCP together, for one attachment. */
+  /** Of each {@link HostMeter}. */
   private static final int PACKETS_PER_SECOND = 100;
 
   /** A host that starts may ask for all its peers at once. */
@@ -72,8 +72,6 @@ final class Meters {
         .unusedMeters()
         .exceptionally(_ -> List.of())
         .thenCompose(
-            ids ->
-                Device.all(
-                    ids.stream().filter(HostFlows::isOwnMeter).toList(), client::deleteMeter));
+            ids -> Device.all(ids.stream().filter(HostMeter::isOwn).toList(), client::deleteMeter));
   }
 }

@@ -133,8 +133,9 @@ final class OpenVswitch implements Vendor {
         && Files.exists(Path.of("/proc/sys/net/netfilter/nf_conntrack_sctp_timeout_established"));
   }
 
-  private boolean isInKernel() {
-    return bridge.datapath().startsWith("system@");
+  @Override
+  public boolean isInKernel() {
+    return bridge.isInKernel();
   }
 
   @Override
@@ -148,11 +149,6 @@ final class OpenVswitch implements Vendor {
       fragments.watch();
     }
     return zoneLimits.set(zones);
-  }
-
-  @Override
-  public boolean writesAdvertisements() {
-    return !isInKernel();
   }
 
   @Override

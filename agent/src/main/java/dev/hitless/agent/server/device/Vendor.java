@@ -30,9 +30,9 @@ interface Vendor extends AutoCloseable {
     return CompletableFuture.completedFuture(null);
   }
 
-  /** Whether it can set the flags and the option of IPv6's neighbour advertisements. */
-  default boolean writesAdvertisements() {
-    return true;
+  /** Whether Linux forwards for it, which can write no neighbour advertisement. */
+  default boolean isInKernel() {
+    return false;
   }
 
   /** Whether it may stop forwarding while it answers a dump or commits a bundle. */

@@ -199,9 +199,7 @@ final class SwitchSession {
   CompletableFuture<Void> takeOver() {
     lookAtPorts();
     device.watchSettings(event -> loop.execute(() -> handle(event)));
-    if (!device.tracksSctpPorts()) {
-      handle(new Event.IgnoresSctpPorts());
-    }
+    handle(device.tracker());
     if (device.savesFlows()) {
       handle(new Event.NeedsGuards());
       handle(new Event.InterfacesChanged());

@@ -77,7 +77,7 @@ class Ipv6FramesFuzzTest {
     flows.addAll(
         Ipv6Fixtures.ADVERTISING.addTo(
             BaseFlows.of(new TreeSet<>(), new TreeSet<>(Set.of(1)), true)));
-    flows.addAll(Ipv6Fixtures.ADVERTISING.withTwins(TrackerFlows.fixtures(false)));
+    flows.addAll(Ipv6Fixtures.ADVERTISING.withTwins(TrackerFixtures.earlier(false)));
     tables.apply(flows.stream().<FlowMod>map(FlowMod::add).toList());
   }
 

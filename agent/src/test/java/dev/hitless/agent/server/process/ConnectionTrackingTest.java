@@ -119,7 +119,8 @@ class ConnectionTrackingTest {
 
     commit(7, false);
     assertThat(serverSends(7, reply(7, 1000))).isFalse();
-    assertThat(ovs.appctl("bridge/dump-flows", "br0")).doesNotContain("ct(");
+    assertThat(ovs.appctl("bridge/dump-flows", "br0"))
+        .doesNotContainPattern("table_id=[1-6],.*(ct\\(|reg12|REG12)");
     commit(7, true);
     assertThat(serverSends(7, reply(7, 1000))).as("its zone was emptied").isFalse();
   }

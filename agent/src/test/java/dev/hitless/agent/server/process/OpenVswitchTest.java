@@ -384,7 +384,7 @@ class OpenVswitchTest {
     ofctl("add-flows", "--bundle", Files.write(folder.resolve("strays"), strays).toString());
     await()
         .atMost(Site.PATIENCE)
-        .until(() -> ofctl("dump-aggregate", "table=2").contains("flow_count=0"));
+        .until(() -> ofctl("dump-aggregate", "table=2").strip().endsWith("flow_count=1"));
 
     assertThat(tap.largestBundle()).isLessThan(2_000);
   }
@@ -405,7 +405,7 @@ class OpenVswitchTest {
 
     assertThat(tap.largestBundle()).as("entries in one bundle").isLessThan(2_000);
     assertThat(ofctl("dump-aggregate", "table=1")).contains("flow_count=3000");
-    assertThat(ofctl("dump-aggregate", "table=2")).contains("flow_count=1");
+    assertThat(ofctl("dump-aggregate", "table=2")).contains("flow_count=2");
   }
 
   @Test
@@ -425,7 +425,7 @@ class OpenVswitchTest {
     site.startAgent(tap.endpoint());
     Peer next = site.surveyed(1, CAPACITY);
     assertThat(ofctl("dump-aggregate", "table=1")).contains("flow_count=6000");
-    assertThat(ofctl("dump-aggregate", "table=2")).contains("flow_count=2");
+    assertThat(ofctl("dump-aggregate", "table=2")).contains("flow_count=3");
     assertThat(portsThatAdmit()).containsExactly(1);
 
     assertThat(next.ask(write(1, 7, flipped)).join().hasWritten()).isTrue();
@@ -833,6 +833,9 @@ class OpenVswitchTest {
 
     await().atMost(Site.PATIENCE).until(() -> ofctl("dump-flows", "table=7").contains("meter:"));
     assertThat(ofctl("dump-flows", "table=9")).contains("NORMAL");
+    String dhcp = "in_port=1,dl_vlan=7,udp,udp_src=68,udp_dst=67";
+    assertThat(ovs.appctl("ofproto/trace-packet-out", "br0", dhcp, "resubmit(,1)"))
+        .containsPattern("Datapath actions: .*meter\\(");
   }
 
   @Test

@@ -33,6 +33,7 @@ public final class Pipeline {
   private int inPort;
   private int resubmits;
   private int trackedZone;
+  private long stackedDestination;
   private FrameFate ifNoDeparture = FrameFate.DROPPED;
 
   private Pipeline(FlowTables tables, IntPredicate isLive, int inPort, Packet packet) {
@@ -130,8 +131,7 @@ public final class Pipeline {
           packet.set(Field.IN_PORT, inPort);
         }
         case FlowAction.Track(int zone, int next) -> {
-          trackedZone = zone;
-          packet.set(Field.CT_STATE, tables.connections().stateOf(zone, packet.copyOfFrame()));
+          track(zone == FlowAction.Track.NAMED_ZONE ? namedZone() : zone);
           return ++resubmits > MAX_RESUBMITS ? FINISHED : next;
         }
         case FlowAction.CommitConnection(int zone) -> {
@@ -144,6 +144,10 @@ public final class Pipeline {
         }
         case FlowAction.ReopenConnection _ ->
             tables.connections().reopen(trackedZone, packet.copyOfFrame());
+        case FlowAction.CommitCopy commit -> commit(commit);
+        case FlowAction.StackDestination(boolean pushes) when pushes ->
+            stackedDestination = packet.headers().get(Field.ETH_DST);
+        case FlowAction.StackDestination _ -> packet.set(Field.ETH_DST, stackedDestination);
         case FlowAction.ClearState _ -> packet.set(Field.CT_STATE, 0);
         case FlowAction.ResubmitCopy(int reg2, int next) -> sendCopy(reg2, next);
         case FlowAction.ReplyToArp(long mac) -> packet.replyToArp(mac);
@@ -169,6 +173,29 @@ public final class Pipeline {
       }
     }
     return FINISHED;
+  }
+
+  private int namedZone() {
+    return (int) packet.headers().get(Field.REG12);
+  }
+
+  private void track(int zone) {
+    byte[] frame = packet.copyOfFrame();
+    trackedZone = zone;
+    packet.set(Field.CT_STATE, tables.connections().stateOf(zone, frame));
+    packet.set(Field.CT_MARK, tables.connections().isMarked(zone, frame) ? 1 : 0);
+  }
+
+  private void commit(FlowAction.CommitCopy commit) {
+    byte[] frame = packet.copyOfFrame();
+    if (commit.turning() == FlowAction.CommitCopy.Turning.NEVER) {
+      tables.connections().commit(namedZone(), frame);
+    } else {
+      tables.connections().reopen(namedZone(), frame);
+    }
+    if (commit.marks()) {
+      tables.connections().mark(namedZone(), frame);
+    }
   }
 
   private void load(FlowAction.Load load) {

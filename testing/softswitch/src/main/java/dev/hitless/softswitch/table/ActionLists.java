@@ -2,6 +2,7 @@ package dev.hitless.softswitch.table;
 
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.FlowAction;
+import dev.hitless.openflow.flow.FlowAction.CommitCopy.Turning;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
 final class ActionLists {
   private static final int EMPTY = Rows.NONE;
   private static final Field[] FIELDS = Field.values();
+  private static final Turning[] TURNINGS = Turning.values();
 
   private static final int OUTPUT = 0;
   private static final int PUSH_VLAN = 1;
@@ -44,6 +46,8 @@ final class ActionLists {
   private static final int ANSWER_SOLICITATION = -9;
   private static final int TO_CONTROLLER = -19;
   private static final int SAMPLE_CONNECTION = -22;
+  private static final int COMMIT_COPY = -12;
+  private static final int STACK_DESTINATION = -13;
 
   // These two are followed by words as a note is.
   private static final int LOAD = -20;
@@ -78,6 +82,10 @@ final class ActionLists {
                 prepend(TRACK, (long) zone << Integer.SIZE | table, list);
             case FlowAction.CommitConnection(int zone) -> prepend(COMMIT_CONNECTION, zone, list);
             case FlowAction.ReopenConnection _ -> prepend(REOPEN_CONNECTION, 0, list);
+            case FlowAction.CommitCopy(Turning turning, boolean marks) ->
+                prepend(COMMIT_COPY, turning.ordinal() * 2L + (marks ? 1 : 0), list);
+            case FlowAction.StackDestination(boolean pushes) ->
+                prepend(STACK_DESTINATION, pushes ? 1 : 0, list);
             case FlowAction.ClearState _ -> prepend(CLEAR_STATE, 0, list);
             case FlowAction.SetInPortFromSource _ -> prepend(SET_IN_PORT_FROM_SOURCE, 0, list);
             case FlowAction.ResubmitCopy(int reg2, int table) ->
@@ -166,6 +174,8 @@ final class ActionLists {
       case TRACK -> new FlowAction.Track((int) (operand >>> Integer.SIZE), (int) operand);
       case COMMIT_CONNECTION -> new FlowAction.CommitConnection((int) operand);
       case REOPEN_CONNECTION -> new FlowAction.ReopenConnection();
+      case COMMIT_COPY -> new FlowAction.CommitCopy(TURNINGS[(int) operand / 2], operand % 2 == 1);
+      case STACK_DESTINATION -> new FlowAction.StackDestination(operand == 1);
       case CLEAR_STATE -> new FlowAction.ClearState();
       case SET_IN_PORT_FROM_SOURCE -> new FlowAction.SetInPortFromSource();
       case RESUBMIT_COPY ->

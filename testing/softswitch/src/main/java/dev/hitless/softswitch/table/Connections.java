@@ -3,10 +3,10 @@ package dev.hitless.softswitch.table;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.frame.ConnectionKey;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.Set;
 
 /**
@@ -16,38 +16,59 @@ import java.util.Set;
 public final class Connections {
   static final int MAX_PER_ZONE = 32_768;
 
-  private final Map<Integer, SequencedSet<ConnectionKey>> zones = new HashMap<>();
+  /** Each with whether it is marked. */
+  private final Map<Integer, SequencedMap<ConnectionKey, Boolean>> zones = new HashMap<>();
 
   /** As {@link Field#CT_STATE} has it. */
   public int stateOf(int zone, byte[] frame) {
-    Set<ConnectionKey> known = zones.containsKey(zone) ? zones.get(zone) : Set.of();
+    Set<ConnectionKey> known = in(zone).keySet();
     Optional<ConnectionKey> quoted = ConnectionKey.quotedIn(frame);
     if (quoted.isPresent()) {
       return known.contains(quoted.get())
           ? Field.CT_RELATED | Field.CT_REPLY
           : known.contains(quoted.get().reversed()) ? Field.CT_RELATED : 0;
     }
-    return ConnectionKey.of(frame)
-        .filter(key -> !known.contains(key))
-        .map(key -> known.contains(key.reversed()) ? Field.CT_REPLY : Field.CT_NEW)
-        .orElse(0);
+    return ConnectionKey.of(frame).map(key -> stateOf(key, known)).orElse(0);
+  }
+
+  private static int stateOf(ConnectionKey key, Set<ConnectionKey> known) {
+    if (known.contains(key)) {
+      return Field.CT_ESTABLISHED;
+    }
+    return known.contains(key.reversed()) ? Field.CT_ESTABLISHED | Field.CT_REPLY : Field.CT_NEW;
+  }
+
+  public boolean isMarked(int zone, byte[] frame) {
+    return find(zone, frame).map(in(zone)::get).orElse(false);
   }
 
   public void commit(int zone, byte[] frame) {
     if (stateOf(zone, frame) == Field.CT_NEW) {
-      SequencedSet<ConnectionKey> known = zones.computeIfAbsent(zone, _ -> new LinkedHashSet<>());
-      known.add(ConnectionKey.of(frame).orElseThrow());
-      if (known.size() > MAX_PER_ZONE) {
-        known.removeFirst();
+      in(zone).put(ConnectionKey.of(frame).orElseThrow(), false);
+      if (in(zone).size() > MAX_PER_ZONE) {
+        in(zone).pollFirstEntry();
       }
     }
   }
 
   public void reopen(int zone, byte[] frame) {
-    if (zones.get(zone) instanceof Set<ConnectionKey> known) {
-      ConnectionKey.of(frame).ifPresent(key -> known.remove(key.reversed()));
-    }
+    ConnectionKey.of(frame).ifPresent(key -> in(zone).remove(key.reversed()));
     commit(zone, frame);
+  }
+
+  public void mark(int zone, byte[] frame) {
+    find(zone, frame).ifPresent(key -> in(zone).put(key, true));
+  }
+
+  /** The frame's connection, in the direction in which it was opened. */
+  private Optional<ConnectionKey> find(int zone, byte[] frame) {
+    return ConnectionKey.of(frame)
+        .map(key -> in(zone).containsKey(key) ? key : key.reversed())
+        .filter(in(zone)::containsKey);
+  }
+
+  private SequencedMap<ConnectionKey, Boolean> in(int zone) {
+    return zones.computeIfAbsent(zone, _ -> new LinkedHashMap<>());
   }
 
   public void flush(int zone) {

@@ -75,8 +75,11 @@ public final class Validation {
             OpenFlowError.BAD_ACTION.unless(last && FlowTables.exists(next));
         case FlowAction.SetInPortFromSource _,
             FlowAction.ClearState _,
+            FlowAction.StackDestination _,
             FlowAction.ToController _ -> {}
-        case FlowAction.CommitConnection _, FlowAction.ReopenConnection _ ->
+        case FlowAction.CommitConnection _,
+            FlowAction.CommitCopy _,
+            FlowAction.ReopenConnection _ ->
             OpenFlowError.MATCH_INCONSISTENT.unless(match.guarantees(Field.IP_PROTO));
         case FlowAction.Track(_, int next) -> {
           OpenFlowError.MATCH_INCONSISTENT.unless(match.guarantees(Field.IP_PROTO));

@@ -1,0 +1,18 @@
+package dev.hitless.agent.core.pipeline;
+
+/**
+ * How the entries of a slice are written if it tracks connections or learns addresses. Other slices
+ * have only the first form. The order is that of handover.proto.
+ */
+public enum EntryForm {
+  /** That of format level 6, and of a switch that can't mark connections. */
+  EARLIER,
+
+  CURRENT,
+
+  /**
+   * Its packets may also carry the {@link OpenerBit}. A switch that has not heard of the raise
+   * drops those if it has a row for their series, so this form begins with a new series.
+   */
+  NAMING_OPENERS
+}

@@ -1,0 +1,62 @@
+package dev.hitless.agent.core.pipeline;
+
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowAction;
+import dev.hitless.openflow.flow.FlowAction.Load;
+import dev.hitless.openflow.flow.FlowAction.Resubmit;
+import dev.hitless.openflow.flow.FlowMatch;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The bit by which the edge where a packet enters tells the one that delivers it that its sender
+ * opened the connection. It is in the Ethernet source only while the frame is on a link. See
+ * journal/connection-the-wrong-way-round.md.
+ */
+public final class OpenerBit {
+  private static final int AT = 40;
+
+  /** Above all that its table does with a link's frames. */
+  private static final int ARRIVING = 8;
+
+  /** Below the routes, and above all that output. */
+  private static final int LEAVING = 12;
+
+  private static final int TELLING = TrackerFlags.OPENER | TrackerFlags.MAY_TELL;
+
+  static final Flow WRITING =
+      new Flow(
+          PipelineLayout.EGRESS,
+          LEAVING,
+          0,
+          FlowMatch.ANY.with(TrackerFlags.FIELD, TELLING, TELLING),
+          List.of(
+              new Load(Field.ETH_SRC, AT, 1, 1),
+              TrackerFlags.becoming(0),
+              new Resubmit(PipelineLayout.EGRESS)));
+
+  private OpenerBit() {}
+
+  /**
+   * Takes the bit out of the frames of that link.
+   *
+   * @param notes whether the switch has the register to keep it in
+   */
+  public static Flow reading(int port, boolean notes) {
+    var actions = new ArrayList<FlowAction>();
+    actions.add(new Load(Field.ETH_SRC, AT, 1, 0));
+    if (notes) {
+      actions.add(TrackerFlags.becoming(TELLING));
+    }
+    actions.add(new Resubmit(PipelineLayout.PORTS));
+    FlowMatch match = FlowMatch.ANY.with(Field.IN_PORT, port).with(Field.ETH_SRC, -1L, 1L << AT);
+    return new Flow(PipelineLayout.PORTS, ARRIVING, 0, match, actions);
+  }
+
+  public static boolean isReading(Flow flow) {
+    int port = (int) flow.match().value(Field.IN_PORT);
+    return flow.priority() == ARRIVING
+        && (flow.equals(reading(port, true)) || flow.equals(reading(port, false)));
+  }
+}

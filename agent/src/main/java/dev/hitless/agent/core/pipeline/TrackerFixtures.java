@@ -1,0 +1,205 @@
+package dev.hitless.agent.core.pipeline;
+
+import static dev.hitless.agent.core.pipeline.TrackerFlags.ENTERED;
+import static dev.hitless.agent.core.pipeline.TrackerFlags.LOOKED_UP;
+import static dev.hitless.agent.core.pipeline.TrackerFlags.OPENER;
+import static dev.hitless.openflow.flow.Field.CT_ESTABLISHED;
+import static dev.hitless.openflow.flow.Field.CT_NEW;
+import static dev.hitless.openflow.flow.Field.CT_RELATED;
+import static dev.hitless.openflow.flow.Field.CT_REPLY;
+
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowAction;
+import dev.hitless.openflow.flow.FlowAction.CommitConnection;
+import dev.hitless.openflow.flow.FlowAction.CommitCopy;
+import dev.hitless.openflow.flow.FlowAction.CommitCopy.Turning;
+import dev.hitless.openflow.flow.FlowAction.Resubmit;
+import dev.hitless.openflow.flow.FlowMatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The entries of no tenant that work the connection tracker for the {@link TrackerFlows}.
+ *
+ * <p>A TCP connection is marked when an allowed SYN has shown who opened it, and only another SYN
+ * turns it round then. One that was picked up in mid-stream is a guess, and is not marked.
+ */
+public final class TrackerFixtures {
+  // Above all that route or output.
+  private static final int EARLIER_COMMITTING = 20;
+  private static final int EARLIER_RETURNING = 21;
+  private static final int DISBELIEVING = 22;
+  private static final int LEAVING = 50;
+  private static final int COMMITTING = 55;
+  private static final int ENTERING = 60;
+
+  private static final FlowAction AGAIN = new Resubmit(PipelineLayout.EGRESS);
+  private static final FlowMatch IP = FlowMatch.ANY.with(Field.ETH_TYPE, Field.ETH_TYPE_IPV4);
+
+  /** No frame with a stamp is like this: it has a local source, or else a label. */
+  private static final FlowMatch ADMITTED =
+      unstamped(TrackerFlows.ADMITTED)
+          .with(Field.ETH_DST, PipelineLayout.tag(0), Field.ETH_DST.fullMask() - Integer.MAX_VALUE);
+
+  /** Only a switch that has all of {@link #current} has this one. */
+  public static final Flow LOOKING_UP =
+      entry(
+          ENTERING,
+          ADMITTED.with(TrackerFlags.FIELD, 0),
+          TrackerFlags.becoming(LOOKED_UP),
+          new FlowAction.Track(FlowAction.Track.NAMED_ZONE, PipelineLayout.EGRESS));
+
+  private TrackerFixtures() {}
+
+  /**
+   * Those of {@link EntryForm#EARLIER}.
+   *
+   * @param ignoresSctpPorts whether the tracker would take SCTP to any port for a reply
+   */
+  public static List<Flow> earlier(boolean ignoresSctpPorts) {
+    return earlier(IP, ignoresSctpPorts, DISBELIEVING);
+  }
+
+  private static List<Flow> earlier(FlowMatch served, boolean ignoresSctpPorts, int highest) {
+    var flows = new ArrayList<Flow>();
+    flows.add(
+        entry(
+            EARLIER_RETURNING,
+            unstamped(0).with(Field.VLAN_VID, 0),
+            new FlowAction.SetInPortFromSource(),
+            new Resubmit(PipelineLayout.STAMPS)));
+    flows.add(
+        entry(
+            EARLIER_COMMITTING,
+            inState(served, CT_NEW, 0),
+            new CommitConnection(CommitConnection.SAME_ZONE),
+            AGAIN));
+    if (ignoresSctpPorts) {
+      // It takes a packet just as that returns from the tracker, so no clone can undo it.
+      FlowMatch sctp = IP.with(Field.IP_PROTO, Field.IP_PROTO_SCTP);
+      flows.add(entry(highest, inState(sctp, CT_REPLY, 0), new FlowAction.ClearState(), AGAIN));
+    }
+    return flows;
+  }
+
+  /**
+   * They serve all forms, and stay though no entry needs them, since a cached flow may.
+   *
+   * @param fromLink how the tracker turns a connection round for a packet that it hasn't seen
+   */
+  public static List<Flow> current(boolean ignoresSctpPorts, Turning fromLink) {
+    return Stream.of(
+            earlier(IP.with(TrackerFlows.ZONE, 0), ignoresSctpPorts, ENTERING + 1),
+            entering(),
+            leaving(),
+            reopening(),
+            delivering(fromLink),
+            List.of(OpenerBit.WRITING))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Whether the entry is in a place that only those take. */
+  public static boolean isAt(Flow flow) {
+    int priority = flow.priority();
+    return flow.table() == PipelineLayout.EGRESS
+        && ((priority >= EARLIER_COMMITTING && priority <= DISBELIEVING)
+            || (priority >= LEAVING && priority <= ENTERING + 1)
+            || priority == OpenerBit.WRITING.priority());
+  }
+
+  /**
+   * Open vSwitch caches what comes before the tracker apart from what comes after. So the packet is
+   * admitted again, by the version that stamps it. A fragment that was held meanwhile keeps its
+   * tenant, whoever has its place now.
+   */
+  private static List<Flow> entering() {
+    FlowMatch again = ADMITTED.with(TrackerFlags.FIELD, LOOKED_UP | ENTERED);
+    var keepTenant = new FlowAction.StackDestination(false);
+    var stamp = new Resubmit(PipelineLayout.STAMPS);
+    return List.of(
+        LOOKING_UP,
+        entry(
+            ENTERING,
+            ADMITTED.with(TrackerFlags.FIELD, LOOKED_UP),
+            TrackerFlags.becoming(LOOKED_UP | ENTERED),
+            new FlowAction.SetInPortFromSource(),
+            new FlowAction.StackDestination(true),
+            new Resubmit(PipelineLayout.ATTACHMENTS)),
+        entry(
+            ENTERING,
+            again.with(Field.VLAN_VID, 0),
+            keepTenant,
+            TrackerFlags.becoming(ENTERED),
+            stamp),
+        entry(
+            ENTERING,
+            again.with(Field.VLAN_VID, Field.VLAN_PRESENT, Field.VLAN_PRESENT),
+            new FlowAction.PopVlan(),
+            keepTenant,
+            TrackerFlags.becoming(ENTERED),
+            stamp));
+  }
+
+  /** For what a rule has sent on from the switch where it entered. */
+  private static List<Flow> leaving() {
+    FlowMatch entered = IP.with(TrackerFlags.FIELD, ENTERED, LOOKED_UP | ENTERED);
+    FlowMatch fresh = inState(entered, CT_NEW, 0);
+    FlowMatch onward = inState(entered, CT_ESTABLISHED, CT_NEW | CT_REPLY | CT_RELATED);
+    var commit = new CommitCopy(Turning.NEVER, false);
+    FlowAction done = TrackerFlags.clearing(ENTERED);
+    FlowAction known = TrackerFlags.setting(OPENER);
+    FlowAction guessed = TrackerFlags.clearing(OPENER);
+    return List.of(
+        entry(LEAVING + 3, opening(fresh), new CommitCopy(Turning.NEVER, true), known, done, AGAIN),
+        entry(LEAVING + 2, tcp(onward).with(Field.CT_MARK, 1), known, done, AGAIN),
+        entry(LEAVING + 2, tcp(fresh), commit, done, AGAIN),
+        entry(LEAVING + 1, tcp(entered), guessed, done, AGAIN),
+        entry(LEAVING, fresh, commit, known, done, AGAIN),
+        entry(LEAVING, onward, known, done, AGAIN));
+  }
+
+  private static List<Flow> reopening() {
+    FlowMatch copy = IP.with(Field.REG2, TrackerFlows.TO_REOPEN);
+    FlowMatch entered = copy.with(TrackerFlags.FIELD, ENTERED, ENTERED);
+    return List.of(
+        entry(COMMITTING + 2, opening(entered), new CommitCopy(Turning.AT_ONCE, true)),
+        entry(
+            COMMITTING + 1, entered.with(Field.CT_MARK, 0), new CommitCopy(Turning.AT_ONCE, false)),
+        entry(COMMITTING, copy));
+  }
+
+  private static List<Flow> delivering(Turning fromLink) {
+    FlowMatch copy = IP.with(Field.REG2, TrackerFlows.TO_COMMIT);
+    FlowMatch told = copy.with(TrackerFlags.FIELD, OPENER, OPENER | ENTERED);
+    return List.of(
+        entry(COMMITTING + 3, tcp(told), new CommitCopy(fromLink, true)),
+        entry(COMMITTING + 2, told, new CommitCopy(fromLink, false)),
+        entry(COMMITTING + 1, opening(copy), new CommitCopy(Turning.NEVER, true)),
+        entry(COMMITTING, copy, new CommitCopy(Turning.NEVER, false)));
+  }
+
+  /** What has that and a port for its source, and has been through no rule. */
+  private static FlowMatch unstamped(long source) {
+    return IP.with(Field.METADATA, 0)
+        .with(Field.ETH_SRC, source, Field.ETH_SRC.fullMask() & ~Field.IN_PORT.fullMask());
+  }
+
+  private static FlowMatch inState(FlowMatch match, int set, int clear) {
+    return match.with(Field.CT_STATE, set, set | clear);
+  }
+
+  private static FlowMatch tcp(FlowMatch match) {
+    return match.with(Field.IP_PROTO, Field.IP_PROTO_TCP);
+  }
+
+  private static FlowMatch opening(FlowMatch match) {
+    return tcp(match).with(Field.TCP_OPENING, 1);
+  }
+
+  private static Flow entry(int priority, FlowMatch match, FlowAction... actions) {
+    return new Flow(PipelineLayout.EGRESS, priority, 0, match, List.of(actions));
+  }
+}

@@ -1,0 +1,207 @@
+package dev.hitless.agent.server.process;
+
+import static dev.hitless.agent.Examples.LINK;
+import static dev.hitless.agent.Examples.address;
+import static dev.hitless.agent.Examples.live;
+import static dev.hitless.agent.Examples.settled;
+import static dev.hitless.agent.Examples.survey;
+import static dev.hitless.agent.Examples.write;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.hitless.agent.server.process.FakeController.Peer;
+import dev.hitless.openflow.flow.Bits;
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.frame.Headers;
+import dev.hitless.openflow.frame.Probe;
+import dev.hitless.openflow.ovs.PrivateOvs;
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Condition;
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.MatchField;
+import dev.hitless.policy.Slice;
+import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A real Open vSwitch with its agent, a link, and tenant 7 on one VLAN of ports 1 to 3. */
+final class Edge implements AutoCloseable {
+  static final int VLAN = 20;
+  static final int SYN = Field.TCP_SYN;
+  static final int ACK = Field.TCP_ACK;
+
+  private static final int TENANT = 7;
+  private static final int IP_AT = Headers.ETHERNET_BYTES + Headers.TAG_BYTES;
+  private static final int FRAGMENT_BYTES = 552;
+
+  final Site site;
+  final PrivateOvs ovs;
+  private final Path folder;
+  private final Map<Integer, Wire> wires = new HashMap<>();
+  private final Map<Integer, Integer> taken = new HashMap<>();
+  private AgentServer agent;
+  private Peer peer;
+  private int version;
+
+  Edge(Path folder) throws Exception {
+    this.folder = folder;
+    site = new Site(folder);
+    ovs = site.own(PrivateOvs.start(folder));
+    for (int port : List.of(1, 2, 3, LINK)) {
+      plug(port);
+    }
+    agent = site.startAgent(ovs.openflow());
+    peer = site.nextHello();
+    raiseTo(FormatLevel.THIRD_RELEASE);
+  }
+
+  void plug(int port) throws IOException {
+    wires.put(port, site.own(Wire.plug(ovs, folder, "p" + port, port)));
+    taken.put(port, 0);
+  }
+
+  /** It begins at the level of the release before. */
+  void raise() {
+    raiseTo(FormatLevel.SUPPORTED);
+  }
+
+  private void raiseTo(int level) {
+    Order.Builder order = survey(1, 100);
+    order.getSurveyBuilder().setLevel(level);
+    assertThat(peer.ask(order).join().hasSurveyed()).isTrue();
+  }
+
+  void stopAgent() {
+    agent.stop(Site.ID);
+  }
+
+  void replaceAgent() throws InterruptedException {
+    stopAgent();
+    agent = site.startAgent(ovs.openflow());
+    peer = site.surveyed(1, 100);
+  }
+
+  void commit(Slice slice) {
+    hold(settled(++version, slice));
+  }
+
+  void hold(LiveSlice live) {
+    Report answer = peer.ask(write(1, TENANT, live)).join();
+    assertThat(answer.hasWritten()).as("%s", answer).isTrue();
+  }
+
+  /** Returns once the switch has dealt with them, which it does before it answers again. */
+  void send(int port, byte[]... frames) throws IOException {
+    int before = count(port, "RX");
+    for (byte[] frame : frames) {
+      wire(port).send(frame);
+    }
+    await()
+        .atMost(Site.PATIENCE)
+        .pollInterval(Duration.ofMillis(1))
+        .until(() -> count(port, "RX") == before + frames.length);
+  }
+
+  /** What has left by that port since the last call. */
+  List<Bits> takeFrom(int port) throws IOException {
+    var frames = new ArrayList<Bits>();
+    int count = count(port, "TX");
+    for (int left = count - taken.put(port, count); left > 0; left--) {
+      frames.add(Headers.of(wire(port).receive()));
+    }
+    return frames;
+  }
+
+  /** The IP packets that leave by the second port for that frame at the first. */
+  List<Bits> carried(int from, int to, byte[] frame) throws IOException {
+    takeFrom(to);
+    send(from, frame);
+    return takeFrom(to).stream()
+        .filter(each -> each.get(Field.ETH_TYPE) != Field.ETH_TYPE_ARP)
+        .toList();
+  }
+
+  private Wire wire(int port) {
+    return Objects.requireNonNull(wires.get(port));
+  }
+
+  private int count(int port, String direction) throws IOException {
+    Matcher found =
+        Pattern.compile("(?s): p%d .*?%s packets:(\\d+)".formatted(port, direction))
+            .matcher(ovs.appctl("dpctl/show", "-s"));
+    assertThat(found.find()).isTrue();
+    return Integer.parseInt(found.group(1));
+  }
+
+  static Match when(MatchField field, long value, Condition... more) {
+    return Match.of(List.of(Condition.of(field, value))).and(List.of(more));
+  }
+
+  static Action.Output delivery(int port) {
+    return new Action.Output(port, VLAN, Action.Output.KEEP_DSCP);
+  }
+
+  /** Each host uses its own number for a port. */
+  static byte[] datagram(int from, int to) {
+    return new Probe(1, 0, VLAN, address(from), address(to), Match.UDP, from, to).toFrame();
+  }
+
+  static byte[] segment(int from, int to, int flags) {
+    return segment(from, to, flags, (flags & SYN) == 0 ? 2 : 1, 0);
+  }
+
+  static byte[] segment(int from, int to, int flags, int sequence, int dataBytes) {
+    var tcp = ByteBuffer.allocate(20 + dataBytes);
+    tcp.putChar((char) from).putChar((char) to).putInt(sequence).putInt(flags == SYN ? 0 : 2);
+    tcp.putChar((char) (0x5000 | flags)).putChar((char) 1_000);
+    long pseudoHeader = (long) address(from) + address(to) + Match.TCP + tcp.capacity();
+    return packet(from, to, Match.TCP, 0, tcp.putChar(16, checksum(tcp.clear(), pseudoHeader)));
+  }
+
+  /** One of a datagram's two. */
+  static byte[] fragment(int from, int to, boolean isFirst) {
+    var udp = ByteBuffer.allocate(FRAGMENT_BYTES);
+    udp.putChar((char) from).putChar((char) to).putChar((char) (2 * FRAGMENT_BYTES));
+    return packet(from, to, Match.UDP, isFirst ? 0x2000 : FRAGMENT_BYTES / 8, udp);
+  }
+
+  private static byte[] packet(int from, int to, int ipProto, int flagsAndOffset, ByteBuffer data) {
+    int length = 20 + data.capacity();
+    var frame = ByteBuffer.allocate(IP_AT + length).put(datagram(from, to), 0, IP_AT + 20);
+    ByteBuffer ip = frame.slice(IP_AT, 20).putChar(2, (char) length).putInt(4, flagsAndOffset);
+    ip.put(9, (byte) ipProto).putChar(10, (char) 0).putChar(10, checksum(ip, 0));
+    return frame.put(data.array()).array();
+  }
+
+  private static char checksum(ByteBuffer bytes, long more) {
+    return (char) Math.floorMod(-more - bytes.asCharBuffer().chars().sum(), 0xffff);
+  }
+
+  /** The frame as another edge sends it under version 1. */
+  static byte[] overTheLink(byte[] frame, boolean isOpeners) {
+    return ByteBuffer.allocate(frame.length - Headers.TAG_BYTES)
+        .putChar((char) 0x0200)
+        .putInt(TENANT)
+        .putChar((char) (isOpeners ? 0x0301 : 0x0201))
+        .putInt(1)
+        .put(frame, IP_AT - 2, frame.length - IP_AT + 2)
+        .array();
+  }
+
+  @Override
+  public void close() throws Exception {
+    site.close();
+  }
+}

@@ -1,0 +1,16 @@
+# The server's switch never corrected who opened a connection (3-N4)
+<!-- topic: Bugs -->
+
+**Found by** a model testing tenant networks.
+
+**How it showed.** Allowed requests got no replies for as long as they went on: after the rule for the other direction was removed, if the server had spoken first or first after its switch's restart, and after client and server had moved to one switch.
+
+**The cause.** Only the switch where a packet enters judges it. The other committed whatever it delivered, and so kept an entry that was the wrong way round alive.
+
+**The fix.** From level 7 the entering switch sets a bit of the Ethernet source on the packets of a connection's opener (`OpenerBit`), and the delivering switch turns its entry round for those. For TCP that takes a [marked](connection-outlived-its-rule.md) connection, and passes the mark on. A guess is never passed on, or a connection would outlive its rule across two switches too. The kernel turns an entry only for a packet that it has looked up, so there the copy is looked up first.
+
+**Which bit.** Switches hear of a raise at different times, and one whose agent dies may not for long. The plan's bit 31 is part of the version, so such a switch would misread every packet that had it. The group bit is matched only by the row of a series. So an edge sets it only from the first series that it begins to stamp after the raise, for which no such switch has a row.
+
+**The test.** `ConnectionOpenersTest.anOpenersPacketTurnsTheConnectionWhereItIsDelivered` and `onlyAKnownOpenersPacketsSaySoOnALink`.
+
+**The cost.** One entry of table 0 for each link. Such frames have a multicast source on links. For a tenant from before the raise, the fix begins with its next commit. A UDP server that may itself send to its client now keeps their exchange alive across two switches, as it did on one.
