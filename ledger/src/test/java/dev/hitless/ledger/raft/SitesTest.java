@@ -48,14 +48,14 @@ class SitesTest {
   void aMemberCatchesUpOverALinkThatTakesSecondsForOneBatch() throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
       cluster.crash("c");
-      for (int record = 0; record < 4; record++) {
+      for (int record = 0; record < 10; record++) {
         cluster.node("a").log.append(Notebook.record("large", 1_000_000));
         cluster.node("a").read();
       }
       // For each 64 KiB at most.
-      cluster.nodes().forEach(node -> cluster.relay(node.name, "c").setDelayMs(70));
+      cluster.nodes().forEach(node -> cluster.relay(node.name, "c").setDelayMs(90));
 
-      assertThat(cluster.start("c").read()).hasSize(4);
+      assertThat(cluster.start("c").read()).hasSize(10);
     }
   }
 }
