@@ -88,7 +88,7 @@ final class KnownVoters {
    * it takes two to hide a commit, or one that has replaced a voter.
    */
   private List<MemberAddress> silentButMayVote(RollCallAnswer best, List<RollCallAnswer> answers) {
-    if (answers.stream().anyMatch(KnownVoters::settlesIt)) {
+    if (isSettled(best, answers)) {
       return List.of();
     }
     Set<String> known = new HashSet<>(MemberStatusPoll.forGate(best).voters().all());
@@ -129,8 +129,16 @@ final class KnownVoters {
     return listed.filter(each -> !explained.contains(each.getName()));
   }
 
-  private static boolean settlesIt(RollCallAnswer answer) {
-    return answer.getOverridden() || answer.getLeads();
+  /**
+   * A change of members is on a majority's disks. A leader's word is no proof: it may be deposed.
+   */
+  private static boolean isSettled(RollCallAnswer best, List<RollCallAnswer> answers) {
+    Voters voters = MemberStatusPoll.forGate(best).voters();
+    List<MemberReport> reports = answers.stream().map(MemberStatusPoll::forGate).toList();
+    boolean loneVoterStarts =
+        voters.all().size() == 1 && reports.stream().noneMatch(MemberReport::leads);
+    return reports.stream().anyMatch(MemberReport::overridden)
+        || !(loneVoterStarts || voters.mayHaveForgotten(reports));
   }
 
   private static LogPosition log(RollCallAnswer answer) {

@@ -1,0 +1,40 @@
+package dev.hitless.ledger.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.wire.replication.MemberAddress;
+import dev.hitless.wire.replication.RollCallAnswer;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The logs know the voters a, b and c. The settings also name d and e, which are silent. */
+class KnownVotersTest {
+  private final KnownVoters voters =
+      new KnownVoters(
+          Stream.of("a", "b", "c", "d", "e").map(name -> new Member(name, "", "")).toList());
+
+  @Test
+  void aLeaderThatMayBeDeposedEndsNoDoubt() {
+    var woken = answer("c", 2).setPhase(RollCallAnswer.GatePhase.OPEN).setLeads(true);
+
+    voters.correct(List.of(answer("a", 1).build(), answer("b", 1).build(), woken.build()));
+
+    assertThat(voters.doubted()).extracting(MemberAddress::getName).containsExactly("d", "e");
+  }
+
+  @Test
+  void aMajorityThatHasForgottenNothingDoubtsNobody() {
+    var running = answer("b", 2).setPhase(RollCallAnswer.GatePhase.OPEN);
+
+    voters.correct(List.of(answer("a", 2).setIntact(true).build(), running.build()));
+
+    assertThat(voters.doubted()).isEmpty();
+  }
+
+  private static RollCallAnswer.Builder answer(String name, long term) {
+    var answer = RollCallAnswer.newBuilder().setName(name).setLastTerm(term);
+    List.of("a", "b", "c").forEach(voter -> answer.addVotersBuilder().setName(voter));
+    return answer;
+  }
+}
