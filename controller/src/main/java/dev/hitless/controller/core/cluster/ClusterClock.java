@@ -113,7 +113,8 @@ public final class ClusterClock {
             known.put(id, peer.offset);
           }
         });
-    int majority = members.size() / 2 + 1;
+    // Its own clock counts even while it is no member, as in the middle of its promotion.
+    int majority = (members.size() + (members.contains(self) ? 0 : 1)) / 2 + 1;
     Optional<Range> common =
         majority > 1 ? rangeOfMajority(known.values(), majority) : Optional.empty();
     agreed = common.filter(range -> range.widthMs() <= MAX_AGREED_WIDTH_MS);
