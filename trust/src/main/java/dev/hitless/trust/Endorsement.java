@@ -11,7 +11,7 @@ import java.util.Optional;
 import javax.net.ssl.X509KeyManager;
 import javax.net.ssl.X509TrustManager;
 
-/** A member's signed word that a certificate was not revoked when it was shown a nonce. */
+/** A member's signed word, such as that a certificate was not revoked when it was shown a nonce. */
 public final class Endorsement {
   /** Who has given one, and with which certificate. */
   public record Signer(String name, SerialNumber certificate) {}
@@ -25,6 +25,11 @@ public final class Endorsement {
   }
 
   public static Endorsement of(SerialNumber subject, long nonce, X509KeyManager keys) {
+    return of(notRevoked(subject, nonce), keys);
+  }
+
+  /** The words must not be mistakable for those of another purpose. */
+  public static Endorsement of(String words, X509KeyManager keys) {
     try {
       String alias = keys.getServerAliases("EC", null)[0];
       var chain = new ByteArrayOutputStream();
@@ -33,7 +38,7 @@ public final class Endorsement {
       }
       Signature signing = Signature.getInstance(Authority.SIGNATURE);
       signing.initSign(keys.getPrivateKey(alias));
-      signing.update(statement(subject, nonce));
+      signing.update(statement(words));
       return new Endorsement(chain.toByteArray(), signing.sign());
     } catch (GeneralSecurityException e) {
       throw new TrustException("can't sign", e);
@@ -50,6 +55,10 @@ public final class Endorsement {
 
   /** Empty unless it is about those two, and by somebody who is trusted. */
   public Optional<Signer> signer(SerialNumber subject, long nonce, X509TrustManager trust) {
+    return signer(notRevoked(subject, nonce), trust);
+  }
+
+  public Optional<Signer> signer(String words, X509TrustManager trust) {
     try {
       X509Certificate[] chain =
           CertificateFactory.getInstance("X.509")
@@ -61,7 +70,7 @@ public final class Endorsement {
       trust.checkClientTrusted(chain, "EC");
       Signature checking = Signature.getInstance(Authority.SIGNATURE);
       checking.initVerify(chain[0].getPublicKey());
-      checking.update(statement(subject, nonce));
+      checking.update(statement(words));
       return checking.verify(signature)
           ? Identity.of(chain[0]).map(who -> new Signer(who.name(), SerialNumber.of(chain[0])))
           : Optional.empty();
@@ -70,9 +79,12 @@ public final class Endorsement {
     }
   }
 
+  private static String notRevoked(SerialNumber subject, long nonce) {
+    return subject + " is not revoked at " + nonce;
+  }
+
   /** Nothing that TLS has the same key sign begins so. */
-  private static byte[] statement(SerialNumber subject, long nonce) {
-    return ("hitless: " + subject + " is not revoked at " + nonce)
-        .getBytes(StandardCharsets.US_ASCII);
+  private static byte[] statement(String words) {
+    return ("hitless: " + words).getBytes(StandardCharsets.US_ASCII);
   }
 }

@@ -37,6 +37,7 @@ final class MemberStatusPoll {
   private final Transport transport;
   private final ClusterIdFile label;
   private final RollCallRequest request;
+  private final Optional<MemberReferences> references;
   private final List<MemberAddress> startedWith;
   private final Set<String> ofOtherClusters = ConcurrentHashMap.newKeySet();
 
@@ -54,18 +55,30 @@ final class MemberStatusPoll {
     this.raft = raft;
     this.standing = standing;
     this.transport = transport;
+    references = settings.tls().map(own -> new MemberReferences(raft, label, own));
     callers = new PeerAuthorizer(raft, standing, transport, settings.tls(), this::ask);
     transport.serve(
         RaftRpcs.ROLL_CALL,
         asked -> {
           standing.earlyCommits.onRollCall(asked.getName(), asked.getStartId(), raft.term());
-          return CompletableFuture.completedFuture(callers.addTo(own(), asked));
+          return CompletableFuture.completedFuture(callers.addTo(exchangeReferences(asked), asked));
         });
     request =
         RollCallRequest.newBuilder()
             .setName(raft.name())
             .setStartId(standing.earlyCommits.startId())
             .build();
+  }
+
+  private RollCallAnswer exchangeReferences(RollCallRequest asked) {
+    for (var shown : asked.getReferencesList()) {
+      references
+          .flatMap(all -> all.signerOf(shown))
+          .ifPresent(signer -> callers.onReference(signer, shown.getClaim().getMember()));
+    }
+    var answer = own().toBuilder();
+    references.flatMap(all -> all.giveTo(asked.getName())).ifPresent(answer::setReference);
+    return answer.build();
   }
 
   RollCallAnswer own() {
@@ -130,13 +143,19 @@ final class MemberStatusPoll {
     if (member.equals(raft.name())) {
       return CompletableFuture.completedFuture(Optional.of(own()));
     }
-    return call(member, asked)
+    var shown = references.map(all -> all.toShow(member)).orElse(List.of());
+    return call(member, asked.toBuilder().addAllReferences(shown).build())
         .handle(
             (answer, _) ->
                 Optional.ofNullable(answer)
                     .filter(a -> a.getName().equals(member))
                     .filter(this::isOfThisCluster))
-        .whenComplete((answer, _) -> answer.ifPresent(callers::onAnswer));
+        .whenComplete((answer, _) -> answer.ifPresent(this::onAnswer));
+  }
+
+  private void onAnswer(RollCallAnswer answer) {
+    callers.onAnswer(answer);
+    references.ifPresent(all -> all.onAnswer(answer));
   }
 
   private boolean isOfThisCluster(RollCallAnswer answer) {

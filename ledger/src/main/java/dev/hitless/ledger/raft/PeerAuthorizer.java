@@ -7,6 +7,7 @@ import dev.hitless.ledger.raft.transport.Peer;
 import dev.hitless.ledger.raft.transport.RpcMethod;
 import dev.hitless.ledger.raft.transport.Transport;
 import dev.hitless.trust.Credentials;
+import dev.hitless.trust.Endorsement;
 import dev.hitless.trust.RevocationList;
 import dev.hitless.trust.Revocations;
 import dev.hitless.trust.SerialNumber;
@@ -168,6 +169,15 @@ final class PeerAuthorizer {
     certificates.put(answer.getName(), parse(answer.getCertificatesList()));
     answer.getVotersList().forEach(this::meet);
     answer.getOutgoingVotersList().forEach(this::meet);
+  }
+
+  /** It counts as that member's answer would, if its address has shown that certificate. */
+  void onReference(Endorsement.Signer signer, MemberAddress added) {
+    if (isOnRoster(signer.name())
+        && certificates.getOrDefault(signer.name(), Set.of()).contains(signer.certificate())
+        && !revoked().contains(signer.certificate())) {
+      meet(added);
+    }
   }
 
   /** The leader may be one that was added while this member was away. */

@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.gate.StartPhase;
+import dev.hitless.trust.Authority;
+import dev.hitless.trust.Credentials;
+import dev.hitless.trust.Identity;
 import dev.hitless.wire.replication.RoleChange.Role;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +78,35 @@ class OutdatedMembersTest {
       cluster.crash("a");
 
       cluster.start("c", List.of("a", "c", "d"), false).log.overrideGate();
+
+      assertThat(cluster.node("c").read()).contains("without c");
+    }
+  }
+
+  @Test
+  void underTlsARunningVoterThatMissedAChangeLetsTheNewcomerIn() throws Exception {
+    Path certificates = root.resolve("certificates");
+    Authority authority = Authority.in(certificates);
+    List.of("a", "b", "c", "d").forEach(name -> authority.issueController(name, List.of()));
+    try (var cluster = new Cluster(root, "a", "b", "c")) {
+      cluster.credentials =
+          name -> Optional.of(Credentials.load(certificates, Identity.controller(name)));
+      cluster.startAll();
+      eventually(
+          "c knows the others' certificates",
+          () -> cluster.node("c").log.members().join().stream().allMatch(MemberStatus::reachable));
+      cluster.isolate("c");
+      cluster.relay("d", "c").setCut(true);
+      cluster.node("a").commit("c is cut off");
+      add(cluster, "d", true);
+      cluster.node("a").log.remove("b").join();
+      cluster.crash("b");
+      cluster.node("d").commit("without c");
+      eventually(
+          "d has asked a", () -> cluster.node("d").log.parts.rollCall.ask("a").join().isPresent());
+      cluster.crash("a");
+
+      cluster.relay("d", "c").setCut(false);
 
       assertThat(cluster.node("c").read()).contains("without c");
     }
