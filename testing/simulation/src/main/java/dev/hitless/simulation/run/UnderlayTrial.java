@@ -114,6 +114,8 @@ record UnderlayTrial(
       default -> drainInTurn();
     }
     settling.await("after the underlay's trial");
+    awaitAllPaths();
+    returnBlank(dice().oneOf(cluster.sites()));
   }
 
   /** Switches answer slowly, and controllers and agents restart, while every frame must arrive. */
