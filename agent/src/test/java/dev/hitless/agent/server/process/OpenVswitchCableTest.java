@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.agent.Examples;
 import dev.hitless.agent.server.metrics.MetricsServer;
 import dev.hitless.agent.server.process.FakeController.Peer;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.ovs.PrivateOvs;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Slice;
@@ -110,10 +111,7 @@ class OpenVswitchCableTest {
       throws Exception {
     try (var site = new Site(folder)) {
       PrivateOvs ovs = site.own(PrivateOvs.start(folder));
-      ovs.addPorts(List.of(1, 50), Map.of());
-      ovs.addPorts(List.of(), Map.of(49, PrivateOvs.port(folder, 50)));
-      ovs.vsctl(
-          "set interface p49 bfd:enable=true -- set interface p50 bfd:enable=true".split(" "));
+      cableWithBfd(ovs, folder);
       site.startAgent(ovs.openflow());
       Peer peer = site.nextHello();
       peer.ask(survey()).join();
@@ -130,6 +128,33 @@ class OpenVswitchCableTest {
           .atMost(Site.PATIENCE)
           .until(() -> ovs.appctl("bfd/show", "p49").contains("Forwarding: true"));
     }
+  }
+
+  /** Only a running agent at the other end keeps frames from a link whose BFD is up. */
+  @Test
+  void aSwitchWithNoRoutesKeepsItsNeighboursBfdDown(@TempDir Path folder) throws Exception {
+    try (var site = new Site(folder)) {
+      PrivateOvs ovs = site.own(PrivateOvs.start(folder));
+      cableWithBfd(ovs, folder);
+      site.startAgent(ovs.openflow());
+      site.nextHello().ask(survey()).join();
+
+      String session =
+          Awaitility.await()
+              .atMost(Site.PATIENCE)
+              .until(
+                  () -> ovs.appctl("bfd/show", "p49"),
+                  said -> said.contains("Local Session State: up"));
+
+      KnownBug.shows(
+          "3-J7", "Forwarding: true", () -> assertThat(session).contains("Forwarding: false"));
+    }
+  }
+
+  private static void cableWithBfd(PrivateOvs ovs, Path folder) throws IOException {
+    ovs.addPorts(List.of(1, 50), Map.of());
+    ovs.addPorts(List.of(), Map.of(49, PrivateOvs.port(folder, 50)));
+    ovs.vsctl("set interface p49 bfd:enable=true -- set interface p50 bfd:enable=true".split(" "));
   }
 
   private static void awaitMetrics(int port, String... lines) throws InterruptedException {
