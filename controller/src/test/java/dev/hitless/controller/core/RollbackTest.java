@@ -304,7 +304,7 @@ class RollbackTest extends Unconfirmed {
     bench.disconnect(CORE);
     bench.run(5_000);
     CallId late = submit(call(new Change.Builder().put(WEST, rule(20)), Stage.COMMITTED));
-    bench.run(2_000);
+    bench.run(3_000);
     bench.connect(CORE);
 
     assertFollowsTheRollback(late);
