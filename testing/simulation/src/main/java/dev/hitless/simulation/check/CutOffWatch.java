@@ -54,11 +54,20 @@ final class CutOffWatch {
     if (!cutOff.contains(target)) {
       return false;
     }
+    // The underlay needs no rule on the switches that it passes.
+    boolean isCarried =
+        cabling.switches().stream()
+            .flatMap(on -> intent.on(on.id()).stream().filter(_ -> !cutOff.contains(on.id())))
+            .anyMatch(
+                entry ->
+                    entry instanceof Rule(_, _, Action.Towards to) && to.target().equals(target));
     var reached = new HashSet<>(Set.of(target));
     for (var next = new ArrayDeque<>(reached); !next.isEmpty(); ) {
       for (Fabric.LinkEnd link : cabling.require(next.remove()).links().values()) {
         Port peer = link.peer();
-        if (links.isOpen(peer) && sendsTo(intent, peer) && reached.add(peer.switchId())) {
+        if (links.isOpen(peer)
+            && (isCarried || sendsTo(intent, peer))
+            && reached.add(peer.switchId())) {
           next.add(peer.switchId());
         }
       }

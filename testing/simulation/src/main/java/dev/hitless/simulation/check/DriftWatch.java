@@ -5,8 +5,10 @@ import static java.util.stream.Collectors.toSet;
 import dev.hitless.agent.core.pipeline.LinkEntries;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowAction;
 import dev.hitless.openflow.flow.FlowMatch;
 import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Engine;
@@ -141,8 +143,28 @@ final class DriftWatch {
             .map(Identity::new)
             .filter(entry -> !strays.containsKey(entry))
             .forEach(unmended::remove);
+      } else if (wrong.right() instanceof Flow right
+          && Flows.provesLink(right)
+          && hasAnswered.test(port)
+          && answersAsOpen(right, new Port(on, port))) {
+        unmended.remove(new Identity(right));
       }
     }
+  }
+
+  /** Whether the stray in that entry's place is just what its agent wants once the link is open. */
+  private boolean answersAsOpen(Flow right, Port own) {
+    var open = new FlowAction.SetField(Field.ETH_SRC, own.address());
+    return right
+        .withActions(
+            right.actions().stream()
+                .map(
+                    each ->
+                        each instanceof FlowAction.SetField set && set.field() == Field.ETH_SRC
+                            ? open
+                            : each)
+                .toList())
+        .equals(strays.get(new Identity(right)));
   }
 
   private static boolean isClosed(Wrong wrong, Predicate<Integer> closed) {

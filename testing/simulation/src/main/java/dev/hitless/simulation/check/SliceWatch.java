@@ -165,6 +165,10 @@ final class SliceWatch {
       keptAway.set(lostBelow, skippedTo);
     }
     lostBelow = 0;
+    if (blank) {
+      // Only the switch knew the rows of an earlier restore, too.
+      mayLackThrough = tenant.highestBeforeRestore();
+    }
   }
 
   /** Whether a restore has left it out, and it has not been trusted since. */

@@ -17,7 +17,7 @@ final class HeldAnswers {
   private final Map<Integer, Long> changedMicrosByTenant = new HashMap<>();
 
   void onOrder(Order order, long nowMicros) {
-    if (order.hasWrite()) {
+    if (order.hasWrite() || order.hasSurvey()) {
       receivedMicros.put(order, nowMicros);
     }
   }
@@ -30,14 +30,15 @@ final class HeldAnswers {
     overtakenByBeginning.put(beganMicros, overtakenBeganMicros);
   }
 
-  /** Never before the write came, nor before its tenant last changed on the switch. */
+  /** Never before the order came, nor before a write's tenant last changed on the switch. */
   long decidedMicros(Order order, long latestMicros) {
     Long received = receivedMicros.remove(order);
     Long overtaken = overtakenByBeginning.get(latestMicros);
     if (received == null || overtaken == null) {
       return latestMicros;
     }
-    long changed = changedMicrosByTenant.getOrDefault(order.getWrite().getTenant(), 0L);
+    long changed =
+        order.hasWrite() ? changedMicrosByTenant.getOrDefault(order.getWrite().getTenant(), 0L) : 0;
     return Math.clamp(Math.max(received, changed), overtaken, latestMicros);
   }
 }
