@@ -37,6 +37,14 @@ public final class LinkFaults {
     return state != State.UP && state != State.UNKNOWN;
   }
 
+  /**
+   * A link that is closed or has no carrier is cut. One that only went quiet may lead to a paused
+   * switch.
+   */
+  public static boolean mayBeAStall(State state) {
+    return state == State.BFD_DOWN || state == State.SILENT;
+  }
+
   /** As it follows "is". */
   public static String describe(State state) {
     return switch (state) {

@@ -10,7 +10,7 @@ import dev.hitless.policy.Match;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.protocol.FabricPatches;
 import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.ledger.AdminRecord;
@@ -50,16 +50,21 @@ abstract class TwoSpines extends ThreeSwitches {
   }
 
   void putFabric(Fabric.Builder fabric) {
-    var put = PutFabric.newBuilder().setFabric(FabricSpecs.write(fabric.build()));
-    administer(AdminRecord.newBuilder().setPutFabric(put.setPoweredOff(true)));
+    Answer answer = tryFabric(fabric);
+    assertThat(answer.hasDone()).as("%s", answer).isTrue();
+  }
+
+  Answer tryFabric(Fabric.Builder fabric) {
+    var put =
+        PutFabric.newBuilder()
+            .setBaseRevision(bench.ledger().fabricRevision())
+            .setPatch(FabricPatches.between(bench.ledger().fabric(), fabric.build()));
+    return bench.await(
+        bench.administer(AdminRecord.newBuilder().setPutFabric(put.setPoweredOff(true))));
   }
 
   void evict(SwitchId id) {
-    administer(AdminRecord.newBuilder().setEvict(id.value()));
-  }
-
-  private void administer(AdminRecord.Builder change) {
-    Answer answer = bench.await(bench.administer(change));
+    Answer answer = bench.await(bench.administer(AdminRecord.newBuilder().setEvict(id.value())));
     assertThat(answer.hasDone()).as("%s", answer).isTrue();
   }
 

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -198,6 +199,39 @@ record FabricChange(
             .flatMap(old -> lastPathFrom(old.id()).stream())
             .findFirst()
             .map(message -> Blocker.lasting(Refusal.Reason.CONFLICT, message));
+  }
+
+  /** Only its proposer can tell, since the ledger doesn't know which links are down. */
+  Optional<Blocker> obstacleOfWorkingPaths(Supplier<List<Set<Port>>> unusable) {
+    return unlinked().isEmpty()
+        ? Optional.empty()
+        : unusable.get().stream()
+            .flatMap(ends -> amongOldLinksBut(ends).obstacleOfLastPaths().stream())
+            .findFirst()
+            .map(
+                last ->
+                    Blocker.lasting(
+                        Refusal.Reason.CONFLICT,
+                        last.refusal().getMessage()
+                            + ". Every other path has a link that is new, closed or down. Add links in an edit of their own, and wait until they are up: hitless link list --down"));
+  }
+
+  /** The same step, between the links that are there before it and have none of those ends. */
+  private FabricChange amongOldLinksBut(Set<Port> ends) {
+    Fabric.Builder from = before.toBuilder();
+    Fabric.Builder to = after.toBuilder();
+    ends.stream().filter(end -> peerIn(before, end).isPresent()).forEach(from::unlink);
+    ends.stream().filter(end -> peerIn(after, end).isPresent()).forEach(to::unlink);
+    namedPorts.forEach(
+        (id, ports) ->
+            ports.stream()
+                .map(port -> new Port(id, port))
+                .filter(
+                    end ->
+                        peerIn(after, end).isPresent()
+                            && !peerIn(after, end).equals(peerIn(before, end)))
+                .forEach(to::unlink));
+    return new FabricChange(from.build(), to.build(), namedPorts, tenants);
   }
 
   /** The switches with a rule or a rollback that sends towards one to which no path would lead. */

@@ -51,6 +51,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -698,8 +699,12 @@ public final class Ledger {
     return changeBy(edit).map(FabricChange::obstructed).orElse(List.of());
   }
 
-  /** Present if that edit would now be refused for leaving a rule with {@code towards} no path. */
-  public Optional<Blocker> lastPathTakenBy(PutFabric edit) {
+  /**
+   * Present if that edit would leave a rule with {@code towards} no path, or none that works.
+   *
+   * @param unusable ends of links. A path must remain without each set in turn, if there is one now
+   */
+  public Optional<Blocker> lastPathTakenBy(PutFabric edit, Supplier<List<Set<Port>>> unusable) {
     return !edit.hasPatch()
             || edit.getBaseRevision() != fabricRevision()
             || fabric().labels().isEmpty()
@@ -708,7 +713,10 @@ public final class Ledger {
         : changeBy(edit)
             .flatMap(
                 change ->
-                    change.obstacleOfLastPaths().map(last -> change.obstacle(false).orElse(last)));
+                    change
+                        .obstacleOfLastPaths()
+                        .or(() -> change.obstacleOfWorkingPaths(unusable))
+                        .map(last -> change.obstacle(false).orElse(last)));
   }
 
   /** The switches that send towards another, and have no path there without those links. */
@@ -835,6 +843,14 @@ public final class Ledger {
   /** Whether that end of a link is one that its switch has yet to confirm. */
   public boolean isUnready(SwitchId switchId, int port) {
     return administration.unready().mayBeClosed(switchId, port);
+  }
+
+  public List<Port> unreadyPorts() {
+    return unready().stream()
+        .flatMap(
+            id -> fabric().require(id).links().keySet().stream().map(port -> new Port(id, port)))
+        .filter(end -> isUnready(end.switchId(), end.number()))
+        .toList();
   }
 
   public Optional<ByteString> setting(String key) {

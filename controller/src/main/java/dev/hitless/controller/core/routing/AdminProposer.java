@@ -17,9 +17,12 @@ import dev.hitless.controller.core.switches.SwitchState;
 import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Blocker;
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.Feature;
+import dev.hitless.protocol.LinkFaults;
+import dev.hitless.wire.api.LinkStatus;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Hold;
@@ -30,9 +33,11 @@ import dev.hitless.wire.ledger.SwitchesReady;
 import dev.hitless.wire.peer.Answer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -311,10 +316,26 @@ public final class AdminProposer {
     // The ledger refuses it too, but a replica of an earlier build of this level would not.
     replica
         .ledger()
-        .lastPathTakenBy(change.getPutFabric())
+        .lastPathTakenBy(change.getPutFabric(), this::unusableLinks)
         .ifPresentOrElse(
             obstacle -> refuseFirst(obstacle.refusal().getMessage()),
             () -> propose(change, applied -> onApplied(queued, applied)));
+  }
+
+  /** Once without those that may only stall, since the last path may be one of them. */
+  private List<Set<Port>> unusableLinks() {
+    SortedMap<Port, LinkStatus.State> down = sessions.linkStates().down();
+    var closed = new HashSet<>(replica.ledger().unreadyPorts());
+    closed.addAll(sessions.links().unprovenPorts());
+    down.forEach(
+        (link, state) -> {
+          if (!LinkFaults.mayBeAStall(state)) {
+            closed.add(link);
+          }
+        });
+    var all = new HashSet<>(closed);
+    all.addAll(down.keySet());
+    return List.of(closed, all);
   }
 
   private void propose(AdminRecord.Builder change, Consumer<Applied> then) {

@@ -352,6 +352,12 @@ public final class CablingReports {
     };
   }
 
+  public List<Port> unprovenPorts() {
+    return unproven.keySet().stream()
+        .flatMap(id -> unprovenAt(id).stream().map(port -> new Port(id, port)))
+        .toList();
+  }
+
   public boolean isUnproven(Port end) {
     return unprovenAt(end.switchId()).contains(end.number());
   }

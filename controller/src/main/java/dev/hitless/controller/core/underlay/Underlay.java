@@ -16,6 +16,7 @@ import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.Feature;
+import dev.hitless.protocol.LinkFaults;
 import dev.hitless.wire.api.LinkStatus;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.LedgerRecord;
@@ -137,13 +138,9 @@ public final class Underlay {
         latest.filter(_ -> writer != null && planned != null && !isBusy()), this::stalledLinks);
   }
 
-  /**
-   * A link that is closed or has no carrier is cut. One that only went quiet may lead to a paused
-   * switch.
-   */
   private Set<Port> stalledLinks() {
     SortedMap<Port, LinkStatus.State> stalled = sessions.linkStates().down();
-    stalled.values().retainAll(Set.of(LinkStatus.State.BFD_DOWN, LinkStatus.State.SILENT));
+    stalled.values().removeIf(state -> !LinkFaults.mayBeAStall(state));
     stalled.keySet().removeIf(this::isLongDown);
     return stalled.keySet();
   }
@@ -198,11 +195,7 @@ public final class Underlay {
       down = new HashSet<>(links.down().keySet());
       flapping = damper.follow(down, out.nowMs());
       down.removeAll(flapping);
-      for (SwitchId id : ledger.unready()) {
-        ledger.fabric().require(id).links().keySet().stream()
-            .filter(port -> ledger.isUnready(id, port))
-            .forEach(port -> down.add(new Port(id, port)));
-      }
+      down.addAll(ledger.unreadyPorts());
     }
   }
 

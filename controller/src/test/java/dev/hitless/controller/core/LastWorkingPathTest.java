@@ -1,0 +1,52 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Port;
+import dev.hitless.wire.agent.Cabling;
+import org.junit.jupiter.api.Test;
+
+class LastWorkingPathTest extends TwoSpines {
+  @Test
+  void aSpineStaysUntilTheOtherOnesLinksWork() {
+    say(WEST, Cabling.newBuilder().addUnproven(TO_CORE));
+    assertRefused(linked().remove(SPINE));
+
+    say(WEST, Cabling.newBuilder().addBfdDown(TO_CORE));
+    assertRefused(linked().remove(SPINE));
+
+    say(WEST, Cabling.newBuilder());
+    putFabric(linked().remove(SPINE));
+  }
+
+  @Test
+  void evenIfItStallsJustThen() {
+    say(WEST, Cabling.newBuilder().addUnproven(TO_CORE).addBfdDown(TO_SPINE));
+
+    assertRefused(linked().remove(SPINE));
+  }
+
+  @Test
+  void aLinkThatTheSameEditAddsIsNoPathYet() {
+    assertRefused(recabled());
+  }
+
+  @Test
+  void linksThatAreCutAlreadyCanBeReplaced() {
+    say(WEST, Cabling.newBuilder().addNoCarrier(TO_CORE).addNoCarrier(TO_SPINE));
+
+    putFabric(recabled());
+  }
+
+  private static Fabric.Builder recabled() {
+    return linked()
+        .remove(SPINE)
+        .unlink(new Port(WEST, TO_CORE))
+        .link(new Port(WEST, 51), new Port(CORE, 3), false);
+  }
+
+  private void assertRefused(Fabric.Builder next) {
+    assertThat(tryFabric(next).getRefused().getMessage()).contains("last path", "acme");
+  }
+}
