@@ -18,3 +18,6 @@ diverge from one that had taken it, which Raft can't allow.
 
 **A second reader** agrees for a record that has reached a log. One that has not yet left its author is still sent after the deadline, by `Replica` and by the log's
 `Proposer`. Withdrawing it there would make the case rarer, and has not been tried.
+
+**Shown on real processes (3-J6)** by a model that paused both followers under commits with 1 s. One took effect over 10 s after its 503. We still didn't try withdrawing: the leader appends its own
+record at once, so by the code that is the case for which no fix is possible.

@@ -341,6 +341,10 @@ class Judge:
             change, sent, timeout = request["change"], min(a["t0"] for a in attempts), attempts[0]["timeout"]
             named, base = re.findall(r"(?:leaf|spine)-\d+", message), change.get("baseVersion")
             touched = self.touched(tenant, change)
+            if overdue := re.match(r"version (\d+) was not confirmed in time", message):
+                unconfirmed = self.maker.get((tenant, int(overdue[1])), {}).get("change", {})
+                if "confirmWithinMs" in unconfirmed:  # It waits for the switches of that one's rollback too.
+                    touched |= self.touched(tenant, unconfirmed)
             self.counts["refusals judged"] += 1
             if reason in ("TIMED_OUT", "SWITCH_UNREACHABLE"):
                 if c["t1"] < sent + timeout - .05:
