@@ -166,6 +166,9 @@ public enum Feature {
   /** The ledger itself counts the second entry that an attachment takes beside a rule for IPv6. */
   COUNTED_TWINS(FormatLevel.FOURTH_RELEASE),
 
+  /** A tenant that a restore renews keeps what is reserved for its rollback. */
+  RENEWED_RESERVATIONS(FormatLevel.FOURTH_RELEASE),
+
 // Level 7: network files.
 
 // Level 7: links, ports and hosts.

@@ -1,14 +1,20 @@
 package dev.hitless.ledger.state;
 
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Edit;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.Feature;
+import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.Progress;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.RestoreRecord;
 import dev.hitless.wire.ledger.Step;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Carries out what a restore's record says of tenants. */
@@ -28,17 +34,24 @@ record RestoreTransition(Ledger ledger, Tenants tenants, long timeMs) {
     if (tenant.version().equals(Version.NONE)) {
       tenants.save(tenants.recount(tenant, tenant.aborting().revised(), tenant.untidy()));
     } else if (tenant.version().isBefore(version)) {
-      Tenant renewed = tenant.renewedAs(version, ledger.fabric());
-      ledger.archive().add(tenant.number(), version, step(tenant.version(), version), timeMs);
+      Step step = stepRenewing(tenant, version);
+      Tenant renewed = tenant.renewedAs(version, ledger.fabric()).reserving(step, ledger.fabric());
+      ledger.archive().add(tenant.number(), version, step, timeMs);
       ledger.recentCommits().add(tenant.id(), version);
       tenants.save(tenants.recount(tenant, renewed, renewed.untidy()));
       tenants.stored.saveSlices(tenant.id(), renewed.committed(), renewed.committed().switches());
     }
   }
 
-  private static Step step(Version from, Version to) {
-    return Step.newBuilder()
-        .setSkipped(to.value() - from.value() - 1)
+  private Step stepRenewing(Tenant tenant, Version to) {
+    Version from = tenant.version();
+    var step = Step.newBuilder();
+    if (ledger.has(Feature.RENEWED_RESERVATIONS) && !tenant.reserved().isEmpty()) {
+      var deleted = new TreeMap<SwitchId, Edit>();
+      tenant.reserved().forEach((on, slice) -> deleted.put(on, new Edit(slice, Slice.EMPTY)));
+      step.setKeptForRollback(PackedChanges.pack(new Change(deleted, false)));
+    }
+    return step.setSkipped(to.value() - from.value() - 1)
         .setProvenance(
             Provenance.newBuilder()
                 .setAuthor("hitless")

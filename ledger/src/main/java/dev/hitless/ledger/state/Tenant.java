@@ -161,7 +161,7 @@ public final class Tenant {
 
   /**
    * What the unconfirmed commit took away, which is kept from other tenants for its rollback. It is
-   * not stored, since the history has it. A restore that renews the tenant ends it.
+   * not stored, since the history has it.
    */
   public SortedMap<SwitchId, Slice> reserved() {
     return reserved;
@@ -412,7 +412,9 @@ public final class Tenant {
   private SortedMap<SwitchId, Slice> reservedAfter(Step latest, Fabric fabric) {
     var deleted = new TreeMap<SwitchId, Slice>();
     if (rollback != null) {
-      PackedChanges.unpack(latest.getDifference(), fabric)
+      PackedChanges.unpack(
+              latest.hasKeptForRollback() ? latest.getKeptForRollback() : latest.getDifference(),
+              fabric)
           .edits()
           .forEach((on, edit) -> deleted.put(on, edit.delete()));
       deleted.values().removeIf(Slice::isEmpty);

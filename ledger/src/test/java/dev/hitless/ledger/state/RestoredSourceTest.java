@@ -2,6 +2,8 @@ package dev.hitless.ledger.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
@@ -9,6 +11,7 @@ import dev.hitless.wire.ledger.Commit;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.RestoreRecord;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RestoredSourceTest extends OneSwitchLedger {
@@ -32,6 +35,22 @@ class RestoredSourceTest extends OneSwitchLedger {
     assertThat(ledger.archive().provenance(acme, acme.version()))
         .map(Provenance::getSource)
         .hasValue("tenant: acme");
+  }
+
+  @Test
+  void itKeepsWhatIsReservedForThatOnesRollback() {
+    commit(ACME, "attach", Slice.of(HOST));
+    commitUnconfirmed(ACME, "detach", rules(1, 2));
+
+    restoreSkippingTo(1_000);
+    restoreSkippingTo(2_000);
+
+    Policy greedy =
+        new Policy.Builder()
+            .add(LEAF, Slice.of(HOST), new Version(2_000))
+            .build(new Version(2_000));
+    assertThat(List.of(ledger, new Ledger(store)))
+        .allMatch(each -> each.obstacleTo(Tenant.unborn(BOLT), greedy, List.of(LEAF)).isPresent());
   }
 
   private void restoreSkippingTo(int number) {

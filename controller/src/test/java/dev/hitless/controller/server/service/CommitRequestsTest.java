@@ -28,6 +28,34 @@ class CommitRequestsTest {
         .isEqualTo(givenMs);
   }
 
+  @Test
+  void aChangeThatCouldNotBePassedOnToItsOwnerIsMalformed() {
+    var request = CommitRequest.newBuilder().setTenant("acme");
+    for (int n = 0; n < 280_000; n++) {
+      var rule =
+          request
+              .getPutBuilder()
+              .addRulesBuilder()
+              .setSwitch("s" + n / 1_000)
+              .setPriority(1 + n % 1_000);
+      rule.getActionBuilder().setNextStage(2);
+      rule.getMatchBuilder()
+          .setStage(1)
+          .setSrcGroup(1)
+          .setDstGroup(2)
+          .setIpProto(6)
+          .setIpDst("fd00::1")
+          .getDstPortRangeBuilder()
+          .setFirst(1024)
+          .setLast(2047);
+    }
+
+    Call call = CommitRequests.of(Principal.FIRST_ADMIN, request.build(), SUPPORTED);
+
+    assertThat(call.getMalformed()).contains("bytes", "Split it");
+    assertThat(call.hasChange()).isFalse();
+  }
+
   /** Its refusal may count against the token, and must not against a pool that all share. */
   @Test
   void aMalformedChangeNamesItsAuthorToo() {
