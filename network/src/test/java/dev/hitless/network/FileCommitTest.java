@@ -172,6 +172,69 @@ class FileCommitTest {
     assertRefused(gateway.replace("leaf-5", "leaf-9"), "can't follow b without stopping a");
   }
 
+  @Test
+  void trafficIsNotTakenOffItsWaypointPastABlock() {
+    String oneWay =
+        FILE.replace("from: any, to: any", "from: a, to: b").replace(", replies: true", "");
+    for (String explicit : List.of("true", "false")) {
+      overwrite(oneWay.replace("true}", explicit + ", through: core-0}"));
+      edit(new Change.Builder().put(core(), BLOCK));
+
+      assertRefused(oneWay.replace("true}", explicit + "}"), "get around a block");
+    }
+  }
+
+  @Test
+  void aPathIsNotCutShortBeforeABlock() {
+    String direct =
+        FILE.replace("from: any, to: any", "from: a, to: c")
+            .replace(", replies: true", "")
+            .replace("leaf-9, port: 1", "agg-0, port: 20");
+    overwrite(direct.replace("true}", "true, through: core-0}"));
+    edit(new Change.Builder().put(core(), BLOCK));
+
+    assertRefused(direct, "get around a block");
+  }
+
+  @Test
+  void aBlockFollowsAHostOutOfItsPrefixAndIntoOne() {
+    String host = "  h: {switch: leaf-%d, port: 4, vlan: 7, address: 10.0.0.17}\nrules:";
+    String office = FILE.replace("10.0.0.2", "10.0.0.16/28");
+    apply(office);
+    edit(new Change.Builder().put(LEAF, BLOCK));
+    apply(office.replace("rules:", host.formatted(9)));
+    assertThat(udpOnLeaf9(4, 17, 3)).isEqualTo(Ending.DROPPED_BY_RULE);
+
+    office = office.replace("leaf-0, port: 2", "leaf-9, port: 2");
+    overwrite(office.replace("rules:", host.formatted(0)));
+    edit(new Change.Builder().put(LEAF, BLOCK));
+    apply(office);
+    assertThat(udpOnLeaf9(2, 17, 3)).isEqualTo(Ending.DROPPED_BY_RULE);
+    assertThat(udpOnLeaf9(2, 18, 3)).isEqualTo(Ending.DELIVERED);
+  }
+
+  @Test
+  void aNewMachineGetsOnlyThoseBlocksOfTheDefaultRouteThatNameIt() {
+    String gateway = FILE.replace("10.0.0.2", "0.0.0.0/0");
+    var named =
+        new Match(
+            Match.ANY,
+            Prefix.parse("10.0.0.5"),
+            Prefix.ANY,
+            Match.ANY,
+            Match.ANY,
+            Match.ANY,
+            Match.ANY);
+    apply(gateway);
+    edit(new Change.Builder().put(LEAF, BLOCK).put(LEAF, new Rule(50_000, named, Action.DROP)));
+    String machine = "  m%d: {switch: leaf-9, port: %<d, vlan: 7, address: 10.0.0.%<d}\n";
+
+    apply(gateway.replace("rules:", machine.formatted(4) + machine.formatted(5) + "rules:"));
+
+    assertThat(udpOnLeaf9(4, 4, 3)).isEqualTo(Ending.DELIVERED);
+    assertThat(udpOnLeaf9(5, 5, 3)).isEqualTo(Ending.DROPPED_BY_RULE);
+  }
+
   private Ending udpOnLeaf9(int port, int from, int to) {
     var packet =
         new Packet(0x0a000000 + from, 0x0a000000 + to, Match.UDP, 1, 1, 0, Packet.Part.WHOLE);

@@ -166,10 +166,13 @@ class GroupsTest {
         lines(
             2_100,
             i ->
-                "- allow: {from: m0, to: [m%d, m%d], protocol: tcp, ports: 22}\n"
+                "- allow: {from: m0, to: [m%d, m%d], replies: false, protocol: tcp, ports: 22}\n"
                     .formatted(i % 50, 50 + i / 50));
 
     assertThat(mostEntries(compile(machines(100), rules))).isLessThan(400);
+    assertThatThrownBy(() -> compile(machines(100), rules.replace("false", "true")))
+        .as("rules for pairs track nothing")
+        .hasMessageContaining("the rules name too many");
     assertThatThrownBy(() -> compile(machines(100), rules.replace("22}", "22-23}")))
         .hasMessageStartingWith("net.yaml:2137: the rules name too many");
   }

@@ -27,13 +27,17 @@ record RandomNetwork(List<Host> hosts, List<Line> lines, Optional<String> throug
       return pattern.equals("any") || host.name().matches(pattern.replace("*", ".*"));
     }
 
-    String yaml() {
+    boolean mustSayStateless() {
+      return replies && allow && protocol != 6;
+    }
+
+    String yaml(boolean saysStateless) {
       return "- %s: {from: %s, to: %s, replies: %s%s%s}\n"
           .formatted(
               allow ? "allow" : "deny",
               from,
               to,
-              replies && allow && protocol != 6 ? "stateless" : replies,
+              replies && allow && saysStateless ? "stateless" : replies,
               protocol == 0 ? "" : ", protocol: " + protocol,
               port == 0 ? "" : ", ports: " + port);
     }
@@ -151,6 +155,7 @@ record RandomNetwork(List<Host> hosts, List<Line> lines, Optional<String> throug
   }
 
   String yaml() {
+    boolean saysStateless = lines.stream().anyMatch(Line::mustSayStateless);
     return "tenant: acme\nendpoints:\n"
         + hosts.stream()
             .map(
@@ -159,7 +164,7 @@ record RandomNetwork(List<Host> hosts, List<Line> lines, Optional<String> throug
                         .formatted(host.name(), host.leaf(), host.port(), host.address()))
             .collect(Collectors.joining())
         + "rules:\n"
-        + lines.stream().map(Line::yaml).collect(Collectors.joining())
+        + lines.stream().map(line -> line.yaml(saysStateless)).collect(Collectors.joining())
         + "paths:\n  avoid: "
         + avoid
         + through.map(id -> "\n  through: " + id).orElse("");

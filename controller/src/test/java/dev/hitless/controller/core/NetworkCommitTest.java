@@ -195,12 +195,12 @@ class NetworkCommitTest {
   void callersWhoHoldEveryWorkerDelayNoAutomaticRollback() {
     send(put(SHOP, BLOCK).setConfirmWithinMs(2_000));
     bench.holdsJobs = true;
-    for (int token = 0; token < JobScheduler.THREADS; token++) {
+    for (int token = 0; token < 60; token++) {
       Call.Builder slow = file(FILE).setTenant("other-" + token).setKind(Call.Kind.VALIDATE);
       slow.getProvenanceBuilder().setAuthor("token-" + token);
       submit(slow);
     }
-    bench.runUntil(() -> bench.heldJobs.size() == JobScheduler.THREADS);
+    bench.runUntil(() -> bench.heldJobs.size() == JobScheduler.THREADS * bench.controllers.size());
     bench.holdsJobs = false;
 
     bench.run(3_000);

@@ -5,6 +5,7 @@ import dev.hitless.network.source.Effort;
 import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Edit;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Policy;
@@ -13,16 +14,14 @@ import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The rules of a policy that drop, above all that a file compiles to. They outlast its files. */
 record Blocks(Policy policy, List<Block> all) {
-  private static final int STEPS_PER_SUCCESSOR = 100;
 
   record Block(SwitchId on, Rule rule) {
     @Override
@@ -51,63 +50,42 @@ record Blocks(Policy policy, List<Block> all) {
   }
 
   /** The same whole policy, with these blocks, which also follow the endpoints that move. */
-  Change addTo(Change compiled, List<Endpoint> before, List<Endpoint> after, Effort effort) {
-    Map<SwitchId, List<Move>> moves = movesBySwitch(before, after, effort);
+  Change addTo(Change compiled, List<Move> moved, List<Endpoint> after, Effort effort) {
+    Map<SwitchId, List<Move>> moves =
+        moved.stream().collect(Collectors.groupingBy(move -> move.old().switchId()));
     var whole = new Change.Builder();
     compiled.edits().forEach((id, edit) -> edit.put().forEach(entry -> whole.put(id, entry)));
     for (Block block : all) {
       whole.put(block.on(), block.rule());
       for (Move move : moves.getOrDefault(block.on(), List.of())) {
         effort.spend(2 * Effort.PER_ENTRY + after.size());
-        follow(block, move.old(), move.now(), after)
-            .forEach(rule -> whole.put(move.now().switchId(), rule));
+        follow(block, move, after).forEach(rule -> whole.put(move.now().switchId(), rule));
       }
     }
     return whole.build(true);
   }
 
-  private record Move(Endpoint old, Endpoint now) {}
-
-  private static Map<SwitchId, List<Move>> movesBySwitch(
-      List<Endpoint> before, List<Endpoint> after, Effort effort) {
-    Map<String, List<Endpoint>> byName =
-        after.stream().collect(Collectors.groupingBy(Endpoint::name));
-    Map<Prefix, List<Endpoint>> byAddress =
-        after.stream().collect(Collectors.groupingBy(Endpoint::address));
-    var moves = new HashMap<SwitchId, List<Move>>();
-    for (Endpoint old : before) {
-      var successors = new LinkedHashSet<>(byName.getOrDefault(old.name(), List.of()));
-      successors.addAll(byAddress.getOrDefault(old.address(), List.of()));
-      effort.spend((long) STEPS_PER_SUCCESSOR * successors.size());
-      successors.stream()
-          .filter(now -> hasMoved(old, now))
-          .forEach(
-              now ->
-                  moves
-                      .computeIfAbsent(old.switchId(), _ -> new ArrayList<>())
-                      .add(new Move(old, now)));
-    }
-    return moves;
-  }
-
   /** As much of a block as stopped that endpoint's packets, out and in, for its new place. */
-  private static List<Rule> follow(
-      Block block, Endpoint old, Endpoint now, List<Endpoint> endpoints) {
+  private static List<Rule> follow(Block block, Move move, List<Endpoint> endpoints) {
     Match match = block.rule().match();
+    Endpoint now = move.now();
     var parts = new ArrayList<Match>();
     boolean isOnEveryPort = match.inPort() == Match.ANY;
-    if (isOnEveryPort && old.switchId().equals(now.switchId())) {
+    boolean namesThem =
+        Stream.of(match.ipSrc(), match.ipDst())
+            .anyMatch(named -> named.length() > 0 && named.overlaps(move.addresses()));
+    if ((isOnEveryPort && !move.changesSwitch()) || (move.mayBeAnotherMachine() && !namesThem)) {
       return List.of();
     }
-    if (isOnEveryPort || match.inPort() == old.attachment().port()) {
-      common(match.ipSrc(), now.address())
+    if (isOnEveryPort || match.inPort() == move.old().attachment().port()) {
+      common(match.ipSrc(), move.addresses())
           .ifPresent(
               source -> parts.add(narrowed(match, now.attachment().port(), source, match.ipDst())));
     }
     if (isOnEveryPort) {
-      Optional<Prefix> target = common(match.ipDst(), now.address());
+      Optional<Prefix> target = common(match.ipDst(), move.addresses());
       for (Endpoint inner : endpoints) {
-        if (inner.address().length() > now.address().length()
+        if (inner.address().length() > move.addresses().length()
             && target.filter(inner.address()::overlaps).isPresent()) {
           throw new OverwriteException(
               "a block can't follow %s without stopping %s too, which lies inside it: %s. Write a deny for it in the file, and delete the block or overwrite it"
@@ -141,22 +119,34 @@ record Blocks(Policy policy, List<Block> all) {
   }
 
   /** A block stops only what passes its switch. This finds one on a path, if paths change. */
-  Optional<Block> findBypassed(Change compiled, Fabric fabric) {
+  Optional<Block> findBypassed(Change compiled, List<Move> moves, Fabric fabric) {
     boolean rerouted =
-        policy.differenceMadeBy(compiled).edits().values().stream()
-            .flatMap(edit -> edit.put().rules().stream())
-            .anyMatch(rule -> rule.action().sendsOn());
+        moves.stream().anyMatch(move -> move.changesSwitch() && !move.mayBeAnotherMachine())
+            || policy.differenceMadeBy(compiled).edits().entrySet().stream()
+                .anyMatch(
+                    each -> reroutes(each.getValue(), fabric.require(each.getKey()), compiled));
     return all.stream().filter(block -> rerouted && reliesOnAPath(block, fabric)).findFirst();
+  }
+
+  /** Whether packets get a new way on, are delivered instead, or still arrive and turn off. */
+  private static boolean reroutes(Edit edit, Fabric.Switch on, Change compiled) {
+    List<Action> added = edit.put().rules().stream().map(Rule::action).toList();
+    boolean delivers = added.stream().anyMatch(Action.Output.class::isInstance);
+    return added.stream().anyMatch(Action::sendsOn)
+        || edit.delete().rules().stream()
+            .filter(rule -> rule.action().sendsOn())
+            .anyMatch(rule -> delivers || stillArrive(rule.match(), on, compiled));
+  }
+
+  private static boolean stillArrive(Match packets, Fabric.Switch on, Change compiled) {
+    return on.links().get(packets.inPort()) instanceof Fabric.LinkEnd link
+        && compiled.edits().get(link.peer().switchId()) instanceof Edit there
+        && there.put().sendsTo(port -> port == link.peer().number());
   }
 
   private boolean reliesOnAPath(Block block, Fabric fabric) {
     Slice slice = policy.sliceOn(block.on());
     return Compiler.isTransit(slice)
         || fabric.require(block.on()).links().containsKey(block.rule().match().inPort());
-  }
-
-  private static boolean hasMoved(Endpoint old, Endpoint now) {
-    return !(old.switchId().equals(now.switchId())
-        && old.attachment().port() == now.attachment().port());
   }
 }

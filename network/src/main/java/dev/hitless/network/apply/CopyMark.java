@@ -29,6 +29,11 @@ public final class CopyMark {
     return without(text) + "\n" + FORM.formatted("%08x".formatted(copy), digest(latest));
   }
 
+  /** A stored file as others may read it. With its mark, their edits would pass for that copy's. */
+  public static String takenFrom(String stored) {
+    return LINE.matcher(stored).replaceAll("");
+  }
+
   /** Whether two texts are one file, though either may be a copy. */
   public static boolean areAlike(String one, String other) {
     return without(one).equals(without(other));
@@ -50,7 +55,7 @@ public final class CopyMark {
   }
 
   private static String without(String text) {
-    return LINE.matcher(text).replaceAll("").stripTrailing();
+    return takenFrom(text).stripTrailing();
   }
 
   private static String digest(String text) {

@@ -43,8 +43,10 @@ public record FileCommit(Change policy, Version base, String source, List<String
         tenant.file().isEmpty()
             ? List.of()
             : NetworkReader.endpointsOf("the last file", tenant.file());
+    var effort = new Effort(network.start());
+    List<Move> moves = Move.between(before, network.endpoints(), effort);
     blocks
-        .findBypassed(plain.policy(), fabric)
+        .findBypassed(plain.policy(), moves, fabric)
         .ifPresent(
             block -> {
               throw new OverwriteException(
@@ -56,7 +58,7 @@ public record FileCommit(Change policy, Version base, String source, List<String
         "%s keeps what blocks it has beside its file, %d in all, such as %s"
             .formatted(network.tenant(), blocks.all().size(), blocks.all().getFirst()));
     return new FileCommit(
-        blocks.addTo(plain.policy(), before, network.endpoints(), new Effort(network.start())),
+        blocks.addTo(plain.policy(), moves, network.endpoints(), effort),
         plain.base(),
         plain.source(),
         warnings);

@@ -67,7 +67,8 @@ final class StagePlan {
     plan.add(replies(network.clauses()), Kind.STATELESS_REPLIES);
     if (plan.parts.size() <= MAX_PARTS) {
       return Optional.of(plan);
-    } else if (network.needOfStages().isEmpty()) {
+    } else if (network.needOfStages().isEmpty()
+        && network.clauses().stream().noneMatch(Clause::tracked)) {
       return Optional.empty();
     }
     throw plan.parts

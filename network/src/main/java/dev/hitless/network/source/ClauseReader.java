@@ -21,6 +21,7 @@ final class ClauseReader {
   private final SelectionReader selections;
   private final Replies byDefault;
   private Optional<SourceLocation> firstOfLevel6 = Optional.empty();
+  private boolean saysStateless;
 
   ClauseReader(YamlValue file) {
     selections = new SelectionReader(file, this::onNeedOfLevel6);
@@ -58,6 +59,7 @@ final class ClauseReader {
     }
     Replies replies =
         rule.find("replies").map(ClauseReader::replies).orElse(allow ? byDefault : Replies.NONE);
+    saysStateless |= replies == Replies.STATELESS;
     boolean tracked = allow && replies == Replies.TRACKED;
     // Without state, only TCP's flags keep a reply from reaching every port.
     if (tracked && (first.protocol() == ANY || first.protocol() == Match.UDP)) {
@@ -77,6 +79,7 @@ final class ClauseReader {
   boolean keepsEarlierRules(List<Clause> clauses) {
     return byDefault == Replies.NONE
         && firstOfLevel6.isEmpty()
+        && !saysStateless
         && clauses.stream()
             .filter(Clause::tracked)
             .allMatch(each -> each.service().protocol() == Match.TCP);

@@ -3,6 +3,7 @@ package dev.hitless.network.source;
 import dev.hitless.network.source.Network.Clause;
 import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.network.source.Network.NamedSwitch;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Prefix;
@@ -68,7 +69,22 @@ public final class NetworkReader {
                             .map(Endpoint::line)
                             .findFirst()),
             true);
-    return reader.keepsEarlierRules(clauses) ? network.withoutTracking() : network;
+    boolean isOfEarlierRelease =
+        reader.keepsEarlierRules(clauses)
+            && haveEarlierForm(root, endpoints)
+            && paths.flatMap(value -> value.find("explicit")).isEmpty();
+    return isOfEarlierRelease ? network.withoutTracking() : network;
+  }
+
+  /** A second place doesn't count: tracking that began with a move would cut idle connections. */
+  private static boolean haveEarlierForm(YamlValue root, List<Endpoint> endpoints) {
+    return endpoints.stream()
+            .noneMatch(
+                each -> each.address().isIpv6() || each.attachment().vlan() == Attachment.UNTAGGED)
+        && nestedOnOnePort(endpoints).isEmpty()
+        && root.require("endpoints", "{}").entries().values().stream()
+            .flatMap(each -> each.find("address").stream())
+            .noneMatch(YamlValue::isList);
   }
 
   /**
