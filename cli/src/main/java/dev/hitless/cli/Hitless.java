@@ -37,6 +37,7 @@ import dev.hitless.protocol.Release;
 import dev.hitless.trust.CertsCommand;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Model.UsageMessageSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
@@ -160,6 +163,21 @@ public final class Hitless {
         .setExecutionExceptionHandler(new FailureHandler(TestRig::explains));
   }
 
+  /** An unset variable must not stand for the working folder, or for a new request id. */
+  private static void requireNoneEmpty(ParseResult parsed) {
+    for (ArgSpec each : parsed.matchedArgs()) {
+      boolean namesSomething =
+          List.of(each.auxiliaryTypes()).contains(Path.class)
+              || List.of("PATH", "ID").contains(each.paramLabel());
+      if (namesSomething && each.originalStringValues().contains("")) {
+        String name = each instanceof OptionSpec option ? option.longestName() : each.paramLabel();
+        throw new ParameterException(
+            parsed.commandSpec().commandLine(), name + " is empty. Give it a value");
+      }
+    }
+    parsed.subcommands().forEach(Hitless::requireNoneEmpty);
+  }
+
   /** A subcommand without examples of its own shows those of its group's that use it. */
   private static void shareHelp(CommandLine group) {
     UsageMessageSpec shared = group.getCommandSpec().usageMessage();
@@ -213,6 +231,7 @@ public final class Hitless {
       throw new ParameterException(
           command, "an argument is not text in this locale. For UTF-8, set LC_ALL=C.UTF-8");
     }
+    requireNoneEmpty(parsed);
     int code = runAndDisconnect(parsed);
     boolean isOperators =
         parsed.asCommandLineList().stream()

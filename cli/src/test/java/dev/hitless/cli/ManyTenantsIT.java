@@ -280,4 +280,62 @@ class ManyTenantsIT {
           .isEqualTo(each.getValue());
     }
   }
+
+  @Test
+  void aFolderThatIsRepeatedUnderItsIdUndoesNoLaterCommit(@TempDir Path folder) throws IOException {
+    apply(Files.writeString(folder.resolve("job.yaml"), network("job", 251))).succeeded();
+    apply(folder, "--request-id=deploy-17").succeeded();
+    apply(lab.write("fix.yaml", network("job", 251).replace("80", "443"))).succeeded();
+
+    apply(folder, "--request-id=deploy-17").succeeded();
+
+    browse("job").exitedWith(DROPPED);
+  }
+
+  @Test
+  void aChangeInAFolderKeepsItsOwnIdUnderTheAdvisedOne(@TempDir Path folder) throws IOException {
+    Files.writeString(
+        folder.resolve("own.json"), "{\"tenant\": \"own\", \"requestId\": \"ticket\"}");
+    apply(folder).succeeded();
+    apply(lab.write("own.yaml", network("own", 252))).succeeded();
+
+    assertThat(apply(folder, "--request-id=advised").succeeded()).contains("own: version 1");
+  }
+
+  @Test
+  void aRepeatedFolderGetsItsOutcomeThoughItIsInvalidByNow(@TempDir Path folder)
+      throws IOException {
+    Files.writeString(folder.resolve("was.yaml"), network("was", 253) + "paths: {through: fw-1}");
+    apply(folder, "--request-id=first").succeeded();
+    apply(lab.write("was.yaml", network("was", 253))).succeeded();
+    lab.run("fabric drain fw-1").succeeded();
+    try {
+      assertThat(apply(folder, "--request-id=first").succeeded()).contains("was: version 1");
+    } finally {
+      lab.run("fabric undrain fw-1").succeeded();
+    }
+  }
+
+  @Test
+  void eachTenantOfAFolderMayMakeWayForTheNext(@TempDir Path folder) throws IOException {
+    for (int shift = 0; shift <= 1; shift++) {
+      for (int i = 0; i < 5; i++) {
+        Files.writeString(folder.resolve(i + ".yaml"), network("chain" + i, 260 + i + shift));
+      }
+      assertThat(apply(folder).succeeded()).contains("5 committed");
+    }
+  }
+
+  @Test
+  void aCopyDoesNotUndoAFileThatWasReadAsJson() throws IOException {
+    apply(lab.write("copied.yaml", network("copied", 271))).succeeded();
+    Path mine =
+        lab.write(
+            "mine.yaml", lab.run("get copied --source").out().replace("ports: 80", "ports: 81"));
+    apply(mine).succeeded();
+    String theirs = lab.json("get copied").get("source").asText();
+    apply(lab.write("theirs.yaml", theirs.replace("ports: 81", "ports: 82"))).succeeded();
+
+    assertThat(apply(mine).exitedWith(REFUSED)).contains("another file since");
+  }
 }

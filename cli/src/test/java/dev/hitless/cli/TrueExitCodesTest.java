@@ -30,6 +30,8 @@ import dev.hitless.wire.api.RaiseLevelRequest;
 import dev.hitless.wire.api.TenantHistory;
 import dev.hitless.wire.api.TenantPolicy;
 import dev.hitless.wire.api.VersionInfo;
+import dev.hitless.wire.api.WatchBatch;
+import dev.hitless.wire.api.WatchRequest;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
@@ -184,6 +186,21 @@ class TrueExitCodesTest {
     assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(Duration.ofSeconds(13));
   }
 
+  @Test
+  void aVariableThatIsNotSetNamesNeitherTheWorkingFolderNorANewId() {
+    assertThat(inProcess("plan", "-f", "", "--controller", address).exitedWith(2))
+        .contains("is empty");
+    inProcess("backup", "--to", "", "--controller", address).exitedWith(2);
+    inProcess("delete", "shop", "--request-id", "", "--controller", address).exitedWith(2);
+    inProcess("fabric", "remove", "s1", "--request-id=", "--controller", address).exitedWith(2);
+  }
+
+  @Test
+  void aWatchThatIsRefusedSaysSoInJson() {
+    assertThat(inProcess("watch", "-o", "json", "--controller", address).out())
+        .contains("\"NOT_FOUND\"");
+  }
+
   private ProcessBuilder queue() {
     String java = ProcessHandle.current().info().command().orElseThrow();
     var command =
@@ -229,6 +246,11 @@ class TrueExitCodesTest {
         policy.getConfirmByBuilder().setSeconds(1);
       }
       reply(answer, policy.setVersion(5).setInForceVersion(4).setSource(source).build());
+    }
+
+    @Override
+    public void watch(WatchRequest request, StreamObserver<WatchBatch> answer) {
+      notFound(answer);
     }
 
     @Override

@@ -64,6 +64,8 @@ class WebPageIT {
         .contains("<b>7</b>preparing", "<b>31</b>old versions", "<td>collect</td>", "3 to 5")
         .contains("<line class=\"handover\"", "<path class=\"slowest\" d=\"M")
         .contains("~ leaf-1 rule 100 any → output=50 (was output=49)")
+        .contains("rule 7 dstPortRange=(first=1 last=9)", "rule 7 dstPortRange=(first=2 last=9)")
+        .contains("attachment port=3 untagged → any host addresses=10.0.0.1")
         .as("a comment is text, never markup")
         .contains("&lt;img src=x&gt;");
   }
@@ -186,6 +188,18 @@ class WebPageIT {
         .mergeFrom(before.build())
         .getActionBuilder()
         .setOutput(50);
+    for (int first = 1; first <= 2; first++) {
+      var ranged = difference.getPutBuilder().addRulesBuilder().setSwitch("leaf-1").setPriority(7);
+      ranged.getMatchBuilder().getDstPortRangeBuilder().setFirst(first).setLast(9);
+      ranged.getActionBuilder().setOutput(49);
+    }
+    difference
+        .getPutBuilder()
+        .addAttachmentsBuilder()
+        .setSwitch("leaf-1")
+        .setPort(3)
+        .setUntagged(true)
+        .addAddresses("10.0.0.1");
     return difference.build();
   }
 }

@@ -8,7 +8,6 @@ import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitStatus;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -35,33 +34,21 @@ public final class ApplyCommand extends OperatorCommand implements Runnable {
     if (file.isSingle(items)) {
       applyOne(items.getFirst().request().get());
     } else {
-      applyAll(items);
+      new BatchApply(this, items, options).run();
     }
   }
 
-  /** Whoever gives a request id or a confirm window will ask for that commit, so it is made. */
   private void applyOne(CommitRequest.Builder request) {
-    CommitRequest.Builder whole = options.complete(request.clone()).toBuilder();
-    boolean isNamed = options.givenRequestId().isPresent() || !request.getRequestId().isEmpty();
     Optional<CommitStatus> unchanged =
-        !isNamed && whole.getConfirmWithinMs() == 0
-            ? Drift.unchangedFile(this, whole)
-            : Optional.empty();
+        options.insistOnCommit(request)
+            ? Optional.empty()
+            : Drift.unchangedFile(this, options.complete(request.clone()).toBuilder());
     unchanged.ifPresentOrElse(
         status -> {
           ChangeFile.warn(this, status.getWarningsList());
           print(status, () -> Phrases.standing(status) + " It is unchanged.");
         },
         () -> Submission.commit(this, options, request, _ -> Optional.empty()));
-  }
-
-  private void applyAll(List<ChangeFile.Item> items) {
-    String requestId = options.givenRequestId().orElseGet(() -> UUID.randomUUID().toString());
-    String advice =
-        "Each tenant changes everywhere or nowhere. To settle them, run the same command with --request-id "
-            + requestId;
-    var batch = new Batch(this, items);
-    advisingIfInterrupted(advice, () -> batch.apply(options, requestId)).print(this, advice);
   }
 
   /** The same network compiles to other rules once the fabric has changed, or its tenant. */

@@ -5,7 +5,6 @@ import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.OperatorCommand;
-import dev.hitless.client.CallFailure;
 import dev.hitless.client.Outcome;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitStatus;
@@ -16,23 +15,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
 
-/**
- * Plans or applies the files of many tenants side by side. Each tenant's is a commit of its own.
- */
+/** Checks or commits the files of many tenants side by side, and keeps a result for each. */
 final class Batch {
   private static final int AT_ONCE = 128;
-  private static final Set<Problem.Reason> MAY_PASS =
-      Set.of(Problem.Reason.CONFLICT, Problem.Reason.TABLE_FULL, Problem.Reason.QUOTA);
 
   private final OperatorCommand command;
   private final ClusterSession session;
@@ -64,55 +54,7 @@ final class Batch {
     return report();
   }
 
-  /**
-   * Commits nothing if any file is invalid. One request id serves all, as each tenant has its own
-   * ids.
-   */
-  BatchReport apply(CommitOptions options, String requestId) {
-    Set<String> busy =
-        Drift.warnOfBusy(
-            command,
-            results.keySet().stream().map(ChangeFile.Item::tenant).collect(Collectors.toSet()));
-    Set<String> blocked = ConcurrentHashMap.newKeySet();
-    var requests = new ConcurrentHashMap<String, CommitRequest>();
-    forEachThatDiffers(
-        "checked",
-        (item, result) -> {
-          CommitRequest.Builder wanted = item.request().get();
-          CommitRequest.Builder request =
-              options
-                  .complete(
-                      wanted.getRequestId().isEmpty() ? wanted.setRequestId(requestId) : wanted)
-                  .toBuilder();
-          requests.put(item.tenant(), request.build());
-          try {
-            Drift.unchanged(session, request, check(request, result))
-                .filter(_ -> !busy.contains(item.tenant()))
-                .ifPresent(status -> result.setResult(Result.UNCHANGED).setStatus(status));
-          } catch (CompletionException e) {
-            // It goes last, since another of these commits may make way.
-            if (!(e.getCause() instanceof CallFailure failure
-                && MAY_PASS.contains(failure.problem().getReason()))) {
-              throw e;
-            }
-            blocked.add(item.tenant());
-          }
-        });
-    if (!report().hasInvalidFile()) {
-      for (boolean wasBlocked : List.of(false, true)) {
-        forEachThatDiffers(
-            "applied",
-            (item, result) -> {
-              if (blocked.contains(item.tenant()) == wasBlocked) {
-                commit(Objects.requireNonNull(requests.get(item.tenant())), result);
-              }
-            });
-      }
-    }
-    return report();
-  }
-
-  private CommitStatus check(CommitRequest.Builder request, TenantResult.Builder result) {
+  CommitStatus check(CommitRequest.Builder request, TenantResult.Builder result) {
     result
         .setStatus(Drift.dryRun(session, request))
         .getStatusBuilder()
@@ -121,7 +63,7 @@ final class Batch {
     return result.getStatus();
   }
 
-  private void commit(CommitRequest request, TenantResult.Builder result) {
+  void commit(CommitRequest request, TenantResult.Builder result) {
     switch (session.client().commit(request).join()) {
       case Outcome.Committed(CommitStatus status) ->
           result.setResult(Result.COMMITTED).setStatus(status);
@@ -138,8 +80,7 @@ final class Batch {
             CommandFailure.of(problem).exit() == Exit.UNKNOWN ? Result.UNKNOWN : Result.REFUSED);
   }
 
-  private void forEachThatDiffers(
-      String verb, BiConsumer<ChangeFile.Item, TenantResult.Builder> work) {
+  void forEachThatDiffers(String verb, BiConsumer<ChangeFile.Item, TenantResult.Builder> work) {
     var open =
         results.entrySet().stream()
             .filter(each -> each.getValue().getResult() == Result.DIFFERS)
@@ -166,7 +107,7 @@ final class Batch {
     progress.show("");
   }
 
-  private BatchReport report() {
+  BatchReport report() {
     return new BatchReport(
         results.entrySet().stream()
             .map(each -> located(each.getKey().document(), each.getValue().clone()))

@@ -5,6 +5,7 @@ import dev.hitless.cli.session.Milliseconds;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitState;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,13 @@ final class CommitOptions {
 
   Optional<String> givenRequestId() {
     return Optional.ofNullable(requestId);
+  }
+
+  /** Whoever gives a request id or a confirm window will ask for that commit, so it is made. */
+  boolean insistOnCommit(CommitRequest.Builder request) {
+    return requestId != null
+        || !request.getRequestId().isEmpty()
+        || Objects.requireNonNullElse(confirmWithinMs, request.getConfirmWithinMs()) != 0;
   }
 
   CommitRequest complete(CommitRequest.Builder request) {

@@ -111,7 +111,7 @@ public final class GetCommand extends OperatorCommand implements Runnable {
             ? network
             : VersionHistory.fileOf(session(), session().summary(policy.getTenant(), null));
     print(
-        policy.toBuilder().setSource(file.text()),
+        policy.toBuilder().setSource(CopyMark.takenFrom(file.text())),
         () ->
             network.text().isEmpty()
                 ? file.text()

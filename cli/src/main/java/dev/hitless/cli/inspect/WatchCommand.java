@@ -25,7 +25,7 @@ public final class WatchCommand extends OperatorCommand implements Runnable {
   @Override
   public void run() {
     var request = WatchRequest.newBuilder().setTenant(tenant);
-    while (remaining > 0 && !out().checkError()) {
+    while (remaining > 0 && !hasLostOutput()) {
       WatchBatch batch = session().call(OperatorGrpc.getWatchMethod(), request.build());
       if (batch.getMissedSome()) {
         err()

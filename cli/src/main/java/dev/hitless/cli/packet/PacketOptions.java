@@ -78,7 +78,7 @@ final class PacketOptions {
   @Option(
       names = "--icmp-type",
       paramLabel = "N",
-      description = "For ICMP (default: 8, an echo request).")
+      description = "For ICMP (default: an echo request, 8 or in IPv6 128).")
   private @Nullable Integer icmpType;
 
   @Option(names = "--icmp-code", paramLabel = "N", description = "For ICMP (default: 0).")
@@ -180,7 +180,7 @@ final class PacketOptions {
     if (Boolean.TRUE.equals(syn) && number != Match.TCP) {
       throw CommandFailure.notSent("--syn goes only with tcp");
     }
-    int type = Objects.requireNonNullElse(icmpType, 8);
+    int type = Objects.requireNonNullElse(icmpType, destination.isIpv6() ? 128 : 8);
     int code = Objects.requireNonNullElse(icmpCode, 0);
     boolean isIcmp = number == destination.version().icmp();
     if (!isIcmp && (icmpType != null || icmpCode != null)) {

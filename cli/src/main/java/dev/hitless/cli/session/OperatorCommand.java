@@ -94,6 +94,11 @@ public abstract class OperatorCommand {
     return spec.commandLine().getOut();
   }
 
+  /** Whether a write has failed, as to a closed pipe. */
+  protected final boolean hasLostOutput() {
+    return spec.commandLine().getOut().checkError();
+  }
+
   /** Whether it has begun its output. */
   final boolean hasAnswered() {
     return answered;

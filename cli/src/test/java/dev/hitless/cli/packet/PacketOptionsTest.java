@@ -32,6 +32,12 @@ class PacketOptionsTest {
     assertThatThrownBy(() -> packet("lan", "pair")).hasMessageContaining("narrower endpoint");
   }
 
+  @Test
+  void theUsualPacketIsAPingInEitherVersion() {
+    assertThat(packet("leaf-1:1", "10.0.0.1")).contains("icmpType=8 ");
+    assertThat(packet("leaf-1:1", "2001:db8::1")).contains("icmpType=128 ");
+  }
+
   private static String packet(String from, String to) {
     var options =
         CommandLine.populateCommand(new PacketOptions(), "shop", "--from", from, "--to", to);

@@ -58,10 +58,21 @@ function showDifference(tenant, { fromVersion = 0, toVersion, put, delete: delet
 
 /** By identity, what each rule does or where each attachment delivers. */
 function entries({ attachments = [], rules = [] } = {}) {
-  const fields = (object = {}) =>
-    Object.entries(object).map(([name, value]) => (value === true ? name : `${name}=${value}`)).join(" ") || "any";
   return new Map([
-    ...attachments.map((each) => [`${each.switch} attachment port=${each.port} vlan=${each.vlan}`, each.mac ?? "any host"]),
-    ...rules.map((each) => [`${each.switch} rule ${each.priority} ${fields(each.match)}`, fields(each.action)]),
+    ...attachments.map(({ switch: on, port, vlan, untagged, mac = "any host", ...rest }) =>
+      [`${on} attachment port=${port} ${untagged ? "untagged" : `vlan=${vlan}`}`, `${mac} ${fields(rest)}`.trim()]),
+    ...rules.map((each) => [`${each.switch} rule ${each.priority} ${fields(each.match) || "any"}`, fields(each.action) || "any"]),
   ]);
+}
+
+function fields(object = {}) {
+  return Object.entries(object)
+    .filter(([, value]) => value.length !== 0)
+    .map(([name, value]) => (value === true ? name : `${name}=${spelled(value)}`))
+    .join(" ");
+}
+
+function spelled(value) {
+  if (Array.isArray(value)) return value.map(spelled).join(",");
+  return typeof value === "object" ? `(${fields(value)})` : value;
 }

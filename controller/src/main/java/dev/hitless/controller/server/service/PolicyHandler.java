@@ -24,7 +24,6 @@ import dev.hitless.wire.api.TenantList;
 import dev.hitless.wire.api.TenantPolicy;
 import dev.hitless.wire.api.TenantSummary;
 import dev.hitless.wire.api.VersionInfo;
-import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import java.util.List;
@@ -74,11 +73,7 @@ final class PolicyHandler {
       answer.addAllTroubledPorts(ports.troubling(policy));
     }
     if (first == 0) {
-      view.archive()
-          .provenance(tenant, policy.version())
-          .map(Provenance::getSource)
-          .filter(source -> !source.isEmpty())
-          .ifPresent(answer::setSource);
+      view.sourceOf(policy.version()).ifPresent(answer::setSource);
     }
     tenant
         .rollback()

@@ -5,23 +5,30 @@ import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.network.apply.CopyMark;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.api.VersionInfo;
+import dev.hitless.wire.ledger.Provenance;
 import java.util.Optional;
 
 /** A tenant as it was at one moment, with its past. It is taken quickly, and read at leisure. */
-record TenantView(Tenant tenant, String tag, Archive archive) {
+record TenantView(Tenant tenant, String tag, Archive archive, int level) {
   static TenantView of(Ledger ledger, TenantId id) {
     return ledger
         .tenant(id)
         .filter(tenant -> !tenant.version().equals(Version.NONE))
         .map(
             tenant ->
-                new TenantView(tenant, ledger.tagOf(id, tenant.committed()), ledger.archive()))
+                new TenantView(
+                    tenant,
+                    ledger.tagOf(id, tenant.committed()),
+                    ledger.archive(),
+                    ledger.ownership().level()))
         .orElseThrow(() -> ProblemException.notFound("there is no tenant " + id));
   }
 
@@ -39,6 +46,15 @@ record TenantView(Tenant tenant, String tag, Archive archive) {
                             Integer.compareUnsigned(version, tenant.version().value()) > 0
                                 ? "is yet to come"
                                 : "is no longer kept, or was skipped by a restore")));
+  }
+
+  /** Until controllers compile, the command line checks copies, and needs their marks. */
+  Optional<String> sourceOf(Version version) {
+    return archive
+        .provenance(tenant, version)
+        .map(Provenance::getSource)
+        .map(text -> Feature.COMPILED_NETWORKS.isOnAt(level) ? CopyMark.takenFrom(text) : text)
+        .filter(text -> !text.isEmpty());
   }
 
   /** The version that this one was made from. */
