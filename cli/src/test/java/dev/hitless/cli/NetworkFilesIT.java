@@ -201,6 +201,40 @@ class NetworkFilesIT {
   }
 
   @Test
+  void aRollbackAfterADrainUndoesTheChangeBeforeIt() throws IOException {
+    String file = shop("moved", 61).concat("paths: {explicit: true}\n");
+    apply(file).succeeded();
+    apply(BLOCK.formatted("moved", "put", "leaf-1").replace("80", "23")).succeeded();
+    String packet = "trace moved --from office --to web-1 --port 80";
+    for (boolean isMovedByHand : List.of(false, true)) {
+      String spine =
+          lab.json(packet).findValuesAsText("switch").stream()
+              .filter(id -> id.startsWith("spine"))
+              .findFirst()
+              .orElseThrow();
+      String mistake = file.replace("[80, 443]", "443");
+      apply(mistake).succeeded();
+      try {
+        if (isMovedByHand) {
+          lab.run("fabric drain " + spine).succeeded();
+          apply(mistake).succeeded();
+        } else {
+          // Other tests' tenants may be left there.
+          lab.run("fabric drain --wait --timeout 2m " + spine);
+        }
+        assertThat(lab.run("get moved").succeeded()).doesNotContain(spine);
+
+        lab.run("rollback moved --timeout 2m").succeeded();
+
+        assertThat(browse("moved").succeeded()).doesNotContain(spine);
+        assertThat(lab.run("get moved").succeeded()).contains("60000");
+      } finally {
+        lab.run("fabric undrain " + spine).succeeded();
+      }
+    }
+  }
+
+  @Test
   void groupsDecideAboutRealFramesAndTraceNamesTheLine() throws IOException {
     String file = ExampleLab.example("tiers.yaml");
     Path plan = scratch.resolve("tiers.plan");

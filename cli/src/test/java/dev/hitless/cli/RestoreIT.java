@@ -92,6 +92,9 @@ class RestoreIT {
     var done = new AtomicBoolean();
     var journeys = CompletableFuture.supplyAsync(() -> probeUntil(done));
     restoreFrom(fetched, "-");
+    assertThat(lab.run("status t" + MOVED).succeeded())
+        .as("the switches hold a version that the backup lacks")
+        .containsPattern("In force +version 0\nFlipped +0 of 2 edges");
     assertThat(lab.run("restore --confirm").succeeded())
         .contains("Tokens and certificates", "resumed")
         .containsPattern("Agents outside the fabric +spine-3");

@@ -7,6 +7,7 @@ import dev.hitless.network.apply.CopyMark;
 import dev.hitless.network.apply.FileCommit;
 import dev.hitless.network.apply.OverwriteException;
 import dev.hitless.network.apply.TenantState;
+import dev.hitless.network.compile.PathLimits;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.network.trace.Packet;
 import dev.hitless.network.trace.PacketPath;
@@ -16,12 +17,14 @@ import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Validation;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +49,7 @@ class FileCommitTest {
   private static final Rule BLOCK = new Rule(60_000, Match.ALL, Action.DROP);
 
   private Fabric fabric = Clos.WHOLE;
+  private Set<Port> dead = Set.of();
   private TenantState tenant = TenantState.NEW;
 
   @BeforeEach
@@ -54,11 +58,31 @@ class FileCommitTest {
   }
 
   private List<String> apply(String text) {
-    return commit(FileCommit.of(text, NetworkReader.read("net.yaml", text), fabric, tenant));
+    return commit(
+        FileCommit.of(text, NetworkReader.read("net.yaml", text), fabric, lenient(), tenant));
   }
 
   private void overwrite(String text) {
-    commit(FileCommit.overwriting(text, NetworkReader.read("net.yaml", text), fabric, tenant));
+    commit(
+        FileCommit.overwriting(
+            text, NetworkReader.read("net.yaml", text), fabric, lenient(), tenant));
+  }
+
+  private PathLimits lenient() {
+    return PathLimits.lenient(dead, tenant.policy());
+  }
+
+  private void recompile() {
+    String text = tenant.file();
+    commit(
+        FileCommit.of(
+            text, NetworkReader.read("net.yaml", text), fabric, PathLimits.strict(dead), tenant));
+  }
+
+  private void assertChangesNothing(String text) {
+    Policy before = tenant.policy();
+    apply(text);
+    assertThat(before.differenceTo(tenant.policy()).edits()).isEmpty();
   }
 
   private List<String> commit(FileCommit commit) {
@@ -288,10 +312,41 @@ class FileCommitTest {
       apply(FILE);
       fabric = Clos.draining(draining);
 
-      assertThatThrownBy(() -> apply(FILE)).hasMessageContaining("no path joins");
+      assertThatThrownBy(this::recompile).hasMessageContaining("no path joins");
+      assertChangesNothing(FILE);
       assertThat(apply(DENYING)).isNotEmpty();
       assertThat(tenant.policy().sliceOn(LEAF).rules())
           .anyMatch(rule -> rule.match().dstPort() == 53);
+    }
+  }
+
+  @Test
+  void aTenantStaysOnWhatDrainsIfTheOtherWayIsDown() {
+    for (String text :
+        List.of(FILE, FILE.replace("explicit: true", "throughOneOf: [agg-0, agg-1]"))) {
+      dead = Set.of();
+      fabric = Clos.draining(Set.of("agg-1"));
+      apply(text);
+      fabric = Clos.draining(Set.of("agg-0"));
+      dead =
+          fabric.require(new SwitchId("agg-1")).links().values().stream()
+              .map(Fabric.LinkEnd::peer)
+              .collect(Collectors.toSet());
+
+      assertThatThrownBy(this::recompile).hasMessageContaining("draining or down");
+      assertChangesNothing(text);
+    }
+  }
+
+  @Test
+  void aLeafThatIsCutOffPutsNoOtherPathOntoADeadLink() {
+    String text = FILE.replace("leaf-0, port: 2", "leaf-1, port: 2");
+    for (int uplink : List.of(49, 50)) {
+      dead = Set.of(Clos.port("leaf-1", 49), Clos.port("leaf-1", 50), Clos.port("leaf-9", uplink));
+      apply(text);
+
+      assertThat(tenant.policy().sliceOn(new SwitchId("leaf-9")).rules())
+          .noneMatch(rule -> rule.action() instanceof Action.Output to && to.port() == uplink);
     }
   }
 }

@@ -9,6 +9,7 @@ import dev.hitless.policy.Match;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -51,6 +52,16 @@ class MovesTest {
     assertThatThrownBy(() -> Clos.compile(FILE.replace(right, wrong), Clos.WHOLE))
         .hasMessageStartingWith("net.yaml:5: ")
         .hasMessageContaining(fix);
+  }
+
+  @Test
+  void theCopiesTakeTheUnderlay() {
+    Policy policy = Clos.compile(FILE, Clos.WHOLE);
+
+    assertThat(policy.switches()).hasToString("[leaf-0, leaf-4, leaf-9]");
+    assertThat(policy.sliceOn(new SwitchId("leaf-9")).rules())
+        .map(rule -> rule.action().toString())
+        .contains("towards=leaf-4");
   }
 
   private static String lastAction(Policy policy, Port entry, int from, int to) {

@@ -134,4 +134,38 @@ class SubnetsTest {
             thrown -> assertThat(thrown).isNull(),
             thrown -> assertThat(thrown).hasMessageStartingWith("net.yaml:"));
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          10.0.0.0/16, 10.0.1.1    | 10.0.1.5 | 10.0.1.1
+          10.8.1.0/24, 10.8.2.0/24 | 10.8.2.1 | 10.8.2.5
+          10.8.0.0/16, 10.8.1.1    | 10.8.2.1 | 10.8.1.1
+          """)
+  void arpIsAnsweredForAllInsideAPrefixThatIsElsewhere(String own, String elsewhere, String here) {
+    String text =
+        """
+        tenant: acme
+        subnets:
+          a: {prefix: 10.8.1.0/24, gateway: 10.8.1.1}
+          b: {prefix: 10.8.2.0/24, gateway: 10.8.2.1}
+        endpoints:
+          site: {switch: leaf-0, port: 1, mac: "02:00:00:00:00:01", addresses: [%s]}
+          office: {switch: leaf-1, port: 1, mac: "02:00:00:00:00:02", addresses: 10.0.1.0/24}
+        """
+            .formatted(own);
+    Policy policy = Clos.compile(text, Clos.WHOLE);
+
+    assertThat(
+            policy
+                .sliceOn(new SwitchId("leaf-0"))
+                .attachments()
+                .getFirst()
+                .addressing()
+                .remote(IpVersion.V4))
+        .anyMatch(Prefix.parse(elsewhere)::overlaps)
+        .noneMatch(Prefix.parse(here)::overlaps);
+  }
 }

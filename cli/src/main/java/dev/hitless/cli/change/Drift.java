@@ -68,7 +68,8 @@ final class Drift {
       return Optional.empty();
     }
     return Optional.of(session.summary(request.getTenant(), null))
-        .filter(latest -> latest.getVersion() == dryRun.getVersion())
+        .filter(
+            latest -> latest.getVersion() == dryRun.getVersion() && latest.getInForceVersion() > 0)
         .filter(latest -> latest.getDeleted() == request.getDeleteTenant())
         .filter(latest -> hasFile(session, latest, request));
   }

@@ -8,14 +8,11 @@ import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.cli.session.TextFiles;
-import dev.hitless.protocol.Feature;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitStatus;
 import dev.hitless.wire.api.Difference;
 import dev.hitless.wire.api.Items;
 import dev.hitless.wire.api.LinkList;
-import dev.hitless.wire.api.ListLinksRequest;
-import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.Plan;
 import dev.hitless.wire.api.TableUse;
 import dev.hitless.wire.api.TenantResult;
@@ -81,19 +78,13 @@ public final class PlanCommand extends OperatorCommand implements Runnable {
             : Drift.dryRun(session(), request, MOST_LISTED);
     ChangeFile.warn(this, checked.getWarningsList());
     print(checked, () -> describe(checked));
-    if (session().has(Feature.LINKS_START_CLOSED)) {
-      LinkList down =
-          session()
-              .call(
-                  OperatorGrpc.getListLinksMethod(),
-                  ListLinksRequest.newBuilder().setDown(true).build());
-      CommitStatus listed =
-          checked.getPlan().hasDifference() || down.getLinksCount() == 0
-              ? checked
-              : Drift.dryRun(session(), request);
-      DownLinkWarnings.of(listed.getPlan().getDifference().getPut().getRulesList(), down)
-          .forEach(err()::println);
-    }
+    LinkList down = session().linksDown();
+    CommitStatus listed =
+        checked.getPlan().hasDifference() || down.getLinksCount() == 0
+            ? checked
+            : Drift.dryRun(session(), request);
+    DownLinkWarnings.of(listed.getPlan().getDifference().getPut().getRulesList(), down)
+        .forEach(err()::println);
     if (saved != null) {
       CommitRequest.Builder plan =
           exactly(request.clone(), checked).setBaseVersion(checked.getVersion());

@@ -1,16 +1,20 @@
 package dev.hitless.cli.change;
 
-import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.network.apply.Drains;
+import dev.hitless.network.apply.TenantState;
+import dev.hitless.network.compile.PathLimits;
+import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
-import dev.hitless.policy.TenantId;
+import dev.hitless.policy.Port;
+import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.PolicyWriter;
 import dev.hitless.wire.api.CommitRequest;
-import dev.hitless.wire.api.TenantPolicy;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,7 +45,8 @@ public final class RollbackCommand extends OperatorCommand implements Runnable {
         // Emptying a mistyped tenant would succeed, by making it.
         session().summary(tenant, null);
       }
-      Submission.commit(this, options, aroundDrains(backTo(version)), _ -> Optional.empty());
+      Submission.commit(
+          this, options, backTo(version, detourTo(version, null)), _ -> Optional.empty());
       return;
     }
     var past = new VersionHistory(session(), tenant);
@@ -53,50 +58,56 @@ public final class RollbackCommand extends OperatorCommand implements Runnable {
                     CommandFailure.notSent(
                         "the history of %s has no earlier version with another policy. To empty it, give --to 0"
                             .formatted(tenant)));
-    Submission.commit(
-        this,
-        options,
-        aroundDrains(request),
-        made -> undoing(past.versionBefore(made), past).map(this::aroundDrains));
+    Submission.commit(this, options, request, made -> undoing(past.versionBefore(made), past));
   }
 
   /** The base version keeps two who roll back at once from undoing each other. */
   private Optional<CommitRequest.Builder> undoing(int latest, VersionHistory past) {
-    int target = past.lastDifferentFrom(latest).orElse(0);
-    return target == 0 ? Optional.empty() : Optional.of(backTo(target).setBaseVersion(latest));
+    return past.beforeEachChangeUpTo(latest)
+        .takeWhile(target -> target > 0)
+        .mapToObj(
+            target -> {
+              Optional<Detour> detour = detourTo(target, latest);
+              return Optional.of(backTo(target, detour).setBaseVersion(latest))
+                  .filter(_ -> detour.filter(Detour::undoesNothing).isEmpty());
+            })
+        .flatMap(Optional::stream)
+        .findFirst();
   }
 
   /** A version whose paths have been drained since comes back as its network, on other paths. */
-  private CommitRequest.Builder aroundDrains(CommitRequest.Builder request) {
+  private record Detour(Change policy, String file, boolean undoesNothing) {}
+
+  private Optional<Detour> detourTo(int target, @Nullable Integer latest) {
     Fabric fabric = session().fabric();
     if (fabric.switches().stream().noneMatch(Drains::touch)) {
-      return request;
+      return Optional.empty();
     }
-    Optional<TenantPolicy> target =
-        ClusterSession.ifFound(() -> session().policy(tenant, request.getRollbackTo(), true));
-    return target
-        .flatMap(
-            old ->
-                Drains.reroute(
-                    new TenantId(tenant),
-                    ChangeFile.policyOf(old),
-                    old.getSource(),
-                    fabric,
-                    session().has(Feature.WIDE_RULES)))
+    var past = new VersionHistory(session(), tenant);
+    TenantState then = past.stateAt(target);
+    TenantState now = past.stateAt(latest);
+    Set<Port> dead =
+        session().linksDown().getLinksList().stream()
+            .map(link -> FabricSpecs.port(link.getA()))
+            .collect(Collectors.toSet());
+    var limits = PathLimits.lenient(dead, now.policy());
+    return Drains.reroute(then, fabric, limits, session().has(Feature.WIDE_RULES))
         .map(
             policy ->
-                request
-                    .clearRollbackTo()
-                    .setPut(PolicyWriter.difference(policy).getPut())
-                    .setReplace(true)
-                    .setSource(target.get().getSource()))
-        .orElse(request);
+                new Detour(
+                    policy, then.file(), now.policy().differenceMadeBy(policy).edits().isEmpty()));
   }
 
-  private CommitRequest.Builder backTo(int target) {
-    return CommitRequest.newBuilder()
-        .setTenant(tenant)
-        .setRollbackTo(target)
-        .setComment("roll back to version " + target);
+  private CommitRequest.Builder backTo(int target, Optional<Detour> detour) {
+    var request =
+        CommitRequest.newBuilder().setTenant(tenant).setComment("roll back to version " + target);
+    return detour
+        .map(
+            way ->
+                request
+                    .setPut(PolicyWriter.difference(way.policy()).getPut())
+                    .setReplace(true)
+                    .setSource(way.file()))
+        .orElseGet(() -> request.setRollbackTo(target));
   }
 }

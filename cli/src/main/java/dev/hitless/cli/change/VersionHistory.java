@@ -2,7 +2,9 @@ package dev.hitless.cli.change;
 
 import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.network.apply.StoredFile;
+import dev.hitless.network.apply.TenantState;
 import dev.hitless.network.source.NetworkSearch;
+import dev.hitless.policy.Policy;
 import dev.hitless.wire.api.GetDiffRequest;
 import dev.hitless.wire.api.GetHistoryRequest;
 import dev.hitless.wire.api.OperatorGrpc;
@@ -10,23 +12,44 @@ import dev.hitless.wire.api.TenantHistory;
 import dev.hitless.wire.api.TenantPolicy;
 import dev.hitless.wire.api.VersionInfo;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds a tenant's earlier versions, whose numbers need not be consecutive. */
 public record VersionHistory(ClusterSession session, String tenant) {
+  /** Begins the request ids of the commits by which a drain moves tenants. */
+  public static final String MOVED_BY_DRAIN = "moved-by-drain-";
+
   /** 0 before the first. */
   int versionBefore(int version) {
     var request = GetDiffRequest.newBuilder().setTenant(tenant).setToVersion(version);
     return session.call(OperatorGrpc.getGetDiffMethod(), request.build()).getFromVersion();
   }
 
-  /** The last version before that one whose policy differs from it, if the history has one. */
-  OptionalInt lastDifferentFrom(int version) {
+  /** Newest first, the version before each change of policy up to that one. A drain's is none. */
+  IntStream beforeEachChangeUpTo(int version) {
     return newestFirst()
         .filter(
             each -> each.getVersion() <= version && each.getPutCount() + each.getDeleteCount() > 0)
-        .mapToInt(each -> versionBefore(each.getVersion()))
-        .findFirst();
+        .filter(each -> !each.getRequestId().startsWith(MOVED_BY_DRAIN))
+        .mapToInt(each -> versionBefore(each.getVersion()));
+  }
+
+  /** The latest if null. A version that isn't kept is like a new tenant. */
+  TenantState stateAt(@Nullable Integer version) {
+    return ClusterSession.ifFound(() -> session.policy(tenant, version, true))
+        .map(
+            stored -> {
+              StoredFile file = fileOf(session, stored);
+              Policy policy = ChangeFile.policyOf(stored);
+              Policy compiled =
+                  file.version() == stored.getVersion()
+                      ? policy
+                      : ChangeFile.policyOf(session.policy(tenant, file.version(), true));
+              return new TenantState(policy, file.text(), compiled, stored.hasConfirmBy());
+            })
+        .orElse(TenantState.NEW);
   }
 
   /** The last network file as of that version, of which it needs no rules. */

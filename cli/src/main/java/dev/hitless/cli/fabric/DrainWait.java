@@ -1,12 +1,15 @@
 package dev.hitless.cli.fabric;
 
+import dev.hitless.cli.change.VersionHistory;
 import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.client.HitlessClient;
 import dev.hitless.client.Outcome;
 import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.Difference;
 import dev.hitless.wire.api.DrainStatus;
 import dev.hitless.wire.api.GetDrainRequest;
+import dev.hitless.wire.api.Items;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.Problem;
 import java.time.Duration;
@@ -14,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -86,21 +90,34 @@ final class DrainWait {
     turns.acquire(COMMITS_AT_ONCE);
   }
 
-  /** A file from before format level 6 would also get address checks, and tracked connections. */
   private CompletableFuture<String> move(String tenant, String item) {
     HitlessClient client = command.session().client();
     var request =
-        CommitRequest.newBuilder().setTenant(tenant).setRecompile(true).setComment("Drain " + item);
+        CommitRequest.newBuilder()
+            .setTenant(tenant)
+            .setRecompile(true)
+            .setComment("Drain " + item)
+            .setRequestId(VersionHistory.MOVED_BY_DRAIN + UUID.randomUUID());
     return client
         .call(OperatorGrpc.getCommitMethod(), request.clone().setValidateOnly(true).build())
         .thenCompose(
             planned ->
-                planned.getPlan().getDifference().getPut().getAttachmentsCount() > 0
+                altersVerdicts(planned.getPlan().getDifference())
                     ? CompletableFuture.completedFuture(
                         "compiling its file again would change more than its paths. Plan and apply it yourself")
                     : client
                         .commit(request.setBaseVersion(planned.getVersion()).build())
                         .thenApply(DrainWait::whyLeft));
+  }
+
+  /** A file that an earlier release compiled may now get address checks, or tracked replies. */
+  private static boolean altersVerdicts(Difference edits) {
+    return edits.getPut().getAttachmentsCount() > 0
+        || (tracks(edits.getPut()) && !tracks(edits.getDelete()));
+  }
+
+  private static boolean tracks(Items items) {
+    return items.getRulesList().stream().anyMatch(rule -> rule.getMatch().getRelated());
   }
 
   private static String reasonOf(Throwable failure) {

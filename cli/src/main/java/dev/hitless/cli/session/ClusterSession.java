@@ -16,6 +16,8 @@ import dev.hitless.wire.api.GetClusterRequest;
 import dev.hitless.wire.api.GetFabricRequest;
 import dev.hitless.wire.api.GetTenantRequest;
 import dev.hitless.wire.api.Items;
+import dev.hitless.wire.api.LinkList;
+import dev.hitless.wire.api.ListLinksRequest;
 import dev.hitless.wire.api.ListSwitchesRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.PingRequest;
@@ -100,6 +102,14 @@ public final class ClusterSession {
 
   public SwitchList switches() {
     return call(OperatorGrpc.getListSwitchesMethod(), ListSwitchesRequest.getDefaultInstance());
+  }
+
+  /** None below the level at which controllers know. */
+  public LinkList linksDown() {
+    return has(Feature.LINKS_START_CLOSED)
+        ? call(
+            OperatorGrpc.getListLinksMethod(), ListLinksRequest.newBuilder().setDown(true).build())
+        : LinkList.getDefaultInstance();
   }
 
   public FabricDescription fabricDescription() {

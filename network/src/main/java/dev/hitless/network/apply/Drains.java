@@ -1,5 +1,6 @@
 package dev.hitless.network.apply;
 
+import dev.hitless.network.compile.PathLimits;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.source.NetworkReader;
@@ -7,7 +8,6 @@ import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Slice;
-import dev.hitless.policy.TenantId;
 import java.util.Optional;
 
 /** Finds what a policy has on switches and links that drain. */
@@ -25,24 +25,29 @@ public final class Drains {
   }
 
   /**
-   * The same network and blocks, on paths that don't drain. Empty if the policy needs no other
-   * paths, or can't be given any.
-   *
-   * @param source what it was committed with, which need not be a network
+   * The same network and blocks, on the best paths that there are. Empty if the policy needs no
+   * other paths, or can't be given any.
    */
   public static Optional<Change> reroute(
-      TenantId tenant, Policy policy, String source, Fabric fabric, boolean seesIcmpTypes) {
+      TenantState then, Fabric fabric, PathLimits limits, boolean seesIcmpTypes) {
+    Policy policy = then.policy();
     if (policy.switches().stream()
         .flatMap(id -> fabric.find(id).stream())
         .noneMatch(on -> areUsedBy(policy.sliceOn(on.id()), on))) {
       return Optional.empty();
     }
     try {
-      Network network = NetworkReader.read(tenant.value(), source);
-      var then = new TenantState(policy, source, policy, false);
+      Network network = NetworkReader.read("the last file", then.file());
+      var unhurried = new TenantState(policy, then.file(), then.compiled(), false);
       return Optional.of(
-          FileCommit.of(source, seesIcmpTypes ? network : network.belowLevel6(), fabric, then)
-              .policy());
+              FileCommit.of(
+                      then.file(),
+                      seesIcmpTypes ? network : network.belowLevel6(),
+                      fabric,
+                      limits,
+                      unhurried)
+                  .policy())
+          .filter(whole -> !policy.differenceMadeBy(whole).edits().isEmpty());
     } catch (NetworkException | OverwriteException _) {
       return Optional.empty();
     }

@@ -1,6 +1,7 @@
 package dev.hitless.network.apply;
 
 import dev.hitless.network.compile.Compiler;
+import dev.hitless.network.compile.PathLimits;
 import dev.hitless.network.source.Effort;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.Network.Endpoint;
@@ -30,12 +31,13 @@ public record FileCommit(Change policy, Version base, String source, List<String
    * @throws OverwriteException if it would undo anything else that did not come from the last file
    * @throws NetworkException if the network doesn't fit the fabric
    */
-  public static FileCommit of(String text, Network network, Fabric fabric, TenantState tenant) {
+  public static FileCommit of(
+      String text, Network network, Fabric fabric, PathLimits limits, TenantState tenant) {
     requireUpToDate(text, network, tenant);
     Blocks blocks = Blocks.of(tenant.policy());
     requireNoEdits(
         network, tenant, Blocks.of(tenant.compiled()).rest().differenceTo(blocks.rest()));
-    FileCommit plain = overwriting(text, network, fabric, tenant);
+    FileCommit plain = overwriting(text, network, fabric, limits, tenant);
     if (blocks.all().isEmpty()) {
       return plain;
     }
@@ -66,18 +68,9 @@ public record FileCommit(Change policy, Version base, String source, List<String
 
   /** Makes the file the tenant's whole policy, whatever that undoes. */
   public static FileCommit overwriting(
-      String text, Network network, Fabric fabric, TenantState tenant) {
+      String text, Network network, Fabric fabric, PathLimits limits, TenantState tenant) {
     boolean unchanged = CopyMark.areAlike(text, tenant.file());
-    Change policy;
-    try {
-      policy = Compiler.compile(network, fabric, tenant.policy());
-    } catch (NetworkException noWayRound) {
-      // A file is applied again to move its tenant, but a change to it must not wait for a drain.
-      if (unchanged) {
-        throw noWayRound;
-      }
-      policy = Compiler.compileInPlace(network, fabric, tenant.policy());
-    }
+    Change policy = Compiler.compile(network, fabric, tenant.policy(), limits);
     var warnings = new ArrayList<>(network.warnings());
     policy.edits().entrySet().stream()
         .filter(each -> Drains.areUsedBy(each.getValue().put(), fabric.require(each.getKey())))

@@ -11,9 +11,11 @@ import dev.hitless.policy.SwitchId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -54,12 +56,19 @@ final class Attachments {
               "%s makes more than %,d addresses on one port and VLAN, where one of IPv6 counts as four. Join some into a prefix",
               extra.name(), Addressing.MAX_ADDRESSES);
     }
-    return new Addressing(
-        own,
+    List<Subnet> subnets =
         Stream.of(IpVersion.values())
             .flatMap(version -> subnetOf(sharing, version).stream())
-            .toList(),
-        othersWithin(own, all),
+            .toList();
+    List<Prefix> otherGateways =
+        sharing.stream()
+            .flatMap(each -> each.attachment().addressing().proxyArp().stream())
+            .filter(gateway -> subnets.stream().noneMatch(each -> each.prefix().contains(gateway)))
+            .toList();
+    return new Addressing(
+        own,
+        subnets,
+        othersWithin(own, all, otherGateways),
         sharing.getFirst().attachment().mac() == Attachment.NO_MAC);
   }
 
@@ -70,18 +79,42 @@ final class Attachments {
   }
 
   /** A prefix around more than a switch answers for is no segment: its router needs the gateway. */
-  private static List<Prefix> othersWithin(List<Prefix> own, NavigableSet<Prefix> all) {
+  private static List<Prefix> othersWithin(
+      List<Prefix> own, NavigableSet<Prefix> all, List<Prefix> gateways) {
+    var mine = new TreeSet<>(own);
     List<Prefix> others =
         own.stream()
             .filter(outer -> outer.length() > 0)
             .flatMap(outer -> all.tailSet(outer, false).stream().takeWhile(outer::overlaps))
             .distinct()
-            .filter(
-                inner ->
-                    own.stream()
-                        .noneMatch(mine -> mine.length() >= inner.length() && mine.overlaps(inner)))
+            .filter(inner -> !mine.contains(inner))
             .toList();
-    return Addressing.weightOf(others) <= Addressing.MAX_PROXY_ARP ? others : List.of();
+    List<Prefix> whole = others.stream().filter(inner -> !holdsAny(inner, mine)).toList();
+    var answered = new LinkedHashSet<Prefix>();
+    // Each kind is answered for if all of it still fits.
+    for (List<Prefix> kind : List.of(whole, gateways, others)) {
+      var more = new LinkedHashSet<>(answered);
+      kind.stream()
+          .takeWhile(_ -> more.size() <= Addressing.MAX_PROXY_ARP)
+          .forEach(prefix -> addWithout(mine, prefix, more));
+      if (Addressing.weightOf(List.copyOf(more)) <= Addressing.MAX_PROXY_ARP) {
+        answered.addAll(more);
+      }
+    }
+    return List.copyOf(answered);
+  }
+
+  private static void addWithout(NavigableSet<Prefix> mine, Prefix prefix, Set<Prefix> pieces) {
+    if (!holdsAny(prefix, mine)) {
+      pieces.add(prefix);
+    } else if (!mine.contains(prefix)) {
+      addWithout(mine, prefix.withLength(prefix.length() + 1), pieces);
+      addWithout(mine, prefix.last().withLength(prefix.length() + 1), pieces);
+    }
+  }
+
+  private static boolean holdsAny(Prefix prefix, NavigableSet<Prefix> mine) {
+    return mine.ceiling(prefix) instanceof Prefix next && prefix.contains(next);
   }
 
   private static Addressing belowLevel6(List<Endpoint> sharing) {

@@ -11,6 +11,7 @@ import dev.hitless.policy.Policy;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Compiles a network. A packet is judged once, at the port where it enters; after that it is only
@@ -26,12 +27,19 @@ public final class Compiler {
    * @throws NetworkException if the network doesn't fit this fabric
    */
   public static Change compile(Network network, Fabric fabric, Policy inUse) {
-    return compile(network, PlacedNetwork.of(network, fabric, inUse, Policy.NONE));
+    return compile(network, fabric, inUse, PathLimits.strict(Set.of()));
   }
 
-  /** The same, but its paths may also stay on the switches and links that drain. */
-  public static Change compileInPlace(Network network, Fabric fabric, Policy inUse) {
-    return compile(network, PlacedNetwork.of(network, fabric, inUse, inUse));
+  /** The same, where links may be down, or paths may stay on what drains. */
+  public static Change compile(Network network, Fabric fabric, Policy inUse, PathLimits limits) {
+    PlacedNetwork placement = PlacedNetwork.of(network, fabric, inUse, limits);
+    var effort = new Effort(network.start());
+    var policy = new Entries(effort);
+    Attachments.addTo(policy, network);
+    for (IpVersion version : network.versions()) {
+      addRules(network.in(version), version, new Forwarding(placement, policy), policy, effort);
+    }
+    return Moves.addTo(policy.asWholePolicy(), network, placement);
   }
 
   /** A rule that drops, and outranks all that a network compiles to. */
@@ -43,16 +51,6 @@ public final class Compiler {
   public static boolean isTransit(Slice slice) {
     return slice.rules().stream()
         .anyMatch(rule -> rule.priority() < Priorities.DENY_THE_REST && rule.action().sendsOn());
-  }
-
-  private static Change compile(Network network, PlacedNetwork placement) {
-    var effort = new Effort(network.start());
-    var policy = new Entries(effort);
-    Attachments.addTo(policy, network);
-    for (IpVersion version : network.versions()) {
-      addRules(network.in(version), version, new Forwarding(placement, policy), policy, effort);
-    }
-    return Moves.addTo(policy.asWholePolicy(), network, placement);
   }
 
   private static void addRules(

@@ -75,7 +75,8 @@ final class Moves {
   }
 
   /**
-   * Copies only get further from the first place and other packets nearer, so ports tell them
+   * The underlay brings the second place nothing but copies for that address. On explicit paths,
+   * copies only get further from the first place and other packets nearer, so ports tell them
    * apart.
    */
   private static void passOn(
@@ -93,16 +94,21 @@ final class Moves {
     var bound = List.of(Condition.of(MatchField.IP_DST, first.address()));
     Match arriving = Match.of(COPIES);
     int priority = Priorities.COPIES;
+    int onTheWay =
+        first.address().isIpv6() ? Priorities.TO_SECOND_PLACE_IN_IPV6 : Priorities.TO_SECOND_PLACE;
+    if (placement.usesUnderlay() && !on.equals(second.switchId())) {
+      var onward = new Action.Towards(second.switchId(), Action.Output.KEEP_DSCP);
+      policy.put(on, new Rule(priority, arriving.and(bound), onward));
+      policy.put(second.switchId(), new Rule(onTheWay, Match.of(bound), deliveryTo(second)));
+      return;
+    }
     for (Routes.Hop hop : placement.routes().path(on, second.switchId())) {
       var onward =
           new Action.Output(hop.out().number(), Action.Output.NO_VLAN, Action.Output.KEEP_DSCP);
       policy.put(on, new Rule(priority, arriving.and(bound), onward));
       on = hop.in().switchId();
       arriving = Forwarding.from(hop.in().number());
-      priority =
-          first.address().isIpv6()
-              ? Priorities.TO_SECOND_PLACE_IN_IPV6
-              : Priorities.TO_SECOND_PLACE;
+      priority = onTheWay;
     }
     policy.put(on, new Rule(priority, arriving.and(bound), deliveryTo(second)));
   }

@@ -8,6 +8,8 @@ import dev.hitless.network.source.Spelling;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -17,25 +19,24 @@ import java.util.stream.Collectors;
 record PlacedNetwork(Routes routes, Optional<SwitchId> waypoint, boolean usesUnderlay) {
   /**
    * @param attached has the attachments that may stay on a switch that drains
-   * @param routed has the paths that may
    */
-  static PlacedNetwork of(Network network, Fabric fabric, Policy attached, Policy routed) {
+  static PlacedNetwork of(Network network, Fabric fabric, Policy attached, PathLimits limits) {
     Set<SwitchId> avoided =
         network.avoid().stream()
             .map(named -> require(fabric, named.id(), named.line()).id())
             .collect(Collectors.toSet());
     network.endpoints().forEach(endpoint -> check(endpoint, fabric, avoided, attached));
     network.throughOneOf().forEach(named -> require(fabric, named.id(), named.line()));
-    var routes = new Routes(fabric, network.tenant(), avoided, routed);
-    // The underlay crosses what drains if it must. The copies of a move take explicit paths.
-    boolean moves =
-        network.endpoints().stream().map(Endpoint::address).distinct().count()
-            < network.endpoints().size();
-    Routes usable =
-        network.usesUnderlay() && !moves
-            ? new Routes(fabric.undrained(), network.tenant(), avoided, routed)
-            : routes;
-    return new PlacedNetwork(usable, waypoint(network, routes), network.usesUnderlay());
+    // Without a waypoint, a tenant on the underlay has no choice that a dead link could alter.
+    boolean hasNoChoice = network.usesUnderlay() && network.throughOneOf().isEmpty();
+    var routes =
+        new Routes(
+            fabric,
+            network.tenant(),
+            avoided,
+            hasNoChoice ? PathLimits.strict(Set.of()) : limits,
+            network.usesUnderlay());
+    return new PlacedNetwork(routes, waypoint(network, fabric, routes), network.usesUnderlay());
   }
 
   static void requireConnected(Routes routes, Endpoint endpoint, SwitchId other) {
@@ -43,32 +44,39 @@ record PlacedNetwork(Routes routes, Optional<SwitchId> waypoint, boolean usesUnd
       throw endpoint
           .line()
           .error(
-              "no path joins %s on %s to %s without a switch or link that is avoided or draining."
-                  + " Avoid less, or see what drains: hitless fabric get",
+              "no path joins %s on %s to %s without a switch or link that is avoided, draining or down."
+                  + " Avoid less, or see: hitless fabric get, and hitless link list --down",
               endpoint.name(), endpoint.switchId(), other);
     }
   }
 
-  private static Optional<SwitchId> waypoint(Network network, Routes routes) {
+  private static Optional<SwitchId> waypoint(Network network, Fabric fabric, Routes routes) {
     List<NamedSwitch> named = network.throughOneOf();
     if (named.isEmpty()) {
       return Optional.empty();
     }
-    List<SwitchId> usable = named.stream().map(NamedSwitch::id).filter(routes::mayCross).toList();
-    if (usable.isEmpty()) {
+    List<SwitchId> usable =
+        named.stream().map(NamedSwitch::id).distinct().filter(routes::mayCross).toList();
+    if (usable.isEmpty() && network.clauses().stream().noneMatch(Network.Clause::allow)) {
+      return Optional.empty();
+    } else if (usable.isEmpty()) {
       throw named
           .getFirst()
           .line()
           .error("every switch to go through is avoided or draining. Name another");
     }
-    List<SwitchId> reachingAll =
-        usable.stream()
-            .filter(
-                id ->
-                    network.endpoints().stream()
-                        .allMatch(endpoint -> routes.connects(endpoint.switchId(), id)))
-            .toList();
-    return Optional.of(routes.pick(reachingAll.isEmpty() ? usable : reachingAll));
+    List<SwitchId> edges = network.endpoints().stream().map(Endpoint::switchId).distinct().toList();
+    Comparator<SwitchId> bestFirst =
+        Comparator.<SwitchId, Boolean>comparing(
+                id -> !edges.stream().allMatch(edge -> routes.connects(edge, id)))
+            .thenComparingLong(
+                id -> edges.stream().filter(edge -> !routes.hasLivePath(edge, id)).count())
+            .thenComparing(id -> fabric.require(id).draining())
+            .thenComparing(
+                id -> !edges.stream().allMatch(edge -> routes.hasUndrainedPath(edge, id)));
+    SwitchId best = Collections.min(usable, bestFirst);
+    return Optional.of(
+        routes.pick(usable.stream().filter(id -> bestFirst.compare(id, best) == 0).toList()));
   }
 
   private static void check(

@@ -20,17 +20,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One tenant's shortest paths. Among equal next hops the one with the highest hash wins (rendezvous
- * hashing), so tenants spread evenly, and losing a hop moves only the paths that used it.
+ * hashing), so tenants spread evenly, and losing a hop moves only the paths that used it. What
+ * drains counts as very long, and a link that is down as longer still.
  */
 final class Routes {
   /** A link, in the direction of travel. */
   record Hop(Port out, Port in) {}
 
-  private static final int UNREACHED = Integer.MAX_VALUE;
+  private static final long UNREACHED = Long.MAX_VALUE;
+  private static final long DRAINING = 1L << 20;
+  private static final long DEAD = 1L << 40;
 
   private final long tenantHash;
   private final LinkGraph graph;
-  private final Policy routed;
+  private final PathLimits limits;
+  private final boolean usesUnderlay;
+  private final BitSet besideDeadLink = new BitSet();
   private final BitSet avoided = new BitSet();
   private final BitSet crossable = new BitSet();
   private final Map<SwitchId, Tree> trees = new HashMap<>();
@@ -39,7 +44,7 @@ final class Routes {
   private final class Tree {
     final int root;
     final long hash;
-    final int[] distances = new int[graph.nodes().size()];
+    final long[] distances = new long[graph.nodes().size()];
     final @Nullable Hop[] chosen = new Hop[distances.length];
 
     Tree(SwitchId target) {
@@ -48,19 +53,35 @@ final class Routes {
       Arrays.fill(distances, UNREACHED);
       distances[root] = 0;
       var frontier = new ArrayDeque<>(List.of(root));
+      var queued = new BitSet();
       while (!frontier.isEmpty()) {
         int at = frontier.remove();
+        queued.clear(at);
         LinkGraph.Node node = graph.nodes().get(at);
         for (int link = 0; link < node.peers().length; link++) {
           int peer = node.peers()[link];
-          if (distances[peer] == UNREACHED && isUsable(node, link)) {
-            distances[peer] = distances[at] + 1;
-            if (crossable.get(peer)) {
+          long distance =
+              distances[peer] > distances[at] + 1 ? distanceBy(at, node, link) : UNREACHED;
+          if (distance < distances[peer]) {
+            distances[peer] = distance;
+            if (!queued.get(peer)) {
+              queued.set(peer);
               frontier.add(peer);
             }
           }
         }
       }
+    }
+
+    /** The length of a path that takes that link, and goes on from the end with that number. */
+    private long distanceBy(int next, LinkGraph.Node node, int link) {
+      long length = lengthOf(node, link);
+      if (length == UNREACHED || next == root) {
+        return length;
+      }
+      return crossable.get(next) || usesUnderlay
+          ? length + distances[next] + (graph.nodes().get(next).spec().draining() ? DRAINING : 0)
+          : UNREACHED;
     }
 
     Hop nextHop(int from) {
@@ -71,9 +92,7 @@ final class Routes {
       long highest = Long.MIN_VALUE;
       for (int link = 0; link < node.peers().length; link++) {
         int peer = node.peers()[link];
-        if (distances[peer] < distances[from]
-            && (peer == root || crossable.get(peer))
-            && isUsable(node, link)) {
+        if (distances[peer] < distances[from] && distanceBy(peer, node, link) == distances[from]) {
           long rank = rank(hash, node.links().get(link).name());
           if (chosen[from] == null || rank > highest) {
             highest = rank;
@@ -88,12 +107,29 @@ final class Routes {
   /**
    * A path may begin or end at a switch that drains.
    *
-   * @param routed the switches and links that it sends over count as not draining
+   * @param usesUnderlay the underlay crosses whatever drains, if it must
    */
-  Routes(Fabric fabric, TenantId tenant, Set<SwitchId> toAvoid, Policy routed) {
+  Routes(
+      Fabric fabric,
+      TenantId tenant,
+      Set<SwitchId> toAvoid,
+      PathLimits limits,
+      boolean usesUnderlay) {
     tenantHash = absorb(0, tenant + " ");
     graph = LinkGraph.of(fabric);
-    this.routed = routed;
+    this.limits = limits;
+    this.usesUnderlay = usesUnderlay;
+    Policy routed = limits.routed();
+    for (Port end : limits.deadLinks()) {
+      fabric
+          .find(end.switchId())
+          .map(on -> on.links().get(end.number()))
+          .ifPresent(
+              link -> {
+                besideDeadLink.set(graph.numberOf(end.switchId()));
+                besideDeadLink.set(graph.numberOf(link.peer().switchId()));
+              });
+    }
     toAvoid.forEach(id -> avoided.set(graph.numberOf(id)));
     for (int number = 0; number < graph.nodes().size(); number++) {
       Fabric.Switch each = graph.nodes().get(number).spec();
@@ -106,13 +142,23 @@ final class Routes {
     }
   }
 
-  private boolean isUsable(LinkGraph.Node node, int index) {
+  /** The same in both directions. Of two dead links, the one in use is the shorter. */
+  private long lengthOf(LinkGraph.Node node, int index) {
+    int peer = node.peers()[index];
+    if (avoided.get(peer)) {
+      return UNREACHED;
+    } else if (!node.hasDrainingLink() && !besideDeadLink.get(peer)) {
+      return 1;
+    }
     LinkGraph.Link link = node.links().get(index);
-    return !avoided.get(node.peers()[index])
-        && (!node.hasDrainingLink()
-            || !link.draining()
-            || sendsFrom(routed, link.hop().out())
-            || sendsFrom(routed, link.hop().in()));
+    List<Port> ends = List.of(link.hop().out(), link.hop().in());
+    boolean isDead = ends.stream().anyMatch(limits.deadLinks()::contains);
+    boolean isInUse =
+        usesUnderlay || ends.stream().anyMatch(end -> sendsFrom(limits.routed(), end));
+    if ((link.draining() && !isInUse) || (isDead && !limits.mayUseDeadLinks())) {
+      return UNREACHED;
+    }
+    return 1 + (link.draining() ? DRAINING : 0) + (!isDead ? 0 : isInUse ? DEAD : 2 * DEAD);
   }
 
   private static boolean sendsFrom(Policy policy, Port port) {
@@ -124,7 +170,19 @@ final class Routes {
   }
 
   boolean connects(SwitchId from, SwitchId to) {
-    return treeOf(to).distances[graph.numberOf(from)] != UNREACHED;
+    return distance(from, to) != UNREACHED;
+  }
+
+  boolean hasLivePath(SwitchId from, SwitchId to) {
+    return distance(from, to) < DEAD;
+  }
+
+  boolean hasUndrainedPath(SwitchId from, SwitchId to) {
+    return distance(from, to) < DRAINING;
+  }
+
+  private long distance(SwitchId from, SwitchId to) {
+    return treeOf(to).distances[graph.numberOf(from)];
   }
 
   /** The tenant's pick among switches that would do equally well. */

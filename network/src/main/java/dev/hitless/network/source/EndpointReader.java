@@ -62,7 +62,12 @@ final class EndpointReader {
     long mac = macOf(value, addresses);
     var endpoints = new ArrayList<Endpoint>();
     for (Prefix address : addresses) {
-      var addressing = new Addressing(List.of(address), subnets.around(address));
+      var addressing =
+          new Addressing(
+              List.of(address),
+              subnets.around(address).stream().toList(),
+              subnets.gatewaysIn(address),
+              false);
       endpoints.add(
           new Endpoint(
               value.name(),

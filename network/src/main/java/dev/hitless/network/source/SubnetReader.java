@@ -1,5 +1,6 @@
 package dev.hitless.network.source;
 
+import dev.hitless.policy.Addressing;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Subnet;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.yaml.snakeyaml.nodes.ScalarNode;
 
 /** Reads the subnets of a network file. */
@@ -32,6 +34,22 @@ final class SubnetReader {
                 subnet.hasHost(addresses)
                     ? subnet
                     : new Subnet(subnet.prefix(), subnet.gateway(), Optional.empty()));
+  }
+
+  /** Those of the subnets around and inside a prefix, as far as they lie in it. */
+  List<Prefix> gatewaysIn(Prefix addresses) {
+    if (addresses.length() == 0 || addresses.isSingle()) {
+      return List.of();
+    }
+    Stream<Subnet> inside =
+        byFirstAddress.subMap(addresses.first(), true, addresses.last(), true).values().stream()
+            .map(Named::subnet);
+    return Stream.concat(around(addresses).stream(), inside)
+        .flatMap(subnet -> subnet.gateway().stream())
+        .filter(addresses::contains)
+        .distinct()
+        .limit(Addressing.MAX_PROXY_ARP / Addressing.weightOf(List.of(addresses)))
+        .toList();
   }
 
   private void add(YamlValue value) {

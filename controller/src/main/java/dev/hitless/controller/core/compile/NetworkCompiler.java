@@ -7,19 +7,24 @@ import dev.hitless.network.apply.FileCommit;
 import dev.hitless.network.apply.OverwriteException;
 import dev.hitless.network.apply.StoredFile;
 import dev.hitless.network.apply.TenantState;
+import dev.hitless.network.compile.PathLimits;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Compile;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What a call with a network file comes to. It reads only immutable values and the archive. */
@@ -64,11 +69,14 @@ public final class NetworkCompiler {
             .start()
             .error("the file is for tenant %s, and was sent to %s", network.tenant(), tenant.id());
       }
-      Fabric usable = DeadLinks.avoidedIn(fabric, how.getDeadLinksList(), network, state.policy());
+      Set<Port> dead =
+          how.getDeadLinksList().stream().map(FabricSpecs::port).collect(Collectors.toSet());
+      PathLimits limits =
+          how.getAgain() ? PathLimits.strict(dead) : PathLimits.lenient(dead, state.policy());
       FileCommit commit =
           how.getOverwrite()
-              ? FileCommit.overwriting(text, network, usable, state)
-              : FileCommit.of(text, network, usable, state);
+              ? FileCommit.overwriting(text, network, fabric, limits, state)
+              : FileCommit.of(text, network, fabric, limits, state);
       return new FileCommit(
           commit.policy(),
           commit.base(),

@@ -97,7 +97,9 @@ public final class LinkStates {
 
   /** Tells the compiler of a call's file which links are down. */
   public Call noteIn(Call call) {
-    if (!call.hasCompile() || faults.isEmpty() || faults.size() > MAX_SWITCHES_COMPILED_AROUND) {
+    if (!call.hasCompile()
+        || faults.isEmpty()
+        || (faults.size() > MAX_SWITCHES_COMPILED_AROUND && !call.getCompile().getAgain())) {
       return call;
     }
     Call.Builder noted = call.toBuilder();

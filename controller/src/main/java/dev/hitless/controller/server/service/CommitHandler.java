@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.service;
 
+import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.server.access.Principal;
@@ -11,6 +12,9 @@ import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.api.SingleFlight;
 import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.controller.server.metrics.CommitTimes;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.PackedChanges;
@@ -29,8 +33,10 @@ import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.PeakUse;
 import dev.hitless.wire.peer.Preview;
+import dev.hitless.wire.peer.Stage;
 import dev.hitless.wire.peer.Standing;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -97,7 +103,9 @@ final class CommitHandler {
       TimeSpent spent = Phases.within(CommitPhase.RECEIVING, elapsedMs, answer.getTimeSpent());
       answer = answer.toBuilder().setTimeSpent(spent).build();
     }
-    CommitStatus status = committed(call, answer);
+    CommitStatus status =
+        committed(
+            call, health.restrictions().isEmpty() ? answer : doubtedIfHeld(desk, call, answer));
     times.record(call.getWait(), Duration.ofNanos(System.nanoTime() - began));
     return call.hasCompile()
         ? status.toBuilder()
@@ -131,10 +139,33 @@ final class CommitHandler {
         return desk.askWithin(
             called, CallArrivalTime.leftOf(Duration.ofMillis(call.getTimeoutMs())));
       }
-      return desk.ask(called, LATENESS.plusMillis(call.getTimeoutMs()));
+      return doubtedIfHeld(desk, call, desk.ask(called, LATENESS.plusMillis(call.getTimeoutMs())));
     } catch (ProblemException unknown) {
       throw about(call, unknown.problem().toBuilder());
     }
+  }
+
+  /** While the switches may hold commits that the ledger has lost, it can call nothing in force. */
+  private static Answer doubtedIfHeld(CoreQueries desk, Call call, Answer answer) {
+    if (!answer.hasCommitted() || !desk.peek(Controller::mayHaveLostRecords)) {
+      return answer;
+    }
+    var tenant = new TenantId(call.getTenant());
+    Policy policy = desk.peek(core -> core.ledger().tenantOrUnborn(tenant).committed());
+    List<String> edges =
+        policy.switches().stream()
+            .filter(id -> policy.sliceOn(id).attachmentCount() > 0)
+            .map(SwitchId::value)
+            .toList();
+    Answer.Builder doubted = answer.toBuilder();
+    doubted
+        .getCommittedBuilder()
+        .setStage(Stage.COMMITTED)
+        .clearInForceVersion()
+        .setEdgeCount(edges.size())
+        .clearPendingSwitches()
+        .addAllPendingSwitches(edges);
+    return doubted.build();
   }
 
   private static Answer viewOf(Principal caller, Answer answer) {
