@@ -183,7 +183,10 @@ class NetworkFilesIT {
 
   @Test
   void aRollbackGoesAroundASpineThatHasBeenDrainedSince() throws IOException {
-    String file = shop("back", 47).concat("paths: {explicit: true}\n");
+    String file =
+        shop("back", 47)
+            .replace("replies: true", "replies: stateless")
+            .concat("paths: {explicit: true}\n");
     apply(file).succeeded();
     String packet = "trace back --from office --to web-1 --port 80";
     String spine = lab.json(packet).get("hops").get(1).get("switch").asText();
@@ -290,7 +293,11 @@ class NetworkFilesIT {
 
   @Test
   void traceKnowsOfALinkThatIsCut() throws IOException {
-    apply(shop("cut", 46).concat("paths: {explicit: true}\n")).succeeded();
+    apply(
+            shop("cut", 46)
+                .replace("replies: true", "replies: stateless")
+                .concat("paths: {explicit: true}\n"))
+        .succeeded();
     String trace = "trace cut --from web-1 --to db --port 5432";
     String port = lab.json(trace).get("hops").get(0).get("action").asText().replaceAll("\\D", "");
 

@@ -266,7 +266,11 @@ class OperatorIT {
   void applyingAgainMovesATenantOffADrainedSwitch() throws IOException {
     String apply =
         "apply -f "
-            + lab.write("moving.yaml", shop("moving", 14).concat("paths: {explicit: true}\n"))
+            + lab.write(
+                "moving.yaml",
+                shop("moving", 14)
+                    .replace("replies: true", "replies: stateless")
+                    .concat("paths: {explicit: true}\n"))
             + PATIENTLY;
     lab.run(apply).succeeded();
     String packet = "moving --from web-1 --to db";
