@@ -133,12 +133,21 @@ final class DriftWatch {
         .removeIf(each -> !strays.containsKey(each.getKey()) && isClosed(each.getValue(), closed));
   }
 
+  /** A blank switch may have been given the very fixtures that its first survey asks for. */
+  void wanted(List<Flow> fixtures) {
+    unmended
+        .entrySet()
+        .removeIf(
+            each ->
+                each.getValue().right() == null && fixtures.contains(strays.get(each.getKey())));
+  }
+
   /** Nor need the two that kept a link closed until it answered, once it has. */
   void proven(Predicate<Integer> hasAnswered) {
     for (Wrong wrong : List.copyOf(unmended.values())) {
-      int port = wrong.right() == null ? 0 : (int) wrong.right().match().value(Field.IN_PORT);
+      int port = wrong.right() == null ? 0 : portMatchedBy(wrong.right().match());
       List<Flow> closing = LinkEntries.closing(port, LinkEntries.UNPROVEN);
-      if (closing.getFirst().equals(wrong.right()) && hasAnswered.test(port)) {
+      if (wrong.right() != null && closing.contains(wrong.right()) && hasAnswered.test(port)) {
         closing.stream()
             .map(Identity::new)
             .filter(entry -> !strays.containsKey(entry))
@@ -150,6 +159,14 @@ final class DriftWatch {
         unmended.remove(new Identity(right));
       }
     }
+  }
+
+  /** The one that a frame comes in by, or else is to leave by. */
+  private static int portMatchedBy(FlowMatch match) {
+    return (char)
+        (match.has(Field.IN_PORT)
+            ? match.value(Field.IN_PORT)
+            : match.value(Field.METADATA) >>> Integer.SIZE);
   }
 
   /** Whether the stray in that entry's place is just what its agent wants once the link is open. */

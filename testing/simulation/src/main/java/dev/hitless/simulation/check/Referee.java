@@ -1,5 +1,6 @@
 package dev.hitless.simulation.check;
 
+import dev.hitless.agent.core.pipeline.BaseFlows;
 import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Pin;
@@ -34,6 +35,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -393,6 +395,8 @@ public final class Referee implements Observer {
     collections.ran(on);
     if (report.hasSurveyed()) {
       List<Integer> linkPorts = order.getSurvey().getLinkPortsList();
+      var ports = new TreeSet<>(linkPorts);
+      driftOn(on).wanted(BaseFlows.of(ports, ports, false));
       driftOn(on).surveyed(port -> !linkPorts.contains(port) && !links.isOpen(new Port(on, port)));
     }
     driftOn(on).proven(port -> proofs.hasAnswered(new Port(on, port)));

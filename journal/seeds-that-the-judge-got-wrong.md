@@ -1,0 +1,19 @@
+# Five failing seeds were mistakes of the simulation
+<!-- topic: Bugs -->
+
+**Found by** fresh seeds at `9af0c8e3`, and seed 2856 of a later build. A model traced each by its timeline.
+
+| seed | check | the cause | the fix |
+|---|---|---|---|
+| 77101087 | `OLD_EPOCH_REJECTED` | A survey was taken under epoch 6, and its answer held for the flow cache. A later wait overtook that one, and the answer was dated by the later, after epoch 7 | Surveys are dated as writes are: never before they came, nor before the overtaken wait |
+| 5300196 | `NO_COMMITTED_FLOW_REMOVED` | A switch rebooted during a restore, and was still blank at a second. It was blamed for lacking the first one's version, which no ledger has any more | It is excused as it would have been had it rebooted during the second |
+| 7358 | `FOREIGN_WRITE_MENDED` | Saved flows put back a link's open entry, and the link then answered. The agent wanted just that entry, and so never wrote it | That one entry counts as mended once its link has answered |
+| 5300970 | `FOREIGN_WRITE_MENDED` | Saved flows gave a blank switch 75 fixtures, just those that its first survey then asked for | They count as mended at that survey's answer |
+| 2856 | `FOREIGN_WRITE_MENDED` | A flush took one of the two entries that close a link, which then answered. The judge knew only the other to be needless then | It knows both |
+
+**The test.** With only the judges' classes replaced, each seed passes on the build on which it failed. No test here shows it, since any change to a core makes a seed another run.
+
+**What is left.** In seed 5300359 one tenant gets 160 commits in 2 s, on full tables. Each began as soon as the version before had had its grace period of a second, and they were still going through when the 30 s to settle ended.
+So the limit is too short for that scenario. We left it, since no longer one would be as strict.
+
+**The cost.** None.
