@@ -169,6 +169,9 @@ public enum Feature {
   /** A tenant that a restore renews keeps what is reserved for its rollback. */
   RENEWED_RESERVATIONS(FormatLevel.FOURTH_RELEASE),
 
+  /** A token whose tenants take all their room on disk can still delete. */
+  DELETES_AT_THE_BOUND(FormatLevel.FOURTH_RELEASE),
+
 // Level 7: network files.
 
 // Level 7: links, ports and hosts.

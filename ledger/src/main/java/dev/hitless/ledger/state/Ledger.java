@@ -391,20 +391,38 @@ public final class Ledger {
 
   /** Which of a token's bounds that policy would exceed. Without a token there are none. */
   public Optional<Blocker> boundExceeded(
-      String token, Tenant tenant, Policy result, Collection<SwitchId> switches, Retention limits) {
+      String token,
+      Tenant tenant,
+      Policy result,
+      Collection<SwitchId> switches,
+      boolean deletesTenant,
+      Retention limits) {
     if (token.isEmpty()) {
       return Optional.empty();
     }
     TokenUse use = tenants.useOf(token);
     Tenant counted = tenantOrUnborn(tenant.id());
     return obstacleToCreating(token, tenant, limits)
-        .or(() -> use.obstacleToStoring(limits))
+        .or(
+            () ->
+                use.obstacleToStoring(limits)
+                    .filter(_ -> !onlyDeletes(tenant, result, switches, deletesTenant)))
         .or(
             () ->
                 switches.stream()
                     .map(fabric()::require)
                     .flatMap(on -> use.obstacleOn(on, counted, tenant, result, limits).stream())
                     .min(Comparator.comparing(Blocker::passing)));
+  }
+
+  /** Each takes something away, so they can't go on for ever. */
+  private boolean onlyDeletes(
+      Tenant tenant, Policy result, Collection<SwitchId> switches, boolean deletesTenant) {
+    return has(Feature.DELETES_AT_THE_BOUND)
+        && (!switches.isEmpty()
+            || (deletesTenant && !tenant.isDeleted() && !tenant.version().equals(Version.NONE)))
+        && switches.stream()
+            .allMatch(id -> result.sliceOn(id).minus(tenant.committed().sliceOn(id)).isEmpty());
   }
 
   Optional<Blocker> obstacleToCreating(String token, Tenant tenant, Retention limits) {

@@ -116,9 +116,11 @@ final class TenantTransition {
       return tenant;
     }
     var wave = Wave.of(tenant.revision(), begin, tenant.committed(), ledger.fabric());
+    boolean deletesTenant =
+        wave.steps().stream().anyMatch(step -> step.getProvenance().getDeletes());
     return ledger.stops(tenant, wave)
             || ledger
-                .boundExceeded(token, tenant, wave.result(), wave.touched(), limits)
+                .boundExceeded(token, tenant, wave.result(), wave.touched(), deletesTenant, limits)
                 .isPresent()
         ? tenant
         : tenants.recount(

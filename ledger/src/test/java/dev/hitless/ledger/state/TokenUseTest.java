@@ -75,6 +75,10 @@ class TokenUseTest extends OneSwitchLedger {
 
   private void createAndDelete(TenantId id, long windowMs) {
     commitAsAna(id, Slice.EMPTY, 0, 0);
+    delete(id, windowMs);
+  }
+
+  private void delete(TenantId id, long windowMs) {
     LedgerRecord.Builder begin = beginAsAna(id, Slice.EMPTY, 0, windowMs).toBuilder();
     begin
         .getTenantBuilder()
@@ -83,6 +87,7 @@ class TokenUseTest extends OneSwitchLedger {
         .getProvenanceBuilder()
         .setDeletes(true);
     ledger.apply(begin.build());
+    assertThat(ledger.tenantOrUnborn(id).open()).isPresent();
     ledger.apply(record(id, record -> record.setCommit(Commit.getDefaultInstance())));
     assertThat(ledger.tenantOrUnborn(id).isDeleted()).isTrue();
   }
@@ -121,6 +126,16 @@ class TokenUseTest extends OneSwitchLedger {
     assertThat(boundOn(BOLT, Slice.EMPTY)).isEmpty();
   }
 
+  @Test
+  void theyStopNoDeletionOfARuleOrATenant() {
+    commitAsAna(BOLT, Slice.EMPTY, 0, 0);
+    commitAsAna(ACME, rules(1, 3), 12_000, 0);
+    assertThat(boundOn(ACME, rules(2, 4))).isPresent();
+
+    commitAsAna(ACME, rules(1, 2), 0, 0);
+    delete(BOLT, 0);
+  }
+
   private LedgerRecord beginAsAna(TenantId tenant, Slice policy, int sourceBytes, long windowMs) {
     LedgerRecord.Builder begin = begin(tenant, "r" + ++requests, policy).toBuilder();
     Step.Builder step = begin.getTenantBuilder().getBeginBuilder().getStepsBuilder(0);
@@ -143,7 +158,9 @@ class TokenUseTest extends OneSwitchLedger {
   }
 
   private static Optional<Blocker> boundOn(Ledger ledger, TenantId id, Slice slice) {
+    Tenant tenant = ledger.tenantOrUnborn(id);
     Policy result = new Policy.Builder().add(LEAF, slice, new Version(99)).build(new Version(99));
-    return ledger.boundExceeded("ana", ledger.tenantOrUnborn(id), result, List.of(LEAF), LIMITS);
+    return ledger.boundExceeded(
+        "ana", tenant, result, tenant.committed().switchesThatDifferFrom(result), false, LIMITS);
   }
 }

@@ -140,6 +140,7 @@ final class Admission {
                         tenant,
                         edits.result(),
                         switches,
+                        call.getProvenance().getDeletes(),
                         tuning.retention())
                     .filter(bound -> shared.isEmpty() || !bound.passing()))
         .or(() -> shared);
