@@ -1,4 +1,4 @@
-# A deposed leader ended the wait for newer voters
+# A deposed leader ended the wait for newer voters (3-T16)
 <!-- topic: Bugs -->
 
 **Found by** a model testing the core.

@@ -26,8 +26,8 @@ public final class BackupFile {
   /**
    * Reads all of it as a restore would. That takes its size again under {@code scratch}.
    *
-   * @return the history that it is of: the cluster's id, and how often that has been restored or
-   *     started by force
+   * @return the history that it is of: the cluster's id, and a number that changes whenever commits
+   *     may have been given up
    * @throws IOException if it would not restore
    */
   public static String verify(Path file, Path scratch) throws IOException {
@@ -36,9 +36,8 @@ public final class BackupFile {
       unpack(file, copy);
       Backups.verify(copy, file);
       try (var store = RocksStore.inspect(copy)) {
-        return StoredCluster.idIn(store)
-            + "-"
-            + Terms.eraOf(new EntryDecoder(store).position().term());
+        long era = Terms.eraOf(new EntryDecoder(store).position().term());
+        return StoredCluster.idIn(store) + "-" + (era + StoredCluster.skipsIn(store));
       }
     } catch (StoreFailure e) {
       throw damaged(file, e);
