@@ -11,6 +11,8 @@
 
 **What we didn't do.** The core's agreed time alone is of no use here. There is none after a long pause, and just after a suspend it is behind, when late requests lie in the sockets.
 
+**What we got wrong.** Beside a dead controller no majority agrees, so the bug stayed, as a model testing this fix saw. A time-out is then shortened by the earliest time that it may be.
+
 **The test.** `CallDeadlineTest`.
 
 **The cost.** Those 3 s of 503s at one controller.

@@ -285,6 +285,10 @@ public final class Controller {
         switches.upCount());
   }
 
+  public long clockSkewMs() {
+    return replica.clocks().skewMs();
+  }
+
   public OptionalLong agreedTimeLeadMs() {
     return replica.clocks().majorityLeadMs();
   }

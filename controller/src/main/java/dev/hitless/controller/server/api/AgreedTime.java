@@ -15,6 +15,7 @@ public final class AgreedTime {
 
   private volatile long correctionMs;
   private volatile boolean inDoubt;
+  private volatile long disputedMs;
   private long doubtedSinceMs;
 
   /** {@code majorityLeadMs} is empty while no majority agrees, and the last correction stands. */
@@ -28,6 +29,17 @@ public final class AgreedTime {
       doubtedSinceMs = stopwatchMs;
       inDoubt = true;
     }
+  }
+
+  /** Takes how far the others' clocks are from this one while no majority says which is right. */
+  public void setDisputedMs(long skewMs) {
+    disputedMs = skewMs;
+  }
+
+  /** It is no earlier than this, even if it is this controller's clock that is wrong. */
+  public Instant earliest() {
+    return Instant.now()
+        .plusMillis(disputedMs > 0 ? Math.min(correctionMs, -disputedMs) : correctionMs);
   }
 
   public Instant now() {

@@ -70,7 +70,7 @@ public final class CallDeadline {
     if (!CURRENT.isBound()) {
       return time;
     }
-    Instant from = CURRENT.get().clock.now().minusNanos(System.nanoTime() - fromNanos);
+    Instant from = CURRENT.get().clock.earliest().minusNanos(System.nanoTime() - fromNanos);
     return stated()
         .filter(deadline -> deadline.isBefore(from.plus(time)))
         .map(deadline -> deadline.isAfter(from) ? Duration.between(from, deadline) : Duration.ZERO)

@@ -9,6 +9,7 @@ import dev.hitless.controller.server.api.AgreedTime;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -173,7 +174,9 @@ public final class CoreLoop implements Executor, AutoCloseable {
       Optional.ofNullable(verdict.getAndSet(null)).map(Event.Judged::new).ifPresent(this::deliver);
       outside.carryOut(core.flush(nowMs()), unflushedSinceNanos);
       progress = core.progress();
-      agreedTime.follow(core.agreedTimeLeadMs(), nowMs());
+      OptionalLong leadMs = core.agreedTimeLeadMs();
+      agreedTime.follow(leadMs, nowMs());
+      agreedTime.setDisputedMs(leadMs.isEmpty() ? core.clockSkewMs() : 0);
       unflushedSinceNanos = System.nanoTime();
       lastFlushNanos = unflushedSinceNanos - flushing;
     }

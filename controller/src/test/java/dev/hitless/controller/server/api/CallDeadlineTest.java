@@ -27,6 +27,17 @@ class CallDeadlineTest {
   }
 
   @Test
+  void norDoesOneThatMayBeFastWhileNoMajorityAgrees() {
+    clock.setDisputedMs(3_600_000);
+
+    within(
+        Instant.now().plusSeconds(5),
+        () ->
+            assertThat(CallDeadline.shorten(Duration.ofMinutes(1), System.nanoTime()))
+                .hasMinutes(1));
+  }
+
+  @Test
   void aSlowClockLetsNoChangeBeginLate() {
     settle(3_600_000);
 
