@@ -85,6 +85,22 @@ class RestoredGuardsTest extends ThreeSwitches {
     assertThat(names()).isEmpty();
   }
 
+  @Test
+  void clocksThatDisagreeCutNoGuardShort() {
+    MemoryStore backup = bench.copyLedger();
+    add(guard("brief", 1).setExpiresMs(100_000));
+    long errorMs = 0;
+    for (var id : bench.controllers.keySet()) {
+      errorMs += 200_000;
+      bench.clockErrorsMs.put(id, errorMs);
+    }
+
+    restore(backup);
+    bench.run(40_000);
+
+    assertThat(names()).containsExactly("brief");
+  }
+
   private int makeFresh() {
     Change change = new Change.Builder().put(CORE, rule(1)).build(false);
     bench.await(submit(Bench.commitOf(FRESH, "first", change, Stage.IN_FORCE)));

@@ -18,6 +18,7 @@ import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.ClosedPort;
 import dev.hitless.wire.ledger.FabricPatch;
 import dev.hitless.wire.ledger.Hold;
+import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.Quarantine;
 import dev.hitless.wire.ledger.QuarantineSwitches;
@@ -223,8 +224,11 @@ final class AdminState {
                 wrong -> cutOffs.openWaysTo(wrong, tenant.committed(), fabric, level).contains(id));
   }
 
-  /** The random number is the same on every replica, and another after each start of its author. */
-  Applied apply(AdminRecord record, long timeMs, long random, Tenants tenants, Ledger ledger) {
+  Applied apply(LedgerRecord envelope, Tenants tenants, Ledger ledger) {
+    AdminRecord record = envelope.getAdmin();
+    long timeMs = envelope.getTimeMs();
+    // It is the same on every replica, and another after each start of its author.
+    long random = envelope.getIncarnation();
     int level = ledger.ownership().level();
     if (record.getReadRevision() != revision) {
       return new Applied.Stale();
@@ -246,9 +250,11 @@ final class AdminState {
           accept(record.getAcceptLedger(), timeMs, random, level);
           guards.lift(record.getAcceptLedger().getLiftedGuardsList());
           guards.takeBack(record.getAcceptLedger().getFoundGuardsList());
-          guards.retime(timeMs, ledger);
+          guards.retime(
+              record.getAcceptLedger().getFoundGuardsList(), envelope.getAgreedTimeMs(), ledger);
         }
-        case ADD_GUARD -> obstacle = guards.add(record.getAddGuard(), timeMs, ledger);
+        case ADD_GUARD ->
+            obstacle = guards.add(record.getAddGuard(), timeMs, envelope.getAgreedTimeMs(), ledger);
         case REMOVE_GUARD -> obstacle = guards.remove(record.getRemoveGuard(), ledger);
         case REPLACE_HARDWARE -> obstacle = replace(record.getReplaceHardware());
         case ROUTE_TO -> routeTo(Tenant.idsOf(record.getRouteTo().getSwitchesList()));

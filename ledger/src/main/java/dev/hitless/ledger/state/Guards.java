@@ -31,7 +31,7 @@ final class Guards {
     return all;
   }
 
-  Optional<Blocker> add(Guard asked, long timeMs, Ledger ledger) {
+  Optional<Blocker> add(Guard asked, long timeMs, long agreedMs, Ledger ledger) {
     if (!ledger.has(Feature.PROVIDER_GUARDS)) {
       throw new InvalidPolicyException(
           "a guard needs format level " + Feature.PROVIDER_GUARDS.since());
@@ -48,8 +48,10 @@ final class Guards {
         asked.toBuilder()
             .setAddedMs(timeMs)
             .setExpiresMs(expiresMs)
-            .setLengthMs(ledger.has(Feature.RETIMED_GUARDS) ? asked.getExpiresMs() : 0)
             .setRevision(ledger.surveyRevision() + 1);
+    if (expiresMs != 0 && ledger.has(Feature.RETIMED_GUARDS)) {
+      guard.setLengthMs(asked.getExpiresMs()).setAddedAgreedMs(agreedMs);
+    }
     List<Guard> next = with(GuardSpecs.sealed(guard, ledger.ownership().digestKey()));
     GuardSpecs.requireValid(next);
     int entries = GuardSpecs.entryCount(next);
@@ -96,18 +98,26 @@ final class Guards {
   }
 
   /** A restored ledger has another age than the history whose age their ends were set by. */
-  void retime(long timeMs, Ledger ledger) {
+  void retime(List<Guard> found, long agreedMs, Ledger ledger) {
     set(
         all.getGuardsList().stream()
-            .map(each -> each.getLengthMs() == 0 ? each : retimed(each, timeMs, ledger))
+            .map(each -> retimed(each, found.contains(each), agreedMs, ledger))
             .toList());
   }
 
-  private static Guard retimed(Guard guard, long timeMs, Ledger ledger) {
-    long leftMs =
-        Math.clamp(guard.getAddedMs() + guard.getLengthMs() - timeMs, 0, guard.getLengthMs());
+  /**
+   * One clock must not cut a guard short, so without agreed times no time is known to have passed.
+   */
+  private static Guard retimed(Guard guard, boolean wasLost, long agreedMs, Ledger ledger) {
+    boolean isTimed = agreedMs != 0 && guard.getAddedAgreedMs() != 0;
+    if (guard.getLengthMs() == 0 || (!isTimed && !wasLost)) {
+      return guard;
+    }
+    long passedMs =
+        isTimed ? Math.clamp(agreedMs - guard.getAddedAgreedMs(), 0, guard.getLengthMs()) : 0;
     return GuardSpecs.sealed(
-        guard.toBuilder().setExpiresMs(ageAfter(leftMs, ledger)), ledger.ownership().digestKey());
+        guard.toBuilder().setExpiresMs(ageAfter(guard.getLengthMs() - passedMs, ledger)),
+        ledger.ownership().digestKey());
   }
 
   /** The clock may be about to tick. */

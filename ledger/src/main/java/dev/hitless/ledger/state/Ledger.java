@@ -232,9 +232,7 @@ public final class Ledger {
   }
 
   private Applied administer(LedgerRecord record) {
-    Applied applied =
-        administration.apply(
-            record.getAdmin(), record.getTimeMs(), record.getIncarnation(), tenants, this);
+    Applied applied = administration.apply(record, tenants, this);
     if (record.getAdmin().getSetting().getRevokes()
         && applied instanceof Applied.Administered
         && has(Feature.REVOCATION_RECEIPTS)) {
