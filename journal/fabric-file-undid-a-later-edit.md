@@ -9,8 +9,8 @@
 
 **The fix.** Without `--yes` or a revision, the request has `undoNothing`, and the controller judges it against the very revision that it replaces. From level 7 the command leaves a possible repeat to the cluster.
 
-**What we didn't do.** Sending the revision that was read would make a repeat differ from its first attempt.
+**What we didn't do.** Sending the revision that was read would make a repeat differ from its first attempt. At first the flag did so too, as a model testing the fix saw, so it is no part of the fingerprint.
 
 **The test.** `FabricFileTest`, and `AnswersAfterAChangeTest.aRepeatedFabricFileIsLeftToTheClusterToJudge`.
 
-**The cost.** None.
+**The cost.** That refusal now uses up its request id, as every other does.

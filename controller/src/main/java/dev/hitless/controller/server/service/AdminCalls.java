@@ -10,6 +10,7 @@ import dev.hitless.controller.server.api.RequestId;
 import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.Sha256;
 import dev.hitless.wire.api.HandOverRequest;
+import dev.hitless.wire.api.PutFabricRequest;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,7 +35,7 @@ final class AdminCalls {
     Optional<RequestId> id =
         RequestId.current().or(() -> madeUpFor(request)).filter(_ -> areIdsKept());
     byte[] type = (request.getDescriptorForType().getName() + ' ').getBytes(UTF_8);
-    var fingerprint = ByteString.copyFrom(Sha256.of(type, request.toByteArray()));
+    var fingerprint = ByteString.copyFrom(Sha256.of(type, essenceOf(request).toByteArray()));
     if (id.isPresent() && !running.add(id.get().key())) {
       throw ProblemException.askLater("an earlier attempt at this call is still under way");
     }
@@ -43,6 +44,13 @@ final class AdminCalls {
     } finally {
       id.map(RequestId::key).ifPresent(running::remove);
     }
+  }
+
+  /** A repeat of a fabric file is one whether or not it has {@code --yes}. */
+  private static Message essenceOf(Message request) {
+    return request instanceof PutFabricRequest put
+        ? put.toBuilder().clearUndoNothing().build()
+        : request;
   }
 
   /** A handover is passed on to its controller, where only an id makes a late order void. */

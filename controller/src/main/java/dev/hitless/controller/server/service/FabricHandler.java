@@ -63,7 +63,7 @@ final class FabricHandler {
     if (FabricPlan.between(FabricSpecs.read(before), FabricSpecs.read(after)).undoesSomething()) {
       throw new ProblemException(
           Problem.Reason.CONFLICT,
-          "as the fabric is now, this would remove switches or links, or end a drain. See: hitless fabric plan. If that is meant, add --yes");
+          "as the fabric is now, this would remove switches or links, or end a drain. See: hitless fabric plan. If that is meant, add --yes, and give no request id or a new one");
     }
     return after;
   }
