@@ -154,6 +154,7 @@ public final class Agent {
         progress.check(switchWasHeard);
         proofs.onCheck();
         upkeep.macs().onCheck();
+        upkeep.hold().onCheck(!streams.where(_ -> true).isEmpty());
         if (fence != null && upkeep.ports().knowsInterfaces()) {
           ipv6Router
               .after(Event.Checked.PERIOD_MS)
@@ -216,6 +217,7 @@ public final class Agent {
     boolean blank = CablingChecks.isBlank(takeover.fixtures());
     if (blank || (restored && !keptForwarding)) {
       proofs.onSwitchWasOff(blank);
+      upkeep.awaitGuards();
       refilling = true;
     } else if (restored || hasServedBefore) {
       proofs.onCarriersUnwatched();
@@ -243,7 +245,7 @@ public final class Agent {
       proofs.onRefilled();
     }
     proofs.speak();
-    if (upkeep.routes().takeStale() || upkeep.macs().takeStale()) {
+    if (upkeep.routes().takeStale() || upkeep.macs().takeStale() || upkeep.hold().takeStale()) {
       upkeep.rewriteFixtures();
       return;
     }

@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.core.pipeline.GuardEntries;
 import dev.hitless.agent.core.hosts.LearnedMacs;
 import dev.hitless.agent.core.pipeline.BaseFlows;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
@@ -68,6 +69,7 @@ final class DriftRepair {
   private final InstalledRoutes routes;
   private final LearnedMacs macs;
   private final EntryForms forms;
+  private final EntryHold hold = new EntryHold();
   private final BitSet due = new BitSet();
 
   /** The parts that the switch has refused to have mended, since it last took any mending. */
@@ -156,6 +158,20 @@ final class DriftRepair {
     return macs;
   }
 
+  EntryHold hold() {
+    return hold;
+  }
+
+  /** Below their level, or without room for them, no guards can have come. */
+  void awaitGuards() {
+    // A tenant that has a stamp has a row too.
+    long entries = fixtures().stream().filter(flow -> flow.table() == PipelineLayout.STAMPS).count() + tables.usage().versions();
+    if (Feature.PROVIDER_GUARDS.isOnAt(level)
+        && entries + GuardEntries.DENYING_ALL.flows().size() <= capacity) {
+      hold.begin();
+    }
+  }
+
   int ruleLimit() {
     return ruleLimit;
   }
@@ -185,7 +201,10 @@ final class DriftRepair {
 
   /** These are the fixtures until the first survey. */
   void keep(List<Flow> fixtures) {
-    keptFixtures = SavedFlowsGuard.opened(fixtures);
+    keptFixtures = new ArrayList<>(SavedFlowsGuard.opened(fixtures));
+    if (keptFixtures.removeAll(GuardEntries.DENYING_ALL.flows())) {
+      hold.begin();
+    }
     proofs.recall(fixtures);
     routes.recall(fixtures);
     forms.recall(fixtures);
@@ -196,7 +215,7 @@ final class DriftRepair {
 
   /** Empty until a controller has been heard: what was only found is not worth putting back. */
   Optional<LastKnownTables> memory(long generation, Epoch epoch) {
-    return capacity == 0
+    return capacity == 0 || identification.isReplaced()
         ? Optional.empty()
         : Optional.of(new LastKnownTables(generation, epoch, tables, fixtures(), capacity, level));
   }
@@ -259,6 +278,7 @@ final class DriftRepair {
     proofs.adopt(newer, linkPorts());
     SwitchSettings older = settings;
     settings = newer;
+    hold.end();
     capacity = newer.capacity();
     level = newer.level();
     Runnable keepForm = forms.follow(level);
@@ -529,14 +549,18 @@ final class DriftRepair {
     found.addAll(reading.unowned());
     if (reading.part().equals(TablePartition.FIXTURES)) {
       forgetDeletedStrangers(reading);
-      wanted.addAll(latchedReadings > 0 ? SavedFlowsGuard.closed(fixtures()) : fixtures());
+      wanted.addAll(
+          hold.addTo(latchedReadings > 0 ? SavedFlowsGuard.closed(fixtures()) : fixtures(), ipv6));
     }
     var unknown = new TreeMap<TenantNumber, InstalledSlice>();
     tables
         .driftIn(reading)
         .forEach(
             (tenant, holding) -> {
-              if (tables.of(tenant) instanceof InstalledSlice.Intact remembered) {
+              // Hardware that has been replaced is to be emptied, and no commit would reach it.
+              boolean staysEmpty =
+                  identification.isReplaced() && holding.equals(InstalledSlice.NOTHING);
+              if (!staysEmpty && tables.of(tenant) instanceof InstalledSlice.Intact remembered) {
                 List<Flow> right = remembered.flows(tenant);
                 found.addAll(HostMeter.withoutUnbound(holding.flows(tenant), right));
                 wanted.addAll(right);

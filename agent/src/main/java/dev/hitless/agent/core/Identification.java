@@ -17,6 +17,7 @@ import dev.hitless.wire.agent.Claim;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.agent.TurnAway;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -51,6 +52,7 @@ final class Identification {
   private ClusterId onDisk = ClusterId.NONE;
   private @Nullable Runnable waiting;
   private boolean lookDue;
+  private boolean isReplaced;
   private Effect.@Nullable HideCluster hidden;
   private String lastComplaint = "";
 
@@ -216,13 +218,20 @@ final class Identification {
           lookAgain();
         }
       } else if (order.hasTurnAway()) {
+        isReplaced = order.getTurnAway().getReason() == TurnAway.Reason.WRONG_DATAPATH;
         complain(order.getTurnAway().getMessage());
         lookAgain();
       } else {
+        isReplaced &= !order.hasSurvey();
         others.add(order);
       }
     }
     return others;
+  }
+
+  /** Whether a controller has last said that other hardware has this switch's place. */
+  boolean isReplaced() {
+    return isReplaced;
   }
 
   private void complain(String why) {

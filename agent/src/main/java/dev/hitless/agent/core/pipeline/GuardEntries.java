@@ -12,6 +12,7 @@ import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.GuardSpecs;
 import dev.hitless.wire.agent.Guard;
 import dev.hitless.wire.agent.GuardSet;
+import dev.hitless.wire.api.MatchSpec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -30,6 +31,15 @@ public record GuardEntries(long revision, List<Flow> flows) {
   private static final int FIRST_PRIORITY = 100;
 
   private static final TenantNumber ANY_TENANT = new TenantNumber(0);
+
+  /** For as long as the guards are not known. They lie below the places of those. */
+  public static final GuardEntries DENYING_ALL =
+      new GuardEntries(
+          0,
+          matchesOf(Guard.newBuilder().addDeny(MatchSpec.getDefaultInstance()).build()).stream()
+              .map(
+                  match -> new Flow(PipelineLayout.STAMPS, FIRST_PRIORITY - 1, 0, match, List.of()))
+              .toList());
 
   /** The set must be {@link GuardSpecs#isValid valid}. */
   public static GuardEntries of(GuardSet set) {

@@ -1,0 +1,101 @@
+package dev.hitless.agent.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.agent.Examples;
+import dev.hitless.agent.core.pipeline.PipelineLayout;
+import dev.hitless.openflow.flow.FlowFilter;
+import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.policy.Slice;
+import dev.hitless.softswitch.pipeline.Pipeline;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.TurnAway;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What an agent remembers of its switch may be out of date when that is empty. */
+class RefillTest {
+  private final Rig rig = new Rig();
+  private final Rig.Running old = rig.serving();
+
+  @BeforeEach
+  void writeATenant() {
+    old.ask(
+        Examples.write(
+            1,
+            7,
+            Examples.settled(
+                1,
+                Slice.of(Examples.attachment(1, 10), Examples.forward(0), Examples.forward(1)))));
+  }
+
+  @Test
+  void noPacketEntersBeforeTheGuardsThatCameWhileTheSwitchWasOff() {
+    rig.reboot();
+    Rig.Running agent = old.reconnected();
+    agent.runUntil(_ -> passes(0));
+    Order.Builder survey = Examples.survey(1, Rig.CAPACITY);
+    survey
+        .getSurveyBuilder()
+        .getGuardsBuilder()
+        .addGuardsBuilder()
+        .setName("g")
+        .addDenyBuilder()
+        .setIpDst("10.0.0.0");
+    agent.send(1, survey);
+    agent.runUntil(_ -> passes(0));
+
+    assertThat(passes(0)).isFalse();
+    assertThat(passes(1)).isTrue();
+  }
+
+  @Test
+  void withNoControllerPacketsEnterSoonEvenUnderAnotherAgent() {
+    rig.reboot();
+    old.reconnected().settle();
+    old.die();
+    rig.monitoring.clear();
+    Rig.Running agent = rig.starting();
+    agent.settle();
+    agent.tell(new Event.StreamEnded(1));
+
+    agent.tell(new Event.Checked(true));
+    agent.tell(new Event.Checked(true));
+    agent.settle();
+
+    assertThat(passes(0)).isTrue();
+  }
+
+  @Test
+  void hardwareThatHasBeenReplacedStaysEmpty() {
+    turnAway();
+
+    rig.writeAsAStranger(List.of(FlowMod.delete(FlowFilter.ALL)));
+    old.settle();
+
+    assertThat(rig.flowsIn(PipelineLayout.RULES)).isEmpty();
+  }
+
+  @Test
+  void itAlsoDoesAfterAReboot() {
+    turnAway();
+
+    rig.reboot();
+    old.reconnected().settle();
+
+    assertThat(rig.flowsIn(PipelineLayout.RULES)).isEmpty();
+  }
+
+  private void turnAway() {
+    old.send(
+        1,
+        Order.newBuilder()
+            .setTurnAway(TurnAway.newBuilder().setReason(TurnAway.Reason.WRONG_DATAPATH)));
+    old.settle();
+  }
+
+  private boolean passes(int host) {
+    return !Pipeline.process(rig.tables, 1, Examples.frame(10, host)).departures().isEmpty();
+  }
+}
