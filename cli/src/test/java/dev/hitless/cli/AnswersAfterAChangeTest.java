@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Exit code 3 says that nothing has changed. */
 class AnswersAfterAChangeTest extends FakeControllers {
   private volatile boolean mayUndo = true;
+  private volatile int level = FormatLevel.SUPPORTED;
 
   @Test
   void aGuardThatEndsDuringTheWaitWasNotRefused() throws IOException {
@@ -45,14 +46,27 @@ class AnswersAfterAChangeTest extends FakeControllers {
     assertThat(mayUndo).isFalse();
   }
 
+  @Test
+  void theReleaseBeforeIsNotAskedToJudgeOne(@TempDir Path scratch) throws IOException {
+    level = FormatLevel.THIRD_RELEASE;
+    Path file =
+        Files.writeString(
+            scratch.resolve("fabric.json"),
+            "{\"switches\": [{\"id\": \"later\", \"capacity\": 10}]}");
+
+    answer("fabric", "apply", "-f", file.toString()).succeeded();
+
+    assertThat(mayUndo).isTrue();
+  }
+
   @Override
   public void ping(PingRequest request, StreamObserver<Pong> answer) {
-    reply(answer, Pong.newBuilder().setFormatLevel(FormatLevel.SUPPORTED).build());
+    reply(answer, Pong.newBuilder().setFormatLevel(level).build());
   }
 
   @Override
   public void getCluster(GetClusterRequest request, StreamObserver<ClusterStatus> answer) {
-    reply(answer, ClusterStatus.newBuilder().setLevel(FormatLevel.SUPPORTED).build());
+    reply(answer, ClusterStatus.newBuilder().setLevel(level).build());
   }
 
   @Override

@@ -1,12 +1,12 @@
 package dev.hitless.agent.core;
 
-import dev.hitless.agent.core.pipeline.GuardEntries;
 import dev.hitless.agent.core.hosts.LearnedMacs;
 import dev.hitless.agent.core.pipeline.BaseFlows;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
 import dev.hitless.agent.core.pipeline.CacheKeyEntry;
 import dev.hitless.agent.core.pipeline.CookiePages;
 import dev.hitless.agent.core.pipeline.FlowDiff;
+import dev.hitless.agent.core.pipeline.GuardEntries;
 import dev.hitless.agent.core.pipeline.HostMeter;
 import dev.hitless.agent.core.pipeline.Ipv6Fixtures;
 import dev.hitless.agent.core.pipeline.MarkEntry;
@@ -165,7 +165,9 @@ final class DriftRepair {
   /** Below their level, or without room for them, no guards can have come. */
   void awaitGuards() {
     // A tenant that has a stamp has a row too.
-    long entries = fixtures().stream().filter(flow -> flow.table() == PipelineLayout.STAMPS).count() + tables.usage().versions();
+    long entries =
+        fixtures().stream().filter(flow -> flow.table() == PipelineLayout.STAMPS).count()
+            + tables.usage().versions();
     if (Feature.PROVIDER_GUARDS.isOnAt(level)
         && entries + GuardEntries.DENYING_ALL.flows().size() <= capacity) {
       hold.begin();

@@ -116,10 +116,11 @@ public final class FabricCommand extends AdminCommand {
     FabricPlan plan = planFor(fabric);
     // A file with a revision is refused unless it is an edit of the present fabric.
     boolean mayUndo = yes || fabric.hasRevision();
+    boolean clusterChecks = !mayUndo && session().has(Feature.CHECKED_FABRIC_FILES);
     if (plan.undoesSomething()) {
       plan.lines().forEach(err()::println);
       // Only the cluster can tell a repeat from a mistake.
-      if (!mayUndo && !(hasRequestId() && session().has(Feature.CHECKED_FABRIC_FILES))) {
+      if (!mayUndo && !(hasRequestId() && clusterChecks)) {
         throw new CommandFailure(
             Exit.REFUSED,
             "refused: this would remove switches or links, or end a drain. If that is meant, add --yes");
@@ -128,7 +129,7 @@ public final class FabricCommand extends AdminCommand {
     report(
         change(
             OperatorGrpc.getPutFabricMethod(),
-            fabric.toBuilder().setUndoNothing(!mayUndo).build()));
+            fabric.toBuilder().setUndoNothing(clusterChecks).build()));
   }
 
   private FabricPlan planFor(PutFabricRequest file) {
