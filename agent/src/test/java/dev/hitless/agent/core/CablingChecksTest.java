@@ -304,6 +304,9 @@ class CablingChecksTest {
 
     agent = passingFrames(agent.reconnected());
     agent.settle();
+    assertThat(departures(LINK, Examples.tagged(1, 2))).isEmpty();
+    agent.missControllers();
+    agent.settle();
 
     assertClosed();
   }

@@ -58,10 +58,8 @@ class RefillTest {
     rig.monitoring.clear();
     Rig.Running agent = rig.starting();
     agent.settle();
-    agent.tell(new Event.StreamEnded(1));
 
-    agent.tell(new Event.Checked(true));
-    agent.tell(new Event.Checked(true));
+    agent.missControllers();
     agent.settle();
 
     assertThat(passes(0)).isTrue();

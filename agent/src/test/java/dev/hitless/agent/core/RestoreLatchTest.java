@@ -47,7 +47,11 @@ class RestoreLatchTest {
   @Test
   void anAgentThatRemembersOpensItOnlyOverTheRightRules() {
     restart();
-    settleWithNoLeak(old.reconnected());
+    Rig.Running agent = old.reconnected();
+    settleWithNoLeak(agent);
+    assertThat(passes(1)).isTrue();
+    agent.missControllers();
+    agent.settle();
 
     assertThat(rig.flows()).isEqualTo(right);
     assertThat(passes(1)).isTrue();

@@ -208,6 +208,13 @@ final class Rig {
       return ask(Examples.survey(storedEpoch, CAPACITY)).getSurveyed().getDigestsList();
     }
 
+    /** For as long as a switch that was off waits for the guards. */
+    void missControllers() {
+      tell(new Event.StreamEnded(1));
+      tell(new Event.Checked(true));
+      tell(new Event.Checked(true));
+    }
+
     void rereadAll() {
       for (int part = 0; part < TablePartition.COUNT; part++) {
         tell(new Event.RereadDue());

@@ -67,6 +67,8 @@ class TenantRepairsTest {
     List<String> fates = fates();
     rig.reboot();
     agent = agent.reconnected();
+    agent.runUntil(next -> next instanceof Effect.SetLimits);
+    agent.missControllers();
     agent.runUntil(next -> next instanceof Effect.Apply apply && apply.staging().isPresent());
 
     assertThat(agent.pending)

@@ -89,11 +89,8 @@ class RestoredGuardsTest extends ThreeSwitches {
   void clocksThatDisagreeCutNoGuardShort() {
     MemoryStore backup = bench.copyLedger();
     add(guard("brief", 1).setExpiresMs(100_000));
-    long errorMs = 0;
-    for (var id : bench.controllers.keySet()) {
-      errorMs += 200_000;
-      bench.clockErrorsMs.put(id, errorMs);
-    }
+    bench.kill(bench.controllers.firstKey());
+    bench.clockErrorsMs.put(bench.controllers.lastKey(), 200_000L);
 
     restore(backup);
     bench.run(40_000);

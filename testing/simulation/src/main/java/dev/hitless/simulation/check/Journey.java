@@ -1,5 +1,6 @@
 package dev.hitless.simulation.check;
 
+import dev.hitless.agent.core.pipeline.GuardEntries;
 import dev.hitless.openflow.flow.Bits;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
@@ -39,7 +40,7 @@ public final class Journey {
           Flows.tenantOf(hit) == 0 || referee.ownerOf(hit) == tenant,
           () -> this + " met another tenant's flow on " + on + ": " + hit);
     }
-    if (tenant.on(on).isCorrupted()) {
+    if (tenant.on(on).isCorrupted() || wasKeptOutAfterReboot(on, verdict)) {
       return false;
     }
     Intent intent = tenant.history().carriedBy(version);
@@ -64,6 +65,11 @@ public final class Journey {
         action instanceof Action.Output to && leftAsIntended(on, packet, to, verdict),
         () -> "%s should %s with %s, %s: %s".formatted(on, action, this, packet, verdict.hits()));
     return action instanceof Action.Output to && !to.delivers();
+  }
+
+  private boolean wasKeptOutAfterReboot(SwitchId on, Verdict verdict) {
+    return referee.mayLackGuards(on)
+        && verdict.hits().stream().anyMatch(GuardEntries.DENYING_ALL.flows()::contains);
   }
 
   /** Where the packet is carried to from that switch, if it is. */

@@ -29,6 +29,7 @@ import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.peer.Call;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 public final class Referee implements Observer {
   private final Map<TenantId, TenantWatch> tenants = new TreeMap<>();
   private final Map<SwitchId, DriftWatch> drifts = new TreeMap<>();
+  private final Set<SwitchId> lackingGuards = new HashSet<>();
   private final Engine engine;
   private final Scenario scenario;
   private final LedgerWatch ledger;
@@ -307,6 +309,11 @@ public final class Referee implements Observer {
     return driftOn(id).mayHaveWrongFixtures();
   }
 
+  /** Whether it has answered no survey since it lost its tables. */
+  boolean mayLackGuards(SwitchId id) {
+    return lackingGuards.contains(id);
+  }
+
   private DriftWatch driftOn(SwitchId id) {
     return Objects.requireNonNull(drifts.get(id));
   }
@@ -314,6 +321,7 @@ public final class Referee implements Observer {
   @Override
   public void tablesLost(SwitchId on, boolean remembered) {
     links.tablesLost(on);
+    lackingGuards.add(on);
     routes.tablesLost(on);
     proofs.tablesLost(on, remembered);
     tenants.values().forEach(tenant -> tenant.on(on).wipe(engine.nowMicros(), remembered));
@@ -394,6 +402,7 @@ public final class Referee implements Observer {
     fence.answered(on, order, report, decidedMicros);
     collections.ran(on);
     if (report.hasSurveyed()) {
+      lackingGuards.remove(on);
       List<Integer> linkPorts = order.getSurvey().getLinkPortsList();
       var ports = new TreeSet<>(linkPorts);
       driftOn(on).wanted(BaseFlows.of(ports, ports, false));
