@@ -338,4 +338,35 @@ class ManyTenantsIT {
 
     assertThat(apply(mine).exitedWith(REFUSED)).contains("another file since");
   }
+
+  @Test
+  void onlyACurrentCopyBringsADeletedTenantBack() throws IOException {
+    apply(lab.write("ended.yaml", network("ended", 272))).succeeded();
+    Path outdated = lab.write("outdated.yaml", lab.run("get ended --source").out());
+    apply(lab.write("ended.yaml", network("ended", 272).replace("80", "443"))).succeeded();
+    Path current = lab.write("current.yaml", lab.run("get ended --source").out());
+    lab.run("delete ended --timeout 2m").succeeded();
+
+    assertThat(apply(outdated).exitedWith(REFUSED)).contains("another file since");
+    apply(current).succeeded();
+  }
+
+  @Test
+  void aRollbackIsRepeatedThoughADrainHasBegunOrEnded() throws IOException {
+    String file = network("again", 273) + "paths: {explicit: true}";
+    apply(lab.write("again.yaml", file)).succeeded();
+    apply(lab.write("again.yaml", file.replace("80", "443"))).succeeded();
+    String spine = lab.run("get again").succeeded().contains("spine-1") ? "spine-1" : "spine-2";
+    String rollback = "rollback again --timeout 2m --to %d --request-id to-%<d";
+    lab.run(rollback.formatted(1)).succeeded();
+    lab.run("fabric drain " + spine).succeeded();
+    try {
+      assertThat(lab.run(rollback.formatted(1)).succeeded()).contains("version 3");
+      lab.run(rollback.formatted(2)).succeeded();
+    } finally {
+      lab.run("fabric undrain " + spine).succeeded();
+    }
+    assertThat(lab.run(rollback.formatted(2)).succeeded()).contains("version 4");
+    lab.run("rollback again --to 1 --request-id to-2").exitedWith(REFUSED);
+  }
 }

@@ -12,11 +12,13 @@ import dev.hitless.wire.api.ClusterStatus;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitState;
 import dev.hitless.wire.api.CommitStatus;
+import dev.hitless.wire.api.DrainStatus;
 import dev.hitless.wire.api.EditFabricRequest;
 import dev.hitless.wire.api.FabricDescription;
 import dev.hitless.wire.api.FabricRevision;
 import dev.hitless.wire.api.GetClusterRequest;
 import dev.hitless.wire.api.GetCommitRequest;
+import dev.hitless.wire.api.GetDrainRequest;
 import dev.hitless.wire.api.GetFabricRequest;
 import dev.hitless.wire.api.GetHistoryRequest;
 import dev.hitless.wire.api.GetTenantRequest;
@@ -52,6 +54,7 @@ import org.junit.jupiter.api.io.TempDir;
 class TrueExitCodesTest {
   private final List<String> cancelled = new CopyOnWriteArrayList<>();
   private volatile String source = "";
+  private volatile int level;
   private Server server;
   private String address;
 
@@ -201,6 +204,13 @@ class TrueExitCodesTest {
         .contains("\"NOT_FOUND\"");
   }
 
+  @Test
+  void aDrainThatCannotBeFollowedIsNoRefusal() {
+    level = FormatLevel.THIRD_RELEASE;
+    assertThat(inProcess("fabric", "drain", "s1", "--wait", "--controller", address).exitedWith(6))
+        .contains("s1 drains");
+  }
+
   private ProcessBuilder queue() {
     String java = ProcessHandle.current().info().command().orElseThrow();
     var command =
@@ -212,7 +222,7 @@ class TrueExitCodesTest {
   private final class Controllers extends OperatorGrpc.OperatorImplBase {
     @Override
     public void ping(PingRequest request, StreamObserver<Pong> answer) {
-      reply(answer, Pong.getDefaultInstance());
+      reply(answer, Pong.newBuilder().setFormatLevel(level).build());
     }
 
     @Override
@@ -250,6 +260,11 @@ class TrueExitCodesTest {
 
     @Override
     public void watch(WatchRequest request, StreamObserver<WatchBatch> answer) {
+      notFound(answer);
+    }
+
+    @Override
+    public void getDrain(GetDrainRequest request, StreamObserver<DrainStatus> answer) {
       notFound(answer);
     }
 

@@ -7,14 +7,17 @@ import dev.hitless.network.apply.TenantState;
 import dev.hitless.network.compile.PathLimits;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.PolicyWriter;
 import dev.hitless.wire.api.CommitRequest;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,16 +43,19 @@ public final class RollbackCommand extends OperatorCommand implements Runnable {
 
   @Override
   public void run() {
+    var past = new VersionHistory(session(), tenant);
     if (version != null) {
       if (version == 0) {
         // Emptying a mistyped tenant would succeed, by making it.
         session().summary(tenant, null);
       }
       Submission.commit(
-          this, options, backTo(version, detourTo(version, null)), _ -> Optional.empty());
+          this,
+          options,
+          backTo(version, detourTo(version, null)),
+          made -> requestThatMade(made, IntStream.of(version), past));
       return;
     }
-    var past = new VersionHistory(session(), tenant);
     int latest = session().summary(tenant, null).getVersion();
     CommitRequest.Builder request =
         undoing(latest, past)
@@ -58,7 +64,34 @@ public final class RollbackCommand extends OperatorCommand implements Runnable {
                     CommandFailure.notSent(
                         "the history of %s has no earlier version with another policy. To empty it, give --to 0"
                             .formatted(tenant)));
-    Submission.commit(this, options, request, made -> undoing(past.versionBefore(made), past));
+    Submission.commit(
+        this,
+        options,
+        request,
+        made -> {
+          int base = past.versionBefore(made);
+          return requestThatMade(made, past.beforeEachChangeUpTo(base), past)
+              .map(first -> first.setBaseVersion(base));
+        });
+  }
+
+  /** It is read from the history, since drains may have begun or ended since. */
+  private Optional<CommitRequest.Builder> requestThatMade(
+      int made, IntStream targets, VersionHistory past) {
+    OptionalInt plain = past.rollbackToOf(made);
+    if (plain.isPresent()) {
+      return targets
+          .filter(target -> target == plain.getAsInt())
+          .mapToObj(target -> backTo(target, Optional.empty()))
+          .findFirst();
+    }
+    TenantState result = past.stateAt(made);
+    var detour = new Detour(Policy.NONE.differenceTo(result.policy()), result.file(), false);
+    return targets
+        .filter(
+            target -> !result.file().isEmpty() && past.stateAt(target).file().equals(result.file()))
+        .mapToObj(target -> backTo(target, Optional.of(detour)))
+        .findFirst();
   }
 
   /** The base version keeps two who roll back at once from undoing each other. */

@@ -36,6 +36,16 @@ public record VersionHistory(ClusterSession session, String tenant) {
         .mapToInt(each -> versionBefore(each.getVersion()));
   }
 
+  /** Empty unless that version was made by {@code rollbackTo}. */
+  OptionalInt rollbackToOf(int version) {
+    return newestFirst()
+        .dropWhile(each -> each.getVersion() > version)
+        .limit(1)
+        .filter(VersionInfo::hasRollbackTo)
+        .mapToInt(VersionInfo::getRollbackTo)
+        .findFirst();
+  }
+
   /** The latest if null. A version that isn't kept is like a new tenant. */
   TenantState stateAt(@Nullable Integer version) {
     return ClusterSession.ifFound(() -> session.policy(tenant, version, true))
@@ -47,7 +57,8 @@ public record VersionHistory(ClusterSession session, String tenant) {
                   file.version() == stored.getVersion()
                       ? policy
                       : ChangeFile.policyOf(session.policy(tenant, file.version(), true));
-              return new TenantState(policy, file.text(), compiled, stored.hasConfirmBy());
+              return new TenantState(
+                  policy, file.text(), compiled, stored.hasConfirmBy(), file.lastApplied());
             })
         .orElse(TenantState.NEW);
   }

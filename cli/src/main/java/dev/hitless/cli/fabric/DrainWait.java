@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 
@@ -42,7 +43,15 @@ final class DrainWait {
   List<String> await(String item, GetDrainRequest request) throws InterruptedException {
     String shown = "";
     while (true) {
-      DrainStatus status = command.session().call(OperatorGrpc.getGetDrainMethod(), request);
+      DrainStatus status;
+      try {
+        status = command.session().call(OperatorGrpc.getGetDrainMethod(), request);
+      } catch (CompletionException failure) {
+        // The drain has been recorded, so this must not end as a refusal, which changes nothing.
+        return List.of(
+            "%s drains, but what still uses it is unknown: %s"
+                .formatted(item, Phrases.printable(reasonOf(failure))));
+      }
       if (!status.getDraining()) {
         return List.of(item + " no longer drains");
       }

@@ -116,7 +116,7 @@ public final class GetCommand extends OperatorCommand implements Runnable {
             network.text().isEmpty()
                 ? file.text()
                 : CopyMark.addTo(
-                    file.text(), latest.text(), ThreadLocalRandom.current().nextInt()));
+                    file.text(), latest.lastApplied(), ThreadLocalRandom.current().nextInt()));
   }
 
   private static String describe(TenantPolicy policy) {

@@ -85,7 +85,7 @@ public record FileCommit(Change policy, Version base, String source, List<String
   }
 
   private static void requireUpToDate(String text, Network network, TenantState tenant) {
-    if (!tenant.file().isEmpty() && CopyMark.isOutdated(text, tenant.file())) {
+    if (!tenant.lastApplied().isEmpty() && CopyMark.isOutdated(text, tenant.lastApplied())) {
       throw new OverwriteException(
           "%s has been given another file since this copy was read, and applying it would undo that. Read it again: hitless get %<s --source"
               .formatted(network.tenant()));

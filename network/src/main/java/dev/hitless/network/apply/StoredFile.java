@@ -10,8 +10,13 @@ import java.util.stream.Stream;
  * The last network file that a tenant was committed with. Other changes leave it in place.
  *
  * @param version 0, with no text, if the history has none
+ * @param lastApplied the same text, unless the tenant has been emptied since, as by its deletion
  */
-public record StoredFile(int version, String text) {
+public record StoredFile(int version, String text, String lastApplied) {
+  public StoredFile(int version, String text) {
+    this(version, text, text);
+  }
+
   /** A version in a tenant's history. */
   public record Past(int version, OptionalInt rollbackTo, Supplier<String> source) {}
 
@@ -24,15 +29,22 @@ public record StoredFile(int version, String text) {
   public static StoredFile lastIn(String tenant, Stream<Past> newestFirst) {
     var search = new NetworkSearch(tenant);
     int ancestor = Integer.MAX_VALUE;
+    boolean wasEmptied = false;
     for (Iterator<Past> history = newestFirst.iterator();
         !search.isExhausted() && history.hasNext(); ) {
       Past each = history.next();
       if (each.version() <= ancestor) {
         String source = each.source().get();
         if (search.isNetwork(source)) {
-          return new StoredFile(each.version(), source);
+          return wasEmptied
+              ? new StoredFile(0, "", source)
+              : new StoredFile(each.version(), source);
         }
         ancestor = each.rollbackTo().orElse(each.version());
+        if (ancestor == 0) {
+          wasEmptied = true;
+          ancestor = each.version();
+        }
       }
     }
     return new StoredFile(0, "");

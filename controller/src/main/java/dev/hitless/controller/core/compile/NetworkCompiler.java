@@ -109,7 +109,11 @@ public final class NetworkCompiler {
     StoredFile file = StoredFile.lastIn(tenant.id().value(), newestFirst);
     Policy compiled = archive.policyAt(tenant, new Version(file.version())).orElse(Policy.NONE);
     return new TenantState(
-        tenant.committed(), file.text(), compiled, tenant.rollback().isPresent());
+        tenant.committed(),
+        file.text(),
+        compiled,
+        tenant.rollback().isPresent(),
+        file.lastApplied());
   }
 
   private static StoredFile.Past past(Version version, Provenance made) {
