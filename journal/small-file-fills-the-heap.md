@@ -11,7 +11,7 @@
 
 - Endpoints were all read before any was checked. A repeated one is now refused at once.
 - The text of a list, stateless replies, and the kinds of traffic between two endpoints were paid for too little, or too late.
-- The parser copies `%TAG` directives into every document and tag. A megabyte of them had not been read after six minutes. They are now refused.
+- The parser copies `%TAG` directives into every document and tag. A megabyte of them had not been read after six minutes. They may now have 200 characters. Refusing them all hid stored files that had one.
 
 **What we didn't do.** A bound on the nodes that aliases expand to would refuse files with many aliases of a long list, which compile well.
 

@@ -93,7 +93,10 @@ class AnybodysTextTest {
 
   @Test
   void aPrefixThatEveryTagWouldCopyIsRefused() {
-    assertRefused("%TAG !t! " + "x".repeat(1_000) + "\n---\n" + FILE, "no %TAG directive");
+    assertRefused("%TAG !t! " + "x".repeat(1_000) + "\n---\n" + FILE, "are too long");
+    assertRefused(repeated(100, "%%TAG !t%d! x\n"::formatted) + "---\n" + FILE, "are too long");
+    assertThat(lastFileBehind(1, "%TAG !t! tag:example.com,2000:\n---\n" + FILE).version())
+        .isEqualTo(2);
   }
 
   @Test

@@ -44,16 +44,16 @@ public final class RollbackCommand extends OperatorCommand implements Runnable {
   @Override
   public void run() {
     var past = new VersionHistory(session(), tenant);
-    if (version != null) {
-      if (version == 0) {
+    if (version instanceof Integer target) {
+      if (target == 0) {
         // Emptying a mistyped tenant would succeed, by making it.
         session().summary(tenant, null);
       }
       Submission.commit(
           this,
           options,
-          backTo(version, detourTo(version, null)),
-          made -> requestThatMade(made, IntStream.of(version), past));
+          backTo(target, detourTo(target, null)),
+          made -> requestThatMade(made, IntStream.of(target), past));
       return;
     }
     int latest = session().summary(tenant, null).getVersion();

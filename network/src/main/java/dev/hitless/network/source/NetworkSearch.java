@@ -32,7 +32,8 @@ public final class NetworkSearch {
       }
       EndpointReader.read(file);
       return true;
-    } catch (NetworkException _) {
+    } catch (RuntimeException _) {
+      // Even a bug in the reader must not let a stored text stop each owner in turn.
       return false;
     } finally {
       spent += effort.spent();

@@ -44,7 +44,9 @@ record YamlValue(String name, SourceLocation line, Node node, Effort effort) {
       Pattern.compile("(?m)^([ \\t]++)(?=[^#\\s])|\\t");
 
   /** The parser copies these into every document and every tag, without any bound. */
-  private static final Pattern TAG_DIRECTIVE = Pattern.compile("(?m)^\\x{feff}*+%TAG");
+  private static final Pattern TAG_DIRECTIVE = Pattern.compile("(?m)^\\x{feff}*+%TAG.*");
+
+  private static final int MAX_TAG_CHARACTERS = 200;
 
   static YamlValue parse(String file, String text) {
     return parse(file, text, new Effort(new SourceLocation(file, 1)));
@@ -59,8 +61,10 @@ record YamlValue(String name, SourceLocation line, Node node, Effort effort) {
         INDENTATION_OR_TAB
             .matcher(text.replace(NO_BREAK_SPACE, ' '))
             .replaceAll(found -> found.group(1) == null ? " " : "$1");
-    if (TAG_DIRECTIVE.matcher(spaced).find()) {
-      throw new SourceLocation(file, 1).error("a network takes no %%TAG directive. Remove it");
+    if (TAG_DIRECTIVE.matcher(spaced).results().mapToInt(found -> found.group().length()).sum()
+        > MAX_TAG_CHARACTERS) {
+      throw new SourceLocation(file, 1)
+          .error("the %%TAG directives are too long. A network needs none");
     }
     var documents = new ArrayList<YamlValue>();
     try {
