@@ -13,4 +13,7 @@
 
 **The tests.** `RollbackTest.aCommitThatStillAwaitsASwitchAtTheEndOfTheWindowFollowsTheRollback` and the two after it, which failed without the fix. Two older tests there expected a late commit to abort the rollback, and now expect the opposite.
 
+**A bug in the fix.** A model testing it found that a switch which is in the way (rule 2) stops the confirmation too, so the tenant could not be moved off. In just that case commits are no longer held: only one that leaves
+the switch can begin, and it raises an alarm. The test is `FailedCommitTest.aTenantThatCanBeNeitherRolledBackNorConfirmedCanBeMovedOff`.
+
 **The cost.** While a rollback waits for a silent switch, its tenant can commit nothing else until someone confirms.

@@ -342,9 +342,10 @@ class Judge:
             named, base = re.findall(r"(?:leaf|spine)-\d+", message), change.get("baseVersion")
             touched = self.touched(tenant, change)
             if overdue := re.match(r"version (\d+) was not confirmed in time", message):
-                unconfirmed = self.maker.get((tenant, int(overdue[1])), {}).get("change", {})
-                if "confirmWithinMs" in unconfirmed:  # It waits for the switches of that one's rollback too.
-                    touched |= self.touched(tenant, unconfirmed)
+                unconfirmed = self.maker.get((tenant, int(overdue[1])), {"change": {}})
+                window = unconfirmed["change"].get("confirmWithinMs", 0) / 1000
+                if window and self.first[unconfirmed["n"]] + window <= c["t1"]:  # It waits for that rollback's switches too.
+                    touched |= self.touched(tenant, unconfirmed["change"])
             self.counts["refusals judged"] += 1
             if reason in ("TIMED_OUT", "SWITCH_UNREACHABLE"):
                 if c["t1"] < sent + timeout - .05:

@@ -275,6 +275,23 @@ class FailedCommitTest extends ThreeSwitches {
     assertCommitted(commit(sendingToSpare(), Stage.COMMITTED));
   }
 
+  @Test
+  void aTenantThatCanBeNeitherRolledBackNorConfirmedCanBeMovedOff() {
+    approachTheEndOfASeries();
+    Call.Builder unconfirmed = call(new Change.Builder().put(CORE, rule(2)), Stage.IN_FORCE);
+    assertCommitted(bench.await(submit(unconfirmed.setConfirmWithinMs(1_000))));
+    bench.agent(CORE).connected = false;
+    bench.runUntil(() -> acme().open().isPresent());
+    bench.disconnect(CORE);
+    assertThat(commit(new Change.Builder(), Stage.COMMITTED).hasRefused()).isTrue();
+    assertThat(changeWest().hasRefused()).isTrue();
+
+    assertCommitted(
+        commit(new Change.Builder().delete(CORE, rule(1)).delete(CORE, rule(2)), Stage.COMMITTED));
+
+    assertThat(bench.alarms).anyMatch(alarm -> alarm.contains("acme is not rolled back"));
+  }
+
   private void approachTheEndOfASeries() {
     while (acme().version().value() < SERIES_LIMIT - 2) {
       IntStream.range(0, Math.min(200, SERIES_LIMIT - 2 - acme().version().value()))

@@ -94,6 +94,13 @@ final class ConfirmTimer {
             steps -> steps.size() == 1 && Rollback.isReserved(steps.getFirst().getRequestId()));
   }
 
+  void onOvertaken(Tenant tenant) {
+    String why =
+        "%s is not rolled back from version %s, since a commit takes it off a silent switch first. Roll it back by hand if you need to"
+            .formatted(tenant.id(), tenant.version());
+    out.emit(new Effect.Alarm(why, Optional.of(tenant.id())));
+  }
+
   private void alarmIfOverdue(Tenant tenant) {
     dueMs = OptionalLong.of(dueMs.orElse(out.nowMs()));
     if (!alarmed && timer.reached(dueMs.getAsLong() + OVERDUE_MS)) {

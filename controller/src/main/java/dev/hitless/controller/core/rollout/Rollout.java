@@ -72,6 +72,9 @@ final class Rollout {
   /** The request ids of the wave that is open, or else of the last that was proposed. */
   private Set<String> inWave = Set.of();
 
+  /** The last wave that this owner proposed was let go ahead of a rollback that was due. */
+  private boolean beganAfterWindow;
+
   private LedgerReplica.@Nullable Proposal proposal;
 
   /** What that proposal does to the wave. */
@@ -235,7 +238,7 @@ final class Rollout {
       return Optional.of(new WaveStep.Abort(WaveStep.Cause.OUT_OF_TIME));
     } else if (isBeingRefused(wave)
         || replica.ledger().missesSkip(tenant, wave.begin())
-        || wouldEndDueRollback(wave)) {
+        || (wouldEndDueRollback(wave) && !(beganAfterWindow && progress.isOwn(wave)))) {
       return Optional.of(new WaveStep.Abort(WaveStep.Cause.CALLED_OFF));
     } else if (progress.isPrepared(wave)) {
       return Optional.of(new WaveStep.Commit());
@@ -256,6 +259,9 @@ final class Rollout {
     boolean committing = step.orElse(null) instanceof WaveStep.Commit;
     if (committing) {
       backlog.onWaveInTime();
+      if (wouldEndDueRollback(wave)) {
+        confirmTimer.onOvertaken(tenant);
+      }
     } else if (step.orElse(null) instanceof WaveStep.Abort(WaveStep.Cause cause)) {
       progress.onAborting(wave, cause, times.phaseBeganMs());
     }
@@ -292,6 +298,7 @@ final class Rollout {
         record.setBegin(wave);
         noteWave(wave.getStepsList());
         progress.onBeginning();
+        beganAfterWindow = confirmTimer.isOver(tenant);
       }
       case WaveStep.Commit _ -> record.setCommit(Commit.getDefaultInstance());
       case WaveStep.Abort _ -> record.setAbort(Abort.getDefaultInstance());

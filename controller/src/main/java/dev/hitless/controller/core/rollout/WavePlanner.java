@@ -8,6 +8,7 @@ import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.ledger.state.Blocker;
+import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
@@ -167,10 +168,25 @@ final class WavePlanner {
         !request.isAutomatic()
             && confirmTimer.isOver(tenant)
             && request.call().getMalformed().isEmpty()
-            && !Admission.isConfirmation(request.call(), tenant);
+            && !Admission.isConfirmation(request.call(), tenant)
+            && !cannotBeConfirmed(tenant);
     if (waits != (request.waitsFor() instanceof Wait.Rollback)) {
       request.await(waits ? new Wait.Rollback(ConfirmTimer.whyOthersWait(tenant)) : Wait.TURN);
     }
+  }
+
+  /**
+   * Whether a silent switch stops even an empty commit (rule 2). Only one that takes the tenant off
+   * that switch can begin then, and it has no other way to.
+   */
+  private boolean cannotBeConfirmed(Tenant tenant) {
+    if (tenant.open().isPresent() || tenant.leftovers().isEmpty()) {
+      return false;
+    }
+    Ledger ledger = replica.ledger();
+    Policy confirmed = tenant.committed().renewedAs(ledger.versionAfter(tenant.version()));
+    return !ledger.cutOffs().awaitedFor(tenant, confirmed, List.of(), ledger.fabric()).stream()
+        .allMatch(sessions::isUp);
   }
 
   /** No wait can help it, and the wave that it is behind may outlast it. */
