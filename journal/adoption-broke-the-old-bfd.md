@@ -7,7 +7,9 @@
 
 **The cause.** The old interface's session [took every packet for its port](bfd-took-tenants-packets.md), also those of hitless under the links' VLAN.
 
-**The fix.** Where the old bridge runs BFD on a link, `hitless-steer` tells that session its own destination, and gives the session of hitless another. `keep` follows later changes.
+**The fix.** Where the old bridge runs BFD on a link, `hitless-steer` tells that session its own destination, and gives the session of hitless another.
+The first version took that address back when the old session ended. A second model turned the old BFD off at one end, and the two ends of hitless then disagreed.
+Now only a `prepare` of all switches takes it back.
 
 **What we didn't do.** Refusing such a fabric would have had operators turn their failover off first.
 

@@ -188,6 +188,7 @@ class AdoptionIT {
     adopt("finish", "shop", "--accept=different,uncarried").succeeded();
     noBridgeIsRemovedUnderATenant();
     aModifiedSteeringFlowIsShownAndMended();
+    theOldBfdIsTurnedOffAtOneEnd();
 
     adopt("complete").succeeded();
     apply("lab.yaml", endpoints("lab", 2) + "rules: [allow: {from: any, to: any}]");
@@ -226,6 +227,14 @@ class AdoptionIT {
     fabric.launch("keep", new ProcessBuilder("sh", "-c", via + " keep", "sh", "leaf-1"));
     await().atMost(PATIENCE).until(() -> adopt("status").code() == 0);
     assertThat(trace("in_port=1,udp")).contains("bridge(\"hitless\")");
+  }
+
+  private void theOldBfdIsTurnedOffAtOneEnd() throws IOException {
+    String before = fabric.ovs("leaf-1").vsctl("get", "interface", "hitless-49", "bfd");
+    fabric.ovs("leaf-1").vsctl("set", "interface", "p49", "bfd:enable=false");
+    adopt("prepare", "leaf-1").succeeded();
+    assertThat(fabric.ovs("leaf-1").vsctl("get", "interface", "hitless-49", "bfd"))
+        .isEqualTo(before);
   }
 
   private String trace(String packet) throws IOException {

@@ -129,8 +129,11 @@ public final class AdoptCommand extends OperatorCommand {
     Fabric fabric = session().fabric();
     List<SwitchId> switches = ids == null ? allSwitches() : named(ids);
     switches.forEach(fabric::require);
+    String scope = ids == null ? "\nall" : "\nsome";
     return tellAll(
-        switches, id -> shell.tell(id, preparation(fabric.require(id), bridge, vlan)), "prepared");
+        switches,
+        id -> shell.tell(id, preparation(fabric.require(id), bridge, vlan) + scope),
+        "prepared");
   }
 
   private static String preparation(Fabric.Switch at, String bridge, int vlan) {
