@@ -10,6 +10,8 @@
 **The fix.** A request's change, the exact edits that it comes to, and a fabric's patch may each take 56 MiB, and are otherwise refused. A change that would not fit beside its wave and that record's refusals
 waits for the next record. The bound on one slice, which must fit a message to its agent, counts bytes too, and so do the budgets of drafts and cached tenants.
 
+A model reading the fix saw that it would refuse the rollback of a larger change that the release before had taken. So an automatic rollback may take 63 MiB.
+
 **What we didn't do.** The log still stops its process at a record over the limit: dropping it there would leave its tenant hanging unseen. A token's bound on disk space still takes 24 bytes for each entry
 of a present policy, beside the true size of its history.
 

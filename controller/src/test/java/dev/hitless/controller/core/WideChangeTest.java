@@ -53,6 +53,14 @@ class WideChangeTest {
     assertThat(bench.ledger().tenantOrUnborn(ACME).committed().ruleCount()).isEqualTo(11 * 120);
   }
 
+  @Test
+  void anAutomaticRollbackMayUndoAChangeThatOnlyTheReleaseBeforeTook() {
+    LEAVES.subList(0, 4).forEach(id -> commit(putting(id, ipv6Rules(70_000))));
+    Call.Builder rollback = putting(LEAVES.getFirst(), List.of()).clearChange().setRollbackTo(0);
+
+    commit(rollback.setRequestId("unconfirmed-4-1"));
+  }
+
   /** They make 96,600 flow entries, most of which are shared. */
   private static List<RuleSpec.Builder> ranges() {
     var rules = new ArrayList<RuleSpec.Builder>();

@@ -35,6 +35,7 @@ sealed interface ResolvedChange {
   int STEPS_PER_WIDE_FLOW = 200;
   int BYTES_PER_STEP = 4;
   int BYTES_PER_SWITCH = 12;
+  int MAX_ROLLBACK_BYTES = 63 << 20;
 
   /** Some twenty milliseconds, which a change that turns out not to fit may waste. */
   int STEPS_WITH_THE_DRAFT = 2_000_000;
@@ -240,7 +241,7 @@ sealed interface ResolvedChange {
           call.hasRollbackTo()
               ? Validation.differenceOfReturn(basis.fabric(), basis.policy(), asked)
               : Validation.difference(basis.fabric(), basis.policy(), asked);
-      PackedChange packed = PackedChanges.packWithinLimit(difference);
+      PackedChange packed = pack(difference, call, provenance);
       Policy result = basis.policy().after(difference, basis.next());
 
       // A slice remembers its flow entries, so the deciding thread needn't make them.
@@ -258,6 +259,17 @@ sealed interface ResolvedChange {
     } catch (InvalidPolicyException invalid) {
       return new Invalid(basis, invalid.reason());
     }
+  }
+
+  /** Release 0.3.0 took changes of up to a whole record, and one may still await confirmation. */
+  private static PackedChange pack(Change difference, Call call, Provenance provenance) {
+    if (Rollback.isReserved(call.getRequestId())) {
+      PackedChange packed = PackedChanges.pack(difference);
+      if (packed.getSerializedSize() + provenance.getSerializedSize() <= MAX_ROLLBACK_BYTES) {
+        return packed;
+      }
+    }
+    return PackedChanges.packWithinLimit(difference);
   }
 
   private static Change rewind(int version, Tenant tenant, Archive archive) {

@@ -202,11 +202,12 @@ final class WavePlanner {
     }
   }
 
-  /** It fits the next, since no change is larger than that by itself. */
+  /** It fits the next, since any change fits a record by itself. */
   private boolean overfillsRecord(Admission.Judgement judgement, long waveBytes) {
-    return judgement instanceof Admission.Go(ResolvedChange.Edits edits)
-        && waveBytes + endings.refusalBytes() + edits.packed().getSerializedSize()
-            > PackedChanges.MAX_BYTES;
+    long others = waveBytes + endings.refusalBytes();
+    return others > 0
+        && judgement instanceof Admission.Go(ResolvedChange.Edits edits)
+        && others + edits.packed().getSerializedSize() > PackedChanges.MAX_BYTES;
   }
 
   private static Wait waitFor(Admission.Stop stop, PendingCommit request, StandingWaits standing) {
