@@ -9,8 +9,12 @@
 
 **The fix.** From level 7 the entering switch sets a bit of the Ethernet source on the packets of a connection's opener (`OpenerBit`), and the delivering switch turns its entry round for those. For TCP that takes a [marked](connection-outlived-its-rule.md) connection, and passes the mark on. A guess is never passed on, or a connection would outlive its rule across two switches too. The kernel turns an entry only for a packet that it has looked up, so there the copy is looked up first.
 
-**Which bit.** Switches hear of a raise at different times, and one whose agent dies may not for long. The plan's bit 31 is part of the version, so such a switch would misread every packet that had it. The group bit is matched only by the row of a series. So an edge sets it only from the first series that it begins to stamp after the raise, for which no such switch has a row.
+**Which bit.** It is the version's highest. Switches hear of a raise at different times, and one whose agent dies may not for long. Such a switch gives a packet with the bit to its newest row. So an edge sets it only from the first series that it begins to stamp after the raise, for which that row is the right one.
+
+**What failed.** We first took the source's group bit. A model testing the fix found that a link through an Ethernet bridge drops such frames, and that a switch which tracked nothing for the tenant left the bit on frames for hosts without a `mac`. Both are mended, and tested.
+
+**UDP can't have both.** That tester also showed that an inbound exchange of UDP now outlives its rule across two switches, if the server sends again and a rule of its own allows that. These are the very packets of this bug's first case, so no design passes the one and cuts the other. We keep the promise that an allowed request gets its reply.
 
 **The test.** `ConnectionOpenersTest.anOpenersPacketTurnsTheConnectionWhereItIsDelivered` and `onlyAKnownOpenersPacketsSaySoOnALink`.
 
-**The cost.** One entry of table 0 for each link. Such frames have a multicast source on links. For a tenant from before the raise, the fix begins with its next commit. A UDP server that may itself send to its client now keeps their exchange alive across two switches, as it did on one.
+**The cost.** Two entries of table 0 for each link. For a tenant from before the raise, the fix begins with its next commit. A UDP server that may itself send to its client now keeps their exchange alive across two switches, as it did on one.

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hitless.network.trace.Packet;
 import dev.hitless.network.trace.PacketPath;
+import dev.hitless.policy.Action;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.Prefix;
 import dev.hitless.policy.SwitchId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +64,39 @@ class MovesTest {
     assertThat(policy.sliceOn(new SwitchId("leaf-9")).rules())
         .map(rule -> rule.action().toString())
         .contains("towards=leaf-4");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, true", "3, false"})
+  void onlyTheRequestOfATrackedRuleTurnsItsConnection(int port, boolean turns) {
+    String file =
+        FILE.substring(0, FILE.indexOf("- allow"))
+            + """
+            - allow: {from: web, to: db, protocol: udp, ports: 1, replies: false}
+            - allow: {from: web, to: db, protocol: udp, ports: 1-2, replies: true}
+            - allow: {from: web, to: db, protocol: udp, replies: false}
+            """;
+    var packet =
+        new Packet(
+            Prefix.parse("10.0.0.1"),
+            Prefix.parse("10.0.0.2"),
+            Match.UDP,
+            9,
+            port,
+            0,
+            Packet.Part.WHOLE,
+            false,
+            Packet.State.REPLY);
+
+    PacketPath path =
+        PacketPath.of(
+            Clos.WHOLE, Clos.compile(file, Clos.WHOLE), Clos.port("leaf-0", 1), 7, packet);
+
+    assertThat(path.ending()).isEqualTo(PacketPath.Ending.DELIVERED);
+    assertThat(
+            path.stops().getFirst().earlier().stream()
+                .anyMatch(rule -> rule.action() instanceof Action.NextStage next && next.reopens()))
+        .isEqualTo(turns);
   }
 
   private static String lastAction(Policy policy, Port entry, int from, int to) {

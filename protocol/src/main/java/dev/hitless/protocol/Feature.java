@@ -153,6 +153,9 @@ public enum Feature {
   /** Open vSwitch has an entry that drops a host's frames with two VLAN tags. */
   NO_SECOND_TAGS(FormatLevel.FOURTH_RELEASE),
 
+  /** The tracker learns the connections of a port whose interface is yet to come. */
+  TRACKING_AT_CLOSED_PORTS(FormatLevel.FOURTH_RELEASE),
+
   // Level 7: replication and the API.
 
   // Level 7: rollouts and the underlay.

@@ -138,7 +138,7 @@ public final class Agent {
           streams.receive(stream, proofs.hear(stream, identification.hear(orders)));
       case Event.RereadDue _ -> {
         upkeep.advanceCycle();
-        rewrites.retry();
+        rewrites.advanceCycle();
         identification.lookAgain();
       }
       case Event.TablesChanged(List<FlowUpdate> updates) -> {
@@ -184,6 +184,7 @@ public final class Agent {
       case Event.InterfacesChanged _ -> upkeep.ports().onInterfacesChanged();
       case Event.BridgeJudged judged -> bridge.judge(judged.flaws());
       case Event.FragmentsBanned banned -> rewrites.banFragments(banned.zones());
+      case Event.ZonesTaken taken -> rewrites.leave(taken.zones());
       case Event.PortsShut _ -> portsShut = true;
       case Event.HasPredecessor _ -> handover.expectPredecessor();
       case Event.SuccessorAsked _ -> handover.onAsked();

@@ -326,10 +326,10 @@ final class DriftRepair {
         (_, _) -> suspicion.add(TablePartition.FIXTURES));
   }
 
-  private void setLimits(Runnable then) {
+  void setLimits(Runnable then) {
     limitsInDoubt = false;
     outbox.ask(
-        new Effect.SetLimits(capacity, tables.zones().inUse()),
+        new Effect.SetLimits(capacity, tables.zones().held()),
         Event.LimitsSet.class,
         limits -> {
           ruleLimit = Math.min(capacity, limits.ruleLimit());

@@ -167,7 +167,8 @@ final class EdgePorts {
               serving.stream().map(BridgeInterface::number).toList(),
               serving.stream().anyMatch(each -> each.role() == BridgeInterface.Role.BALANCED)));
     }
-    var entries = new ArrayList<>(PortEntries.of(routes));
+    var entries =
+        new ArrayList<>(PortEntries.of(routes, Feature.TRACKING_AT_CLOSED_PORTS.isOnAt(level)));
     barred.forEach(place -> entries.add(PortEntries.barring(place)));
     return entries;
   }

@@ -4,6 +4,7 @@ import dev.hitless.agent.core.pipeline.BundleSplitter;
 import dev.hitless.agent.core.ports.BridgeInterface;
 import dev.hitless.agent.core.ports.StoredBindings;
 import dev.hitless.agent.core.tables.TableCopy;
+import dev.hitless.agent.core.tables.Zones;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.ForeignFlow;
@@ -44,14 +45,15 @@ public sealed interface Effect {
    * @param paged the tenants whose rules may be spread over {@link Pages}
    * @param staging how the bundle may be split. Some of it may then have been applied in spite of a
    *     refusal, but nothing that is {@linkplain BundleSplitter#isIrrevocable irrevocable}
-   * @param newZones of the connection tracker, which are first emptied and given their limit
+   * @param newZones of the connection tracker, which are first claimed, emptied and given their
+   *     limit
    */
   record Apply(
       List<FlowMod> bundle,
       List<ForeignFlow> foreign,
       Set<Integer> paged,
       Optional<BundleSplitter> staging,
-      List<Integer> newZones)
+      List<Zones.Use> newZones)
       implements Request {
     public Apply(List<FlowMod> bundle, List<ForeignFlow> foreign, Set<Integer> paged) {
       this(bundle, foreign, paged, Optional.empty(), List.of());
@@ -66,7 +68,7 @@ public sealed interface Effect {
    * Sets {@link Layout#limit} on each table, and a limit on those zones of the connection tracker,
    * if the switch can. Answered by {@link Event.LimitsSet}.
    */
-  record SetLimits(int capacity, List<Integer> zones) implements Request {}
+  record SetLimits(int capacity, List<Zones.Use> zones) implements Request {}
 
   /** Undoes {@link Event.PortsShut}. Answered by {@link Event.Applied}. */
   record OpenPorts() implements Request {}

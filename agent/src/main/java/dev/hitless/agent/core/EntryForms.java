@@ -89,7 +89,7 @@ final class EntryForms {
     // A built-in switch from before IPv6 can't change single bits.
     if (isRaised && (hasMarks || ipv6 != Ipv6Fixtures.NONE)) {
       BaseFlows.linkPortsAmong(fixtures)
-          .forEach(port -> all.add(OpenerBit.reading(port, hasMarks)));
+          .forEach(port -> all.addAll(ipv6.withTwins(List.of(OpenerBit.reading(port, hasMarks)))));
     }
     return all;
   }

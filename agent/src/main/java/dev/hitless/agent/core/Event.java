@@ -56,6 +56,9 @@ public sealed interface Event {
   /** The bridge's settings now have these flaws, or none any more. */
   record BridgeJudged(List<BridgeFlaw> flaws) implements Event {}
 
+  /** Other bridges of the same tracker have these zones, which the agent has asked for. */
+  record ZonesTaken(Set<Integer> zones) implements Event {}
+
   /**
    * What the switch's connection tracker is like.
    *

@@ -213,6 +213,9 @@ final class Fence {
     String cause = batch.itemBehind(error).map(item -> ", for " + item).orElse("");
     batch.undo();
     batch.taken().reversed().forEach(taken -> taken.inbox().putBack(taken.order()));
+    if (error.equals(OpenFlowError.ZONE_TAKEN)) {
+      return; // Nothing was written, and the next try takes another.
+    }
     upkeep.sweep();
     boolean wasStaged = batch.staging().isPresent() && !stagesWereRefused;
     if (wasStaged) {

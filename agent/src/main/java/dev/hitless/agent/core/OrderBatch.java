@@ -12,6 +12,7 @@ import dev.hitless.agent.core.ports.PortUse;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.agent.core.tables.TablePartition;
+import dev.hitless.agent.core.tables.Zones;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.OpenFlowError;
@@ -68,7 +69,7 @@ final class OrderBatch {
   private final List<Runnable> whenApplied = new ArrayList<>();
   private final Set<Integer> written = new HashSet<>();
   private final List<TenantNumber> staleInCache = new ArrayList<>();
-  private final List<Integer> newZones = new ArrayList<>();
+  private final List<Zones.Use> newZones = new ArrayList<>();
   private final BatchCounts tally = new BatchCounts();
   private Optional<StagedWriteSplitter> staging = Optional.empty();
   private int peakRules;
@@ -101,7 +102,7 @@ final class OrderBatch {
     return staleInCache;
   }
 
-  List<Integer> newZones() {
+  List<Zones.Use> newZones() {
     return newZones;
   }
 
@@ -254,7 +255,7 @@ final class OrderBatch {
     if (held.zone() != next.zone()) {
       FlowDiff.between(tracking, upkeep.trackerFixtures()).addTo(bundle);
       if (next.zone() != TrackerFlows.NO_ZONE) {
-        newZones.add(next.zone());
+        newZones.add(new Zones.Use(next.zone(), tenant));
       }
     }
     whenApplied.add(() -> upkeep.ports().onWritten(held, next, write));

@@ -4,6 +4,7 @@ import dev.hitless.agent.core.pipeline.EntryForm;
 import dev.hitless.agent.core.pipeline.PlacedSlice;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
+import dev.hitless.agent.core.tables.Zones;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.policy.TenantNumber;
 import java.util.ArrayList;
@@ -16,8 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Changes how slices are written, and neither what they allow nor their digests. It brings them
- * into the current {@link EntryForm} after a raise, and keeps a tenant's IP fragments from the
- * tracker while its zone is banned. See journal/fragment-floods.md.
+ * into the current {@link EntryForm} after a raise, takes them out of another bridge's zones, and
+ * keeps a tenant's IP fragments from the tracker while its zone is banned. See
+ * journal/fragment-floods.md.
  */
 final class SliceRewrites {
   private final Outbox outbox;
@@ -32,6 +34,7 @@ final class SliceRewrites {
 
   private boolean converts;
   private boolean wentLast;
+  private boolean freesZones;
 
   SliceRewrites(Outbox outbox, InstalledTables tables, DriftRepair upkeep, FlowCache cache) {
     this.outbox = outbox;
@@ -45,13 +48,26 @@ final class SliceRewrites {
     due.addAll(tables.zones().tenants());
   }
 
-  void retry() {
+  void leave(Set<Integer> zones) {
+    tables.zones().avoid(zones);
+    due.addAll(tables.zones().tenants());
+  }
+
+  void advanceCycle() {
+    freesZones = true;
     due.addAll(refused);
     refused.clear();
   }
 
   /** Whether it has begun a request. Commits that wait get every other turn. */
   boolean takeTurn(Streams streams) {
+    if (freesZones && upkeep.settings().isPresent()) {
+      freesZones = false;
+      if (tables.zones().forgetUnused(tenant -> cache.isPast(cache.waitFor(tenant)))) {
+        upkeep.setLimits(() -> {});
+        return true;
+      }
+    }
     // Settings show that the switch has taken its fixtures.
     boolean mayConvert = upkeep.forms().isCurrent() && upkeep.settings().isPresent();
     if (mayConvert && !converts) {
@@ -68,7 +84,7 @@ final class SliceRewrites {
       TenantNumber tenant = due.removeFirst();
       if (tables.of(tenant) instanceof InstalledSlice.Intact held) {
         PlacedSlice now = held.placement();
-        PlacedSlice next = wanted(now);
+        PlacedSlice next = wanted(tenant, now);
         if (!next.equals(now)) {
           rewrite(tenant, held, next);
           return true;
@@ -78,16 +94,21 @@ final class SliceRewrites {
     return false;
   }
 
-  private PlacedSlice wanted(PlacedSlice now) {
+  private PlacedSlice wanted(TenantNumber tenant, PlacedSlice now) {
     PlacedSlice next = banned == null ? now : now.droppingFragments(banned.contains(now.zone()));
+    if (tables.zones().isForeign(now.zone())) {
+      next = next.inZone(tables.zones().findFor(tenant, now.zone()).orElse(now.zone()));
+    }
     return converts && now.form() == EntryForm.EARLIER ? next.inForm(EntryForm.CURRENT) : next;
   }
 
   private void rewrite(TenantNumber tenant, InstalledSlice held, PlacedSlice next) {
     var bundle = new ArrayList<FlowMod>();
     held.changesFor(tenant, next).addTo(bundle);
+    List<Zones.Use> newZones =
+        next.zone() == held.zone() ? List.of() : List.of(new Zones.Use(next.zone(), tenant));
     outbox.applyWrites(
-        new Effect.Apply(bundle, List.of(), upkeep.pagedIn(bundle), Optional.empty(), List.of()),
+        new Effect.Apply(bundle, List.of(), upkeep.pagedIn(bundle), Optional.empty(), newZones),
         () -> {
           tables.put(tenant, InstalledSlice.of(next));
           cache.onSliceChanged(tenant);

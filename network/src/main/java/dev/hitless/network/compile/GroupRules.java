@@ -151,9 +151,12 @@ final class GroupRules {
     }
     // Steps in a row with one outcome share a priority, and no two outcomes ever do.
     int priority = Priorities.CLAUSES;
+    Step below = null;
     for (Step step : part.steps().reversed()) {
-      priority += Math.floorMod(step.outcome().ordinal() - priority, Outcome.values().length);
-      judge(part, step.clause(), priority, actionOf(part, step.outcome()));
+      int rise = Math.floorMod(step.outcome().ordinal() - priority, Outcome.values().length);
+      priority += below == null ? rise : step.endsLike(below) ? 0 : Math.max(1, rise);
+      judge(part, step.clause(), priority, actionOf(part, step));
+      below = step;
     }
     if (part.kind() == Kind.REQUESTS && stageOfRequests != StagePlan.LAST_STAGE) {
       correctTracker();
@@ -207,11 +210,15 @@ final class GroupRules {
     return index < parts.size() ? new NextStage(firstStageOf(index), KEEP, KEEP) : Action.DROP;
   }
 
-  private Action actionOf(Part part, Outcome outcome) {
-    return switch (outcome) {
+  private Action actionOf(Part part, Step step) {
+    return switch (step.outcome()) {
       case ALLOW ->
           new NextStage(
-              part.kind() == Kind.REQUESTS ? stageOfRequests : StagePlan.LAST_STAGE, KEEP, KEEP);
+              part.kind() == Kind.REQUESTS && step.clause().tracked()
+                  ? stageOfRequests
+                  : StagePlan.LAST_STAGE,
+              KEEP,
+              KEEP);
       case DROP -> Action.DROP;
       case NEXT_KIND ->
           onTo(

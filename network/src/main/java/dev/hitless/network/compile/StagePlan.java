@@ -45,7 +45,13 @@ final class StagePlan {
     NEXT_KIND
   }
 
-  record Step(Clause clause, Outcome outcome) {}
+  record Step(Clause clause, Outcome outcome) {
+    /** What is allowed goes on to different stages, by whether its replies are tracked. */
+    boolean endsLike(Step other) {
+      return outcome == other.outcome
+          && (outcome != Outcome.ALLOW || clause.tracked() == other.clause.tracked());
+    }
+  }
 
   /** As many steps as the bits for groups, and the priorities, have room for. */
   record Part(int number, Kind kind, GroupBits sources, GroupBits targets, List<Step> steps) {}
@@ -82,7 +88,7 @@ final class StagePlan {
             MAX_PARTS, GroupBits.MAX_SETS);
   }
 
-  /** Where allowed requests go: a stage of their own, if replies are tracked and one is left. */
+  /** Where the requests of tracked rules go: a stage of their own, if one is left. */
   int stageOfRequests() {
     return parts.size() < MAX_PARTS
             && parts.stream().anyMatch(part -> part.kind() == Kind.TRACKED_REPLIES)
@@ -151,11 +157,11 @@ final class StagePlan {
       parts.add(new Part(parts.size(), kind, first.sources(), first.targets(), new ArrayList<>()));
     }
     int runs = 0;
-    Outcome last = null;
+    Step last = null;
     for (Step step : steps) {
       Clause clause = step.clause();
-      runs += step.outcome() == last ? 0 : 1;
-      last = step.outcome();
+      runs += last != null && step.endsLike(last) ? 0 : 1;
+      last = step;
       if (parts.isEmpty()
           || runs > MAX_RUNS
           || parts.getLast().kind() != kind

@@ -64,6 +64,15 @@ public record OpenFlowError(int type, int code) {
   public static final OpenFlowError BUNDLE_FAILED = known(17, 13, "a bundled message failed");
   public static final OpenFlowError BUNDLE_TIMED_OUT = known(17, 14, "the bundle idled too long");
 
+  // No switch sends these two. They have the type that is left to extensions.
+  public static final OpenFlowError ZONE_TAKEN =
+      known(0xffff, 1, "another bridge has that zone of the connection tracker");
+  public static final OpenFlowError ZONE_UNCLAIMED =
+      known(
+          0xffff,
+          2,
+          "its database doesn't answer, where a new tenant's zone of the connection tracker must be noted");
+
   private static OpenFlowError known(int type, int code, String meaning) {
     MEANINGS.put(type << 16 | code, meaning);
     return new OpenFlowError(type, code);

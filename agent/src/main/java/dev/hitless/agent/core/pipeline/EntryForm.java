@@ -12,7 +12,7 @@ public enum EntryForm {
 
   /**
    * Its packets may also carry the {@link OpenerBit}. A switch that has not heard of the raise
-   * drops those if it has a row for their series, so this form begins with a new series.
+   * misreads those if it has a row for their series, so this form begins with a new series.
    */
   NAMING_OPENERS
 }

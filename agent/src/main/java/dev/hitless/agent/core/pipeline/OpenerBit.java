@@ -8,6 +8,7 @@ import dev.hitless.openflow.flow.FlowAction.Resubmit;
 import dev.hitless.openflow.flow.FlowMatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The bit by which the edge where a packet enters tells the one that delivers it that its sender
@@ -15,7 +16,8 @@ import java.util.List;
  * journal/connection-the-wrong-way-round.md.
  */
 public final class OpenerBit {
-  private static final int AT = 40;
+  /** No version is negative. */
+  private static final int AT = 31;
 
   /** Above all that its table does with a link's frames. */
   private static final int ARRIVING = 8;
@@ -24,22 +26,31 @@ public final class OpenerBit {
   private static final int LEAVING = 12;
 
   private static final int TELLING = TrackerFlags.OPENER | TrackerFlags.MAY_TELL;
+  private static final FlowMatch TOLD = FlowMatch.ANY.with(TrackerFlags.FIELD, TELLING, TELLING);
 
-  static final Flow WRITING =
-      new Flow(
-          PipelineLayout.EGRESS,
-          LEAVING,
-          0,
-          FlowMatch.ANY.with(TrackerFlags.FIELD, TELLING, TELLING),
-          List.of(
-              new Load(Field.ETH_SRC, AT, 1, 1),
-              TrackerFlags.becoming(0),
-              new Resubmit(PipelineLayout.EGRESS)));
+  /** The first spares a frame that is on its way to a host. */
+  static final List<Flow> WRITING =
+      List.of(
+          new Flow(
+              PipelineLayout.EGRESS,
+              LEAVING + 1,
+              0,
+              TOLD.with(Field.ETH_SRC, PipelineLayout.GATEWAY_ADDRESS),
+              List.of(TrackerFlags.becoming(0), new Resubmit(PipelineLayout.EGRESS))),
+          new Flow(
+              PipelineLayout.EGRESS,
+              LEAVING,
+              0,
+              TOLD,
+              List.of(
+                  new Load(Field.ETH_SRC, AT, 1, 1),
+                  TrackerFlags.becoming(0),
+                  new Resubmit(PipelineLayout.EGRESS))));
 
   private OpenerBit() {}
 
   /**
-   * Takes the bit out of the frames of that link.
+   * Takes the bit out of the IPv4 frames of that link.
    *
    * @param notes whether the switch has the register to keep it in
    */
@@ -50,13 +61,18 @@ public final class OpenerBit {
       actions.add(TrackerFlags.becoming(TELLING));
     }
     actions.add(new Resubmit(PipelineLayout.PORTS));
-    FlowMatch match = FlowMatch.ANY.with(Field.IN_PORT, port).with(Field.ETH_SRC, -1L, 1L << AT);
+    FlowMatch match =
+        FlowMatch.ANY
+            .with(Field.IN_PORT, port)
+            .with(Field.ETH_TYPE, Field.ETH_TYPE_IPV4)
+            .with(Field.ETH_SRC, -1L, 1L << AT);
     return new Flow(PipelineLayout.PORTS, ARRIVING, 0, match, actions);
   }
 
   public static boolean isReading(Flow flow) {
     int port = (int) flow.match().value(Field.IN_PORT);
     return flow.priority() == ARRIVING
-        && (flow.equals(reading(port, true)) || flow.equals(reading(port, false)));
+        && Stream.of(reading(port, true), reading(port, false))
+            .anyMatch(own -> flow.equals(own) || flow.equals(Ipv6Matches.twinOf(own)));
   }
 }

@@ -16,9 +16,9 @@ import java.util.List;
  * <pre>
  * Ethernet destination   02:00, then the tenant's number     written at the edge, and
  * Ethernet source        the series, then the version        replaced on delivery
- *          0-31          the version
+ *          0-30          the version
  *          32-39, 42-47  the series' low bits, around the two that make an address local and unicast
- *          40            on a link, the {@link OpenerBit}
+ *          31            on a link, the {@link OpenerBit}
  * metadata  0-31         one bit: the generation that this packet sees
  * metadata 32-63         the row's version, on the way from VERSIONS to FLOOR
  * metadata 32-47         the output port, from RULES on

@@ -45,8 +45,13 @@ public final class PortEntries {
 
   private PortEntries() {}
 
-  /** A port with no numbers is closed. No number may serve two ports. */
-  public static List<Flow> of(SortedMap<Integer, Route> routes) {
+  /**
+   * A port with no numbers is closed. No number may serve two ports.
+   *
+   * @param tracksAtClosed whether a closed port's packets are dropped only after their tenant's
+   *     entry, so that a machine that moves there finds its connections
+   */
+  public static List<Flow> of(SortedMap<Integer, Route> routes, boolean tracksAtClosed) {
     var flows = new ArrayList<Flow>();
     var entering = new TreeMap<Integer, Flow>();
     for (Map.Entry<Integer, Route> each : routes.entrySet()) {
@@ -58,7 +63,7 @@ public final class PortEntries {
       numbers.stream()
           .filter(number -> number != port)
           .forEach(number -> entering.put(number, enteringAs(port, number)));
-      if (numbers.isEmpty()) {
+      if (numbers.isEmpty() && !tracksAtClosed) {
         flows.add(closing(port));
       } else if (!numbers.equals(List.of(port))) {
         flows.addAll(leaving(port, each.getValue()));
@@ -133,10 +138,12 @@ public final class PortEntries {
    * through the table again without its stamp.
    */
   private static List<Flow> leaving(int port, Route route) {
-    FlowAction output =
-        route.numbers().size() == 1
-            ? new Output(route.numbers().getFirst())
-            : new OutputToLive(route.numbers(), route.balanced());
+    List<FlowAction> output =
+        switch (route.numbers().size()) {
+          case 0 -> List.of();
+          case 1 -> List.of(new SetInPort(0), new Output(route.numbers().getFirst()));
+          default -> List.of(new SetInPort(0), new OutputToLive(route.numbers(), route.balanced()));
+        };
     return List.of(
         entry(
             PipelineLayout.DELIVERY,
@@ -145,12 +152,8 @@ public final class PortEntries {
             new SetField(Field.ETH_SRC, 0),
             new SetInPort(port),
             new Resubmit(PipelineLayout.DELIVERY)),
-        entry(
-            PipelineLayout.EGRESS,
-            LEAVING,
-            boundFor(port).with(Field.IN_PORT, port),
-            new SetInPort(0),
-            output));
+        entry(PipelineLayout.EGRESS, LEAVING, boundFor(port).with(Field.IN_PORT, port))
+            .withActions(output));
   }
 
   /**

@@ -96,7 +96,7 @@ public final class TrackerFixtures {
             leaving(),
             reopening(),
             delivering(fromLink),
-            List.of(OpenerBit.WRITING))
+            OpenerBit.WRITING)
         .flatMap(List::stream)
         .toList();
   }
@@ -107,7 +107,7 @@ public final class TrackerFixtures {
     return flow.table() == PipelineLayout.EGRESS
         && ((priority >= EARLIER_COMMITTING && priority <= DISBELIEVING)
             || (priority >= LEAVING && priority <= ENTERING + 1)
-            || priority == OpenerBit.WRITING.priority());
+            || OpenerBit.WRITING.contains(flow));
   }
 
   /**

@@ -207,7 +207,7 @@ record BridgeSettings(
         .orElse("");
   }
 
-  private static String datapathOf(Row bridge) {
+  static String datapathOf(Row bridge) {
     String type = bridge.text("datapath_type");
     return "%1$s@ovs-%1$s".formatted(type.isEmpty() ? "system" : type);
   }

@@ -8,6 +8,7 @@ import dev.hitless.agent.core.pipeline.DropCause;
 import dev.hitless.agent.core.pipeline.Ipv6Fixtures;
 import dev.hitless.agent.core.pipeline.MarkEntry;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
+import dev.hitless.agent.core.tables.Zones;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.openflow.flow.Flow;
@@ -383,19 +384,24 @@ public final class Device implements AutoCloseable {
   }
 
   /** The empty bundle keeps a demoted agent from emptying a zone that its successor uses. */
-  private CompletableFuture<Void> prepare(List<Integer> zones) {
+  private CompletableFuture<Void> prepare(List<Zones.Use> zones) {
     return zones.isEmpty()
         ? CompletableFuture.completedFuture(null)
         : client
             .commit(List.of())
-            .thenCompose(_ -> all(zones, client::flushZone))
+            .thenCompose(_ -> vendor.claim(zones))
+            .thenCompose(_ -> all(numbers(zones), client::flushZone))
             .exceptionallyCompose(
                 failure ->
                     CompletableFuture.failedFuture(
                         isRefusal(failure, OpenFlowError.BAD_EXPERIMENTER)
                             ? OpenFlowError.NO_TRACKER.exception()
                             : failure))
-            .thenCompose(_ -> vendor.limitConnections(zones));
+            .thenCompose(_ -> vendor.limitConnections(numbers(zones)));
+  }
+
+  private static List<Integer> numbers(List<Zones.Use> zones) {
+    return zones.stream().map(Zones.Use::zone).toList();
   }
 
   /** The switch checks the role for each bundle, so a demoted agent gets no further. */
@@ -489,7 +495,7 @@ public final class Device implements AutoCloseable {
    * The limits that were read may have changed since: by the last master, or by an operator who
    * made room for a higher capacity. So each is set whatever it seems to be.
    */
-  public CompletableFuture<Event.Reply> setLimits(int capacity, List<Integer> zones) {
+  public CompletableFuture<Event.Reply> setLimits(int capacity, List<Zones.Use> zones) {
     List<Integer> tables = IntStream.range(0, PipelineLayout.TABLE_COUNT).boxed().toList();
     CompletableFuture<Void> known =
         ruleLimit() < capacity
@@ -499,7 +505,8 @@ public final class Device implements AutoCloseable {
         .thenCompose(
             _ -> all(tables, table -> setLimit(table, PipelineLayout.limit(table, capacity))))
         // A switch that can set none has its next new zone refused.
-        .thenCompose(_ -> vendor.limitConnections(zones).exceptionally(_ -> null))
+        .thenCompose(_ -> vendor.keepOnly(zones).exceptionally(_ -> null))
+        .thenCompose(_ -> vendor.limitConnections(numbers(zones)).exceptionally(_ -> null))
         .thenApply(_ -> new Event.LimitsSet(ruleLimit()));
   }
 

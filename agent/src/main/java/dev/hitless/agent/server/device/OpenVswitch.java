@@ -2,6 +2,7 @@ package dev.hitless.agent.server.device;
 
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
+import dev.hitless.agent.core.tables.Zones;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.policy.DatapathId;
@@ -31,6 +32,7 @@ final class OpenVswitch implements Vendor {
   private final BridgeSettings bridge;
   private final Revalidators revalidators;
   private final ZoneLimits zoneLimits;
+  private final ZoneClaims claims;
   private final FragmentStore fragments;
   private final BridgeKeeper keeper;
   private final BridgeWatch watch;
@@ -48,6 +50,7 @@ final class OpenVswitch implements Vendor {
       ZoneLimits zoneLimits) {
     this.zoneLimits = zoneLimits;
     fragments = new FragmentStore(id, zoneLimits.controlSocket(), zoneLimits.datapath());
+    claims = new ZoneClaims(bridge);
     this.keeper = keeper;
     this.id = id;
     this.bridge = bridge;
@@ -114,6 +117,7 @@ final class OpenVswitch implements Vendor {
   public void watch(Consumer<Event> listener) {
     keeper.setListener(listener);
     fragments.setListener(listener);
+    claims.setListener(listener);
   }
 
   boolean hasKeptForwarding() {
@@ -141,6 +145,16 @@ final class OpenVswitch implements Vendor {
   @Override
   public void runBfd(Effect.RunBfd plan) {
     bfd.run(plan);
+  }
+
+  @Override
+  public CompletableFuture<Void> claim(List<Zones.Use> zones) {
+    return CompletableFuture.runAsync(() -> claims.add(zones), Thread::startVirtualThread);
+  }
+
+  @Override
+  public CompletableFuture<Void> keepOnly(List<Zones.Use> zones) {
+    return CompletableFuture.runAsync(() -> claims.keepOnly(zones), Thread::startVirtualThread);
   }
 
   @Override

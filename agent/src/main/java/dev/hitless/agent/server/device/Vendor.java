@@ -2,6 +2,7 @@ package dev.hitless.agent.server.device;
 
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
+import dev.hitless.agent.core.tables.Zones;
 import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.policy.DatapathId;
 import java.util.List;
@@ -23,6 +24,16 @@ interface Vendor extends AutoCloseable {
 
   default boolean tracksSctpPorts() {
     return true;
+  }
+
+  /** Takes new zones, or is refused if another switch that shares its tracker has any. */
+  default CompletableFuture<Void> claim(List<Zones.Use> zones) {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** Takes the zones that it uses already, and gives up all others. */
+  default CompletableFuture<Void> keepOnly(List<Zones.Use> zones) {
+    return CompletableFuture.completedFuture(null);
   }
 
   /** Bounds the connections that are tracked in each of those zones. */

@@ -7,6 +7,7 @@ import static dev.hitless.agent.Examples.deliver;
 import static dev.hitless.agent.Examples.forward;
 import static dev.hitless.agent.Examples.leasing;
 import static dev.hitless.agent.Examples.live;
+import static dev.hitless.agent.Examples.settled;
 import static dev.hitless.agent.server.process.Edge.ACK;
 import static dev.hitless.agent.server.process.Edge.SYN;
 import static dev.hitless.agent.server.process.Edge.VLAN;
@@ -18,8 +19,11 @@ import static dev.hitless.agent.server.process.Edge.when;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.hitless.knownbug.KnownBug;
+import dev.hitless.openflow.flow.Bits;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.policy.Action;
+import dev.hitless.policy.Addressing;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.Groups;
@@ -28,6 +32,7 @@ import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
+import dev.hitless.wire.api.PortStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -38,7 +43,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Who opened a tracked connection. Hosts 1 and 2 are at those ports, and host 9 is elsewhere. */
+/**
+ * What an edge knows of a connection and who opened it. Hosts 1 and 2 are at those ports, and host
+ * 9 is elsewhere.
+ */
 @Timeout(300)
 class ConnectionOpenersTest {
 
@@ -82,6 +90,36 @@ class ConnectionOpenersTest {
 
     assertThat(edge.carried(1, 2, segment(1, 2, ACK))).hasSize(1);
     assertThat(edge.carried(2, 1, segment(2, 1, ACK))).hasSize(1);
+  }
+
+  @Test
+  void aConnectionFromBeforeTheRaiseIsCutWithItsRuleToo() throws IOException {
+    edge.commit(allowing(1, 2));
+    edge.send(1, segment(1, 2, SYN));
+    assertThat(edge.carried(2, 1, segment(2, 1, SYN | ACK))).hasSize(1);
+    edge.raise();
+    edge.commit(allowing(2, 1));
+    edge.send(2, segment(2, 1, ACK));
+
+    List<Bits> arrived = edge.carried(1, 2, segment(1, 2, ACK));
+
+    KnownBug.shows("3-N2", "the client's", () -> assertThat(arrived).as("the client's").isEmpty());
+  }
+
+  @Test
+  void aSwitchThatTracksNothingPassesTheOpenerOnToLinksAndNotToHosts() throws IOException {
+    var learning = new Addressing(List.of(Prefix.parse("10.0.0.2")), List.of(), List.of(), true);
+    edge.raise();
+    edge.commit(
+        Slice.of(
+            new Attachment(2, VLAN, Attachment.NO_MAC, learning), deliver(2, 2, VLAN), forward(8)));
+
+    assertThat(edge.carried(LINK, 2, overTheLink(datagram(9, 2), true)))
+        .map(frame -> frame.get(Field.ETH_SRC))
+        .containsExactly(0x0200_0000_0001L);
+    assertThat(edge.carried(LINK, LINK, overTheLink(datagram(9, 8), true)))
+        .map(frame -> frame.get(Field.ETH_SRC))
+        .containsExactly(0x0201_8000_0001L);
   }
 
   @Test
@@ -188,12 +226,102 @@ class ConnectionOpenersTest {
         .isEqualTo(fixtures);
   }
 
+  @Test
+  void aSecondPlacePassesRepliesToWhatItSawOnlyOneSideOf() throws IOException {
+    edge.commit(allowing(9, 2));
+    edge.send(LINK, overTheLink(segment(9, 2, SYN), false), overTheLink(segment(9, 2, ACK), false));
+
+    for (int sent = 2; sent < 1_000_000; sent += 200_000) {
+      assertThat(edge.carried(2, LINK, segment(2, 9, ACK, sent, 1_000))).hasSize(1);
+    }
+  }
+
+  @Test
+  void aSecondPlaceRemembersARequestForOverAMinute() throws IOException {
+    assertThat(repliesAfter(100)).hasSize(1);
+  }
+
+  @Test
+  void aSecondPlaceRemembersARequestForAnHour() throws IOException {
+    List<Bits> replies = repliesAfter(3_600);
+
+    KnownBug.shows("3-X7", "the reply", () -> assertThat(replies).as("the reply").hasSize(1));
+  }
+
+  private List<Bits> repliesAfter(int seconds) throws IOException {
+    edge.commit(allowing(9, 2));
+    edge.ovs.vsctl("set", "Open_vSwitch", ".", "external_ids:read=all");
+    edge.ovs.appctl("time/stop");
+    edge.send(LINK, overTheLink(segment(9, 2, ACK), false));
+    edge.ovs.appctl("time/warp", seconds + "000");
+    return edge.carried(2, LINK, segment(2, 9, ACK));
+  }
+
+  @Test
+  void aPortLearnsItsConnectionsBeforeItsInterfaceComes() throws IOException {
+    edge.raise();
+    edge.hold(settled(1, allowing(9, 2)));
+    edge.unplug(2);
+    edge.hold(settled(1, allowing(9, 2)));
+    edge.send(LINK, overTheLink(segment(9, 2, ACK), true));
+
+    edge.plug(2);
+    edge.awaitState(2, PortStatus.State.UP);
+    edge.hold(settled(1, allowing(9, 2)));
+
+    assertThat(edge.carried(2, LINK, segment(2, 9, ACK))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 8})
+  void aZoneThatAnotherBridgeHasIsNotTaken(int itsTenant) throws IOException {
+    addBridgeWithTheZone(itsTenant);
+
+    edge.commit(allowing(1, 2));
+
+    assertThat(flows()).contains("zone=32776").doesNotContain("zone=32775");
+    assertThat(claims()).contains("hitless-zone-32776=\"7\"").doesNotContain("32775");
+  }
+
+  @Test
+  void aZoneFromTheReleaseBeforeIsKeptUnlessAnotherTenantHasIt() throws Exception {
+    edge.commit(allowing(1, 2));
+    edge.send(1, datagram(1, 2));
+
+    for (int tenant : List.of(7, 8)) {
+      edge.stopAgent();
+      edge.ovs.vsctl("remove", "bridge", "br0", "external_ids", "hitless-zone-32775");
+      addBridgeWithTheZone(tenant);
+      edge.replaceAgent();
+      if (tenant == 7) {
+        assertThat(claims()).contains("32775");
+        assertThat(edge.carried(2, 1, datagram(2, 1))).hasSize(1);
+      }
+    }
+
+    await().atMost(Site.PATIENCE).until(() -> edge.carried(2, 1, datagram(2, 1)).isEmpty());
+    assertThat(claims()).contains("32776").doesNotContain("32775");
+  }
+
+  private void addBridgeWithTheZone(int tenant) throws IOException {
+    edge.ovs.vsctl(
+        ("--may-exist add-br br1 -- set bridge br1 datapath_type=dummy external_ids:hitless-zone-32775="
+                + tenant)
+            .split(" ", -1));
+  }
+
+  private String claims() throws IOException {
+    return edge.ovs.vsctl("get", "bridge", "br0", "external_ids");
+  }
+
   private String flows() throws IOException {
     return edge.ovs.appctl("bridge/dump-flows", "br0");
   }
 
   private boolean namesItsOpener(byte[] frame) throws IOException {
-    return (edge.carried(1, LINK, frame).getFirst().get(Field.ETH_SRC) & 1L << 40) != 0;
+    long source = edge.carried(1, LINK, frame).getFirst().get(Field.ETH_SRC);
+    assertThat(source & 1L << 40).as("the group bit, for which a bridge drops a frame").isZero();
+    return (int) source < 0;
   }
 
   private static Attachment admitting(int port, int host) {

@@ -24,6 +24,7 @@ import dev.hitless.policy.Slice;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.api.PortStatus;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -81,6 +82,21 @@ final class Edge implements AutoCloseable {
     Order.Builder order = survey(1, 100);
     order.getSurveyBuilder().setLevel(level);
     assertThat(peer.ask(order).join().hasSurveyed()).isTrue();
+  }
+
+  void unplug(int port) throws IOException {
+    awaitState(port, PortStatus.State.UP);
+    ovs.vsctl("del-port", "p" + port);
+    awaitState(port, PortStatus.State.MISSING);
+  }
+
+  void awaitState(int port, PortStatus.State state) {
+    await()
+        .atMost(Site.PATIENCE)
+        .until(
+            () ->
+                peer.edgePorts.stream()
+                    .anyMatch(each -> each.getPort() == port && each.getState() == state));
   }
 
   void stopAgent() {
@@ -194,8 +210,8 @@ final class Edge implements AutoCloseable {
     return ByteBuffer.allocate(frame.length - Headers.TAG_BYTES)
         .putChar((char) 0x0200)
         .putInt(TENANT)
-        .putChar((char) (isOpeners ? 0x0301 : 0x0201))
-        .putInt(1)
+        .putChar((char) 0x0201)
+        .putInt(isOpeners ? 0x8000_0001 : 1)
         .put(frame, IP_AT - 2, frame.length - IP_AT + 2)
         .array();
   }

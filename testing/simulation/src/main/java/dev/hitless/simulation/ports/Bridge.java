@@ -79,7 +79,7 @@ final class Bridge {
         yield new Event.RoleKnown(roles.state(agent));
       }
       case Effect.Apply apply -> {
-        apply.newZones().forEach(tables.connections()::flush);
+        apply.newZones().forEach(use -> tables.connections().flush(use.zone()));
         tables.apply(apply.bundle());
         yield new Event.Applied();
       }
