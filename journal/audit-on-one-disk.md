@@ -12,6 +12,8 @@ that a controller lacks, so replacing every disk in turn loses none.
 
 **What we didn't do.** Putting the entry in the record needs a format level, and misses the calls that make none, such as a forced start, and all entries from before the raise.
 
+**What we got wrong.** Recovery first waited for most of the others, and the majority counted listeners. A model testing this fix saw that dead ones would hold up both.
+
 **The test.** `AuditTrailTest.anAdministratorsEntryOutlastsTheLossOfEachDiskInTurn`.
 
 **The cost.** Two more round trips and syncs for an administrator's call, one for a cancellation, and none for a commit. Without a majority each waits up to 2 s, and

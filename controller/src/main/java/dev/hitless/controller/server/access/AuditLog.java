@@ -31,6 +31,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,6 +80,7 @@ public final class AuditLog implements AutoCloseable {
 
   private volatile Function<AuditCopy, List<CompletableFuture<Boolean>>> colleagues =
       _ -> List.of();
+  private volatile IntSupplier voters = () -> 1;
   private volatile long slowUntilNanos = System.nanoTime();
 
   public AuditLog(Path directory, String controller) throws IOException {
@@ -141,8 +143,10 @@ public final class AuditLog implements AutoCloseable {
   }
 
   /** Where an entry goes as well if the disk is slow. Each result says if it is durable there. */
-  public void copyTo(Function<AuditCopy, List<CompletableFuture<Boolean>>> colleagues) {
+  public void copyTo(
+      Function<AuditCopy, List<CompletableFuture<Boolean>>> colleagues, IntSupplier voters) {
     this.colleagues = colleagues;
+    this.voters = voters;
   }
 
   /** Blocks until the entry is on some controller's disk. False if none has taken it in time. */
@@ -164,13 +168,13 @@ public final class AuditLog implements AutoCloseable {
   }
 
   /**
-   * For a change of which the ledger has no entry. It waits for a majority of the disks, and then
-   * makes do with one, since a cluster without a majority must still be mended.
+   * For a change of which the ledger has no entry. It waits for as many disks as a commit does, and
+   * then makes do with one, since a cluster without a majority must still be mended.
    */
   public boolean replicate(Trail trail, AuditEntry.Builder entry) {
     var copy = AuditCopy.newBuilder().setTrail(trail).setEntry(stamped(entry)).build();
     var all = Stream.concat(Stream.of(write(copy)), colleagues.apply(copy).stream()).toList();
-    return await(atLeast(all.size() / 2 + 1, all), MAX_COPY_WAIT)
+    return await(atLeast(voters.getAsInt() / 2 + 1, all), MAX_COPY_WAIT)
         || await(atLeast(1, all), MAX_WAIT.minus(MAX_COPY_WAIT));
   }
 
@@ -189,7 +193,14 @@ public final class AuditLog implements AutoCloseable {
         newest(Stream.concat(own.stream(), theirs.stream()), limit).reversed().stream()
             .filter(entry -> !own.contains(entry))
             .toList();
-    return lacking.isEmpty() || recovered.write(lacking);
+    if (lacking.isEmpty()) {
+      return true;
+    }
+    // Newer copies are written once more, so that the file still ends with the newest.
+    Stream<AuditEntry> newer =
+        recovered.latest(limit).stream()
+            .filter(each -> Timestamps.compare(each.getTime(), lacking.getFirst().getTime()) > 0);
+    return recovered.write(newest(Stream.concat(lacking.stream(), newer), limit).reversed());
   }
 
   /** Never blocks. The entry is written as soon as the disk can. */

@@ -160,7 +160,7 @@ public final class ControllerServer implements AutoCloseable {
             health,
             times,
             backups);
-    audit.copyTo(new AuditReplication(parts.peers())::send);
+    audit.copyTo(new AuditReplication(parts.peers())::send, () -> log.status().voters().size());
     firstAdminWatch =
         Thread.ofVirtual()
             .name("first-admin")

@@ -43,7 +43,7 @@ public record AuditRecovery(AuditLog audit, PeerStreams peers) implements Runnab
     }
   }
 
-  /** Most of the others have every entry between them, so the copies are written in order. */
+  /** False unless all have answered. */
   private boolean copyFrom(Set<ControllerId> others) {
     var request = GetAuditRequest.newBuilder().setLimit(ENTRIES).build();
     List<AuditTrail> answers =
@@ -52,9 +52,9 @@ public record AuditRecovery(AuditLog audit, PeerStreams peers) implements Runnab
                 .flatMap(Optional::stream)
                 .toList();
     try {
-      return 2 * answers.size() > others.size()
-          && audit.recover(
-              answers.stream().flatMap(each -> each.getEntriesList().stream()).toList(), ENTRIES);
+      return audit.recover(
+              answers.stream().flatMap(each -> each.getEntriesList().stream()).toList(), ENTRIES)
+          && answers.size() == others.size();
     } catch (UncheckedIOException _) {
       // Commits go on without the audit files.
       return false;

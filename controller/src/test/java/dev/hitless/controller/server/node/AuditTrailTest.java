@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.hitless.controller.server.access.AuditLog;
 import dev.hitless.controller.server.warmup.InProcessCluster;
+import dev.hitless.ledger.raft.MemberStatus;
 import dev.hitless.wire.api.AuditEntry;
 import dev.hitless.wire.peer.AuditCopy.Trail;
 import java.io.IOException;
@@ -125,6 +126,33 @@ class AuditTrailTest {
       }
 
       assertThat(two.api(0).get("/v1/audit").text()).contains("lasting");
+    }
+  }
+
+  @Test
+  void lostEntriesAreCopiedThoughAControllerIsDead(@TempDir Path folder) throws Exception {
+    List<ControllerSettings> settings = InProcessCluster.in(folder, List.of("c1", "c2", "c3"));
+    try (var three = new TestCluster(settings, _ -> {})) {
+      three.api(1).under("once").send("POST", "/v1/tokens", token("lasting")).ok();
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(
+              () ->
+                  three.node(0).parts.log().members().join().stream()
+                      .allMatch(MemberStatus::restartsUnaided));
+      three.node(2).close();
+      three.node(0).close();
+      Files.move(settings.getFirst().dataDirectory().resolve("audit"), folder.resolve("lost"));
+
+      three.restart(0);
+
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(
+              () ->
+                  linesOf(settings.getFirst(), "administration-copied", "OK")
+                      .toString()
+                      .contains("lasting"));
     }
   }
 

@@ -322,7 +322,8 @@ class FrontDeadlineTest {
             Thread::startVirtualThread);
     begun.join();
     audit.copyTo(
-        _ -> List.of(CompletableFuture.supplyAsync(this::keepsItLate, Thread::startVirtualThread)));
+        _ -> List.of(CompletableFuture.supplyAsync(this::keepsItLate, Thread::startVirtualThread)),
+        () -> 3);
     synchronized (audit) {
       hanging.complete(true);
 
