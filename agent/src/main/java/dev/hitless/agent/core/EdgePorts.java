@@ -131,7 +131,9 @@ final class EdgePorts {
     notNew.keySet().removeAll(added);
     PortBindings others = resolve(bridge, before);
     for (int port : added) {
-      if (use.comesBack(port)) {
+      if (use.comesBack(port) && others.isTaken(stored.lastOf(port))) {
+        doubt(port);
+      } else if (use.comesBack(port)) {
         notNew.put(port, stored.lastOf(port));
       } else if (use.isUsed(port)
           || (stored.hadMoved(port) && others.hasFree(stored.lastOf(port)))) {
@@ -311,7 +313,14 @@ final class EdgePorts {
     PortBindings bindings = resolve(known, decidedFor);
     var wanted = new TreeMap<>(bindings.bindings());
     handedOver.forEach(port -> wanted.replace(port, PortBindings.AWAITS));
-    wantedBindings = known.bindings().with(wanted, withoutLinks(decidedFor), bindings);
+    StoredBindings stored = known.bindings();
+    // Only while no port shows that numbers have changed, or that the database was lost.
+    if (stored.last().isEmpty()
+        && notNew.isEmpty()
+        && decidedFor.stream().anyMatch(stored.present()::containsKey)) {
+      stored = stored.withFirstNotes(known.interfaces());
+    }
+    wantedBindings = stored.with(wanted, withoutLinks(decidedFor), bindings);
     pinChanges = bindings.pinChanges();
     missing = withoutLinks(decidedFor);
     missing.removeIf(port -> !bindings.serving(port).isEmpty());

@@ -76,6 +76,12 @@ public final class PortBindings {
         .anyMatch(each -> serving.values().stream().noneMatch(all -> all.contains(each)));
   }
 
+  /** Whether some port is bound to that name, or served by what has it. */
+  public boolean isTaken(String binding) {
+    return bindings.containsValue(binding)
+        || ((byName.containsKey(binding) || byGroup.containsKey(binding)) && !hasFree(binding));
+  }
+
   /** Whether some member of that interface's bond doesn't serve the port. */
   public boolean splitsBond(int port) {
     return serving(port).stream().anyMatch(each -> !serving(port).containsAll(bondOf(each)));

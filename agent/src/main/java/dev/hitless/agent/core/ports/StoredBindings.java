@@ -1,5 +1,6 @@
 package dev.hitless.agent.core.ports;
 
+import dev.hitless.policy.Port;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,12 +28,32 @@ public record StoredBindings(Map<Integer, String> present, Map<Integer, String> 
     if (notes.size() > next.size() + MAX_FREE_PORTS) {
       notes.keySet().removeIf(port -> !next.containsKey(port) && !ports.hasFree(lastOf(port)));
     }
+    // A name that another port is bound to may be another machine's by now.
+    Set<String> taken = Set.copyOf(next.values());
+    notes.replaceAll(
+        (port, note) ->
+            !next.containsKey(port) && taken.contains(lastOf(port)) ? PortBindings.AWAITS : note);
     for (int port : inUse) {
       List<BridgeInterface> serving = ports.serving(port);
       boolean moved = !serving.isEmpty() && serving.stream().noneMatch(it -> it.number() == port);
       notes.put(port, (moved ? MOVED : "") + next.getOrDefault(port, PortBindings.AWAITS));
     }
     return new StoredBindings(next, notes);
+  }
+
+  /**
+   * For bindings of 0.3.0, which kept no notes: each free port had the interface with its number.
+   */
+  public StoredBindings withFirstNotes(List<BridgeInterface> interfaces) {
+    var notes = new TreeMap<Integer, String>();
+    interfaces.stream()
+        .filter(
+            each ->
+                each.number() >= 1
+                    && each.number() <= Port.HIGHEST
+                    && !present.containsKey(each.number()))
+        .forEach(each -> notes.put(each.number(), each.identity()));
+    return new StoredBindings(present, notes);
   }
 
   /** {@link PortBindings#AWAITS} if none is known. */

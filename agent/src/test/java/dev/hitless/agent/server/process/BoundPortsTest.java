@@ -364,6 +364,38 @@ class BoundPortsTest {
   }
 
   @Test
+  void aRollbackDoesNotClaimANameThatAnotherPortHasBeenBoundToSince() throws Exception {
+    plug("tap0");
+    commit(1, SLICE);
+    awaitState(State.UP);
+    commit(2, Slice.of(attachment(1, 20)));
+    vsctl("set interface tap0 ofport_request=5");
+    peer.ask(write(1, 8, settled(1, Slice.of(attachment(5, 30))))).join();
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> vsctl("get Open_vSwitch . external_ids").contains("port-5=tap0"));
+
+    writeAfter(7, 2, settled(3, SLICE), KnownPorts.newBuilder().addUsed(5).addReturning(2));
+    surveyAt(FormatLevel.THIRD_RELEASE);
+
+    assertThat(vsctl("get Open_vSwitch . external_ids:hitless-leaf-1-port-2")).isEqualTo("\"\"");
+  }
+
+  @Test
+  void aRollbackFindsTheInterfaceOfAPortThatTheReleaseBeforeHasFreed() throws Exception {
+    plug("vault");
+    commit(2, Slice.of(attachment(1, 20)));
+    surveyAt(FormatLevel.THIRD_RELEASE);
+    agent.stop(Site.ID);
+    vsctl("remove Open_vSwitch . external_ids hitless-leaf-1-last-1");
+    restartAgent();
+
+    writeAfter(7, 2, settled(3, SLICE), KnownPorts.newBuilder().addReturning(2));
+
+    assertThat(exits("till", 2)).containsExactly("vault");
+  }
+
+  @Test
   void aMachineIsKnownByItsIdAndNotByANameThatAnotherMayGet() throws Exception {
     plug("vnet0", "external_ids:iface-id=vault");
     commit(1, SLICE);
