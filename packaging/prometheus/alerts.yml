@@ -161,7 +161,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "A switch's rule table is over 95% full."
+          summary: "A switch's table of rules, attachments or versions is over 95% full."
           runbook: docs/runbook.md#hitlesstablenearlyfull
       - alert: HitlessCertificateExpiring
         expr: hitless_certificate_expiry_timestamp_seconds - time() < 30 * 86400

@@ -74,7 +74,7 @@ public final class CoreMeters {
     gauge("switches", "Switches in the fabric", Sample::switches);
     gauge("switches.evicted", "Switches that are evicted", Sample::evicted);
     gauge("switches.quarantined", "Switches that are in quarantine", Sample::quarantined);
-    gauge("table.use.max.ratio", "The fullest rule table, all live versions", Sample::fullest);
+    gauge("table.use.max.ratio", "The fullest table, all live versions", Sample::fullest);
     gauge(
         "versions.uncollected",
         "Old versions that are still live",
@@ -127,9 +127,9 @@ public final class CoreMeters {
     long rules = 0;
     double fullest = 0;
     for (Fabric.Switch each : switches) {
-      var use = ledger.use(each.id());
-      rules += use.committedRules();
-      fullest = Math.max(fullest, use.heldRules() / (double) each.capacity());
+      rules += ledger.use(each.id()).committedRules();
+      int used = each.capacity() - ledger.freeEntries(each.id());
+      fullest = Math.max(fullest, used / (double) each.capacity());
     }
     latest =
         new Sample(
