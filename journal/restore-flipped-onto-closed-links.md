@@ -12,3 +12,11 @@
 **The test.** `RestoredLinksTest.aSwitchThatTheLostHistoryHasEmptiedAndRemovedIsRestoredLikeAnyOther`.
 
 **The cost.** None.
+
+## What is left
+
+Each of these has a test that is expected to fail.
+
+- A heard switch that holds old rules still stays shut out until the restore ends, and tenants are flipped onto it before that. `RestoredLinksTest.noTenantIsFlippedOntoAHeardSwitchWhileItsOldRulesKeepItShutOut`.
+- `Underlay` writes no routes while the cluster is held, which it is until the restore ends. So `towards` loses its packets at a leaf that the lost history removed, or that rebooted during the outage.
+  `KnownUnderlayBugsTest.aRestoreGivesARebootedLeafItsRoutesWithItsRules`.

@@ -11,6 +11,7 @@ import dev.hitless.agent.Examples;
 import dev.hitless.agent.core.pipeline.GuardEntries;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMatch;
@@ -20,6 +21,7 @@ import dev.hitless.softswitch.pipeline.Pipeline;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +78,40 @@ class RestoreLatchTest {
     assertThat(fresh.digests()).containsOnly(0L);
     fresh.ask(write(1, 7, settled(2, forwarding(1, 4))));
     assertThat(passes(1)).isTrue();
+  }
+
+  @Test
+  void anAgentThatWasUpgradedWithNoControllerKeepsSavedFlowsThatAreRight() {
+    rig.predecessor = () -> HandoverTest.copyFrom(old);
+    Rig.Running fresh = rig.starting();
+    fresh.settle();
+    old.die();
+    rig.predecessor = Optional::empty;
+    assertThat(passes(1)).isTrue();
+    saved = SavedFlowsGuard.closed(List.copyOf(rig.flows()));
+
+    restart();
+    settleWithNoLeak(fresh.reconnected());
+
+    showsADarkSwitch();
+  }
+
+  @Test
+  void anAgentThatHasLostItsDiskRefillsABlankSwitch() {
+    rig.emptyDisk();
+
+    rig.reboot();
+    settleWithNoLeak(old.reconnected());
+
+    showsADarkSwitch();
+  }
+
+  private void showsADarkSwitch() {
+    List<Flow> rules = right.stream().filter(flow -> flow.table() == PipelineLayout.RULES).toList();
+    KnownBug.shows(
+        "3-T15",
+        "but was: 0",
+        () -> assertThat(rig.flowsIn(PipelineLayout.RULES)).hasSize(rules.size()));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Event;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.TenantId;
@@ -30,6 +31,19 @@ class RepairTest extends ThreeSwitches {
 
     assertSettles();
     assertThat(bench.agent(CORE).slices).hasSize(1);
+  }
+
+  @Test
+  void aForeignWriteWhileTheAgentWasDownIsCounted() {
+    bench.disconnect(CORE);
+    bench.agent(CORE).slices.put(acme().number().value(), acme().sliceOn(WEST));
+    bench.connect(CORE);
+    assertSettles();
+
+    long counted = bench.total(CoreCounters.Name.DRIFTS_REPORTED);
+
+    KnownBug.shows(
+        "3-T20", "foreign writes", () -> assertThat(counted).as("foreign writes").isPositive());
   }
 
   @Test

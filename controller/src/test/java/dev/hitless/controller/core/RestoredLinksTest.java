@@ -1,7 +1,9 @@
 package dev.hitless.controller.core;
 
+import static dev.hitless.controller.core.RestoredUnderlayTest.LOST_SLICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
@@ -167,6 +169,32 @@ class RestoredLinksTest extends ThreeSwitches {
 
     assertThat(bench.agent(WEST).openLinks).containsExactly(49);
     assertThat(bench.agent(CORE).slices).isNotEmpty();
+  }
+
+  @Test
+  void noTenantIsFlippedOntoAHeardSwitchWhileItsOldRulesKeepItShutOut() {
+    List.of(WEST, CORE, EAST).forEach(this::connect);
+    commit(new Change.Builder().put(WEST, UP), Stage.COLLECTED);
+    bench.startFrom(bench.copyLedger());
+    bench.run(15_000);
+    FakeAgent west = bench.agent(WEST);
+    int number = acme().number().value();
+    west.slices.put(number, LOST_SLICE);
+    west.openLinks = List.of();
+    returnAhead(WEST);
+    returnAhead(EAST);
+    connect(CORE);
+
+    confirm();
+    bench.runUntil(
+        () ->
+            west.slices.values().stream()
+                .noneMatch(slice -> slice.stamp().equals(LOST_SLICE.stamp())));
+
+    KnownBug.shows(
+        "3-O6",
+        "open links",
+        () -> assertThat(west.openLinks).as("west's open links").contains(49));
   }
 
   @Test

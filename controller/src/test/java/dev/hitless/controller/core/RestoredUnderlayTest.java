@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 /** The ledger has no underlay, and the lost history had one that led over core. */
 class RestoredUnderlayTest extends ThreeSwitches {
   private static final Version LOST = new Version(7);
-  private static final LiveSlice LOST_SLICE =
+  static final LiveSlice LOST_SLICE =
       new LiveSlice(
           List.of(new LiveSlice.Row(LOST, Slice.of(HOST, rule(9)))), true, Stamp.firstOf(LOST));
   private static final RouteTable ROUTES =

@@ -3,6 +3,7 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
@@ -123,6 +124,17 @@ class StarvedRoomTest extends ThreeSwitches {
     changeTenRulesFor(3_000);
 
     assertCommitted(patient);
+  }
+
+  @Test
+  void aCommitThatFitsGetsInBesideATenantWhoseCommitsAllHaveShortWindows() {
+    busyWindowMs = 1_500;
+    changeTenRulesFor(2_000);
+
+    CallId patient = submitAs("bolt", rules(CORE, 1, 78), 10_000);
+    changeTenRulesFor(11_000);
+
+    KnownBug.shows("T5", "TABLE_FULL", () -> assertCommitted(patient));
   }
 
   /**

@@ -2,12 +2,16 @@ package dev.hitless.ledger.raft;
 
 import static dev.hitless.ledger.raft.Cluster.staysTrue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.Promises;
 import dev.hitless.ledger.gate.StartPhase;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,6 +71,25 @@ class IntactDiskTest {
     cluster.reboot(second);
 
     assertThat(cluster.start(second).read()).containsExactly("first");
+  }
+
+  @Test
+  void aRebootBesideTheLostMemberNeedsNoForce() throws Exception {
+    cluster.crash(third);
+    cluster.node(leader).commit("first");
+    cluster.stop(second);
+    cluster.reboot(second);
+
+    Node rebooted = cluster.start(second);
+    Throwable waiting =
+        catchThrowable(
+            () ->
+                await()
+                    .atMost(Duration.ofSeconds(3))
+                    .until(() -> rebooted.phase() != StartPhase.SHUT));
+
+    KnownBug.shows(
+        "K38", "ConditionTimeout", () -> assertThat(waiting).as("its wait at the gate").isNull());
   }
 
   @Test

@@ -30,6 +30,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -182,6 +183,37 @@ class ConnectionTrackingTest {
         .isEqualTo(Field.FRAGMENT | Field.LATER);
   }
 
+  /** As a router makes of fragments that are a little too long for its next link. */
+  @Test
+  void anAllowedDatagramPassesThoughAFragmentInItsMiddleIsShort() throws IOException {
+    assertThat(fragmentsThatPass(FRAGMENT_BYTES, FRAGMENT_BYTES, FRAGMENT_BYTES)).isEqualTo(3);
+
+    int passed = fragmentsThatPass(FRAGMENT_BYTES, 104, FRAGMENT_BYTES);
+
+    KnownBug.shows("3-N7", "fragments", () -> assertThat(passed).as("fragments").isEqualTo(3));
+  }
+
+  /** The client sends one datagram in fragments of these sizes. */
+  private int fragmentsThatPass(int... sizes) throws IOException {
+    byte[] whole = new Probe(1, 0, 7, address(1), address(2), Match.UDP, 1000, LAST_PORT).toFrame();
+    int id = --lastDatagramId << 16;
+    int length = IntStream.of(sizes).sum();
+    var datagram =
+        ByteBuffer.allocate(length).putInt(0, 1000 << 16 | SERVICE).putInt(4, length << 16);
+    for (int size : sizes) {
+      int offset = datagram.position() / 8;
+      var payload = new byte[size];
+      int more = datagram.get(payload).hasRemaining() ? MORE_FRAGMENTS : 0;
+      client.send(withPayload(whole, Match.UDP, id | more | offset, payload));
+    }
+    client.send(whole);
+    int passed = 0;
+    while (Headers.of(server.receive()).get(Field.DST_PORT) != LAST_PORT) {
+      passed++;
+    }
+    return passed;
+  }
+
   @Test
   void aFloodOfLoneFragmentsCostsOnlyItsOwnTenantsFragments() throws Exception {
     request(7, 1000);
@@ -313,10 +345,12 @@ class ConnectionTrackingTest {
   }
 
   private static byte[] fromServer(int tenant, int ipProto, int flagsAndOffset, byte[] payload) {
+    return withPayload(reply(tenant, 0), ipProto, flagsAndOffset, payload);
+  }
+
+  private static byte[] withPayload(byte[] model, int ipProto, int flagsAndOffset, byte[] payload) {
     var frame =
-        ByteBuffer.allocate(IP_AT + 20 + payload.length)
-            .put(reply(tenant, 0), 0, IP_AT + 20)
-            .put(payload);
+        ByteBuffer.allocate(IP_AT + 20 + payload.length).put(model, 0, IP_AT + 20).put(payload);
     ByteBuffer ip =
         frame.slice(IP_AT, 20).putChar(2, (char) (20 + payload.length)).putInt(4, flagsAndOffset);
     ip.put(9, (byte) ipProto).putChar(10, (char) 0).putChar(10, checksum(ip));
