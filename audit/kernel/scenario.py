@@ -54,7 +54,17 @@ class Scenario:
         # With no daemon to ask, the kernel drops the first packets of a new version.
         self._step("Open vSwitch restarted", self._restart, committing=False, refills_cache=True)
         self._step("commits again", lambda: None)
-        return Record(self._steps, self._guest.call("stop_traffic"), self._guest.call("aborts"))
+        by_tenant = self._guest.call("stop_traffic")
+        if self._serves_hosts:
+            self._try_known_bug()
+        return Record(self._steps, by_tenant, self._guest.call("aborts"))
+
+    def _try_known_bug(self) -> None:
+        """Fragments expire, so in a slow guest it may not show."""
+        if self._guest.call("fragments_are_isolated"):
+            print("Known bug 3-X5 did not show in this run. If it is fixed, make its loss a fault.")
+        else:
+            print("Known bug 3-X5 showed, as expected: one tenant's lone fragments cost another a large reply.")
 
     def _set_up(self) -> None:
         self._cluster.await_all()

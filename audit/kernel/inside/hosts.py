@@ -57,12 +57,12 @@ class Host:
     def command(self, *words: str) -> list[str]:
         return ["nsenter", f"--net={self._namespace}", *words]
 
-    def open_socket(self, kind: int, family: int | None = None) -> socket.socket:
+    def open_socket(self, kind: int, family: int | None = None, protocol: int = 0) -> socket.socket:
         def inside() -> socket.socket:
             with open(self._namespace) as namespace:
                 if ctypes.CDLL(None).setns(namespace.fileno(), 0) != 0:
                     raise OSError(f"can't enter {self._namespace}")
-            return socket.socket(family or self.family, kind)
+            return socket.socket(family or self.family, kind, protocol)
 
         with ThreadPoolExecutor(1) as thread_of_its_own:
             return thread_of_its_own.submit(inside).result()

@@ -10,6 +10,7 @@ from pathlib import Path
 from .. import plan
 from ..plan import Json
 from ..processes import PATIENCE_S, run, wait_until
+from .fragments import large_reply_survives_a_flood
 from .hosts import Host
 from .neighbour import Neighbour
 from .traffic import Traffic
@@ -95,6 +96,9 @@ class Machine:
 
     def stop_traffic(self) -> Json:
         return {name: traffic.stop() for name, traffic in self._traffic.items()}
+
+    def fragments_are_isolated(self) -> bool:
+        return large_reply_survives_a_flood(self._hosts[plan.NEIGHBOUR], self._hosts[plan.COMMITTER])
 
     def aborts(self) -> list[str]:
         log = Path("/var/log/openvswitch/ovs-vswitchd.log").read_text()
