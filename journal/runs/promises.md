@@ -117,7 +117,7 @@ As [overload.md](../../docs/overload.md) describes them.
 | A restore waits to be confirmed | `ControllerProcessIT` |
 | A backup starts a new cluster; a damaged one is refused | `SnapshotTest`, `ControllerProcessIT`, `DiskFuzzTest` |
 | No packet sees both policies during a restore, and none is dropped where there is room | `RestoreIT` with real frames, and the simulation under faults |
-| No tenant number or version is used twice, also after a restore or a forced start. | `RestoreIT`, `RestoreTest`, `OldDisksTest`, `ForceStartTest`, and the simulation. For versions, [not while old disks go unnoticed](../../docs/known-issues.md) |
+| No tenant number or version is used twice, also after a restore or a forced start. | `RestoreIT`, `RestoreTest`, `OldDisksTest`, `ForceStartTest`, and the simulation. For versions, [not while old disks go unnoticed](../../docs/fault-model.md#it-needs-an-operator) |
 | The links to a switch are closed from its entry, or a restore without it, until it is reconciled | `DistrustTest`, `RestoreIT`, and the simulation |
 | A link on which another port than the fabric's answers is closed, and nothing over it is `IN_FORCE`. Silence closes none | `CablingChecksTest`, `OpenVswitchCableTest`, `WrongLinkTest`, `KnownCablingBugsIT` |
 | The log and the store stay bounded | `SnapshotTest` and `ArchiveTest` for the trimming. The sizes are only [measured](../../docs/ledger.md#what-grows) |

@@ -3,6 +3,7 @@ package dev.hitless.agent.server.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.ovs.PrivateOvs;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,6 +30,7 @@ class RestartScriptTest {
 
       assertThat(restart()).contains("Nothing was restarted", "30 s: pair.");
       assertThat(restart("--interrupt-lacp", "--timeout", "5")).contains("ovs-save");
+      KnownBug.shows("3-T18", "30 s: pair.", () -> assertThat(restart()).contains("ovs-save"));
     }
   }
 
