@@ -17,3 +17,6 @@
 So the limit is too short for that scenario. We left it, since no longer one would be as strict.
 
 **The cost.** None.
+
+**Seed 627 and seven more** later broke `TENANT_ISOLATION` in `InterfaceTrial`. Agents had come to forget a free port's last interface once another port is bound to it. The trial still expected that port to stay in doubt,
+where it now binds as any new port does. It forgets likewise now, and by itself passes seeds 1 to 10,000.

@@ -187,6 +187,8 @@ public final class InterfaceTrial {
 
   private void settle() {
     agent.settle();
+    // An interface that another port has been bound to is no longer meant by its former one.
+    hadMoved.values().removeIf(meant::containsValue);
     excused = false;
     inService.clear();
     noteService();
