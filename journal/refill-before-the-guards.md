@@ -14,5 +14,6 @@ to a controller, or six with no survey, since a switch must come back without on
 
 **Tests that changed.** No switch can both forward at once with no controller and wait for the guards. Three tests of a refill without controllers now let the two checks pass.
 The simulation counts a switch as not yet refilled while it drops by those two entries, from the loss of its tables until it has answered a survey. Its limit of 2 s stands.
+A model that checked these changes found that this excuse has no limit of time, so `aControllerThatSendsNoSurveyIsWaitedForSixChecks` holds the longer wait to its bound.
 
-**The cost.** Its hosts can send again only after the survey: up to 1.6 s later with no controller, and 4.8 s in a held cluster. A switch that reaches none still forwards without the guard, and `guard status` names it.
+**The cost.** Its hosts can send again only after the survey: up to 1.6 s later with no controller, and 4.8 s in a held cluster. If the agent dies meanwhile they wait for the next, as if it had died in the refill. A switch that reaches no controller still forwards without the guard, and `guard status` names it.

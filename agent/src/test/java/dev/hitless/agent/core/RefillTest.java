@@ -66,6 +66,19 @@ class RefillTest {
   }
 
   @Test
+  void aControllerThatSendsNoSurveyIsWaitedForSixChecks() {
+    rig.reboot();
+    Rig.Running agent = old.reconnected();
+    agent.settle();
+
+    for (int check = 1; check <= 6; check++) {
+      agent.tell(new Event.Checked(true));
+      agent.settle();
+      assertThat(passes(0)).isEqualTo(check == 6);
+    }
+  }
+
+  @Test
   void hardwareThatHasBeenReplacedStaysEmpty() {
     turnAway();
 

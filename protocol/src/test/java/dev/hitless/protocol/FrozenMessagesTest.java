@@ -1,0 +1,37 @@
+package dev.hitless.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.wire.agent.Agent;
+import dev.hitless.wire.agent.Handover;
+import dev.hitless.wire.api.MatchSpec;
+import dev.hitless.wire.ledger.Ledger;
+import dev.hitless.wire.peer.Peer;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
+import org.junit.jupiter.api.Test;
+
+class FrozenMessagesTest {
+  /** Add a line for a new level, and never change that of a released one. */
+  private static final Map<Integer, Long> CHECKSUMS = Map.of(7, 0L);
+
+  @Test
+  void aChangeOfFeaturesOrOfWhatNodesStoreAndExchangeTakesANewLevel() {
+    var checksum = new CRC32();
+    Stream.of(
+            Ledger.getDescriptor(),
+            Agent.getDescriptor(),
+            Handover.getDescriptor(),
+            Peer.getDescriptor(),
+            MatchSpec.getDescriptor().getFile())
+        .forEach(file -> checksum.update(file.toProto().toByteArray()));
+    Stream.of(Feature.values())
+        .map(feature -> feature + " " + feature.since())
+        .sorted()
+        .forEach(line -> checksum.update(line.getBytes(UTF_8)));
+
+    assertThat(checksum.getValue()).isEqualTo(CHECKSUMS.get(FormatLevel.SUPPORTED));
+  }
+}
