@@ -13,6 +13,8 @@ class ToleratedSilenceTest {
   @Test
   void aLeaderWhosePortClosesAfterALongSilenceIsStillReplaced() throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      // Until all follow one leader, a rival from the first election may still depose it.
+      cluster.nodes().forEach(each -> each.commit("before, from " + each.name));
       cluster.nodes().forEach(each -> each.log.tolerateSilence(Duration.ofMinutes(5)));
       Node leader = cluster.leader();
       List<Node> others = cluster.others(leader);
