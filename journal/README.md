@@ -152,54 +152,105 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 ## Bugs
 
 - [An add under way undid a remove that was answered (K22)](add-undoes-remove.md)
+- [A tracked packet was let in by one version and judged by the next (3-R2)](admitted-by-one-version.md)
+- [Adoption took down an old fabric that ran BFD (3-F1)](adoption-broke-the-old-bfd.md)
+- [The id that `apply` advised made a change commit twice (3-A6)](advised-id-commits-twice.md)
+- [With one voter and a dead listener, nothing expired (3-T11)](age-stood-still-beside-a-dead-listener.md)
 - [An agent's certificate ended with no warning (K15)](agent-certificate-ended.md)
 - [A restore brought an agent's revoked certificate back (K11)](agents-remember-revocations.md)
 - [Two new alarms named their tenant to every token](alarms-named-a-tenant.md)
+- [Two alerts stayed silent (3-T20)](alerts-that-stayed-silent.md)
 - [A link's answer crashed the built-in switch](answer-crashed-the-switch.md)
 - [`apply` committed part of a faulty file (A8)](apply-faulty-file.md)
+- [ARP went unanswered inside an endpoint's prefix (3-N14)](arp-inside-a-prefix.md)
 - [A commit of 60 rules stalled each owner in turn (C2)](audience-without-a-budget.md)
+- [One lost disk took the audit entries of administrators' changes (3-D1)](audit-on-one-disk.md)
 - [A commit waited for its audit entry long after its deadline](audit-outlasted-the-deadline.md)
 - [An operator could erase the audit trail, and it had gaps (A10, K28)](audit-trail-erased.md)
+- [`adopt back` gave a tenant to flows that dropped its ARP (3-F10)](back-ignored-arp.md)
 - [A backlog of orders ended a stream that was making progress](backlog-ended-a-stream.md)
 - [One backup stopped a majority of the controllers (L4)](backup-fills-the-disk.md)
+- [Two runs of `backup --keep 1` left no backup (3-D3)](backups-delete-each-other.md)
+- [A slow clock made `backup --keep` delete the newest backups (3-D8)](backups-under-a-slow-clock.md)
+- [The links' BFD took tenants' packets, and obeyed them (3-F3, 3-X2, 3-X3)](bfd-took-tenants-packets.md)
+- [A port stayed bound after its tenant was deleted (3-E3)](binding-outlived-its-tenant.md)
 - [Sound switches were blamed while nobody could vouch for their controller](blamed-for-want-of-a-witness.md)
+- [A blank spine draws traffic while a neighbour's agent is down (3-J7, open)](blank-spine-draws-traffic.md)
 - [An owner that lagged behind the raise let a token past its bounds (K6)](bounds-at-the-raise.md)
+- [Bridges of one Open vSwitch shared the tracker's zones (3-N16, 3-E6)](bridges-shared-zones.md)
 - [A burst of one tenant's commits timed out with no fault (U10)](burst-timed-out.md)
 - [A crash lost refusals and unanswered calls from the audit trail (K28)](calls-entered-first.md)
 - [The Java client's calls stayed with a stuck controller](calls-stayed-with-a-stuck-controller.md)
 - [Cancelling missed commits (K27)](cancel-missed-commits.md)
 - [`cancel` exited with 0, and the commit took effect](cancel-that-missed.md)
+- [`certs` signed with the key of a replaced authority (3-O7)](certs-signed-with-the-wrong-key.md)
+- [The lab's checker ignored `towards` (3-Q3, 3-Q4)](checker-ignored-towards.md)
 - [A commit was in force across a silent switch's closed port](closed-port-at-a-silent-switch.md)
+- [A commit with its id in the header was made twice (3-D7)](commit-id-in-the-header.md)
 - [A crash lost the last commits from the audit trail (K28)](commits-missing-from-the-audit-trail.md)
 - [Commits that failed undid a rollback or a patient commit, and a bound stopped a confirmation](commits-that-undid-others.md)
 - [A starved leader compared its disk with stale heartbeats](compared-with-stale-heartbeats.md)
 - [A confirmation waited behind a blocked replacement](confirmation-behind-a-replacement.md)
+- [A connection outlived its rule if its server could open others (3-N2)](connection-outlived-its-rule.md)
+- [The server's switch never corrected who opened a connection (3-N4)](connection-the-wrong-way-round.md)
 - [After the controllers had moved, new agents found none](controllers-that-moved.md)
+- [One dead link cut off a moving machine's second place (3-N11)](copies-off-the-underlay.md)
+- [An outdated copy was accepted after a deletion (3-T4)](copy-after-deletion.md)
+- [Step 1 of a move cut the machine off from its own switch (3-N1)](copy-loops-in-the-tracker.md)
+- [An old copy undid a file that was read from the API (3-A9)](copy-mark-handed-on.md)
 - [A controller that loaded its ledger voted, and did not countersign](countersigning-while-loading.md)
 - [A controller that warmed up voted, and did not countersign](countersigning-while-warming-up.md)
 - [A segment that was cut but not renamed kept every controller from starting (K26)](cut-but-not-renamed.md)
 - [A backup that could not be restored was reported as made (L3)](damaged-backup.md)
+- [A controller with a damaged store stayed ready (3-L9)](damaged-store-stays-ready.md)
 - [A switch with a dead agent waited behind upgrades](dead-agent-waited-its-turn.md)
 - [A newcomer that died held up every change of members](dead-newcomer.md)
 - [A commit that was decided in time can take effect late (C7)](decided-in-time-lands-late.md)
 - [A commit that one switch declined stopped its tenant's others](declined-commit-held-its-tenant.md)
 - [A rollback that a switch declined was given up](declined-rollback-given-up.md)
+- [Deleted tenants that came back passed a token's bound (3-A10)](deleted-tenants-passed-the-bound.md)
+- [An unconfirmed deletion was never rolled back (3-D2)](deletion-with-no-way-back.md)
+- [A deposed leader ended the wait for newer voters (3-T16)](deposed-leader-ends-the-doubt.md)
+- [A drain moved working tenants onto a link that was down (3-F4, 3-J3)](drain-onto-dead-link.md)
+- [A drain overlooked a pending rollback (3-F6, 3-J4)](drain-overlooked-a-rollback.md)
+- [A stall made a drain call the only path safe (3-F5)](drain-safe-during-a-stall.md)
+- [One tenant's draining waypoint stopped a whole folder (3-A7)](drain-stops-a-folder.md)
+- [`fabric drain --wait` said "nothing has changed" of a drain that it had made](drain-wait-exit-3.md)
+- [A tenant on a draining switch was refused a new direction (3-J5)](draining-waypoint-refused-changes.md)
 - [Two probes "out of order" were one drop at a blank switch (U7)](drop-looked-like-a-later-version.md)
 - [One tenant's dry runs killed the controllers (A4)](dry-runs-fill-the-heap.md)
 - [Dry runs could push a crashed commit out of the audit trail (K28)](dry-runs-in-the-trail.md)
+- [A pause just after a start ended a time-out early (U14)](early-time-out-after-a-pause.md)
 - [Commits that waited for a dead switch shut out those that didn't need it (C6)](echo-counts-as-blocked.md)
 - [A distant edge of busy tenants stayed distrusted, or evicted](edge-always-a-flip-behind.md)
+- [Backups of an empty ledger replaced the true ones (3-D4)](empty-cluster-replaces-backups.md)
+- [`apply -f ""` applied the working folder (3-A13)](empty-path.md)
+- [A follower's full disk filled the leader's (3-L5)](endless-loan-of-a-snapshot.md)
 - [One very long patience stopped the Java client's timer (C8)](endless-patience.md)
 - [A switch's epoch went back in the API (U6)](epoch-went-back.md)
+- [The underlay carried packets into the rules of a refused commit (3-R1, 3-J1)](evicted-but-reached-by-the-underlay.md)
 - [The judge took a dump for proof that an evicted switch's links were open](evicted-while-blank.md)
+- [`fabric apply` ended a drain that came while it was on its way (3-T6)](fabric-file-undid-a-later-edit.md)
 - [A revision of the fabric was used twice after lost records were given up](fabric-revision-used-twice.md)
 - [An agent that had failed once stayed dead in a shared process (S8)](failed-agents.md)
 - [Alarms advised evicting a healthy switch (T7)](false-alarms.md)
 - [Three agents' keys held the whole cluster (K30)](false-marks.md)
+- [A fast clock got a commit refused early (3-L7)](fast-clock-refuses-early.md)
+- [A file took traffic around a block (3-N5)](file-around-block.md)
 - [A network file undoes nothing that its author didn't know of](files-undo-nothing.md)
 - [The first admin token's commits outlived it, and alarms showed another tenant's rules (A11)](first-admin-token-and-alarms.md)
+- [A guard that came with an agent's first survey left no mark (3-T9)](first-survey-left-no-mark.md)
 - [An agent that was paused in a staged flip took the flip back](flip-taken-back.md)
+- [Tenants of a folder made way for each other only once (3-A12)](folder-makes-way-once.md)
+- [A folder, repeated under its request id, undid a later commit (3-A4)](folder-repeat-undoes.md)
+- [A forced start erased the last copy of commits (3-D5)](forced-start-erases-last-copy.md)
+- [A host went on sending from its former IPv6 prefix (3-X8)](former-prefix-stayed-preferred.md)
 - [A refilled founder elected itself, and a name that returned exited (L2, L9)](founder-elects-itself.md)
+- [A group's mistyped pattern got no warning (3-N15)](group-pattern-unwarned.md)
+- [A late `guard remove` lifted a later guard (3-A2)](guard-calls-without-an-id.md)
+- [A restored guard no longer covered a tenant that was made again (3-O2)](guard-lost-its-tenant.md)
+- [`guard add` said that nothing had changed, for a guard that it had added (3-T7)](guard-refused-after-it-was-added.md)
+- [A half-moved tenant with tracked replies could open no connection (3-F9)](half-moved-tracked-tenant.md)
 - [A planted bug was only half planted](half-planted-bug.md)
 - [Shards stayed with a dead controller while the others had handed over](handed-over-and-needed.md)
 - [`SWITCH_UNREACHABLE` named switches that were well (U5)](healthy-switches-blamed.md)
@@ -208,42 +259,61 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [`cluster hold` and a restore revoked no token](hold-and-restore-kept-tokens.md)
 - [`cluster hold` during a restore said that it had worked, and held nothing](hold-in-a-restore.md)
 - [A refusal named another tenant (K6)](holder-named.md)
+- [A guard for ICMP with an IPv6 address stopped no ping (3-N13, 3-F12)](icmp-guard-missed-ipv6.md)
 - [Cancelling nothing erased the audit trail, and long entries hid others](idle-cancellations.md)
 - [With an OVSDB manager, any host reached any tenant](in-band-flows.md)
+- [During a restore's hold, `apply` called a deny in force (3-D6)](in-force-during-a-hold.md)
 - [`IN_FORCE` was taken back after a takeover (K13)](in-force-recorded-first.md)
 - [A silent switch stopped commits that didn't change it, and `evict` didn't help (K14, U4)](in-the-way-of-other-commits.md)
+- [On the kernel datapath, one tenant's lone fragments stop another's fragmented datagrams (3-X5)](kernel-shares-its-fragment-store.md)
 - [A large write stopped Open vSwitch's forwarding (S3)](large-bundles.md)
 - [Reading a large slice stopped Open vSwitch's forwarding (S3)](large-dumps.md)
+- [An acknowledged commit overflowed table 7 at its flip (3-R7)](last-table-overflowed.md)
+- [A fabric edit took a tenant's last working path (3-T8)](last-working-path-removed.md)
 - [A controller that woke undid an administrator's later change (A2, C4, A7)](late-admin-call.md)
 - [Answers were late at the API's front (U8)](late-answers-at-the-front.md)
 - [A late snapshot chunk gave two leaders (L1)](late-chunk.md)
+- [A commit after the confirm window stopped the rollback for good (3-R3)](late-commit-ended-the-rollback.md)
 - [A late commit is refused only for what was in its way](late-commits.md)
 - [A request that was held up is not begun](late-requests.md)
+- [The agent's copy of a delivered packet entered the fabric again (3-R4)](learning-copy-entered-again.md)
 - [`apply` took the format level from a controller that was starting](level-from-a-ping.md)
 - [A controller that lagged refused a commit for a level that had been raised](level-on-a-lagging-controller.md)
 - [The format level was raised while a controller was on its way back](level-raised-without-a-controller.md)
 - [Link reports froze the controllers, and a true switch was taken for a clone](link-reports-and-false-clones.md)
 - [A link that was only expected at the raise opened unproven](links-expected-at-the-raise.md)
+- [A rebooted switch's links were opened with no proof (3-E1)](links-reopened-from-memory.md)
 - [Empty voters erased the last copy of the ledger, at a listener](listener-erased.md)
+- [A lone voter served without its newest log file (3-D9)](lone-voter-without-its-log.md)
 - [A version was collected while short pauses held a packet on a path of over four links (K10)](long-paths.md)
+- [A tracked file that outgrew its stages became stateless (3-E4)](many-lists-stateless.md)
 - [The HTTP API wrote maps as lists](maps-as-lists.md)
 - [An agent that connected again during a large commit took the tenant's rows out](mend-after-a-reconnection.md)
 - [A meter made `ovs-ctl restart` lose other programs' flows (K35)](meters-and-saved-flows.md)
 - [A mirror into a VLAN passed every rule](mirror-into-a-vlan.md)
 - [A miss went on to the next table (T4)](miss-went-on.md)
 - [Revocations that got no receipt (K11)](missing-receipts.md)
+- [A modified steering flow went unseen (3-F7)](modified-steering-went-unseen.md)
+- [A moved machine's replies were dropped though its client had sent (3-X7)](move-forgot-connections.md)
+- [A move stalled the machine's TCP connections (3-N3, 3-X6)](move-stalled-connections.md)
 - [Agents dropped a member that had been moved](moved-member-disowned-itself.md)
 - [Network files let through what they seemed to deny (K8)](network-file-holes.md)
 - [A new link at a silent switch stopped commits over its old links](new-link-at-a-silent-switch.md)
+- [A new voter crashed if the clocks differed a little (3-T12)](newcomer-crashes-on-clock-skew.md)
+- [Nothing warned of the controllers' certificates (3-O10)](no-warning-of-controllers-certificates.md)
 - [Old disks gave a tenant's number out twice (K2)](numbers-used-twice.md)
 - [A huge version got a 503, and `..` could be committed but not looked up (C, "Small")](odd-version-and-id.md)
 - [After one outage, a tenant that committed steadily never committed again](old-commits-undid-every-wave.md)
 - [Disks from before the cluster grew started without the newer voters](old-disks-of-five.md)
 - [At level 5 an agent of the release before ousted the serving one (T1)](older-agent-ousts.md)
+- [An agent that was too old for the level deleted routes and guards (3-O1)](older-agent-took-the-switch.md)
 - [A replaced agent put older rules over saved flows (T3)](older-rules-over-saved-flows.md)
 - [One switch's key froze every controller, or filled its heap (A3, A6)](one-agent-froze-the-controllers.md)
+- [One connection used up its tenant's 32,768 (3-N8)](one-connection-filled-the-zone.md)
+- [Builds that shared level 6 read it differently](one-level-several-meanings.md)
 - [One controller that was filled from a backup overruled two intact disks](one-restored-overruled-two.md)
 - [Two releases had one version](one-version-for-two-releases.md)
+- [A busy server without a `mac` got no answers to its ARP (3-N9)](openings-starved-arp.md)
 - [Hosts that are not the lab's](other-hosts.md)
 - [A witness vouched for a stop that was out of date (K1, K21)](outdated-stop.md)
 - [A controller that outlived a forced start gave out versions twice (K3)](outliving-a-forced-start.md)
@@ -253,48 +323,84 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [Eight silent edges, or one that declined its writes, stopped a tenant (C1)](pins-stopped-a-tenant.md)
 - [A neighbour's old answer placed a switch on a wrong cable](placed-by-an-old-answer.md)
 - [The plan of a restore showed no loss, though a switch's removal was lost](plan-hid-a-lost-removal.md)
+- [A tag's 802.1p priority is not carried, and the manual didn't say so](priority-of-a-tag.md)
 - [A rebooted switch waited for ever for a proof that it had given](proof-lost-behind-a-hello.md)
+- [Two dead listeners made a proof void (3-T13)](proof-void-beside-dead-listeners.md)
 - [A packet of IP protocol 0 kept its DSCP, and looped for ever (S2)](protocol-zero.md)
 - [Wrong cables, swapped agents and blank clones went unnoticed (K4, K5, K17)](proving-links.md)
 - [A restarted agent closed a link that the fabric had moved](question-before-the-survey.md)
+- [At its bound on disk space, a token could delete nothing (3-T17)](quota-refused-deletes.md)
+- [After a reboot, an endpoint without a `mac` got nothing of its open connections (3-N10)](reboot-forgot-learnt-macs.md)
 - [An acknowledged revocation was lost with old disks, and no hold began (K11)](receipts-of-revocations.md)
+- [One deletion stopped controller after controller (3-L2)](record-over-the-limit.md)
+- [A switch that was off forwarded what a new guard denies (3-E7)](refill-before-the-guards.md)
+- [An invalid commit got a 503 in place of its refusal (U13)](refusal-behind-a-silent-switch.md)
 - [A reinstated certificate was revoked again](reinstated-and-revoked-again.md)
 - [The lab's relays stopped passing connections, for good](relays-wedge.md)
 - [Giving up lost commits skipped no versions (K23)](release-skipped-no-versions.md)
+- [`cluster remove` counted on a hung disk (3-L4)](removal-beside-a-hung-disk.md)
 - [A removed switch forwards between its own ports under `IN_FORCE` (K33)](removed-switch-forwards.md)
+- [A removed voter completed a cold start without its successor (3-L1)](removed-voter-completes-the-roll.md)
 - [A renewal dropped a controller's host names (K29)](renewal-dropped-host-names.md)
+- [A host with DHCP never learnt of its new address (3-X4)](renewal-needed-arp.md)
 - [A stall of the ledger cancelled all repairs (S1)](repairs-forgotten.md)
 - [A revocation was collected beside an edge that had been replaced](replaced-edge.md)
+- [Hardware that had been replaced got its deleted flows back (3-T19)](replaced-hardware-refilled-itself.md)
 - [A reply could open a TCP connection (K8)](replies-opened-connections.md)
+- [`replies: true` was stateless in files that 0.2.0 would not accept (3-N6)](replies-true-stateless.md)
+- [An upgrade of Open vSwitch cut a bond with LACP for 30 s (3-T18)](restart-cut-lacp.md)
+- [An upgrade of Open vSwitch lost the underlay's traffic (3-X1)](restart-took-bfd-down.md)
 - [A restore closed links that were open (U9)](restore-closed-open-links.md)
+- [A restore collected a version whose packets a spine still held (3-O5)](restore-drained-too-little.md)
 - [A restore drains the links before it collects](restore-drains-links.md)
+- [A restore flipped a tenant onto a switch that it had shut out (3-O6)](restore-flipped-onto-closed-links.md)
+- [A restore freed what a rollback needed](restore-freed-a-reservation.md)
 - [A restore named only five tenants of each switch, and lost their network files (A9)](restore-hid-tenants.md)
+- [A restore lifted a later guard in favour of one that had ended (3-O4)](restore-lifted-a-later-guard.md)
 - [A restore lowered the format level, and opened closed links](restore-lowered-the-level.md)
 - [A restore elected nobody if every controller still had `--join`](restore-of-joiners.md)
 - [A restore that was refused had revoked tokens, and didn't say so](restore-refused-half-way.md)
 - [A restore reopened a link that was gone](restore-reopened-a-link.md)
 - [A restore brought a revoked token back, and it made another (K11)](restore-revived-tokens.md)
+- [After a restore a guard ended early or late (3-T10)](restore-shifted-a-guards-end.md)
 - [A revoked certificate was let in at every start (A1)](revoked-certificate-at-a-start.md)
 - [A revoked controller took a switch over (K12)](revoked-controller-took-a-switch.md)
 - [A revoked controller that still ran could not be removed](revoked-member-unremovable.md)
 - [An empty disk answered a revoked certificate's roll call (A1)](roll-call-on-an-empty-disk.md)
+- [After a drain, `rollback` undid nothing (3-A8, 3-F8)](rollback-after-drain.md)
 - [A large rollback was undone because its agent was busy with it](rollback-and-a-busy-agent.md)
+- [A rollback gave a port to a stranger (3-E2)](rollback-bound-a-port-by-number.md)
+- [A rollback, repeated after a drain, was refused though it was done (3-T5)](rollback-repeat-after-drain.md)
 - [`apply --confirm-within` named a later time than that of the rollback](rollback-time-named-late.md)
 - [Sound switches were blamed when room came at the last moment](room-at-the-last-moment.md)
+- [A restore left the lost history's routes on the switches (3-O3)](routes-of-a-lost-history.md)
+- [A running agent puts nothing back after Open vSwitch's restart (3-T15)](running-agent-leaves-switch-dark.md)
+- [After `ovs-ctl restart`, DHCP had no limit (3-T2)](saved-flows-lost-the-dhcp-meter.md)
 - [Saved flows mixed versions after `ovs-ctl restart` (K7)](saved-flows.md)
 - [An agent that had missed a controller's revocation obeyed it (K12)](second-controller-vouches.md)
+- [A host's second VLAN tag took its packets to another tenant (3-T1)](second-vlan-tag.md)
+- [Five failing seeds were mistakes of the simulation](seeds-that-the-judge-got-wrong.md)
 - [Cancelling `job;2` over HTTP cancelled `job`](semicolon-in-a-request-id.md)
 - [The documented set-up wiped another program's tables (K16)](set-up-wiped-a-bridge.md)
 - [A version was collected while a silent switch held its packets (U1, K10)](silence-taken-for-good-news.md)
+- [An agent's restart let a version go while a link held its packets (3-R6)](silent-edge-excused-its-link.md)
+- [A dead agent and a handover erased every route over a working spine (3-F2, 3-J2, 3-F11)](silent-spine-lost-its-routes.md)
+- [SLAAC was offered only for an endpoint's first address (3-X9)](slaac-only-for-the-first-address.md)
 - [Stale slices waited for each other's room for ever (K25)](slices-waited-for-room.md)
 - [A switch behind a slow control path was never refilled (S4)](slow-control-path.md)
+- [Slow disks could elect nobody (3-L3)](slow-disks-elect-nobody.md)
+- [A controller never caught up over a slow link (3-L6)](slow-link-never-catches-up.md)
 - [A version was collected while a link, or one short pause after another, held its packets (K10)](slow-links.md)
 - [A silent name server cut an agent from all controllers (S7)](slow-names.md)
 - [A rebooted switch is not always back in 5 s (U7)](slow-reboots.md)
+- [A file of 311 KB filled a heap of 6 GiB (3-A3)](small-file-fills-the-heap.md)
 - [A controller whose snapshot was ahead of its log never caught up (L5)](snapshot-ahead-of-the-log.md)
 - [A tenant wrote another's policy through the administrator's hands](source-of-another-tenant.md)
 - [A source that was read back lost a rule](source-read-back.md)
+- [Three characters in a source stopped controller after controller (3-A1)](source-stops-controllers.md)
+- [Stored sources held all workers, and an automatic rollback waited (3-A5)](sources-hold-the-workers.md)
 - [A version made way for a commit that no longer waited (K10)](stale-appeal.md)
+- [The list of links lacked acknowledged edits (3-L8)](stale-links.md)
 - [After a stall of the ledger, an owner took no commit for four times as long (C3)](stall-shuts-the-window.md)
 - [A busy tenant kept a commit out of a table in which it fitted (T5)](starved-of-room.md)
 - [`status` did not find a tenant that exists](status-of-a-forgotten-request.md)
@@ -306,22 +412,35 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [One token filled tables and disks (K6)](token-bounds.md)
 - [A 503 came seconds after `timeoutMs` (U8)](token-check-outlasts-the-call.md)
 - [A token ended the hold, and made one that outlived the restore (T2)](token-outlived-a-restore.md)
+- [`trace -6` said the opposite of what a ping does (3-N12)](trace-6-type-8.md)
 - [`trace` and `probe` followed another endpoint (A11)](trace-other-endpoint.md)
 - [`trace` said "Delivered", and `switch show` "active", over a dead link (K17)](trace-over-dead-link.md)
+- [Collecting a switch's last tracked version dropped packets (3-R5)](tracker-fixtures-went-early.md)
+- [The user-space tracker loses some allowed datagrams in fragments (3-N7)](tracker-loses-fragments.md)
+- [Another tenant took the room of a rollback's IPv6 twins (3-R8)](twins-took-the-way-back.md)
 - [A mistyped name was refused only after the command had changed something](typo-changed-something.md)
+- [`adopt complete --undo` cut off new attachments (3-Q2)](undo-forgot-new-attachments.md)
+- [`adopt prepare --undo` removed spines under tenants (3-Q1)](undo-removed-spines-in-use.md)
 - [A folder had no label for a second, and two time limits missed a suspend (K20)](unlabelled-and-suspended.md)
 - [A voter that missed a change of members refused the only candidate (L6, L7)](unlisted-candidate.md)
 - [A bridge's settings are kept like its flows](unsafe-bridges-are-repaired.md)
 - [A refused edit of the fabric named ports that nobody used](unused-ports-named.md)
+- [`cluster upgrade --all` skipped a paused controller, and reported success (3-O9)](upgrade-skipped-a-paused-controller.md)
+- [`cluster upgrade` stopped for an alarm that had only got smaller (3-O11)](upgrade-stopped-for-an-old-alarm.md)
+- [A second `cluster upgrade` took the majority down (3-O8)](upgrade-wrote-off-its-own-victim.md)
+- [A refill bound ports by number after the database was lost (3-E5)](urgent-refill-bound-by-number.md)
 - [An agent never noticed that its switch's host had lost power](vanished-switch.md)
 - [The gate took its voters from a lone backup](voters-of-a-lone-backup.md)
 - [Small commits that waited for a dead switch killed their owner (A5)](waiting-drafts-fill-the-heap.md)
 - [A watch skipped new commits after lost ones were given up](watch-after-a-release.md)
+- [`watch -o json` printed no JSON for a wrong token](watch-error-not-json.md)
 - [A watch passed over commits and said that it had missed none (C5)](watch-skips.md)
 - [A hold for lost records left rollbacks without their way back](way-back-over-a-lost-link.md)
 - [Another tenant took a rollback's way back (U3, K6)](way-back-taken.md)
+- [The web page's difference hid rules with port ranges (3-A11)](web-difference-hides.md)
 - [An agent misjudged whether it had a successor (S5, S6)](who-has-the-switch.md)
 - [Confirm windows that ended early, or in no rollback](windows-that-failed.md)
+- [A voter that missed a replacement shut the new voter out (3-T14)](woken-voter-shuts-out-the-newcomer.md)
 - [One disk of a wrong start erased the newer disks of two](wrong-start-erased-newer-disks.md)
 - [A wrong switch was forgotten after a handover, and `evict` was no way past it (K9)](wrong-switch-forgotten.md)
 - [A lone voter dropped commits after a zeroed sector (K19)](zeroed-sector-of-a-lone-voter.md)

@@ -132,7 +132,6 @@ public enum Feature {
   /** A restore lifts guards of the backup that had ended, where later ones need their room. */
   LATEST_GUARDS_FIRST(FormatLevel.FOURTH_RELEASE),
 
-  // Level 7: the flow tables.
   /** A guard keeps its length, from which a restore works out what is left of it. */
   RETIMED_GUARDS(FormatLevel.FOURTH_RELEASE),
 
@@ -141,8 +140,6 @@ public enum Feature {
 
   /** Controllers can be asked to refuse a whole fabric that undoes an edit. */
   CHECKED_FABRIC_FILES(FormatLevel.FOURTH_RELEASE),
-
-  // Level 7: the flow tables.
 
   /**
    * Fixtures work the connection tracker: they admit a packet again after it, and note who opened
@@ -155,10 +152,6 @@ public enum Feature {
 
   /** The tracker learns the connections of a port whose interface is yet to come. */
   TRACKING_AT_CLOSED_PORTS(FormatLevel.FOURTH_RELEASE),
-
-  // Level 7: replication and the API.
-
-  // Level 7: rollouts and the underlay.
 
   /** Evictions and removals allow for packets that the underlay carries past a tenant's rules. */
   CARRIED_WAYS(FormatLevel.FOURTH_RELEASE),
@@ -173,12 +166,7 @@ public enum Feature {
   RENEWED_RESERVATIONS(FormatLevel.FOURTH_RELEASE),
 
   /** A token whose tenants take all their room on disk can still delete. */
-  DELETES_AT_THE_BOUND(FormatLevel.FOURTH_RELEASE),
-
-// Level 7: network files.
-
-// Level 7: links, ports and hosts.
-;
+  DELETES_AT_THE_BOUND(FormatLevel.FOURTH_RELEASE);
 
   private final int since;
 

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class FrozenMessagesTest {
   /** Add a line for a new level, and never change that of a released one. */
-  private static final Map<Integer, Long> CHECKSUMS = Map.of(7, 0L);
+  private static final Map<Integer, Long> CHECKSUMS = Map.of(7, 1111289176L);
 
   @Test
   void aChangeOfFeaturesOrOfWhatNodesStoreAndExchangeTakesANewLevel() {

@@ -38,7 +38,12 @@ class FrozenFlowsTest {
   private final CRC32 checksum = new CRC32();
 
   @ParameterizedTest
-  @CsvSource({"6, ADVERTISING, 960791199", "6, SOLICITING, 3444163197"})
+  @CsvSource({
+    "6, ADVERTISING, 960791199",
+    "6, SOLICITING, 3444163197",
+    "7, ADVERTISING, 3617381194",
+    "7, SOLICITING, 3351692820"
+  })
   void aReleasedLevelKeepsItsFlowEntries(int level, Ipv6Fixtures ipv6, long expected)
       throws IOException {
     agent.tell(new Event.CarriesIpv6(ipv6));
