@@ -18,8 +18,7 @@ the port waits for an `ofport_request`. The release before ignores both the note
 **The test.** `PortsIT.aRollbackGivesAPortTheInterfaceThatItHadAndANewCommitTheOneWithItsNumber`, `AttachedPortsTest`, and two in `BoundPortsTest`.
 The simulation's `InterfaceTrial` demanded that such a port go to whatever has its number, so seed 38 failed. It now demands that the port serve nobody.
 
-**A second model broke the first version twice.** A returning port claimed a name that another tenant's port had been bound to since, and later took that machine over. Such a port now waits,
-and its note is dropped. Seed 627 then failed, since the trial's model still had the note: a new attachment rightly got the free interface with its number. The model now allows for that.
+**A second model broke the first version twice.** A returning port claimed a name that another tenant's port had been bound to since, and later took that machine over. Such a port now waits.
 And a port that 0.3.0 had freed had no note, so its rollback left it dark. An agent that finds bindings without notes now notes who has each free number, unless some port is moved or missing.
 
 **The cost.** A second key in Open vSwitch's database for each port. Another tenant that attaches a port while a rollback may need it gets that port's last interface, and stays closed

@@ -49,9 +49,6 @@ public final class InterfaceTrial {
   /** By port, the interface that served it under another number when its attachment went. */
   private final Map<Integer, String> hadMoved = new TreeMap<>();
 
-  /** Those of these ports whose interface has been meant for another port since. */
-  private final Set<Integer> outbid = new HashSet<>();
-
   /** The numbers that the tables may still serve as they did. */
   private final Set<Integer> inService = new HashSet<>();
 
@@ -80,9 +77,6 @@ public final class InterfaceTrial {
         case 9 -> mirrorForAWhile();
         default -> settle();
       }
-      hadMoved.keySet().stream()
-          .filter(port -> meant.containsValue(hadMoved.get(port)))
-          .forEach(outbid::add);
       run((int) dice.spread(1, 100));
     }
     settle();
@@ -140,9 +134,7 @@ public final class InterfaceTrial {
     String former = meant.remove(port);
     if (former == null) {
       String last = hadMoved.remove(port);
-      // An agent that saw the name at another port takes it for another machine's from then on.
-      boolean isForgotten = outbid.remove(port) && "".equals(bridge.lastBindings.get(port));
-      boolean inDoubt = last != null && isFree(last) && !isForgotten;
+      boolean inDoubt = last != null && isFree(last);
       meant.put(port, holder != null && isFree(holder) && !inDoubt ? holder : "");
     } else if (bridge.interfaces.containsValue(former) && !former.equals(holder)) {
       hadMoved.put(port, former);
