@@ -460,6 +460,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [The features and speed-ups of 0.3.0, checked from outside](runs/check-of-the-features-of-0.3.0.md)
 - [Early runs of the audit, the simulation, the fuzzers and the overload workloads](runs/early-runs.md)
 - [The first `peak` at full size](runs/first-full-size-peak.md)
+- [Testing 0.3.0 again, and the first fixes of 0.4.0](runs/first-tests-for-0.4.0.md)
 - [Recorded runs](runs/lab-runs.md)
 - [The release of 0.3.0 and its last changes, checked from outside](runs/last-check-of-0.3.0.md)
 - [On many machines](runs/many-machines.md)

@@ -7,6 +7,7 @@ import dev.hitless.agent.Examples;
 import dev.hitless.agent.core.pipeline.LinkEntries;
 import dev.hitless.agent.core.pipeline.LinkFrames;
 import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.policy.Port;
@@ -160,6 +161,18 @@ class UnprovenLinksTest extends CablingChecksTest {
 
     answerFrom(RIGHT, INSTANCE);
     assertOpen();
+  }
+
+  @Test
+  void aCableThatWasMovedWhileTheAgentWasCutOffCarriesNothing() {
+    agent = passingFrames(agent.reconnected());
+    agent.settle();
+    pass(10);
+
+    KnownBug.shows(
+        "3-E1",
+        "the moved cable",
+        () -> assertThat(departures(1, Examples.frame(20, 1))).as("the moved cable").isEmpty());
   }
 
   @Test

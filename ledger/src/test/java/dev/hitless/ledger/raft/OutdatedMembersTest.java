@@ -252,6 +252,20 @@ class OutdatedMembersTest {
   }
 
   @Test
+  void oldDisksWithOldListsLoseNoCommitOfAVotersSuccessor() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      replaceAVoterWhileAnotherIsDown(cluster);
+      cluster.rollBackDisk("a");
+      cluster.rollBackDisk("c");
+
+      List<String> history = cluster.startAll().node("b").read();
+
+      KnownBug.shows(
+          "3-L1", "after the change", () -> assertThat(history).contains("after the change"));
+    }
+  }
+
+  @Test
   void aColdStartWaitsForNoRemovedMemberOnceTheListsAreUpToDate() throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c", "d").startAll()) {
       cluster.node("a").log.remove("c").join();
@@ -274,16 +288,7 @@ class OutdatedMembersTest {
       boolean emptied, boolean joins, boolean listed) throws Exception {
     List<String> founders = List.of("a", "b", "c");
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
-      cluster.nodes().forEach(Node::read);
-      for (String name : founders) {
-        cluster.crash(name);
-        cluster.copyDisk(name);
-      }
-      cluster.startAll().crash("b");
-      add(cluster, "d", true);
-      cluster.node("a").log.remove("c").join();
-      cluster.node("d").commit("after the change");
-      cluster.nodes().forEach(node -> cluster.crash(node.name));
+      replaceAVoterWhileAnotherIsDown(cluster);
       for (String name : List.of("a", "c")) {
         if (emptied) {
           cluster.emptyDisk(name);
@@ -366,5 +371,18 @@ class OutdatedMembersTest {
 
   private static List<String> voters(Node node) {
     return MemberList.names(node.log.status().voters());
+  }
+
+  private static void replaceAVoterWhileAnotherIsDown(Cluster cluster) throws Exception {
+    cluster.nodes().forEach(Node::read);
+    for (String name : List.of("a", "b", "c")) {
+      cluster.crash(name);
+      cluster.copyDisk(name);
+    }
+    cluster.startAll().crash("b");
+    add(cluster, "d", true);
+    cluster.node("a").log.remove("c").join();
+    cluster.node("d").commit("after the change");
+    cluster.nodes().forEach(node -> cluster.crash(node.name));
   }
 }

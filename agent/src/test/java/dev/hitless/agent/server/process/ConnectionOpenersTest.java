@@ -107,6 +107,20 @@ class ConnectionOpenersTest {
   }
 
   @Test
+  void anExchangeOfUdpIsCutWithItsRuleToo() throws IOException {
+    edge.raise();
+    edge.commit(allowing(1, 9));
+    assertThat(edge.carried(1, LINK, datagram(1, 9))).hasSize(1);
+    edge.hold(live(2, allowing(1, 9), allowing(9, 1)));
+    assertThat(edge.carried(1, LINK, datagram(1, 9))).isEmpty();
+    assertThat(edge.carried(LINK, 1, overTheLink(datagram(9, 1), true))).hasSize(1);
+
+    List<Bits> sent = edge.carried(1, LINK, datagram(1, 9));
+
+    KnownBug.shows("3-N2", "the client's", () -> assertThat(sent).as("the client's").isEmpty());
+  }
+
+  @Test
   void aSwitchThatTracksNothingPassesTheOpenerOnToLinksAndNotToHosts() throws IOException {
     var learning = new Addressing(List.of(Prefix.parse("10.0.0.2")), List.of(), List.of(), true);
     edge.raise();
