@@ -13,7 +13,7 @@
 
 **What failed.** We first took the source's group bit. A model testing the fix found that a link through an Ethernet bridge drops such frames, and that a switch which tracked nothing for the tenant left the bit on frames for hosts without a `mac`. Both are mended, and tested.
 
-**UDP can't have both.** That tester also showed that an inbound exchange of UDP now outlives its rule across two switches, if the server sends again and a rule of its own allows that. These are the very packets of this bug's first case, so no design passes the one and cuts the other. We keep the promise that an allowed request gets its reply.
+**UDP can't have both.** That model also showed that an inbound exchange of UDP now outlives its rule across two switches, if the server sends again and a rule of its own allows that. These are the very packets of this bug's first case, so no design passes the one and cuts the other. We keep the promise that an allowed request gets its reply.
 
 **The test.** `ConnectionOpenersTest.anOpenersPacketTurnsTheConnectionWhereItIsDelivered` and `onlyAKnownOpenersPacketsSaySoOnALink`.
 
