@@ -31,6 +31,8 @@ The clients and Open vSwitch gave eight finds, and the operator's tools seven, o
 
 The fixes of `apply`, `rollback`, network files, shared zones and moves have not been tried by a second model, nor have the mends of these finds.
 
+With all fixes in, `python3 -m audit.kernel --from` a build of `9af0c8e3` lost none of 12,309 packets, in one run.
+
 ## Leads that nobody has settled
 
 - A commit's record that a cut delays may land after `cluster hold` was answered.
