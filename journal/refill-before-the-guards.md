@@ -13,6 +13,7 @@ to a controller, or six with no survey, since a switch must come back without on
 **The test.** `RefillTest.noPacketEntersBeforeTheGuardsThatCameWhileTheSwitchWasOff`, and `withNoControllerPacketsEnterSoonEvenUnderAnotherAgent` for the way out.
 
 **Tests that changed.** No switch can both forward at once with no controller and wait for the guards. Three tests of a refill without controllers now let the two checks pass.
+One in `OpenVswitchTest` allows those two entries at the hello, and none after the survey.
 The simulation counts a switch as not yet refilled while it drops by those two entries, from the loss of its tables until it has answered a survey. Its limit of 2 s stands.
 A model that checked these changes found that this excuse has no limit of time, so `aControllerThatSendsNoSurveyIsWaitedForSixChecks` holds the longer wait to its bound.
 

@@ -660,7 +660,12 @@ class OpenVswitchTest {
     assertThat(site.witnessed()).filteredOn(line -> line.startsWith("serving")).hasSize(1);
 
     ovs.vsctl("remove", "Open_vSwitch", ".", "other_config", "flow-restore-wait");
-    site.nextHello();
+    Peer again = site.nextHello();
+    assertThat(flows())
+        .as("but for the entries that await the guards")
+        .filteredOn(flow -> !flow.matches(" table=2, priority=99,ip(v6)? actions=drop"))
+        .containsExactlyInAnyOrderElementsOf(right);
+    again.ask(survey(1, CAPACITY)).join();
     assertThat(flows()).isEqualTo(right);
   }
 
