@@ -32,7 +32,7 @@ class ClusterUpgradeIT {
   private boolean restartsAll;
 
   @ParameterizedTest
-  @EnumSource(names = {"SECOND", "THIRD"})
+  @EnumSource(names = {"SECOND", "THIRD", "FOURTH"})
   void itWalksAClusterOfAnEarlierReleaseToThisOneAndGoesOnAfterAStop(EarlierRelease release)
       throws Exception {
     try (var stepped = new SteppedLab(scratch, SWITCHES, release.jars(scratch))) {

@@ -10,7 +10,8 @@ import java.nio.file.Path;
 enum EarlierRelease {
   FIRST("9aeba45", FormatLevel.FIRST_RELEASE),
   SECOND("5b814263", FormatLevel.SECOND_RELEASE),
-  THIRD("9af0c8e3", FormatLevel.THIRD_RELEASE);
+  THIRD("9af0c8e3", FormatLevel.THIRD_RELEASE),
+  FOURTH("6a131e5b", FormatLevel.FOURTH_RELEASE);
 
   private static final int BUILD_MINUTES = 20;
 

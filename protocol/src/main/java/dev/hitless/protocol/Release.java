@@ -14,7 +14,8 @@ public final class Release {
       Map.of(
           "0.1.0", FormatLevel.FIRST_RELEASE,
           "0.2.0", FormatLevel.SECOND_RELEASE,
-          "0.3.0", FormatLevel.THIRD_RELEASE);
+          "0.3.0", FormatLevel.THIRD_RELEASE,
+          "0.4.0", FormatLevel.FOURTH_RELEASE);
 
   private Release() {}
 
