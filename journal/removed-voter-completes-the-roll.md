@@ -13,7 +13,7 @@ commit. But a removed voter's disk may be emptied, so one lost disk made a major
 listener nor as removed. Roll calls carry each `--member` list, since the voter that missed the change has an old one. An empty member with `--join` doesn't count for a founder.
 
 **What we didn't do.** Waiting for every silent name would make each loss of power need an operator until all lists are updated. So one case is left: the removed voter and
-another both get *old* disks, from when the successor was a listener or a removed name. If no list names the successor, only `--join` shows the change.
+another both get *old* disks, from when the successor was a listener or a removed name. If no list names the successor, only `--join` shows the change. [A later fix](founders-start-alone.md) took both up.
 
 **The test.** `OutdatedMembersTest.aRemovedVoterDoesNotCompleteAColdStartWithoutItsSuccessor`.
 

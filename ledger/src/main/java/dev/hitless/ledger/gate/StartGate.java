@@ -50,6 +50,11 @@ public record StartGate(
     return new StartGate(self, phase, termFloor, bestLog, overridden, true, waitingFor);
   }
 
+  /** Another member knows that it has run elsewhere since it left its proof. */
+  public StartGate onRefutedProof() {
+    return new StartGate(self, phase, termFloor, bestLog, overridden, false, waitingFor);
+  }
+
   /** Whether it remembers all that it has promised, and so may vouch for its next start. */
   public boolean isTrusted() {
     return intact || phase == StartPhase.OPEN;

@@ -130,7 +130,9 @@ final class ElectionGuard implements Runnable {
             .filter(leader -> leader.getLeads() && leader.getTerm() >= raft.term())
             .filter(leader -> !MemberStatusPoll.forGate(leader).voters().all().contains(self))
             .isPresent();
-    if (removed) {
+    if (removed && ForkDetector.isLeftOut(rollCall.own(), answer.orElseThrow())) {
+      alarm.raise("the ledger has shut down, because " + ForkDetector.LEFT_OUT, null);
+    } else if (removed) {
       alarm.raise(
           "the ledger has shut down, because %s was removed from the cluster".formatted(self),
           null);

@@ -14,7 +14,27 @@ import java.util.TreeSet;
  * terms, so one of its disks outranks the newer ones that were left aside. No I/O.
  */
 final class ForkDetector {
+  static final String LEFT_OUT =
+      "the others were started without it, from disks or a backup from before it was added, so it"
+          + " may hold commits that they lack. To get those back, stop all controllers, move the"
+          + " others' data folders aside, and start them all with this one in --member. To give"
+          + " them up, keep a copy of this one's folder, then empty it";
+
   private ForkDetector() {}
+
+  /** Whether the first is a voter that the other's later history has neither added nor removed. */
+  static boolean isLeftOut(RollCallAnswer own, RollCallAnswer other) {
+    String name = own.getName();
+    long removedAt =
+        other.getRemovedAtOrDefault(
+            name, other.getRemovedList().contains(name) ? Member.AFTER_ALL : Member.FOUNDING);
+    return Terms.haveASkipBetween(own.getLastTerm(), other.getLastTerm())
+        && !Terms.isFirstOfAnEra(other.getLastTerm())
+        && own.getVotersList().stream()
+            .anyMatch(each -> each.getName().equals(name) && each.getAddedAt() > removedAt)
+        && !MemberStatusPoll.forGate(other).voters().all().contains(name)
+        && other.getListenersList().stream().noneMatch(each -> each.getName().equals(name));
+  }
 
   /** What a start has to wait for, if electing the best log would erase a majority's entries. */
   static Optional<String> among(List<RollCallAnswer> heard) {

@@ -7,12 +7,12 @@ import dev.hitless.ledger.gate.MemberReport;
 import dev.hitless.ledger.gate.Terms;
 import dev.hitless.ledger.gate.Voters;
 import dev.hitless.wire.replication.MemberAddress;
+import dev.hitless.wire.replication.RecalledVoters;
 import dev.hitless.wire.replication.RollCallAnswer;
+import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Who votes, by the best log that this member has heard of since it started. The gate takes the
@@ -24,6 +24,7 @@ final class KnownVoters {
   private RollCallAnswer remembered = RollCallAnswer.newBuilder().setLastIndex(-2).build();
   private List<MemberAddress> doubted = List.of();
   private List<String> namesakes = List.of();
+  private boolean mayLackVoters;
 
   /** Takes the members that this one was started with. */
   KnownVoters(List<Member> named) {
@@ -66,6 +67,11 @@ final class KnownVoters {
     return doubted;
   }
 
+  /** Whether, by the last roll call, there may be voters that none of those present knows of. */
+  boolean mayLackVoters() {
+    return mayLackVoters;
+  }
+
   /** Those that answered the last roll call, but are not the voters of those names. */
   List<String> namesakes() {
     return namesakes;
@@ -76,69 +82,59 @@ final class KnownVoters {
     String name = answer.getName();
     return log(answer).equals(LogPosition.EMPTY)
         && answer.getListenersList().stream().anyMatch(each -> each.getName().equals(name))
-        && !log(best).equals(LogPosition.EMPTY)
-        && !Terms.isFirstOfAnEra(best.getLastTerm())
+        && hasRun(best)
         && best.getVotersList().stream()
             .anyMatch(each -> each.getName().equals(name) && each.getAddedAt() == Member.FOUNDING);
   }
 
   /**
    * Even the best log may be from before they were made voters, whether it has them as listeners,
-   * as removed, or not at all. A lone voter must hear from all that it was started with. Otherwise
-   * it takes two to hide a commit, or one that has replaced a voter.
+   * as removed, or not at all. One is enough to hide a commit, if it has replaced a voter.
    */
   private List<MemberAddress> silentButMayVote(RollCallAnswer best, List<RollCallAnswer> answers) {
-    if (isSettled(best, answers)) {
-      return List.of();
+    Voters voters = MemberStatusPoll.forGate(best).voters();
+    List<MemberReport> reports = answers.stream().map(MemberStatusPoll::forGate).toList();
+    boolean forced = reports.stream().anyMatch(MemberReport::overridden);
+    // A change of members is on a majority's disks. A leader's word is no proof: it may be deposed.
+    boolean forgetful = !forced && voters.mayHaveForgotten(reports);
+    mayLackVoters = forgetful && hasRun(best);
+    var suspects = new ArrayList<MemberAddress>();
+    if (forgetful
+        || (!forced
+            && voters.all().size() == 1
+            && reports.stream().noneMatch(MemberReport::leads))) {
+      named.forEach(each -> suspects.add(each.toWire()));
     }
-    Set<String> known = new HashSet<>(MemberStatusPoll.forGate(best).voters().all());
-    boolean lone = known.size() == 1;
+    if (forgetful) {
+      suspects.addAll(best.getListenersList());
+      for (RollCallAnswer answer : answers) {
+        // A voter that missed the change has old settings too.
+        if (voters.all().contains(answer.getName())) {
+          suspects.addAll(answer.getStartedWithList());
+        }
+        if (isLaterThan(answer.getRecalled(), best)) {
+          suspects.addAll(answer.getRecalled().getVotersList());
+        }
+      }
+    }
+    Set<String> known = new HashSet<>(voters.all());
     answers.forEach(answer -> known.add(answer.getName()));
-    var silent = new LinkedHashMap<String, MemberAddress>();
-    named.forEach(each -> silent.put(each.name(), each.toWire()));
-    silent.keySet().removeAll(known);
-    boolean missesAny = lone && !silent.isEmpty();
-    best.getListenersList().forEach(each -> silent.putIfAbsent(each.getName(), each));
-    silent.keySet().removeAll(known);
-    return missesAny || silent.size() > 1
-        ? List.copyOf(silent.values())
-        : mayHaveReplacedAVoter(best, answers).filter(each -> known.add(each.getName())).toList();
+    return suspects.stream().filter(each -> known.add(each.getName())).toList();
   }
 
-  /**
-   * A removed voter's disk may be emptied or set back. One bad disk beside it then makes a majority
-   * of the old voters that knows nothing of the change, and a voter that missed the change has old
-   * settings too. So the others' settings count as well. A name that the log explains, as a
-   * listener or as removed, is waited for only beside an empty disk.
-   */
-  private static Stream<MemberAddress> mayHaveReplacedAVoter(
-      RollCallAnswer best, List<RollCallAnswer> answers) {
-    Voters voters = MemberStatusPoll.forGate(best).voters();
-    List<MemberReport> reports = answers.stream().map(MemberStatusPoll::forGate).toList();
-    if (!voters.mayHaveForgotten(reports)) {
-      return Stream.empty();
-    }
-    Stream<MemberAddress> listed =
-        answers.stream().flatMap(each -> each.getStartedWithList().stream());
-    if (voters.includeAnEmptyLog(reports)) {
-      return Stream.concat(listed, best.getListenersList().stream());
-    }
-    Set<String> explained = new HashSet<>();
-    answers.forEach(each -> explained.addAll(each.getRemovedList()));
-    best.getListenersList().forEach(each -> explained.add(each.getName()));
-    return listed.filter(each -> !explained.contains(each.getName()));
+  private static boolean isLaterThan(RecalledVoters recalled, RollCallAnswer best) {
+    return hasRun(best)
+        && recalled.getClusterId() == best.getClusterId()
+        && !log(best).isAtLeast(positionOf(recalled));
   }
 
-  /**
-   * A change of members is on a majority's disks. A leader's word is no proof: it may be deposed.
-   */
-  private static boolean isSettled(RollCallAnswer best, List<RollCallAnswer> answers) {
-    Voters voters = MemberStatusPoll.forGate(best).voters();
-    List<MemberReport> reports = answers.stream().map(MemberStatusPoll::forGate).toList();
-    boolean loneVoterStarts =
-        voters.all().size() == 1 && reports.stream().noneMatch(MemberReport::leads);
-    return reports.stream().anyMatch(MemberReport::overridden)
-        || !(loneVoterStarts || voters.mayHaveForgotten(reports));
+  /** Neither an empty log nor a backup has voters of its own. */
+  private static boolean hasRun(RollCallAnswer answer) {
+    return !log(answer).equals(LogPosition.EMPTY) && !Terms.isFirstOfAnEra(answer.getLastTerm());
+  }
+
+  static LogPosition positionOf(RecalledVoters recalled) {
+    return new LogPosition(recalled.getTerm(), recalled.getIndex());
   }
 
   private static LogPosition log(RollCallAnswer answer) {

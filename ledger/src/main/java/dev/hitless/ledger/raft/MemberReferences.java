@@ -16,17 +16,22 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Lets a newer member show that it is one, to a member that missed its addition and has nobody left
- * to ask. Each member gives it a signed reference, which it keeps in memory. Any thread.
+ * to ask. Each member gives it a reference, which under TLS is signed. Any thread.
  */
 final class MemberReferences {
   private final LocalRaft raft;
   private final ClusterIdFile label;
-  private final Credentials own;
+  private final Optional<Credentials> own;
   private final Map<String, MemberReference> given = new ConcurrentHashMap<>();
   private final Map<String, MemberReference> received = new ConcurrentHashMap<>();
   private final Set<String> unaware = ConcurrentHashMap.newKeySet();
 
-  MemberReferences(LocalRaft raft, ClusterIdFile label, Credentials own) {
+  MemberReferences(
+      LocalRaft raft,
+      ClusterIdFile label,
+      Optional<Credentials> own,
+      Map<String, MemberReference> stored) {
+    received.putAll(stored);
     this.raft = raft;
     this.label = label;
     this.own = own;
@@ -53,7 +58,10 @@ final class MemberReferences {
   }
 
   private MemberReference sign(MemberReference.Claim claim) {
-    var signed = Endorsement.of(words(claim), own.keys());
+    if (own.isEmpty()) {
+      return MemberReference.newBuilder().setClaim(claim).build();
+    }
+    var signed = Endorsement.of(words(claim), own.get().keys());
     return MemberReference.newBuilder()
         .setClaim(claim)
         .setCertificates(ByteString.copyFrom(signed.certificates()))
@@ -74,17 +82,28 @@ final class MemberReferences {
     return unaware.contains(member) ? List.copyOf(received.values()) : List.of();
   }
 
-  /** Empty, too, unless it is newer than this member's list, so a removed member gains nothing. */
-  Optional<Endorsement.Signer> signerOf(MemberReference reference) {
-    MemberReference.Claim claim = reference.getClaim();
-    if (claim.getListIndex() <= listIndex()
-        || claim.getTerm() < raft.lastPosition().term()
-        || label.contradicts(new ClusterId(claim.getClusterId()))) {
-      return Optional.empty();
+  Map<String, MemberReference> received() {
+    return Map.copyOf(received);
+  }
+
+  void judge(List<MemberReference> shown, PeerAuthorizer callers) {
+    for (MemberReference each : shown) {
+      MemberReference.Claim claim = each.getClaim();
+      if (isNews(claim) && own.isEmpty()) {
+        callers.onReferred(claim.getMember());
+      } else if (isNews(claim)) {
+        new Endorsement(each.getCertificates().toByteArray(), each.getSignature().toByteArray())
+            .signer(words(claim), own.orElseThrow().trusting(Identity.Kind.CONTROLLER))
+            .ifPresent(signer -> callers.onReference(signer, claim.getMember()));
+      }
     }
-    return new Endorsement(
-            reference.getCertificates().toByteArray(), reference.getSignature().toByteArray())
-        .signer(words(claim), own.trusting(Identity.Kind.CONTROLLER));
+  }
+
+  /** It must be newer than this member's list, so that a removed member gains nothing. */
+  private boolean isNews(MemberReference.Claim claim) {
+    return claim.getListIndex() > listIndex()
+        && claim.getTerm() >= raft.lastPosition().term()
+        && !label.contradicts(new ClusterId(claim.getClusterId()));
   }
 
   private long listIndex() {

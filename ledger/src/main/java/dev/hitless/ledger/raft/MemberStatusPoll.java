@@ -2,6 +2,7 @@ package dev.hitless.ledger.raft;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.protobuf.Empty;
 import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.MemberReport;
 import dev.hitless.ledger.gate.StartGate;
@@ -10,6 +11,7 @@ import dev.hitless.ledger.gate.Voters;
 import dev.hitless.ledger.raft.transport.Transport;
 import dev.hitless.policy.ClusterId;
 import dev.hitless.protocol.Release;
+import dev.hitless.wire.replication.Acquaintances;
 import dev.hitless.wire.replication.MemberAddress;
 import dev.hitless.wire.replication.RollCallAnswer;
 import dev.hitless.wire.replication.RollCallAnswer.GatePhase;
@@ -31,13 +33,16 @@ final class MemberStatusPoll {
   private static final int MAX_TERMS_NAMED = 32;
 
   final PeerAuthorizer callers;
+  final LeftOutVoters leftOut = new LeftOutVoters();
   private final RoundTrips roundTrips = new RoundTrips();
   private final LocalRaft raft;
   private final LocalMemberState standing;
   private final Transport transport;
   private final ClusterIdFile label;
   private final RollCallRequest request;
-  private final Optional<MemberReferences> references;
+  private final MemberReferences references;
+  private final AcquaintanceFile acquaintances;
+  private final PromiseRecorder promises;
   private final List<MemberAddress> startedWith;
   private final Set<String> ofOtherClusters = ConcurrentHashMap.newKeySet();
 
@@ -46,7 +51,9 @@ final class MemberStatusPoll {
       LocalMemberState standing,
       Transport transport,
       ClusterIdFile label,
+      PromiseRecorder promises,
       LogSettings settings) {
+    this.promises = promises;
     startedWith =
         settings.members().stream()
             .map(each -> each.withAddedAt(Member.FOUNDING).toWire())
@@ -55,13 +62,23 @@ final class MemberStatusPoll {
     this.raft = raft;
     this.standing = standing;
     this.transport = transport;
-    references = settings.tls().map(own -> new MemberReferences(raft, label, own));
+    acquaintances = new AcquaintanceFile(settings.directory());
+    references =
+        new MemberReferences(
+            raft, label, settings.tls(), acquaintances.stored().getReferencesMap());
     callers = new PeerAuthorizer(raft, standing, transport, settings.tls(), this::ask);
+    callers.recall(acquaintances.stored().getCertificatesMap());
+    transport.serve(
+        RaftRpcs.SHOW_REFERENCES,
+        shown -> {
+          references.judge(shown.getReferencesList(), callers);
+          return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+        });
     transport.serve(
         RaftRpcs.ROLL_CALL,
         asked -> {
           standing.earlyCommits.onRollCall(asked.getName(), asked.getStartId(), raft.term());
-          return CompletableFuture.completedFuture(callers.addTo(exchangeReferences(asked), asked));
+          return CompletableFuture.completedFuture(callers.addTo(answerTo(asked), asked));
         });
     request =
         RollCallRequest.newBuilder()
@@ -70,14 +87,16 @@ final class MemberStatusPoll {
             .build();
   }
 
-  private RollCallAnswer exchangeReferences(RollCallRequest asked) {
-    for (var shown : asked.getReferencesList()) {
-      references
-          .flatMap(all -> all.signerOf(shown))
-          .ifPresent(signer -> callers.onReference(signer, shown.getClaim().getMember()));
+  private RollCallAnswer answerTo(RollCallRequest asked) {
+    references.judge(asked.getReferencesList(), callers);
+    if (asked.hasLineage()) {
+      promises.onStated(asked.getLineage());
+    }
+    if (asked.getLeftOut()) {
+      leftOut.onCall(asked.getName());
     }
     var answer = own().toBuilder();
-    references.flatMap(all -> all.giveTo(asked.getName())).ifPresent(answer::setReference);
+    references.giveTo(asked.getName()).ifPresent(answer::setReference);
     return answer.build();
   }
 
@@ -103,7 +122,12 @@ final class MemberStatusPoll {
         .addAllOutgoingVoters(outgoing)
         .addAllListeners(raft.listeners().stream().map(Member::toWire).toList())
         .addAllStartedWith(startedWith)
+        .addAllStartedWith(answer.phase() == StartPhase.OPEN ? List.of() : callers.referred())
         .addAllRemoved(raft.removals().indexes().keySet())
+        .putAllRemovedAt(raft.removals().indexes())
+        .setLineage(promises.lineage())
+        .addAllOthersLineages(promises.note().getOthersLineagesList())
+        .setRecalled(promises.note().getVoters())
         .setOverridden(answer.overridden())
         .setIntact(answer.intact())
         .setRecordsPromises(standing.recordsPromises())
@@ -143,8 +167,12 @@ final class MemberStatusPoll {
     if (member.equals(raft.name())) {
       return CompletableFuture.completedFuture(Optional.of(own()));
     }
-    var shown = references.map(all -> all.toShow(member)).orElse(List.of());
-    return call(member, asked.toBuilder().addAllReferences(shown).build())
+    var whole =
+        asked.toBuilder()
+            .addAllReferences(references.toShow(member))
+            .setLineage(promises.lineage())
+            .setLeftOut(leftOut.includeSelf());
+    return call(member, whole.build())
         .handle(
             (answer, _) ->
                 Optional.ofNullable(answer)
@@ -155,7 +183,8 @@ final class MemberStatusPoll {
 
   private void onAnswer(RollCallAnswer answer) {
     callers.onAnswer(answer);
-    references.ifPresent(all -> all.onAnswer(answer));
+    references.onAnswer(answer);
+    promises.onAnswer(answer);
   }
 
   private boolean isOfThisCluster(RollCallAnswer answer) {
@@ -195,9 +224,27 @@ final class MemberStatusPoll {
               if (failure == null) {
                 roundTrips.onAnswer(member, Duration.ofNanos(System.nanoTime() - askedNanos));
               } else {
-                roundTrips.onSilence(member);
+                onFailure(member, Status.fromThrowable(failure).getCode());
               }
             });
+  }
+
+  private void onFailure(String member, Status.Code code) {
+    roundTrips.onSilence(member);
+    callers.onSilence(member);
+    if (code == Status.Code.PERMISSION_DENIED && !references.received().isEmpty()) {
+      var shown = request.toBuilder().addAllReferences(references.received().values()).build();
+      var _ = transport.call(member, RaftRpcs.SHOW_REFERENCES, shown, DEADLINE);
+    }
+  }
+
+  /** Blocks, if there is news. For one thread. */
+  void storeAcquaintances() {
+    acquaintances.store(
+        Acquaintances.newBuilder()
+            .putAllReferences(references.received())
+            .putAllCertificates(callers.lastShown())
+            .build());
   }
 
   Duration longestRoundTripToAVoter() {

@@ -47,6 +47,9 @@ final class PeerAuthorizer {
   private final Set<String> beingIntroduced = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> namedAsVoterNanos = new ConcurrentHashMap<>();
   private final Set<String> beingAsked = ConcurrentHashMap.newKeySet();
+  private final Map<String, Introduction> lastShown = new ConcurrentHashMap<>();
+  private final Set<String> foundSilent = ConcurrentHashMap.newKeySet();
+  private final Map<String, MemberAddress> referred = new ConcurrentHashMap<>();
 
   /** {@code ask} calls the roll of one member, and passes its answer to {@link #onAnswer}. */
   PeerAuthorizer(
@@ -66,8 +69,10 @@ final class PeerAuthorizer {
   }
 
   private boolean mayMake(RpcMethod<?, ?> call, Peer caller) {
-    if (call.equals(RaftRpcs.CHECK_ADDRESSES) || call.equals(RaftRpcs.INTRODUCE)) {
-      // A newcomer need not know the member that checks it. Neither call tells or changes anything.
+    if (call.equals(RaftRpcs.CHECK_ADDRESSES)
+        || call.equals(RaftRpcs.INTRODUCE)
+        || call.equals(RaftRpcs.SHOW_REFERENCES)) {
+      // A newcomer and a member need not know each other. None of these calls tells anything.
       return true;
     }
     boolean isMember = isOnRoster(caller.name()) || isSaidToVote(caller.name());
@@ -167,6 +172,11 @@ final class PeerAuthorizer {
     }
     introduced.remove(answer.getName());
     certificates.put(answer.getName(), parse(answer.getCertificatesList()));
+    if (own.isPresent()) {
+      lastShown.put(
+          answer.getName(),
+          Introduction.newBuilder().addAllCertificates(answer.getCertificatesList()).build());
+    }
     answer.getVotersList().forEach(this::meet);
     answer.getOutgoingVotersList().forEach(this::meet);
   }
@@ -174,10 +184,49 @@ final class PeerAuthorizer {
   /** It counts as that member's answer would, if its address has shown that certificate. */
   void onReference(Endorsement.Signer signer, MemberAddress added) {
     if (isOnRoster(signer.name())
-        && certificates.getOrDefault(signer.name(), Set.of()).contains(signer.certificate())
+        && wasShown(signer, added)
         && !revoked().contains(signer.certificate())) {
-      meet(added);
+      onReferred(added);
     }
+  }
+
+  private boolean wasShown(Endorsement.Signer signer, MemberAddress added) {
+    if (signer.name().equals(raft.name())) {
+      // Any other waits for a member's answer, which tells of revocations too.
+      return raft.voters().size() == 1 && ownCertificates().contains(signer.certificate());
+    } else if (certificates.get(signer.name()) instanceof Set<SerialNumber> stated) {
+      return stated.contains(signer.certificate());
+    }
+    // That key may have been stolen since, so it can't move a member, and is of no use alone.
+    return foundSilent.contains(signer.name())
+        && !isOnRoster(added.getName())
+        && lastShown
+            .getOrDefault(signer.name(), Introduction.getDefaultInstance())
+            .getCertificatesList()
+            .contains(signer.certificate().toString());
+  }
+
+  void onReferred(MemberAddress added) {
+    referred.put(added.getName(), added);
+    meet(added);
+  }
+
+  /** Those whose references have shown that this member's list is old. */
+  List<MemberAddress> referred() {
+    return List.copyOf(referred.values());
+  }
+
+  void onSilence(String member) {
+    foundSilent.add(member);
+  }
+
+  /** Takes what {@link #lastShown} gave to an earlier process. */
+  void recall(Map<String, Introduction> stored) {
+    lastShown.putAll(stored);
+  }
+
+  Map<String, Introduction> lastShown() {
+    return Map.copyOf(lastShown);
   }
 
   /** The leader may be one that was added while this member was away. */

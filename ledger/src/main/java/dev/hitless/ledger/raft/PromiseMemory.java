@@ -29,7 +29,7 @@ import java.util.zip.CRC32C;
 final class PromiseMemory {
   static final Path SHARED_MEMORY = Path.of("/dev/shm");
 
-  /** After so long the member may have run on another machine, which this one can't see. */
+  /** The member may have run elsewhere since, and releases before 0.5 keep no {@link Lineages}. */
   static final Duration LIFETIME = Duration.ofMinutes(10);
 
   private static final String PREFIX = "hitless-promises-";
@@ -37,8 +37,10 @@ final class PromiseMemory {
   private static final int BYTES = CHECKED_BYTES + Long.BYTES;
 
   private final ByteBuffer shared;
+  private final String name;
 
-  private PromiseMemory(ByteBuffer shared) {
+  private PromiseMemory(Path file, ByteBuffer shared) {
+    name = file.getFileName().toString();
     this.shared = shared;
   }
 
@@ -52,7 +54,7 @@ final class PromiseMemory {
       throw new IOException(memory + " is not a tmpfs");
     }
     var identity = Files.readAttributes(folder, BasicFileAttributes.class);
-    String ofMember = digest(member.name() + "=" + member.address());
+    String ofMember = digestOf(member);
     String ofFolder = digest(identity.fileKey() + " " + identity.creationTime());
     Path own = memory.resolve(PREFIX + ofMember + "-" + ofFolder);
     try (var files = Files.newDirectoryStream(memory, PREFIX + "*")) {
@@ -80,12 +82,12 @@ final class PromiseMemory {
         // If the memory is full, this fails where a write to the mapping would crash.
         channel.write(ByteBuffer.allocate(BYTES));
       }
-      return new PromiseMemory(channel.map(FileChannel.MapMode.READ_WRITE, 0, BYTES));
+      return new PromiseMemory(file, channel.map(FileChannel.MapMode.READ_WRITE, 0, BYTES));
     }
   }
 
   /** Every user may make files there. */
-  private static boolean isOfThisUser(Path file) throws IOException {
+  static boolean isOfThisUser(Path file) throws IOException {
     return Files.isRegularFile(file, NOFOLLOW_LINKS)
         && Files.getOwner(file, NOFOLLOW_LINKS).equals(Files.getOwner(Path.of("/proc/self")));
   }
@@ -134,6 +136,14 @@ final class PromiseMemory {
     var sum = new CRC32C();
     sum.update(bytes, 0, CHECKED_BYTES);
     return sum.getValue();
+  }
+
+  String name() {
+    return name;
+  }
+
+  static String digestOf(Member member) {
+    return digest(member.name() + "=" + member.address());
   }
 
   private static String digest(String text) {

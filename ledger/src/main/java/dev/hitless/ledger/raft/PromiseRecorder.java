@@ -1,54 +1,111 @@
 package dev.hitless.ledger.raft;
 
+import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.Promises;
 import dev.hitless.ledger.gate.StartGate;
+import dev.hitless.ledger.gate.StartPhase;
+import dev.hitless.wire.replication.Lineage;
+import dev.hitless.wire.replication.MemberNote;
+import dev.hitless.wire.replication.RecalledVoters;
+import dev.hitless.wire.replication.RollCallAnswer;
 import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.apache.ratis.server.RaftConfiguration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the {@link PromiseMemory} up to date, and at a start compares the disk with it.
- * Thread-safe.
+ * Keeps the {@link PromiseMemory} and the {@link MemberMemory} up to date, and at a start compares
+ * the disk with them. Thread-safe.
  */
 final class PromiseRecorder {
+  private record Memory(PromiseMemory promises, MemberMemory members) {}
+
+  private record ListOfCluster(RaftConfiguration list, long cluster) {}
+
   private final LocalRaft raft;
   private final LocalMemberState standing;
   private final ReplicatedState state;
-  private @Nullable PromiseMemory memory;
+  private final ClusterIdFile label;
+  private @Nullable Memory memory;
+  private volatile boolean hadProof;
+  private volatile MemberNote note = MemberNote.getDefaultInstance();
+  private Lineages lineages = new Lineages(List.of());
+  private @Nullable ListOfCluster noted;
 
-  PromiseRecorder(LocalRaft raft, LocalMemberState standing, ReplicatedState state) {
+  PromiseRecorder(
+      LocalRaft raft, LocalMemberState standing, ReplicatedState state, ClusterIdFile label) {
     this.raft = raft;
     this.standing = standing;
     this.state = state;
+    this.label = label;
   }
 
   /** Once the disk is open and locked, and before the first roll call. */
   synchronized void open(LogSettings settings) {
     long nowMs = System.currentTimeMillis();
     try {
-      memory =
+      var promises =
           PromiseMemory.open(
               PromiseMemory.SHARED_MEMORY,
               settings.self(),
               RatisSettings.storage(settings.directory()),
               nowMs);
+      boolean intact =
+          promises
+              .read(nowMs)
+              .filter(left -> left.areKeptBy(raft.term(), raft::stores))
+              .isPresent();
+      memory = new Memory(promises, MemberMemory.of(PromiseMemory.SHARED_MEMORY, settings.self()));
+      if (!intact) {
+        promises.clear();
+      }
+      inherit(memory, settings.directory().toString(), intact);
+      if (intact) {
+        hadProof = true;
+        standing.logger().info("the disk holds all that the last process promised");
+        standing.updateGate(StartGate::onIntactDisk);
+        standing.startRecordingPromises();
+      }
     } catch (IOException e) {
-      standing
-          .logger()
-          .warn(
-              "without shared memory, a restart needs a majority of the others: {}", e.toString());
-      return;
+      giveUp(e);
     }
-    if (memory.read(nowMs).filter(left -> left.areKeptBy(raft.term(), raft::stores)).isPresent()) {
-      standing.logger().info("the disk holds all that the last process promised");
-      standing.updateGate(StartGate::onIntactDisk);
-      standing.startRecordingPromises();
-    } else {
-      memory.clear();
+  }
+
+  private void inherit(Memory from, String folder, boolean intact) throws IOException {
+    from.members().dropAbandoned();
+    var left = from.members().read().toBuilder();
+    if (!intact || !left.getProof().equals(from.promises().name())) {
+      left.setProof(from.promises().name()).setLineage(ThreadLocalRandom.current().nextLong());
     }
+    if (left.getVoters().getClusterId() == 0 && !left.getFolder().equals(folder)) {
+      // Nothing says that they are of this cluster.
+      left.clearVoters();
+    }
+    note = left.setFolder(folder).build();
+    lineages = new Lineages(note.getOthersLineagesList());
+    from.members().write(note);
+  }
+
+  /** A proof also vouches for what the member was told of the others. */
+  private void giveUp(IOException cause) {
+    if (memory != null) {
+      memory.promises().clear();
+      memory = null;
+    }
+    standing
+        .logger()
+        .warn(
+            "without shared memory, a restart needs a majority of the others: {}",
+            cause.toString());
   }
 
   /** To be called before anybody learns of a vote, an acknowledgement or a commit. */
   synchronized void record() {
+    if (memory != null) {
+      recordVoters();
+    }
     if (memory == null) {
       return;
     }
@@ -56,7 +113,71 @@ final class PromiseRecorder {
       standing.startRecordingPromises();
     }
     if (standing.recordsPromises()) {
-      memory.write(new Promises(raft.term(), raft.lastOnDisk()), System.currentTimeMillis());
+      memory
+          .promises()
+          .write(new Promises(raft.term(), raft.lastOnDisk()), System.currentTimeMillis());
     }
+  }
+
+  private void recordVoters() {
+    var current = new ListOfCluster(raft.division().getRaftConf(), label.cluster().value());
+    if (current.equals(noted)) {
+      return;
+    }
+    LogPosition last = raft.lastPosition();
+    // A member that copies the log passes through every list that the cluster has had.
+    boolean isNewest =
+        standing.gate().phase() == StartPhase.OPEN
+            || !KnownVoters.positionOf(note.getVoters()).isAtLeast(last);
+    if (isNewest && last.index() >= current.list().getLogEntryIndex()) {
+      var voters =
+          RecalledVoters.newBuilder()
+              .setClusterId(current.cluster())
+              .setTerm(last.term())
+              .setIndex(last.index());
+      Stream.concat(raft.voters().stream(), raft.outgoingVoters().stream())
+          .distinct()
+          .forEach(each -> voters.addVoters(each.toWire()));
+      keep(note.toBuilder().setVoters(voters).build());
+      noted = current;
+    }
+  }
+
+  Lineage lineage() {
+    return Lineage.newBuilder()
+        .setMember(raft.name())
+        .setId(note.getLineage())
+        .setResumes(hadProof && standing.gate().phase() != StartPhase.OPEN)
+        .build();
+  }
+
+  MemberNote note() {
+    return note;
+  }
+
+  /** Before that member gets its answer. */
+  synchronized void onStated(Lineage stated) {
+    lineages.onStated(stated);
+    keep(note.toBuilder().clearOthersLineages().addAllOthersLineages(lineages.all()).build());
+  }
+
+  synchronized void onAnswer(RollCallAnswer answer) {
+    if (!standing.gate().intact() && standing.gate().phase() == StartPhase.SHUT) {
+      lineages.onHearsay(answer.getOthersLineagesList());
+    }
+    if (answer.hasLineage()) {
+      onStated(answer.getLineage());
+    }
+  }
+
+  private void keep(MemberNote next) {
+    try {
+      if (memory != null && !next.equals(note)) {
+        memory.members().write(next);
+      }
+    } catch (IOException e) {
+      giveUp(e);
+    }
+    note = next;
   }
 }

@@ -102,8 +102,8 @@ final class RaftAssembly {
                 .setStateMachine(applier)
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build());
-    promises = new PromiseRecorder(raft, standing, state);
-    rollCall = new MemberStatusPoll(raft, standing, transport, label, settings);
+    promises = new PromiseRecorder(raft, standing, state, label);
+    rollCall = new MemberStatusPoll(raft, standing, transport, label, promises, settings);
     votes = new VoteCollector(raft, rollCall, transport, folder, settings.tuning());
     candidacy = new ElectionGuard(raft, rollCall, standing, alarm, settings.tuning());
     replaced = new ReplacedHistory(settings, raft, shelf, standing.logger());

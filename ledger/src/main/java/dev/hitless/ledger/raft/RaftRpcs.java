@@ -52,6 +52,8 @@ final class RaftRpcs {
       new RpcMethod<>("RollCall", own(RollCallRequest::parseFrom), own(RollCallAnswer::parseFrom));
   static final RpcMethod<Empty, Introduction> INTRODUCE =
       new RpcMethod<>("Introduce", own(Empty::parseFrom), own(Introduction::parseFrom));
+  static final RpcMethod<RollCallRequest, Empty> SHOW_REFERENCES =
+      new RpcMethod<>("ShowReferences", own(RollCallRequest::parseFrom), own(Empty::parseFrom));
   static final RpcMethod<RoleChange, RoleChangeResult> CHANGE_ROLE =
       new RpcMethod<>("ChangeRole", own(RoleChange::parseFrom), own(RoleChangeResult::parseFrom));
   static final RpcMethod<AddressCheck, AddressCheckAnswer> CHECK_ADDRESSES =

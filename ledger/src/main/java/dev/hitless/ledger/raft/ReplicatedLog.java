@@ -129,6 +129,11 @@ public final class ReplicatedLog implements AutoCloseable {
         raft.listeners());
   }
 
+  /** One for each voter of a lost history that is calling. */
+  public List<String> alarms() {
+    return parts.rollCall.leftOut.alarms();
+  }
+
   /** A leader commits nothing that its own disk lacks: see {@link ReplicatedState#canLead}. */
   public SyncTimes syncTimes() {
     return parts.syncTimer.times();

@@ -20,12 +20,16 @@ final class StartGateDriver implements Runnable {
   private static final Duration OPEN_PAUSE = Duration.ofSeconds(1);
   private static final Duration COMPLAINT_INTERVAL = Duration.ofSeconds(10);
 
+  /** A voter that runs calls all the others in this time. */
+  private static final Duration TIME_TO_BE_CALLED = OPEN_PAUSE.multipliedBy(3);
+
   private final MemberStatusPoll rollCall;
   private final LocalMemberState standing;
   private final LocalRaft raft;
   private final Transport transport;
   private final KnownVoters voters;
   private final long electionsOverNanos;
+  private final long startedNanos = System.nanoTime();
   private final Set<String> known = new HashSet<>();
 
   StartGateDriver(
@@ -56,6 +60,7 @@ final class StartGateDriver implements Runnable {
           break;
         }
         callRoll();
+        rollCall.storeAcquaintances();
         standing.setRoundTrip(rollCall.longestRoundTripToAVoter());
         StartGate gate = standing.gate();
         if (System.nanoTime() - complainedNanos > COMPLAINT_INTERVAL.toNanos()) {
@@ -68,6 +73,7 @@ final class StartGateDriver implements Runnable {
       // Followers don't otherwise talk to each other, and an election shouldn't have to connect.
       while (true) {
         rollCall.askAll(MemberList.names(raft.voters())).get();
+        rollCall.storeAcquaintances();
         standing.setRoundTrip(rollCall.longestRoundTripToAVoter());
         Thread.sleep(OPEN_PAUSE);
       }
@@ -84,7 +90,7 @@ final class StartGateDriver implements Runnable {
           .logger()
           .warn(
               "{} may have become voters since these disks were written. If you know that they"
-                  + " haven't, take them out of every --member list and start again. Only force goes on without listeners",
+                  + " haven't, take them out of every --member list and start again. Only force goes on without a listener, or a voter that a machine remembers",
               voters.doubted().stream().map(MemberAddress::getName).toList());
     }
     if (!voters.namesakes().isEmpty()) {
@@ -102,6 +108,7 @@ final class StartGateDriver implements Runnable {
     raft.listeners().forEach(each -> meet(each.toWire()));
     known.remove(raft.name());
     boolean electionsOver = System.nanoTime() - electionsOverNanos >= 0;
+    boolean wasCalled = System.nanoTime() - startedNanos > TIME_TO_BE_CALLED.toNanos();
     var revoked = rollCall.callers.revoked();
     var answers = rollCall.askAll(known).get().values();
     if (!revoked.equals(rollCall.callers.revoked())) {
@@ -116,13 +123,35 @@ final class StartGateDriver implements Runnable {
     var heard = Stream.concat(Stream.of(rollCall.own()), answers.stream()).toList();
     List<RollCallAnswer> corrected = voters.correct(heard);
     voters.doubted().forEach(this::meet);
-    Optional<String> fork = ForkDetector.among(corrected);
+    if (standing.gate().intact() && Lineages.refuteFirst(corrected)) {
+      standing.logger().warn("this controller has run elsewhere since, so this disk may be old");
+      standing.updateGate(StartGate::onRefutedProof);
+      return;
+    }
+    boolean shut = standing.gate().phase() == StartPhase.SHUT;
+    boolean leftOut =
+        shut && answers.stream().anyMatch(each -> ForkDetector.isLeftOut(heard.getFirst(), each));
+    rollCall.leftOut.setOwn(leftOut);
+    Optional<String> fork =
+        leftOut
+            ? Optional.of("a choice between two histories: " + ForkDetector.LEFT_OUT)
+            : ForkDetector.among(corrected);
     if (fork.isPresent()) {
       standing.updateGate(gate -> gate.waiting(fork.get()));
       return;
     }
     List<MemberReport> all = corrected.stream().map(MemberStatusPoll::forGate).toList();
-    standing.onRollCall(all.getFirst(), all.subList(1, all.size()), electionsOver);
+    List<MemberReport> others = all.subList(1, all.size());
+    if (shut
+        && !wasCalled
+        && voters.mayLackVoters()
+        && standing.gate().onRollCall(all.getFirst(), others, electionsOver).phase()
+            != StartPhase.SHUT) {
+      standing.updateGate(
+          gate -> gate.waiting("a call from any voter that these disks don't know"));
+    } else {
+      standing.onRollCall(all.getFirst(), others, electionsOver);
+    }
   }
 
   /** An old disk doesn't know the voters that were added since. */

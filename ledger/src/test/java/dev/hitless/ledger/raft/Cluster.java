@@ -188,6 +188,11 @@ final class Cluster implements AutoCloseable {
   /** Its disk is whole, but the next start can't show that. */
   void reboot(String name) throws IOException {
     memoryOf(name, name).clear();
+    Files.deleteIfExists(memberMemoryOf(name).file());
+  }
+
+  MemberMemory memberMemoryOf(String name) {
+    return MemberMemory.of(PromiseMemory.SHARED_MEMORY, newcomer(name));
   }
 
   PromiseMemory memoryOf(String name, String diskName) throws IOException {

@@ -1,5 +1,6 @@
 package dev.hitless.ledger.raft;
 
+import static dev.hitless.ledger.raft.Cluster.eventually;
 import static dev.hitless.ledger.raft.Cluster.staysTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -10,6 +11,7 @@ import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.Promises;
 import dev.hitless.ledger.gate.StartPhase;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -128,6 +130,41 @@ class IntactDiskTest {
       cluster.stop(second);
     }
 
+    assertThat(cluster.start(leader).read()).containsExactly("early", "acknowledged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aProofIsVoidOnceItsMemberHasRunOnAnotherMachine(boolean witnessRestarts) throws Exception {
+    cluster.node(second).commit("early");
+    cluster.stop(second);
+    Promises proof = memoryOf(second).read(System.currentTimeMillis()).orElseThrow();
+    var note = cluster.memberMemoryOf(second).read();
+    Path disk = cluster.disk(second);
+    Path firstDisk = Files.move(disk, disk.resolveSibling("first-machine"));
+    Files.delete(cluster.memberMemoryOf(second).file());
+    cluster.start(second).awaitCaughtUp();
+    cluster.node(third).read();
+    cluster.isolate(third);
+    cluster.node(second).commit("acknowledged");
+    cluster.crash(second);
+    cluster.crash(leader);
+    if (witnessRestarts) {
+      cluster.crash(third);
+      cluster.start(third);
+    }
+    cluster.heal();
+
+    cluster.emptyDisk(second);
+    Files.move(firstDisk, disk);
+    memoryOf(second).write(proof, System.currentTimeMillis());
+    cluster.memberMemoryOf(second).write(note);
+    Node returned = cluster.start(second);
+
+    eventually(
+        "it has heard the witness",
+        () -> returned.phase() != StartPhase.SHUT || !returned.log.parts.standing.gate().intact());
+    staysTrue("it waits", () -> returned.phase() == StartPhase.SHUT);
     assertThat(cluster.start(leader).read()).containsExactly("early", "acknowledged");
   }
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Members whose own list of members is not the cluster's. */
 class OutdatedMembersTest {
@@ -83,14 +84,11 @@ class OutdatedMembersTest {
     }
   }
 
-  @Test
-  void underTlsARunningVoterThatMissedAChangeLetsTheNewcomerIn() throws Exception {
-    Path certificates = root.resolve("certificates");
-    Authority authority = Authority.in(certificates);
-    List.of("a", "b", "c", "d").forEach(name -> authority.issueController(name, List.of()));
+  @ParameterizedTest
+  @ValueSource(strings = {"", "c", "d", "cd"})
+  void underTlsAVoterThatMissedAChangeLetsTheNewcomerIn(String restarted) throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c")) {
-      cluster.credentials =
-          name -> Optional.of(Credentials.load(certificates, Identity.controller(name)));
+      useTls(cluster);
       cluster.startAll();
       eventually(
           "c knows the others' certificates",
@@ -104,7 +102,17 @@ class OutdatedMembersTest {
       cluster.node("d").commit("without c");
       eventually(
           "d has asked a", () -> cluster.node("d").log.parts.rollCall.ask("a").join().isPresent());
+      awaitStoredReference(cluster);
+      eventually(
+          "c has stored a's certificate",
+          () -> new AcquaintanceFile(cluster.disk("c")).stored().containsCertificates("a"));
       cluster.crash("a");
+      for (String name : List.of("c", "d")) {
+        if (restarted.contains(name)) {
+          cluster.crash(name);
+          cluster.start(name);
+        }
+      }
 
       cluster.relay("d", "c").setCut(false);
 
@@ -221,6 +229,7 @@ class OutdatedMembersTest {
       add(cluster, "d", false);
       add(cluster, "e", false);
       growAndGoBack(cluster);
+      rebootFounders(cluster);
       requireFoundersToWait(cluster, List.of());
     }
   }
@@ -244,6 +253,73 @@ class OutdatedMembersTest {
   void oldDisksWithOldListsLoseNoCommit() throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
       growAndGoBack(cluster);
+      requireFoundersToWait(cluster, List.of());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldListsLoseNoCommitOfAVotersSuccessor(boolean emptied) throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      replaceAVoterAndGoBack(cluster);
+      if (emptied) {
+        cluster.emptyDisk("a");
+        cluster.emptyDisk("c");
+      }
+
+      requireToWaitForTheSuccessor(cluster);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoOldDisksWaitForASuccessorThatTheyKnowAsAListenerOrAsRemoved(boolean removed)
+      throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      add(cluster, "d", false);
+      if (removed) {
+        cluster.node("a").read();
+        cluster.node("a").log.remove("d").join();
+      }
+      cluster.crash("d");
+      cluster.emptyDisk("d");
+      replaceAVoterAndGoBack(cluster);
+      rebootFounders(cluster);
+      cluster.laterMembers = removed ? List.of("d") : List.of();
+
+      requireToWaitForTheSuccessor(cluster);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSuccessorThatNobodyRemembersIsHeardIfItRuns(boolean tls) throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c")) {
+      if (tls) {
+        useTls(cluster);
+      }
+      replaceAVoterAndGoBack(cluster.startAll());
+      rebootFounders(cluster);
+
+      cluster.start("d");
+      cluster.start("a");
+      Node behind = cluster.start("b");
+      eventually(
+          "b has heard of d",
+          () ->
+              !behind.log.parts.rollCall.callers.referred().isEmpty()
+                  || behind.phase() != StartPhase.SHUT);
+      cluster.start("c");
+
+      assertThat(behind.read()).contains("after the change");
+    }
+  }
+
+  @Test
+  void rebootedFoundersWithOldDisksAndListsLoseNoCommitOfSilentVoters() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      growAndGoBack(cluster);
+      rebootFounders(cluster);
 
       List<String> history = cluster.startAll().node("c").read();
 
@@ -252,16 +328,25 @@ class OutdatedMembersTest {
   }
 
   @Test
-  void oldDisksWithOldListsLoseNoCommitOfAVotersSuccessor() throws Exception {
+  void norDoTheyLoseThoseOfASilentSuccessorWhichKeepsThemAndSaysSo() throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
-      replaceAVoterWhileAnotherIsDown(cluster);
-      cluster.rollBackDisk("a");
-      cluster.rollBackDisk("c");
+      replaceAVoterAndGoBack(cluster);
+      rebootFounders(cluster);
 
       List<String> history = cluster.startAll().node("b").read();
 
       KnownBug.shows(
           "3-L1", "after the change", () -> assertThat(history).contains("after the change"));
+      Node successor = cluster.start("d");
+      eventually("d says so", () -> successor.log.status().waitingFor().contains("two histories"));
+      eventually("b says so", () -> !cluster.node("b").log.alarms().isEmpty());
+      cluster.nodes().forEach(node -> cluster.stop(node.name));
+      cluster.laterMembers = List.of("d");
+      for (String name : List.of("a", "b", "c")) {
+        cluster.emptyDisk(name);
+        cluster.start(name, List.of("a", "b", "d"), name.equals("c"));
+      }
+      assertThat(cluster.start("d").read()).contains("after the change");
     }
   }
 
@@ -295,6 +380,7 @@ class OutdatedMembersTest {
         } else {
           cluster.rollBackDisk(name);
         }
+        cluster.reboot(name);
       }
 
       cluster.start("a", listed ? List.of("a", "b", "d") : founders, false);
@@ -336,6 +422,7 @@ class OutdatedMembersTest {
   }
 
   private static void requireFoundersToWait(Cluster cluster) throws Exception {
+    rebootFounders(cluster);
     requireFoundersToWait(cluster, List.of("d", "e"));
   }
 
@@ -373,6 +460,48 @@ class OutdatedMembersTest {
     return MemberList.names(node.log.status().voters());
   }
 
+  private void useTls(Cluster cluster) {
+    Path certificates = root.resolve("certificates");
+    Authority authority = Authority.in(certificates);
+    List.of("a", "b", "c", "d").forEach(name -> authority.issueController(name, List.of()));
+    cluster.credentials =
+        name -> Optional.of(Credentials.load(certificates, Identity.controller(name)));
+  }
+
+  private static void awaitStoredReference(Cluster cluster) {
+    eventually(
+        "d has stored a's reference",
+        () -> new AcquaintanceFile(cluster.disk("d")).stored().containsReferences("a"));
+  }
+
+  private static void rebootFounders(Cluster cluster) throws Exception {
+    for (String name : List.of("a", "b", "c")) {
+      cluster.reboot(name);
+    }
+  }
+
+  private static void requireToWaitForTheSuccessor(Cluster cluster) throws Exception {
+    List<Node> founders = List.of(cluster.start("a"), cluster.start("b"), cluster.start("c"));
+    eventually(
+        "they have met",
+        () ->
+            founders.stream()
+                .allMatch(
+                    n ->
+                        n.phase() != StartPhase.SHUT
+                            || n.log.status().waitingFor().startsWith("d:")));
+    staysTrue("they wait", () -> founders.stream().allMatch(n -> n.phase() == StartPhase.SHUT));
+    cluster.start("d");
+
+    assertThat(cluster.node("b").read()).contains("after the change");
+  }
+
+  private static void replaceAVoterAndGoBack(Cluster cluster) throws Exception {
+    replaceAVoterWhileAnotherIsDown(cluster);
+    cluster.rollBackDisk("a");
+    cluster.rollBackDisk("c");
+  }
+
   private static void replaceAVoterWhileAnotherIsDown(Cluster cluster) throws Exception {
     cluster.nodes().forEach(Node::read);
     for (String name : List.of("a", "b", "c")) {
@@ -383,6 +512,7 @@ class OutdatedMembersTest {
     add(cluster, "d", true);
     cluster.node("a").log.remove("c").join();
     cluster.node("d").commit("after the change");
+    awaitStoredReference(cluster);
     cluster.nodes().forEach(node -> cluster.crash(node.name));
   }
 }

@@ -66,6 +66,7 @@ final class ClusterHandler {
             .setLevel(map.level())
             .setTerm((int) log.term())
             .addAllAlarms(parts.health().alarms(reader))
+            .addAllAlarms(parts.log().alarms())
             .addAllAlarms(new CertificateExpiries(parts).alarms())
             .addAllAlarms(new PortStatuses(parts.agents()).alarms(reader))
             .addAllAlarms(parts.own().turnedAway().alarms())

@@ -1,0 +1,18 @@
+# A proof vouched for an old disk after its member had run on another machine
+<!-- topic: Bugs -->
+
+**Found by** the model that built [the proof](promises-in-memory.md). The fault model left the case out.
+
+**How it showed.** In a test with real members, b moved to another machine and made a commit with a. Both died, and b returned to its first machine within ten minutes. That machine's note matched its disk, so b and c went on without the commit.
+
+**The cause.** A machine can't see that its member has run elsewhere.
+
+**The fix.** The others can. A start without a proof draws a random *lineage*, which later processes inherit with the proof, and every roll call states it. Each member notes the others' lineages in shared memory before it answers.
+Such a start is let in only by a majority without that member, or by all, so every majority that would accept the older proof has a voter that knows a different lineage. The proof is then void (`Lineages`).
+A member that has lost its own memory learns the lineages from those who let it in.
+
+**What we didn't do.** Keeping lineages in the log would miss a member that acknowledges entries before its own is committed.
+
+**The test.** `IntactDiskTest.aProofIsVoidOnceItsMemberHasRunOnAnotherMachine`.
+
+**The cost.** About 20 bytes for each member in a roll call. Earlier releases neither state nor note lineages, so the note still expires after ten minutes. Among five, a voter that was down during a member's reboot can void that member's next proof, if they have not met in between.
