@@ -14,7 +14,10 @@ that a controller lacks, so replacing every disk in turn loses none.
 
 **What we got wrong.** Recovery first waited for most of the others, and the majority counted listeners. A model testing this fix saw that dead ones would hold up both.
 
-**The test.** `AuditTrailTest.anAdministratorsEntryOutlastsTheLossOfEachDiskInTurn`.
+It also left out cancellations, which can't be found again among the commits' lines, and whose beginnings stayed on one disk. Both kinds now go to a majority, and to files of their own as well, from which they are recovered
+(`LastingTrail`). An operator can make any number, so they share no file with administrators' calls.
 
-**The cost.** Two more round trips and syncs for an administrator's call, one for a cancellation, and none for a commit. Without a majority each waits up to 2 s, and
-then goes on with fewer copies until the next recovery. Entries of cancellations, and of calls before the last 10,000, are not copied again.
+**The tests.** `AuditTrailTest.anAdministratorsEntryOutlastsTheLossOfEachDiskInTurn` and `soDoBothEntriesOfACancellation`.
+
+**The cost.** Two more round trips and syncs for an administrator's call or a cancellation, and none for a commit. Without a majority each waits up to 2 s, and
+then goes on with fewer copies until the next recovery. Entries of calls before the last 10,000, and of cancellations before 0.5.0, are not copied again.

@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.access;
 
+import com.google.common.collect.Streams;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -74,9 +75,7 @@ public final class AuditLog implements AutoCloseable {
   private final ExecutorService denialWriter = thread("audit-denials");
   private final Map<Trail, AuditQueue> trails = new EnumMap<>(Trail.class);
   private final AuditQueue denials;
-
-  /** Apart, since they come late, and only the end of a file is read. */
-  private final AuditQueue recovered;
+  private final Map<Trail, LastingTrail> lasting;
 
   private volatile Function<AuditCopy, List<CompletableFuture<Boolean>>> colleagues =
       _ -> List.of();
@@ -91,7 +90,21 @@ public final class AuditLog implements AutoCloseable {
       trails.put(trail, new AuditQueue(file, writer, this));
     }
     denials = new AuditQueue(directory.resolve("denials.jsonl"), this::writeAndRest, denialWriter);
-    recovered = new AuditQueue(directory.resolve("administration-copied.jsonl"), writer, this);
+    denials.reportGapsAs(this::gapAmongDenials);
+    Function<String, AuditQueue> named =
+        name -> new AuditQueue(directory.resolve(name + ".jsonl"), writer, this);
+    // Among the commits, cancellations couldn't be found again.
+    lasting =
+        Map.of(
+            Trail.ADMINISTRATION,
+            new LastingTrail(
+                requireNonNull(trails.get(Trail.ADMINISTRATION)),
+                named.apply("administration-copied")),
+            Trail.CHANGES,
+            new LastingTrail(named.apply("cancellations"), named.apply("cancellations-copied")),
+            Trail.BEGUN,
+            new LastingTrail(
+                named.apply("cancellations-begun"), named.apply("cancellations-begun-copied")));
     for (Trail trail : List.of(Trail.CHANGES, Trail.ATTEMPTS)) {
       Path note = directory.resolveSibling("audit-copied-" + trail.name().toLowerCase(Locale.ROOT));
       copiers.put(trail, new OutcomeCopier(requireNonNull(trails.get(trail)), note));
@@ -163,7 +176,7 @@ public final class AuditLog implements AutoCloseable {
       }
       slowUntilNanos = System.nanoTime() + SLOW_DISK.toNanos();
     }
-    var all = Stream.concat(Stream.of(own), colleagues.apply(copy).stream()).toList();
+    var all = withColleagues(own, copy);
     return await(atLeast(1, all), Duration.ofNanos(lastNanos - System.nanoTime()));
   }
 
@@ -173,34 +186,14 @@ public final class AuditLog implements AutoCloseable {
    */
   public boolean replicate(Trail trail, AuditEntry.Builder entry) {
     var copy = AuditCopy.newBuilder().setTrail(trail).setEntry(stamped(entry)).build();
-    var all = Stream.concat(Stream.of(write(copy)), colleagues.apply(copy).stream()).toList();
+    var all = withColleagues(write(copy), copy);
     return await(atLeast(voters.getAsInt() / 2 + 1, all), MAX_COPY_WAIT)
         || await(atLeast(1, all), MAX_WAIT.minus(MAX_COPY_WAIT));
   }
 
-  /** The latest entries of administrators' calls, their beginnings included. */
-  public List<AuditEntry> administration(int limit) {
-    return newest(
-        Stream.of(requireNonNull(trails.get(Trail.ADMINISTRATION)), recovered)
-            .flatMap(each -> each.latest(limit).stream()),
-        limit);
-  }
-
-  /** Writes what it lacks of the others' {@link #administration}. False if the disk fails. */
-  public boolean recover(List<AuditEntry> theirs, int limit) {
-    Set<AuditEntry> own = Set.copyOf(administration(limit));
-    List<AuditEntry> lacking =
-        newest(Stream.concat(own.stream(), theirs.stream()), limit).reversed().stream()
-            .filter(entry -> !own.contains(entry))
-            .toList();
-    if (lacking.isEmpty()) {
-      return true;
-    }
-    // Newer copies are written once more, so that the file still ends with the newest.
-    Stream<AuditEntry> newer =
-        recovered.latest(limit).stream()
-            .filter(each -> Timestamps.compare(each.getTime(), lacking.getFirst().getTime()) > 0);
-    return recovered.write(newest(Stream.concat(lacking.stream(), newer), limit).reversed());
+  /** Of administrators' calls, and of cancellations by the trail that they are in. */
+  public Map<Trail, LastingTrail> lasting() {
+    return lasting;
   }
 
   /** Never blocks. The entry is written as soon as the disk can. */
@@ -226,18 +219,35 @@ public final class AuditLog implements AutoCloseable {
 
   /** Never blocks. The result says when the denial may be answered, and if its entry is durable. */
   public CompletableFuture<Boolean> denied(AuditEntry.Builder entry) {
-    return denials
-        .add(stamped(entry))
+    var copy = AuditCopy.newBuilder().setTrail(Trail.DENIALS).setEntry(stamped(entry)).build();
+    CompletableFuture<Boolean> own = write(copy);
+    return own.copy()
+        .completeOnTimeout(false, MAX_OWN_DISK_MS, TimeUnit.MILLISECONDS)
+        .thenCompose(kept -> kept ? own : atLeast(1, withColleagues(own, copy)))
         .completeOnTimeout(false, MAX_DENIAL_WAIT.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   /** Another controller's entry. False if it is not on the disk in time. */
   public boolean keep(AuditCopy copy) {
-    return trails.containsKey(copy.getTrail()) && await(write(copy), MAX_COPY_WAIT);
+    return copy.getTrail() != Trail.UNRECOGNIZED && await(write(copy), MAX_COPY_WAIT);
   }
 
   private CompletableFuture<Boolean> write(AuditCopy copy) {
-    return requireNonNull(trails.get(copy.getTrail())).add(copy.getEntry());
+    AuditEntry entry = copy.getEntry();
+    if (copy.getTrail() == Trail.DENIALS) {
+      return denials.add(entry);
+    }
+    CompletableFuture<Boolean> written = requireNonNull(trails.get(copy.getTrail())).add(entry);
+    return copy.getTrail() != Trail.ADMINISTRATION
+            && !entry.getCall().equals("Commit")
+            && lasting.get(copy.getTrail()) instanceof LastingTrail cancellations
+        ? written.thenCombine(cancellations.own().add(entry), Boolean::logicalAnd)
+        : written;
+  }
+
+  private List<CompletableFuture<Boolean>> withColleagues(
+      CompletableFuture<Boolean> own, AuditCopy copy) {
+    return Stream.concat(Stream.of(own), colleagues.apply(copy).stream()).toList();
   }
 
   private static CompletableFuture<Boolean> atLeast(
@@ -267,6 +277,14 @@ public final class AuditLog implements AutoCloseable {
     }
   }
 
+  private AuditEntry gapAmongDenials(long count) {
+    return stamped(
+        AuditEntry.newBuilder()
+            .setActor("hitless")
+            .setOutcome("UNKNOWN")
+            .setDetail("denials that this controller could not write: " + count));
+  }
+
   private AuditEntry stamped(AuditEntry.Builder entry) {
     return entry.setTime(Timestamps.now()).setController(controller).build();
   }
@@ -281,8 +299,8 @@ public final class AuditLog implements AutoCloseable {
     // An administrator's call has both its entries in one file, and so has a dry run.
     List<AuditQueue> twice =
         Stream.concat(
-                Stream.of(Trail.ADMINISTRATION, Trail.ATTEMPTS).map(trails::get),
-                Stream.of(recovered))
+                requireNonNull(lasting.get(Trail.ADMINISTRATION)).queues(),
+                Stream.of(requireNonNull(trails.get(Trail.ATTEMPTS))))
             .toList();
     writeUnawaited();
     Stream<AuditEntry> inLedger =
@@ -309,7 +327,7 @@ public final class AuditLog implements AutoCloseable {
         limit);
   }
 
-  private static List<AuditEntry> newest(Stream<AuditEntry> entries, int limit) {
+  static List<AuditEntry> newest(Stream<AuditEntry> entries, int limit) {
     return entries
         .distinct()
         .sorted(Comparator.comparing(AuditEntry::getTime, Timestamps.comparator().reversed()))
@@ -318,7 +336,11 @@ public final class AuditLog implements AutoCloseable {
   }
 
   private Stream<AuditQueue> queues() {
-    return Stream.concat(trails.values().stream(), Stream.of(denials, recovered));
+    return Streams.concat(
+            trails.values().stream(),
+            Stream.of(denials),
+            lasting.values().stream().flatMap(LastingTrail::queues))
+        .distinct();
   }
 
   /** Writes what is waiting. */

@@ -1,5 +1,8 @@
 package dev.hitless.controller.server.access;
 
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import dev.hitless.wire.api.AuditEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,11 +33,18 @@ final class AuditQueue {
   private final BlockingQueue<Waiting> waiting = new ArrayBlockingQueue<>(MAX_WAITING);
   private final AtomicBoolean isDue = new AtomicBoolean();
   private final LongAdder lost = new LongAdder();
+  private Optional<LongFunction<AuditEntry>> gapEntry = Optional.empty();
+  private long reported;
 
   AuditQueue(Path file, Executor writer, Object fileLock) {
     this.file = new AuditFile(file, FILE_BYTES);
     this.writer = writer;
     this.fileLock = fileLock;
+  }
+
+  /** Before any use. The next write after a loss then says how many entries are missing. */
+  void reportGapsAs(LongFunction<AuditEntry> entry) {
+    gapEntry = Optional.of(entry);
   }
 
   /** Never blocks. The result says whether the entry is durable. */
@@ -95,7 +105,10 @@ final class AuditQueue {
   boolean write(List<AuditEntry> entries) {
     synchronized (fileLock) {
       try {
-        file.append(entries);
+        long missing = lost.sum() - reported;
+        Stream<AuditEntry> gap = gapEntry.filter(_ -> missing > 0).map(of -> of.apply(missing)).stream();
+        file.append(Stream.concat(entries.stream(), gap).toList());
+        reported += missing;
         return true;
       } catch (IOException e) {
         lost.add(entries.size());

@@ -1,5 +1,8 @@
 package dev.hitless.controller.server.service;
 
+import dev.hitless.wire.peer.CancellationsQuery;
+import dev.hitless.wire.peer.AuditCopy.Trail;
+import dev.hitless.controller.server.access.LastingTrail;
 import dev.hitless.controller.server.access.AuditLog;
 import dev.hitless.controller.server.stream.PeerStreams;
 import dev.hitless.ledger.state.ControllerId;
@@ -12,7 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Copies the entries of administrators' calls that this controller has missed or lost, so that they
+ * Copies the entries of administrators' calls and cancellations that this controller has missed or lost, so that they
  * outlast the replacement of one disk after another.
  */
 public record AuditRecovery(AuditLog audit, PeerStreams peers) implements Runnable {
@@ -45,14 +48,23 @@ public record AuditRecovery(AuditLog audit, PeerStreams peers) implements Runnab
 
   /** False unless all have answered. */
   private boolean copyFrom(Set<ControllerId> others) {
+    boolean copied = true;
+    for (var each : audit.lasting().entrySet()) {
+      copied &= copyFrom(others, each.getKey(), each.getValue());
+    }
+    return copied;
+  }
+
+  private boolean copyFrom(Set<ControllerId> others, Trail trail, LastingTrail own) {
     var request = GetAuditRequest.newBuilder().setLimit(ENTRIES).build();
+    var query = CancellationsQuery.newBuilder().setTrail(trail).setLimit(ENTRIES).build();
     List<AuditTrail> answers =
         new PeerQueryClient(peers)
-            .askAll(PATIENCE, peer -> peer.getAdministration(request)).values().stream()
+            .askAll(PATIENCE, peer -> trail == Trail.ADMINISTRATION ? peer.getAdministration(request) : peer.getCancellations(query)).values().stream()
                 .flatMap(Optional::stream)
                 .toList();
     try {
-      return audit.recover(
+      return own.recover(
               answers.stream().flatMap(each -> each.getEntriesList().stream()).toList(), ENTRIES)
           && answers.size() == others.size();
     } catch (UncheckedIOException _) {

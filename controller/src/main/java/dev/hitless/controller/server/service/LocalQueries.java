@@ -1,5 +1,7 @@
 package dev.hitless.controller.server.service;
 
+import dev.hitless.wire.peer.CancellationsQuery;
+import dev.hitless.controller.server.access.LastingTrail;
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.core.event.Event;
@@ -163,12 +165,18 @@ public final class LocalQueries extends PeerQueriesGrpc.PeerQueriesImplBase {
 
   @Override
   public void getAdministration(GetAuditRequest request, StreamObserver<AuditTrail> reply) {
-    answer(
-        reply,
-        () ->
-            AuditTrail.newBuilder()
-                .addAllEntries(audit.administration(request.getLimit()))
-                .build());
+    answer(reply, () -> lasting(AuditCopy.Trail.ADMINISTRATION, request.getLimit()));
+  }
+
+  @Override
+  public void getCancellations(CancellationsQuery query, StreamObserver<AuditTrail> reply) {
+    answer(reply, () -> lasting(query.getTrail(), query.getLimit()));
+  }
+
+  private AuditTrail lasting(AuditCopy.Trail trail, int limit) {
+    return audit.lasting().get(trail) instanceof LastingTrail kept
+        ? AuditTrail.newBuilder().addAllEntries(kept.latest(limit)).build()
+        : AuditTrail.getDefaultInstance();
   }
 
   @Override

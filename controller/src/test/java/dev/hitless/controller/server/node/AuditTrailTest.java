@@ -130,6 +130,54 @@ class AuditTrailTest {
   }
 
   @Test
+  void soDoBothEntriesOfACancellation(@TempDir Path folder) throws Exception {
+    List<ControllerSettings> settings = InProcessCluster.in(folder, List.of("c1", "c2"));
+    try (var two = new TestCluster(settings, _ -> {})) {
+      two.api(0).send("POST", "/v1/tenants/shop/commits/unwanted/cancel", "{}").ok();
+
+      for (ControllerSettings each : settings) {
+        int index = settings.indexOf(each);
+        two.node(index).close();
+        Files.move(each.dataDirectory().resolve("audit"), folder.resolve("lost-" + index));
+        two.restart(index);
+        await()
+            .atMost(TestCluster.PATIENCE)
+            .until(
+                () ->
+                    !linesOf(each, "cancellations-copied", "OK").isEmpty()
+                        && !linesOf(each, "cancellations-begun-copied", "BEGUN").isEmpty());
+      }
+
+      assertThat(two.api(0).get("/v1/audit").text()).contains("CancelCommit", "unwanted");
+    }
+  }
+
+  @Test
+  void aDenialThatTheDiskRefusesIsKeptByAnotherAndCountedHere(@TempDir Path folder)
+      throws Exception {
+    List<ControllerSettings> settings = InProcessCluster.in(folder, List.of("c1", "c2"));
+    Path file = settings.getFirst().dataDirectory().resolve("audit/denials.jsonl");
+    Files.createDirectories(file);
+    try (var two = new TestCluster(settings, _ -> {})) {
+      Rest stranger = two.api(0).as("");
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .untilAsserted(
+              () -> {
+                stranger.get("/v1/tenants/coveted").problem(401, "UNAUTHENTICATED");
+                assertThat(linesOf(settings.getLast(), "denials", "UNAUTHENTICATED"))
+                    .anyMatch(line -> line.contains("coveted"));
+                assertThat(two.node(0).audit.lostCount()).isPositive();
+              });
+
+      Files.delete(file);
+      stranger.get("/v1/tenants/later").problem(401, "UNAUTHENTICATED");
+
+      assertThat(two.api(0).get("/v1/audit").text()).contains("coveted", "could not write");
+    }
+  }
+
+  @Test
   void lostEntriesAreCopiedThoughAControllerIsDead(@TempDir Path folder) throws Exception {
     List<ControllerSettings> settings = InProcessCluster.in(folder, List.of("c1", "c2", "c3"));
     try (var three = new TestCluster(settings, _ -> {})) {
