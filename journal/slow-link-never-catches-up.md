@@ -9,9 +9,10 @@
 
 **The fix.** Each missed deadline halves the batch and doubles the deadline, up to four times (`LinkPace`). A minute without one undoes a step. A large parcel's deadline on its way to the leader doubles too.
 
-**What we didn't do.** A deadline that always grows with the bytes would leave a large batch on a cut connection for most of a minute. Heartbeats still share the connection, so
-a leader whose majority is only behind such links can lose its office during a large commit.
+**What we didn't do.** A deadline that always grows with the bytes would leave a large batch on a cut connection for most of a minute.
 
-**The test.** `SitesTest.aMemberCatchesUpOverALinkThatTakesSecondsForOneBatch`.
+**What we got wrong.** Heartbeats at first still shared the connection, so a leader whose majority was behind such links lost its office during a large commit. Entries, parcels and snapshots now have a connection of their own (`MemberLink`).
 
-**The cost.** For a minute after a pause or a cut, a follower gets smaller batches, and a second cut during a large batch is noticed later.
+**The tests.** `SitesTest.aMemberCatchesUpOverALinkThatTakesSecondsForOneBatch` and `aLargeCommitOverSlowLinksDoesNotCostTheLeaderItsOffice`.
+
+**The cost.** For a minute after a pause or a cut, a follower gets smaller batches, and a second cut during a large batch is noticed later. Each member has two connections to each other one.

@@ -14,6 +14,7 @@ final class Relay implements AutoCloseable {
   private final IntSupplier targetPort;
   private volatile boolean cut;
   private volatile long delayMs;
+  private volatile int bytesPerMs = Integer.MAX_VALUE;
   private final AtomicLong bytesUntilCut = new AtomicLong(Long.MAX_VALUE);
 
   Relay(IntSupplier targetPort) {
@@ -37,6 +38,11 @@ final class Relay implements AutoCloseable {
 
   void setDelayMs(long delayMs) {
     this.delayMs = delayMs;
+  }
+
+  /** For each connection. */
+  void setBytesPerMs(int bytesPerMs) {
+    this.bytesPerMs = bytesPerMs;
   }
 
   /** Cuts by itself in the middle of a large message. */
@@ -78,8 +84,9 @@ final class Relay implements AutoCloseable {
         while (cut) {
           Thread.sleep(5);
         }
-        if (delayMs > 0) {
-          Thread.sleep(delayMs);
+        long waitMs = delayMs + length / bytesPerMs;
+        if (waitMs > 0) {
+          Thread.sleep(waitMs);
         }
         to.getOutputStream().write(buffer, 0, length);
       }

@@ -45,6 +45,23 @@ class SitesTest {
   }
 
   @Test
+  void aLargeCommitOverSlowLinksDoesNotCostTheLeaderItsOffice() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      // More than a busy machine makes, and less than the record takes.
+      cluster.nodes().forEach(node -> node.log.tolerateSilence(Duration.ofSeconds(5)));
+      cluster.nodes().forEach(Node::read);
+      Node leader = cluster.leader();
+      long term = leader.log.status().term();
+      cluster.others(leader).forEach(to -> cluster.relay(leader.name, to.name).setBytesPerMs(100));
+
+      leader.log.append(Notebook.record("large", 1_000_000));
+
+      assertThat(leader.read()).hasSize(1);
+      assertThat(leader.log.status().term()).isEqualTo(term);
+    }
+  }
+
+  @Test
   void aMemberCatchesUpOverALinkThatTakesSecondsForOneBatch() throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
       cluster.crash("c");

@@ -1,5 +1,6 @@
 package dev.hitless.ledger.raft.transport;
 
+import io.grpc.ConnectivityState;
 import io.grpc.CallOptions;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
@@ -14,7 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
-/** The connection to one other member, which is made again as soon as that can work. */
+/** A connection to one other member, which is made again as soon as that can work. */
 final class MemberChannel {
   /** After a partition, a new connection works at once; the old one waits for TCP's back-off. */
   private static final Duration REDIAL_AFTER_SILENCE = Duration.ofSeconds(3);
@@ -112,6 +113,12 @@ final class MemberChannel {
     return streams.get(call) instanceof OutgoingStream<?, ?> stream
         && stream.isOpen()
         && stream.hasBeenAnswered();
+  }
+
+  void connect() {
+    if (channel.getState(true) == ConnectivityState.TRANSIENT_FAILURE) {
+      channel.resetConnectBackoff();
+    }
   }
 
   void endOverdueStreams() {

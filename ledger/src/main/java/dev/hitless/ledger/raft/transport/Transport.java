@@ -90,7 +90,7 @@ public final class Transport implements AutoCloseable {
   private final ServerServiceDefinition.Builder service =
       ServerServiceDefinition.builder(RpcMethod.SERVICE);
   private final Map<String, Address> addresses = new HashMap<>();
-  private final Map<String, MemberChannel> links = new HashMap<>();
+  private final Map<String, MemberLink> links = new HashMap<>();
   private BiPredicate<RpcMethod<?, ?>, Peer> mayCall = (_, _) -> false;
   private @Nullable Server server;
   private boolean closed;
@@ -107,7 +107,7 @@ public final class Transport implements AutoCloseable {
             Thread.ofPlatform().daemon().name(name + "-log-handler-", 0).factory());
     var _ =
         network.scheduleWithFixedDelay(
-            () -> allLinks().forEach(MemberChannel::endOverdueStreams),
+            () -> allLinks().forEach(link -> link.streams().endOverdueStreams()),
             DEADLINE_CHECK_MS,
             DEADLINE_CHECK_MS,
             TimeUnit.MILLISECONDS);
@@ -220,7 +220,7 @@ public final class Transport implements AutoCloseable {
   public <Q, R> CompletableFuture<R> callInOrder(
       String member, RpcMethod<Q, R> call, Q request, Duration deadline) {
     try {
-      return linkTo(member).callInOrder(call, request, deadline);
+      return linkTo(member).streams().callInOrder(call, request, deadline);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -228,10 +228,10 @@ public final class Transport implements AutoCloseable {
 
   /** Whether {@link #callInOrder} is known to keep the order. With releases before 0.3 it can't. */
   public synchronized boolean keepsOrder(String member, RpcMethod<?, ?> call) {
-    return links.get(member) instanceof MemberChannel link && link.hasStreamFor(call);
+    return links.get(member) instanceof MemberLink link && link.streams().hasStreamFor(call);
   }
 
-  private synchronized List<MemberChannel> allLinks() {
+  private synchronized List<MemberLink> allLinks() {
     return List.copyOf(links.values());
   }
 
@@ -249,20 +249,21 @@ public final class Transport implements AutoCloseable {
   }
 
   public synchronized Optional<Duration> sinceReply(String member) {
-    return Optional.ofNullable(links.get(member)).flatMap(MemberChannel::sinceReply);
+    return Optional.ofNullable(links.get(member)).flatMap(MemberLink::sinceReply);
   }
 
-  private synchronized MemberChannel linkTo(String member) throws IOException {
+  private synchronized MemberLink linkTo(String member) throws IOException {
     Address address = addresses.get(member);
     if (closed || address == null) {
       throw new IOException(closed ? "the log is closed" : "no address is known for " + member);
     }
-    MemberChannel link = links.get(member);
-    if (link == null || !link.address().equals(address.hostAndPort())) {
+    MemberLink link = links.get(member);
+    if (link == null || !link.calls().address().equals(address.hostAndPort())) {
       if (link != null) {
         link.close();
       }
-      link = dial(address.hostAndPort(), peer -> peer.name().equals(member) && !isRevoked(peer));
+      Predicate<Peer> isBelieved = peer -> peer.name().equals(member) && !isRevoked(peer);
+      link = new MemberLink(dial(address.hostAndPort(), isBelieved), dial(address.hostAndPort(), isBelieved));
       links.put(member, link);
     }
     return link;
@@ -296,7 +297,7 @@ public final class Transport implements AutoCloseable {
     Server listening;
     synchronized (this) {
       closed = true;
-      links.values().forEach(MemberChannel::close);
+      links.values().forEach(MemberLink::close);
       listening = server;
     }
     if (listening != null) {
