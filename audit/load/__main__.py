@@ -42,7 +42,7 @@ async def drive(options, folder, note):
         observers.append(spawn.Process(target=connections.hosts, args=(lab, options.seed, options.ipv6, folder / "connections.jsonl", sending, stop)))
     try:
         [observer.start() for observer in observers]
-        run = {"k": "run", "dataplane": options.dataplane, "leaves": options.leaves, "seed": options.seed, "drills": options.drills}
+        run = {"k": "run", "dataplane": options.dataplane, "leaves": options.leaves, "seed": options.seed, "drills": options.drills, "founders": sorted(clients.ports)}
         if options.drills:
             note(run | {"t0": time.time()})
             await drills.drive(options, faults, Intruders(faults), sending)

@@ -248,7 +248,9 @@ class Faults:
         elif do == "slow-disk":
             await self.server("controller", [], length, do="slowDisk", target=rng.choice((role, role, "all")), delayMs=rng.choice((50, 300, 1500)))
         elif do == "power":
-            async with self.locks["c1"], self.locks["c2"], self.locks["c3"]:
+            async with contextlib.AsyncExitStack() as held:
+                for name in self.controllers:
+                    await held.enter_async_context(self.locks[name])
                 await self.server("controller asleep", [], away, do="powerLoss", target=rng.choice((role, "all")))
         elif do == "stop":
             await self.restart(do, names[0], away, signal.SIGTERM, rng.choice(("kept", "kept", "old", "empty")))

@@ -610,7 +610,7 @@ class Judge:
     def members(self):
         for c in self.ok("cluster"):
             voters = sorted(member["name"] for member in c["body"]["controllers"] if member["voter"])
-            if c.get("final") and voters != ["c1", "c2", "c3"]:
+            if c.get("final") and voters != self.run["founders"]:
                 self.find("members", c["t1"], f"at the end {c['at']} has the voters {voters}")
 
     def intruders(self):
