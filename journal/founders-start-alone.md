@@ -25,5 +25,6 @@ To refuse `cluster add` until all lists name the newcomer would not help where a
 
 **The tests.** In `OutdatedMembersTest`: `oldDisksWithOldListsLoseNoCommit`, `oldListsLoseNoCommitOfAVotersSuccessor`, `twoOldDisksWaitForASuccessorThatTheyKnowAsAListenerOrAsRemoved` and
 `aSuccessorThatNobodyRemembersIsHeardIfItRuns`. Two more are expected to fail in what is left, and one of those follows the advice and gets the commit back.
+On real processes with old lists, nothing was lost with empty disks and c4 paused, nor with old disks, reboots and c4 running. With reboots and c4 paused, the tenant read as version 1 of 4, the marks held the cluster, and c4 and the alarm said why.
 
 **The cost.** A cold start after a loss of power takes up to 3 s longer. It waits for a removed member that a voter still lists, until the list is corrected, and for a single dead listener, until that answers or the start is forced.

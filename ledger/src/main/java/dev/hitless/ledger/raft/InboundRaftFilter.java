@@ -95,7 +95,10 @@ final class InboundRaftFilter {
     if (reply.getResult() == AppendResult.INCONSISTENCY && request.hasPreviousLog()) {
       stopIfDiverged(TermIndex.valueOf(request.getPreviousLog()));
     }
-    return reply.toBuilder().setFollowerCommit(raft.commitIndex()).build();
+    // The leader counts it as a copy of its own entries, which a later leader may have replaced.
+    long committed = raft.commitIndex();
+    boolean isItsOwn = raft.term() == request.getLeaderTerm();
+    return reply.toBuilder().setFollowerCommit(isItsOwn ? committed : -1).build();
   }
 
   /** The heartbeats that go beside a slow append have none, and so don't wait for it. */

@@ -92,10 +92,11 @@ final class RatisInternals {
 
   /**
    * Without the lock, and from the next phase of the election under way. Ratis would wait no longer
-   * than a follower does for a heartbeat.
+   * than a follower does for a heartbeat. It would also store the new term under another lock than
+   * any other term or vote, and of two writers at once, one finds its file gone.
    */
-  void setWaitForVotes(Supplier<Duration> wait) {
-    Object election = ((AtomicReference<?>) field(field(division, "role"), "leaderElection")).get();
+  void amendElection(Supplier<Duration> wait) {
+    Object election = election();
     if (election == null || field(election, "server") instanceof Proxy) {
       return;
     }
@@ -105,11 +106,14 @@ final class RatisInternals {
           if (method.getName().equals("getRandomElectionTimeout")) {
             return TimeDuration.valueOf(wait.get().toMillis(), TimeUnit.MILLISECONDS);
           }
-          try {
-            method.setAccessible(true);
-            return method.invoke(server, arguments);
-          } catch (InvocationTargetException e) {
-            throw e.getTargetException();
+          if (!method.getName().equals("initElection")) {
+            return forward(server, method, arguments);
+          }
+          synchronized (division) {
+            if (!election.equals(election())) {
+              throw new IOException("the election is over");
+            }
+            return forward(server, method, arguments);
           }
         };
     try {
@@ -122,9 +126,22 @@ final class RatisInternals {
     }
   }
 
+  private static @Nullable Object forward(Object target, Method method, Object[] arguments)
+      throws Throwable {
+    try {
+      method.setAccessible(true);
+      return method.invoke(target, arguments);
+    } catch (InvocationTargetException e) {
+      throw e.getTargetException();
+    }
+  }
+
+  private @Nullable Object election() {
+    return ((AtomicReference<?>) field(field(division, "role"), "leaderElection")).get();
+  }
+
   boolean isHeldCandidate() {
-    var election = (AtomicReference<?>) field(field(division, "role"), "leaderElection");
-    return division.getInfo().isCandidate() && election.get() == null;
+    return division.getInfo().isCandidate() && election() == null;
   }
 
   /** Ends what Ratis does to a member that started as a listener, or outside its own list. */

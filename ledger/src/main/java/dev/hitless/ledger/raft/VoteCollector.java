@@ -50,7 +50,7 @@ final class VoteCollector {
   /** Leaves it to the requests' own deadlines to end the election under way. */
   void prolongElection() {
     new RatisInternals(raft.division())
-        .setWaitForVotes(() -> patience.plus(windowLength.multipliedBy(2)));
+        .amendElection(() -> patience.plus(windowLength.multipliedBy(2)));
   }
 
   RequestVoteReplyProto ask(RequestVoteRequestProto request) throws IOException {

@@ -375,12 +375,12 @@ class OutdatedMembersTest {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
       replaceAVoterWhileAnotherIsDown(cluster);
       for (String name : List.of("a", "c")) {
+        cluster.reboot(name);
         if (emptied) {
           cluster.emptyDisk(name);
         } else {
           cluster.rollBackDisk(name);
         }
-        cluster.reboot(name);
       }
 
       cluster.start("a", listed ? List.of("a", "b", "d") : founders, false);

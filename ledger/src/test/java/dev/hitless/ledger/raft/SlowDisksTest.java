@@ -11,6 +11,35 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A cluster runs in another process, on a disk whose syncs are delayed. */
 class SlowDisksTest {
+  /** A rival's vote is stored under that lock, and in the same file. */
+  @Test
+  void aCandidateStoresNoTermWhileAnotherThreadMay(@TempDir Path root) throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      Node leader = cluster.leader();
+      Node candidate = cluster.others(leader).getFirst();
+      Node voter = cluster.others(leader).getLast();
+      voter.log.parts.standing.standAside(Cluster.PATIENCE);
+      // One that is unfit stands only by Ratis's own timer.
+      candidate.notebook.diskHangs = () -> true;
+      cluster.relay(candidate.name, voter.name).setDelayMs(15);
+      LocalRaft raft = candidate.log.parts.raft;
+
+      cluster.crash(leader.name);
+
+      Cluster.eventually(
+          "it leads",
+          () -> {
+            synchronized (raft.division()) {
+              long term = raft.term();
+              if (raft.division().getInfo().isCandidate()) {
+                Cluster.staysTrue("the term stands", () -> raft.term() == term);
+              }
+            }
+            return raft.leads();
+          });
+    }
+  }
+
   @Test
   void aLeaderIsElectedThoughAVoteTakesLongerToStoreThanTheElectionTimeOut(@TempDir Path scratch)
       throws Exception {

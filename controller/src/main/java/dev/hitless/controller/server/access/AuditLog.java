@@ -1,9 +1,9 @@
 package dev.hitless.controller.server.access;
 
-import com.google.common.collect.Streams;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.util.Timestamps;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.OutcomeTrail;

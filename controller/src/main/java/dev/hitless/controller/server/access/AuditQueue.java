@@ -1,14 +1,12 @@
 package dev.hitless.controller.server.access;
 
-import java.util.Optional;
-import java.util.function.LongFunction;
-import java.util.stream.Stream;
 import dev.hitless.wire.api.AuditEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +14,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -106,7 +106,8 @@ final class AuditQueue {
     synchronized (fileLock) {
       try {
         long missing = lost.sum() - reported;
-        Stream<AuditEntry> gap = gapEntry.filter(_ -> missing > 0).map(of -> of.apply(missing)).stream();
+        Stream<AuditEntry> gap =
+            gapEntry.filter(_ -> missing > 0).map(of -> of.apply(missing)).stream();
         file.append(Stream.concat(entries.stream(), gap).toList());
         reported += missing;
         return true;

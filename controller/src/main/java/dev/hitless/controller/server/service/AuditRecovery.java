@@ -1,13 +1,13 @@
 package dev.hitless.controller.server.service;
 
-import dev.hitless.wire.peer.CancellationsQuery;
-import dev.hitless.wire.peer.AuditCopy.Trail;
-import dev.hitless.controller.server.access.LastingTrail;
 import dev.hitless.controller.server.access.AuditLog;
+import dev.hitless.controller.server.access.LastingTrail;
 import dev.hitless.controller.server.stream.PeerStreams;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.wire.api.AuditTrail;
 import dev.hitless.wire.api.GetAuditRequest;
+import dev.hitless.wire.peer.AuditCopy.Trail;
+import dev.hitless.wire.peer.CancellationsQuery;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
@@ -15,8 +15,8 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Copies the entries of administrators' calls and cancellations that this controller has missed or lost, so that they
- * outlast the replacement of one disk after another.
+ * Copies the entries of administrators' calls and cancellations that this controller has missed or
+ * lost, so that they outlast the replacement of one disk after another.
  */
 public record AuditRecovery(AuditLog audit, PeerStreams peers) implements Runnable {
   /** Both entries of as many calls as the API shows. */
@@ -60,7 +60,14 @@ public record AuditRecovery(AuditLog audit, PeerStreams peers) implements Runnab
     var query = CancellationsQuery.newBuilder().setTrail(trail).setLimit(ENTRIES).build();
     List<AuditTrail> answers =
         new PeerQueryClient(peers)
-            .askAll(PATIENCE, peer -> trail == Trail.ADMINISTRATION ? peer.getAdministration(request) : peer.getCancellations(query)).values().stream()
+                .askAll(
+                    PATIENCE,
+                    peer ->
+                        trail == Trail.ADMINISTRATION
+                            ? peer.getAdministration(request)
+                            : peer.getCancellations(query))
+                .values()
+                .stream()
                 .flatMap(Optional::stream)
                 .toList();
     try {

@@ -1,11 +1,10 @@
 package dev.hitless.controller.server.service;
 
-import dev.hitless.wire.peer.CancellationsQuery;
-import dev.hitless.controller.server.access.LastingTrail;
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.server.access.AuditLog;
+import dev.hitless.controller.server.access.LastingTrail;
 import dev.hitless.controller.server.access.RevokedCertificates;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.loop.CoreQueries;
@@ -31,6 +30,7 @@ import dev.hitless.wire.api.TurnedAwayList;
 import dev.hitless.wire.api.UpgradeLease;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.AuditCopy;
+import dev.hitless.wire.peer.CancellationsQuery;
 import dev.hitless.wire.peer.FirstAdminQuery;
 import dev.hitless.wire.peer.FirstAdminState;
 import dev.hitless.wire.peer.HandOverOrder;

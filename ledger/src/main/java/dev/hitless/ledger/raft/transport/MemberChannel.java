@@ -1,7 +1,7 @@
 package dev.hitless.ledger.raft.transport;
 
-import io.grpc.ConnectivityState;
 import io.grpc.CallOptions;
+import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.stub.ClientCalls;

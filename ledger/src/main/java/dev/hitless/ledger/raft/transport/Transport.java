@@ -263,7 +263,9 @@ public final class Transport implements AutoCloseable {
         link.close();
       }
       Predicate<Peer> isBelieved = peer -> peer.name().equals(member) && !isRevoked(peer);
-      link = new MemberLink(dial(address.hostAndPort(), isBelieved), dial(address.hostAndPort(), isBelieved));
+      link =
+          new MemberLink(
+              dial(address.hostAndPort(), isBelieved), dial(address.hostAndPort(), isBelieved));
       links.put(member, link);
     }
     return link;
