@@ -279,8 +279,7 @@ public final class CallExecutor {
 
   /** A lost disk must not take the only entry of a change. The ledger has those of commits. */
   private boolean isKept(Trail trail, AuditEntry.Builder entry, Message request) {
-    return trail == Trail.ADMINISTRATION
-            || (trail == Trail.CHANGES && !(request instanceof CommitRequest))
+    return trail != Trail.ATTEMPTS && !(request instanceof CommitRequest)
         ? audit.replicate(trail, entry)
         : audit.sync(trail, entry, auditPatience(request));
   }
