@@ -1,14 +1,21 @@
-# A running agent puts nothing back after Open vSwitch's restart (3-T15)
+# A running agent put nothing back after Open vSwitch's restart (3-T15)
 <!-- topic: Bugs -->
 
 **Found by** a model testing the agents.
 
-**How it shows.** With no controller reachable, the agent is upgraded, or its data folder is emptied. Then Open vSwitch restarts. After 15 s the switch had none of its 15 rules, and 0 of 10 packets passed, in two runs of two.
+**How it showed.** With no controller reachable, the agent is upgraded, or its data folder is emptied. Then Open vSwitch restarts. After 15 s the switch had none of its 15 rules, and 0 of 10 packets passed, in two runs of two.
 After the upgrade, the agent itself deletes saved flows that are right.
 
 **The cause.** An agent counts nothing as its memory until its first survey (`DriftRepair.memory` and `seeLatch`), since all that it found may have come from old saved flows. That also hits tables that were handed over.
 And an empty disk can't show that no other agent has served since, so `Takeover` gives the memory up.
 
-**It is open,** and no fix was tried. For the first case, what was found behind an open latch could count as memory, with the capacity and level kept in `TableCopy` and on the disk. For the second, the memory could stand if the switch has had no master since its start.
+**The fix.** Tables that an agent finds behind an open latch were in force, so putting them back leaves the switch as if it had only been cut off. They now count as memory.
+Their fixtures show that the level is at least 6, which is all that a refill needs: ports wait for their interfaces, and packets for the guards. The capacity stays unknown until a survey.
+And blank tables are judged as saved flows were: the memory stands if the switch has had no master since its start, no successor has left word, and the disk has no other epoch. That covers an aborted upgrade too.
 
-**The tests.** `RestoreLatchTest.anAgentThatWasUpgradedWithNoControllerKeepsSavedFlowsThatAreRight` and `anAgentThatHasLostItsDiskRefillsABlankSwitch` are expected to fail.
+**What we didn't do.** The level and capacity could travel in `TableCopy` and on the disk. That is two formats, and helps no agent whose predecessor died with its disk.
+
+**The tests.** Five in `RestoreLatchTest`, from `anAgentThatWasUpgradedWithNoControllerKeepsSavedFlowsThatAreRight` on. Four fail without the fix, and the other shows that saved flows never become memory.
+
+**The cost.** By reasoning, a memory can be stale after all this: the agent is cut off from its switch, its folder is emptied, a successor serves and dies, the folder is emptied again, and the switch reboots.
+The controllers then find the older rules at their first survey. A successor with another folder could always do that.

@@ -214,7 +214,7 @@ public final class Agent {
           .memory()
           .ifPresent(memory -> memory.tables().forget(InstalledSlice.Damaged.class::isInstance));
     }
-    takeover.memory().ifPresentOrElse(upkeep::restore, () -> upkeep.keep(takeover.fixtures()));
+    takeover.memory().ifPresentOrElse(upkeep::restore, () -> upkeep.takeAsFound(takeover.fixtures()));
     boolean blank = CablingChecks.isBlank(takeover.fixtures());
     if (blank || (restored && !keptForwarding)) {
       proofs.onSwitchWasOff(blank);

@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.agent.core.hosts.LearnedMacs;
 import dev.hitless.agent.core.pipeline.BaseFlows;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
@@ -98,6 +99,9 @@ final class DriftRepair {
   /** The whole switch was down, and pauses would keep it so for longer. It ends likewise. */
   private boolean refills;
 
+  /** The slices were in force when it found them, or a controller has been heard since. */
+  private boolean vouches;
+
   /** How many readings of the fixtures in a row have left the latch closed. */
   private int latchedReadings;
 
@@ -169,7 +173,7 @@ final class DriftRepair {
         fixtures().stream().filter(flow -> flow.table() == PipelineLayout.STAMPS).count()
             + tables.usage().versions();
     if (Feature.PROVIDER_GUARDS.isOnAt(level)
-        && entries + GuardEntries.DENYING_ALL.flows().size() <= capacity) {
+        && (capacity == 0 || entries + GuardEntries.DENYING_ALL.flows().size() <= capacity)) {
       hold.begin();
     }
   }
@@ -215,15 +219,25 @@ final class DriftRepair {
     ports.follow(fixtures(), level);
   }
 
-  /** Empty until a controller has been heard: what was only found is not worth putting back. */
+  /** For an agent that remembers nothing. Below format level 6, the tables show no level. */
+  void takeAsFound(List<Flow> fixtures) {
+    keep(fixtures);
+    vouches =
+        !fixtures.contains(SavedFlowsGuard.CLOSED)
+            && (CacheKeyEntry.isAmong(fixtures) || ipv6.areAmong(fixtures));
+  }
+
+  /** What the switch was forwarding by. With no survey, its capacity is 0 for unknown. */
   Optional<LastKnownTables> memory(long generation, Epoch epoch) {
-    return capacity == 0 || identification.isReplaced()
+    int least = level == 0 ? FormatLevel.THIRD_RELEASE : level;
+    return !vouches || identification.isReplaced()
         ? Optional.empty()
-        : Optional.of(new LastKnownTables(generation, epoch, tables, fixtures(), capacity, level));
+        : Optional.of(new LastKnownTables(generation, epoch, tables, fixtures(), capacity, least));
   }
 
   /** Whatever the takeover found to be otherwise is drift. */
   void restore(LastKnownTables memory) {
+    vouches = true;
     capacity = memory.capacity();
     level = memory.level();
     keep(memory.fixtures());
@@ -281,6 +295,7 @@ final class DriftRepair {
     SwitchSettings older = settings;
     settings = newer;
     hold.end();
+    vouches = true;
     capacity = newer.capacity();
     level = newer.level();
     Runnable keepForm = forms.follow(level);
@@ -510,11 +525,11 @@ final class DriftRepair {
         .or(() -> byPriority);
   }
 
-  /** Until a controller has been heard, all that the agent knows may have come from saved flows. */
+  /** What the agent doesn't vouch for may have come from saved flows. */
   private void seeLatch(boolean closed) {
     if (closed) {
       tables
-          .forget(holding -> capacity == 0 || holding instanceof InstalledSlice.Damaged)
+          .forget(holding -> !vouches || holding instanceof InstalledSlice.Damaged)
           .forEach(suspicion::add);
     }
     boolean holds = closed && suspicion.exists() && latchedReadings < MAX_MENDS_WHILE_SHUT;

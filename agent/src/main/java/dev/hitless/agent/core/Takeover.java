@@ -172,7 +172,7 @@ final class Takeover {
                   .formatted(PipelineLayout.TABLE_COUNT - 1, strays)));
     } else if (identification.permits(disk.cluster(), this::chooseGeneration)) {
       long highest = Math.max(disk.generation(), role.state().generation());
-      if (memory != null && hasSavedFlowsBehind(memory, disk, role)) {
+      if (memory != null && hasRestartedBehind(memory, disk, role)) {
         memory = memory.under(highest);
       } else if (disk.successor() != Successor.NONE || hasNewerMark()) {
         memory = null;
@@ -185,15 +185,15 @@ final class Takeover {
   }
 
   /**
-   * Whether the switch has restarted with a copy of this agent's own tables, and nobody has been
+   * Whether the switch has restarted, blank or with a copy of this agent's own tables, and nobody has been
    * its master since. Whoever else has stored a generation has then written nothing, unless it
    * ousted this agent.
    */
-  private boolean hasSavedFlowsBehind(
+  private boolean hasRestartedBehind(
       LastKnownTables own, Event.DiskRead disk, Event.RoleKnown role) {
     return role.state().generation() == RoleState.NO_GENERATION
         && !disk.ousted()
-        && foundInstance() == identification.claim().getInstance()
+        && (foundInstance() == 0 || foundInstance() == identification.claim().getInstance())
         && !InstalledTables.isNewer(tables.mark(), own.tables().mark())
         && (disk.epoch().equals(own.epoch()) || disk.epoch().equals(Epoch.NONE));
   }

@@ -91,9 +91,36 @@ class RestoreLatchTest {
     saved = SavedFlowsGuard.closed(List.copyOf(rig.flows()));
 
     restart();
+    assertItPutsAllBack(fresh);
+  }
+
+  @Test
+  void theSuccessorOfAnAgentThatDiedMendsOlderSavedFlowsWithNoController() {
+    Rig.Running fresh = succeedWithNoController();
+    restart();
+
+    assertItPutsAllBack(fresh);
+  }
+
+  @Test
+  void itRefillsABlankSwitchToo() {
+    Rig.Running fresh = succeedWithNoController();
+    rig.reboot();
+
+    assertItPutsAllBack(fresh);
+  }
+
+  @Test
+  void savedFlowsThatAnAgentHasOnlyFoundAreNotPutBackAfterASecondRestart() {
+    old.die();
+    restart();
+    Rig.Running fresh = rig.starting();
+    fresh.runUntil(_ -> fresh.seen.stream().anyMatch(Effect.Serving.class::isInstance));
+    rig.reboot();
+
     settleWithNoLeak(fresh.reconnected());
 
-    showsADarkSwitch();
+    assertThat(rig.flowsIn(PipelineLayout.RULES)).isEmpty();
   }
 
   @Test
@@ -101,17 +128,22 @@ class RestoreLatchTest {
     rig.emptyDisk();
 
     rig.reboot();
-    settleWithNoLeak(old.reconnected());
-
-    showsADarkSwitch();
+    assertItPutsAllBack(old);
   }
 
-  private void showsADarkSwitch() {
-    List<Flow> rules = right.stream().filter(flow -> flow.table() == PipelineLayout.RULES).toList();
-    KnownBug.shows(
-        "3-T15",
-        "but was: 0",
-        () -> assertThat(rig.flowsIn(PipelineLayout.RULES)).hasSize(rules.size()));
+  private Rig.Running succeedWithNoController() {
+    old.die();
+    Rig.Running fresh = rig.starting();
+    fresh.settle();
+    return fresh;
+  }
+
+  private void assertItPutsAllBack(Rig.Running agent) {
+    Rig.Running again = agent.reconnected();
+    settleWithNoLeak(again);
+    again.missControllers();
+    settleWithNoLeak(again);
+    assertThat(rig.flows()).isEqualTo(right);
   }
 
   @Test

@@ -26,6 +26,10 @@ public final class CacheKeyEntry {
 
   private CacheKeyEntry() {}
 
+  public static boolean isAmong(List<Flow> fixtures) {
+    return fixtures.contains(FLOW);
+  }
+
   public static List<Flow> addTo(List<Flow> fixtures) {
     return Stream.concat(fixtures.stream(), Stream.of(FLOW)).distinct().toList();
   }

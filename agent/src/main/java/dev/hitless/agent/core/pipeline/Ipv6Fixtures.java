@@ -39,6 +39,10 @@ public enum Ipv6Fixtures {
     return Stream.concat(fixtures.stream(), own.stream()).toList();
   }
 
+  public boolean areAmong(List<Flow> fixtures) {
+    return this != NONE && fixtures.containsAll(answers());
+  }
+
   /** Those entries, with a twin for each that is about all of IPv4. */
   public List<Flow> withTwins(List<Flow> flows) {
     if (this == NONE) {
