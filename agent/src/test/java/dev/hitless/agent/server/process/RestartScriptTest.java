@@ -2,44 +2,96 @@ package dev.hitless.agent.server.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.ovs.PrivateOvs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What hitless-restart-ovs checks first. It finds no ovs-save here, so it never gets further. */
+/** Runs hitless-restart-ovs on a bridge with no agent. The test does the work of ovs-ctl. */
+@Timeout(300)
 class RestartScriptTest {
+  private static final String OVS_CTL =
+      """
+      #!/bin/sh
+      [ "$1" != --no-ovsdb-server ] || { echo "$2" && read -r _; }
+      """;
+
   @TempDir private Path folder;
 
   @Test
-  void aSwitchWithLacpIsRefusedBeforeAnythingIsStopped() throws Exception {
-    Path scripts = Files.createDirectory(folder.resolve("scripts"));
-    Files.createSymbolicLink(scripts.resolve("ovs-ctl"), Path.of("/bin/true"));
-    try (PrivateOvs ovs = PrivateOvs.start(folder)) {
-      ovs.vsctl(
-          "add-bond br0 pair a b -- set interface a type=dummy -- set interface b type=dummy"
-              .split(" "));
-      assertThat(restart()).contains("ovs-save");
+  void aBondWithLacpIsReadyAtTheEndAndItsPartnerHearsOfNoNewcomer() throws Exception {
+    Path farFolder = folder.resolve("far");
+    try (PrivateOvs far = PrivateOvs.start(farFolder);
+        PrivateOvs ovs = PrivateOvs.start(folder)) {
+      addBond(far, "pstream=\"p", farFolder);
+      addBond(ovs, "stream=\"", farFolder);
+      await().atMost(Site.PATIENCE).until(() -> readyMembers(ovs) + readyMembers(far) == 4);
+      List<String> known = partnersOf(far);
 
-      ovs.vsctl("set", "port", "pair", "lacp=active");
+      Process script = restart();
+      try (var said = script.inputReader(UTF_8);
+          var answers = script.outputWriter(UTF_8)) {
+        assertThat(said.readLine()).isEqualTo("stop");
+        ovs.powerOff();
+        answers.append('\n').flush();
+        assertThat(said.readLine()).isEqualTo("start");
+        ovs.powerOn();
+        assertThat(ovs.appctl("lacp/show-stats")).doesNotContainPattern("TX PDUs: [1-9]");
+        answers.append('\n').flush();
+        assertThat(said.readAllAsString()).startsWith("Open vSwitch has restarted");
+      }
 
-      assertThat(restart()).contains("Nothing was restarted", "30 s: pair.");
-      assertThat(restart("--interrupt-lacp", "--timeout", "5")).contains("ovs-save");
-      KnownBug.shows("3-T18", "30 s: pair.", () -> assertThat(restart()).contains("ovs-save"));
+      assertThat(script.waitFor()).isZero();
+      assertThat(readyMembers(ovs)).isEqualTo(2);
+      assertThat(ovs.vsctl("get", "port", "pair", "lacp", "other_config"))
+          .isEqualTo("active\n{}\n");
+      await().atMost(Site.PATIENCE).until(() -> partnersOf(far).equals(known));
     }
   }
 
-  private String restart(String... options) throws IOException {
+  /** Bridges of one name would have one id, and take the bond for a loop. */
+  private static void addBond(PrivateOvs ovs, String option, Path sockets) throws IOException {
+    var words = new StringBuilder("add-bond br0 pair m1 m2 lacp=active");
+    words.append(" other_config:lacp-system-id=02:00:00:00:00:%02x".formatted(option.length()));
+    for (int member = 1; member <= 2; member++) {
+      words.append(
+          " -- set interface m%d type=dummy options:%s%s\""
+              .formatted(member, option, PrivateOvs.port(sockets, member)));
+    }
+    ovs.vsctl(words.toString().split(" "));
+  }
+
+  private static long readyMembers(PrivateOvs ovs) throws IOException {
+    return ovs.appctl("lacp/show")
+        .lines()
+        .filter(line -> line.endsWith("may_enable: true"))
+        .count();
+  }
+
+  private static List<String> partnersOf(PrivateOvs ovs) throws IOException {
+    return ovs.appctl("lacp/show")
+        .lines()
+        .filter(line -> line.contains("partner") && !line.contains("state"))
+        .toList();
+  }
+
+  private Process restart() throws IOException {
+    Path scripts = Files.createDirectory(folder.resolve("scripts"));
+    Files.createSymbolicLink(scripts.resolve("ovs-save"), Path.of("/bin/true"));
+    Files.setPosixFilePermissions(
+        Files.writeString(scripts.resolve("ovs-ctl"), OVS_CTL),
+        PosixFilePermissions.fromString("rwx------"));
     var script =
         new ProcessBuilder("../packaging/bin/hitless-restart-ovs").redirectErrorStream(true);
-    script.command().addAll(List.of(options));
     script.environment().put("OVS_RUNDIR", folder.toString());
     script.environment().put("OVS_PKGDATADIR", folder.toString());
-    return new String(script.start().getInputStream().readAllBytes(), UTF_8);
+    return script.start();
   }
 }
