@@ -18,4 +18,4 @@ Where the switch has kept forwarding, as under `hitless-restart-ovs` or a broken
 
 **The cost.** A round trip and a write after a reboot. Commits that need a rebooted switch wait until one of its links answers, as they did with a new agent.
 
-**What is left.** A cable that is moved to a host while the agent is cut off from its switch leaks until 13 s after the agent is back.
+**What that left.** A cable that was moved to a host while the agent was cut off from its switch leaked until 13 s after the agent was back. [That is mended](cable-moved-unseen.md).

@@ -48,3 +48,6 @@ So is a rival that both arrives and sees the holder go while the agent is down, 
 
 **Evidence.** Three cases of `BoundPortsTest` run on a real Open vSwitch, two of them with the agent stopped. The simulation's `InterfaceTrial` ends with a dead agent and
 strangers that ask for every number, and catches the planted bug `number-in-service-not-pinned`.
+
+**The third way is the open bug 3-T21.** With no agent, the tables are all that judges a packet. An output names a number and nothing else, and a new port starts out open, so no entry can tell the number's next holder from its last.
+The table above has the attempts. `BoundPortsTest.nobodyIsServedUnderANumberThatItsHolderHasLeftWhileTheAgentIsDown` is expected to fail.

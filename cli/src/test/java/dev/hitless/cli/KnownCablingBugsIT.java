@@ -150,6 +150,20 @@ class KnownCablingBugsIT implements PlaneListener {
   }
 
   @Test
+  @Order(4)
+  void theNextAgentClosesALinkThatWasGivenToAHostWhileNoneRan() {
+    eventually().until(() -> send("leaf-1", 9).equals("spine-2 vlan 9"));
+    parts.agents().kill(List.of("leaf-1"));
+    plane.execute(new Command.OnPort(Command.PortVerb.UNLINK, "leaf-1", 50)).join();
+
+    lab.revive("leaf-1");
+
+    eventually().until(() -> send("leaf-1", 9).equals(NOWHERE));
+    cable("leaf-1", 50, "spine-2", 1);
+    eventually().until(() -> send("leaf-1", 9).equals("spine-2 vlan 9"));
+  }
+
+  @Test
   @Order(5)
   void traceClaimsNoDeliveryOverADeadLink() {
     commit("cut", delivering(sendingUp("leaf-2", 49, 12), "spine-1", 12));

@@ -166,7 +166,10 @@ public enum Feature {
   RENEWED_RESERVATIONS(FormatLevel.FOURTH_RELEASE),
 
   /** A token whose tenants take all their room on disk can still delete. */
-  DELETES_AT_THE_BOUND(FormatLevel.FOURTH_RELEASE);
+  DELETES_AT_THE_BOUND(FormatLevel.FOURTH_RELEASE),
+
+  /** A link's entries note how often its carrier has changed, so the next agent misses no loss. */
+  CARRIER_COUNTS(FormatLevel.FIFTH_RELEASE);
 
   private final int since;
 

@@ -179,6 +179,7 @@ public final class Agent {
         upkeep.ports().onCarrierChanged();
       }
       case Event.PortsListed listed -> proofs.onPortsListed(listed.numbers());
+      case Event.CarriersCounted counted -> proofs.onCounted(counted);
       case Event.KeptForwarding _ -> keptForwarding = true;
       case Event.BfdChanged(int port, boolean isDown) -> proofs.onBfd(port, isDown);
       case Event.InterfacesChanged _ -> upkeep.ports().onInterfacesChanged();
@@ -214,7 +215,9 @@ public final class Agent {
           .memory()
           .ifPresent(memory -> memory.tables().forget(InstalledSlice.Damaged.class::isInstance));
     }
-    takeover.memory().ifPresentOrElse(upkeep::restore, () -> upkeep.takeAsFound(takeover.fixtures()));
+    takeover
+        .memory()
+        .ifPresentOrElse(upkeep::restore, () -> upkeep.takeAsFound(takeover.fixtures()));
     boolean blank = CablingChecks.isBlank(takeover.fixtures());
     if (blank || (restored && !keptForwarding)) {
       proofs.onSwitchWasOff(blank);
@@ -222,6 +225,9 @@ public final class Agent {
       refilling = true;
     } else if (restored || hasServedBefore) {
       proofs.onCarriersUnwatched();
+    }
+    if (blank || restored) {
+      proofs.counts().forget();
     }
     if (restored || !identification.isInTables()) {
       suspicion.add(TablePartition.FIXTURES);

@@ -84,6 +84,12 @@ final class CablingCheck {
     open.clear();
   }
 
+  /** It was lost before, of which nobody was told. */
+  void onCarrierReturned() {
+    onCarrierLost();
+    startOver();
+  }
+
   /** Nobody has watched its carrier for a while, but it may well be carrying packets. */
   void putOnProbation() {
     checksLeft = CHECKS_OF_PROBATION;

@@ -51,6 +51,7 @@ final class CablingChecks {
   private final ReturningNeighbours returning;
   private final SortedMap<Integer, CablingCheck> byPort = new TreeMap<>();
   private final Map<Integer, Bound> instances = new HashMap<>();
+  private final CarrierCounts counts = new CarrierCounts();
 
   /** Of all ports, since any may become a link's. */
   private final Set<Integer> withoutCarrier = new HashSet<>();
@@ -85,6 +86,10 @@ final class CablingChecks {
     return returning;
   }
 
+  CarrierCounts counts() {
+    return counts;
+  }
+
   boolean isOpen(int port) {
     return byPort.get(port) instanceof CablingCheck link && link.closedFor() == 0;
   }
@@ -107,6 +112,7 @@ final class CablingChecks {
 
   /** Goes on from where those fixtures' author was. */
   void recall(List<Flow> fixtures) {
+    counts.recall(fixtures);
     SortedMap<Integer, Long> closed = LinkEntries.wrongAmong(fixtures);
     expect(LinkEntries.expectedAmong(fixtures), port -> closed.getOrDefault(port, 0L));
     trust = LinkEntries.trustAmong(fixtures);
@@ -188,6 +194,7 @@ final class CablingChecks {
           boolean inherited = old == null && openPorts.contains(port);
           return inherited || trust == Trust.LINKS_START_OPEN ? 0 : LinkEntries.UNPROVEN;
         });
+    counts.adopt(settings.level(), byPort.keySet());
     // The fabric may have been corrected to what a link has answered.
     if (trust == Trust.UNPLACED
         && byPort.values().stream().anyMatch(link -> link.closedFor() == 0)) {
@@ -235,7 +242,7 @@ final class CablingChecks {
     for (CablingCheck link : byPort.values()) {
       all.add(answering(link));
       if (nonces != null) {
-        all.add(LinkEntries.listening(link.port, trust));
+        all.add(LinkEntries.listening(link.port, trust, counts.noted(link.port)));
       }
       if (link.closedFor() != 0) {
         all.addAll(LinkEntries.closing(link.port, link.closedFor()));
@@ -254,7 +261,10 @@ final class CablingChecks {
 
   /** No cable is moved without losing its carrier. */
   void onCarrier(int port, boolean hasCarrier) {
-    hasNews |= hasCarrier ? withoutCarrier.remove(port) : withoutCarrier.add(port);
+    if (hasCarrier ? withoutCarrier.remove(port) : withoutCarrier.add(port)) {
+      counts.onChange(port);
+      hasNews = true;
+    }
     CablingCheck link = byPort.get(port);
     if (link != null && trust != Trust.LINKS_START_OPEN) {
       if (hasCarrier) {
@@ -265,6 +275,19 @@ final class CablingChecks {
       }
       hasNews = true;
     }
+  }
+
+  /** A carrier that went and came back unseen may now be anybody's. */
+  void onCounted(Event.CarriersCounted counted) {
+    for (CablingCheck link : byPort.values()) {
+      long before = counts.noted(link.port);
+      if (counts.showsUntoldChange(link.port, counted.of(link.port))) {
+        link.onCarrierReturned();
+        hasNews = true;
+      }
+      entriesAreStale |= counts.noted(link.port) != before;
+    }
+    counts.keep(counted);
   }
 
   void onBfd(int port, boolean isDown) {

@@ -1,6 +1,5 @@
 package dev.hitless.agent.core;
 
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.agent.core.hosts.LearnedMacs;
 import dev.hitless.agent.core.pipeline.BaseFlows;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
@@ -27,6 +26,7 @@ import dev.hitless.policy.Epoch;
 import dev.hitless.policy.RouteTable;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.Feature;
+import dev.hitless.protocol.FormatLevel;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;

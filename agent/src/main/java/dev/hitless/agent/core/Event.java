@@ -14,6 +14,7 @@ import dev.hitless.policy.Epoch;
 import dev.hitless.wire.agent.BridgeFlaw;
 import dev.hitless.wire.agent.Order;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -121,6 +122,24 @@ public sealed interface Event {
    * has none. Those that have none when the agent begins to serve are told then.
    */
   record CarrierChanged(int port, boolean hasCarrier) implements Event {}
+
+  /**
+   * For each port, a number that rises by one with each change of its carrier, whether or not an
+   * agent runs, and is far off for another interface; 0 if the switch doesn't say. Comes once the
+   * agent serves, and shortly before or after each change.
+   */
+  record CarriersCounted(Map<Integer, Long> byPort, long ofOthers) implements Event {
+    static final long CHANGES = 1L << 24;
+
+    /** Positive, and of 56 bits at most. */
+    public static long count(String interfaceId, long changes) {
+      return (Integer.toUnsignedLong(interfaceId.hashCode()) | 1) * CHANGES + changes % CHANGES;
+    }
+
+    long of(int port) {
+      return byPort.getOrDefault(port, ofOthers);
+    }
+  }
 
   /** All ports that the switch has when the agent begins to serve, if it lists them. */
   record PortsListed(Set<Integer> numbers) implements Event {}

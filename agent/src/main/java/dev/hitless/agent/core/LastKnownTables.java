@@ -11,8 +11,8 @@ import java.util.List;
  * That leaves it as if it had only been cut off, which the controllers allow for anyway.
  *
  * @param generation the last that the agent has claimed. If any other agent has claimed a later
- *     one, that may have written, and this memory is void, except over blank tables or saved flows that are no
- *     newer, if the other never got as far as being master
+ *     one, that may have written, and this memory is void, except over blank tables or saved flows
+ *     that are no newer, if the other never got as far as being master
  * @param epoch the last that the agent has accepted
  */
 record LastKnownTables(

@@ -185,9 +185,9 @@ final class Takeover {
   }
 
   /**
-   * Whether the switch has restarted, blank or with a copy of this agent's own tables, and nobody has been
-   * its master since. Whoever else has stored a generation has then written nothing, unless it
-   * ousted this agent.
+   * Whether the switch has restarted, blank or with a copy of this agent's own tables, and nobody
+   * has been its master since. Whoever else has stored a generation has then written nothing,
+   * unless it ousted this agent.
    */
   private boolean hasRestartedBehind(
       LastKnownTables own, Event.DiskRead disk, Event.RoleKnown role) {

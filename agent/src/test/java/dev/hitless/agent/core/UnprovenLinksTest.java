@@ -7,7 +7,6 @@ import dev.hitless.agent.Examples;
 import dev.hitless.agent.core.pipeline.LinkEntries;
 import dev.hitless.agent.core.pipeline.LinkFrames;
 import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.policy.Port;
@@ -164,18 +163,6 @@ class UnprovenLinksTest extends CablingChecksTest {
   }
 
   @Test
-  void aCableThatWasMovedWhileTheAgentWasCutOffCarriesNothing() {
-    agent = passingFrames(agent.reconnected());
-    agent.settle();
-    pass(10);
-
-    KnownBug.shows(
-        "3-E1",
-        "the moved cable",
-        () -> assertThat(departures(1, Examples.frame(20, 1))).as("the moved cable").isEmpty());
-  }
-
-  @Test
   void aLinkWhosePortIsGoneWhenAnAgentStartsIsClosedToWhateverGetsItsNumber() {
     restart();
 
@@ -313,12 +300,12 @@ class UnprovenLinksTest extends CablingChecksTest {
         .count();
   }
 
-  private void setCarrier(boolean hasCarrier) {
+  void setCarrier(boolean hasCarrier) {
     agent.tell(new Event.CarrierChanged(LINK, hasCarrier));
     agent.settle();
   }
 
-  private void comeBlank(Order.Builder survey) {
+  void comeBlank(Order.Builder survey) {
     agent.die();
     rig.reboot();
     agent = passingFrames(rig.starting());

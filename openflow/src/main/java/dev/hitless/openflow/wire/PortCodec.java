@@ -49,9 +49,15 @@ public final class PortCodec {
   public static void writeStatus(ByteBuf out, int port, boolean hasCarrier, boolean isLive) {
     int start = Messages.begin(out, Messages.PORT_STATUS, 0);
     out.writeByte(MODIFIED).writeZero(STATUS_PORT_AT - Messages.HEADER_BYTES - 1);
-    out.writeInt(port).writeShort(MIN_LENGTH).writeZero(STATE_AT - LENGTH_AT - Short.BYTES);
-    out.writeInt((isLive ? LIVE : 0) | (hasCarrier ? 0 : LINK_DOWN));
+    writePort(out, port, 0, hasCarrier, isLive);
     Structures.end(out, start);
+  }
+
+  /** Describes a port of no name. */
+  public static void writePort(
+      ByteBuf out, int port, long address, boolean hasCarrier, boolean isLive) {
+    out.writeInt(port).writeShort(MIN_LENGTH).writeShort(0).writeLong(address << 16);
+    out.writeZero(STATE_AT - NAME_AT).writeInt((isLive ? LIVE : 0) | (hasCarrier ? 0 : LINK_DOWN));
   }
 
   private static PortState readPort(ByteBuf in, boolean exists) {

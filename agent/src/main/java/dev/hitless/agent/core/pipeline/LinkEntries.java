@@ -58,8 +58,12 @@ public final class LinkEntries {
         new WriteMetadata(expectedFarEnd, -1L));
   }
 
-  /** Hands the far end's answers to the agent. */
-  public static Flow listening(int port, Trust trust) {
+  /**
+   * Hands the far end's answers to the agent.
+   *
+   * @param carrierCount up to which the link's entries allow for its losses of carrier; 0 if none
+   */
+  public static Flow listening(int port, Trust trust, long carrierCount) {
     var toAgent = new Output(Output.CONTROLLER);
     return trust == Trust.LINKS_START_OPEN
         ? entry(PipelineLayout.PORTS, LISTENING, proofsAt(port), toAgent)
@@ -68,14 +72,28 @@ public final class LinkEntries {
             LISTENING,
             proofsAt(port),
             toAgent,
-            new WriteMetadata(trust.ordinal(), -1L));
+            new WriteMetadata(carrierCount << Byte.SIZE | trust.ordinal(), -1L));
+  }
+
+  /** By port, of the links that note one. */
+  public static SortedMap<Integer, Long> carrierCountsAmong(List<Flow> fixtures) {
+    SortedMap<Integer, Long> counts =
+        among(fixtures, (_, flow) -> flow.priority() == LISTENING && carrierCountOf(flow) != 0);
+    counts.replaceAll((_, metadata) -> metadata >>> Byte.SIZE);
+    return counts;
+  }
+
+  private static long carrierCountOf(Flow flow) {
+    return ActionValues.metadata(flow) >>> Byte.SIZE;
   }
 
   /** The least trust that any of those entries shows. */
   public static Trust trustAmong(List<Flow> fixtures) {
     Trust found = Trust.LINKS_START_OPEN;
     for (Trust trust : List.of(Trust.PLACED, Trust.UNPLACED)) {
-      if (!among(fixtures, (port, flow) -> flow.equals(listening(port, trust))).isEmpty()) {
+      if (!among(
+              fixtures, (port, flow) -> flow.equals(listening(port, trust, carrierCountOf(flow))))
+          .isEmpty()) {
         found = trust;
       }
     }

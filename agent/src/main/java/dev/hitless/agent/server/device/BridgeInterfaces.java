@@ -43,7 +43,7 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
   static final List<String> PORT_COLUMNS =
       List.of("name", "interfaces", "bond_mode", "bond_active_slave");
   static final List<String> INTERFACE_COLUMNS =
-      List.of("name", "ofport", REQUEST, "mac_in_use", IDS);
+      List.of("name", "ofport", REQUEST, "mac_in_use", IDS, LinkResets.COLUMN);
 
   CompletableFuture<Event.Reply> sync(Effect.SyncInterfaces request, SwitchClient client) {
     return CompletableFuture.supplyAsync(

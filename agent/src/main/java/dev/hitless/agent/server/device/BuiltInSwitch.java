@@ -1,8 +1,13 @@
 package dev.hitless.agent.server.device;
 
+import static dev.hitless.agent.core.Event.CarriersCounted.count;
+
+import dev.hitless.agent.core.Event;
 import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.policy.SwitchId;
+import java.util.HashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,6 +18,7 @@ final class BuiltInSwitch implements Vendor {
 
   private final SwitchId id;
   private final SwitchClient client;
+  private volatile Consumer<Event> listener = _ -> {};
 
   BuiltInSwitch(SwitchId id, SwitchClient client) {
     this.id = id;
@@ -29,6 +35,25 @@ final class BuiltInSwitch implements Vendor {
               log.warn(
                   "{} keeps table {} at {} entries: {}", id, table, current, refusal.toString());
               return current;
+            });
+  }
+
+  @Override
+  public void countCarriers(Consumer<Event> next) {
+    listener = next;
+    onPortChanged();
+  }
+
+  /** It lists the ports whose carrier has changed, each with the count as its address. */
+  @Override
+  public void onPortChanged() {
+    client
+        .ports()
+        .thenAccept(
+            ports -> {
+              var counts = new HashMap<Integer, Long>();
+              ports.forEach(port -> counts.put(port.number(), count("", port.address())));
+              listener.accept(new Event.CarriersCounted(counts, count("", 0)));
             });
   }
 

@@ -198,7 +198,8 @@ public final class Device implements AutoCloseable {
           listener.accept(new Event.BfdChanged(port.number(), port.isFailing()));
           listener.accept(new Event.CarrierChanged(port.number(), port.hasCarrier()));
         };
-    client.onPortStatus(tell);
+    client.onPortStatus(tell.andThen(_ -> vendor.onPortChanged()));
+    vendor.countCarriers(listener);
     if (vendor instanceof OpenVswitch) {
       client
           .ports()

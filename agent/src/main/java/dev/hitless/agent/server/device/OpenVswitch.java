@@ -37,6 +37,7 @@ final class OpenVswitch implements Vendor {
   private final BridgeKeeper keeper;
   private final BridgeWatch watch;
   private final BfdSessions bfd;
+  private final LinkResets resets;
 
   /** By table, the limit that the log last asked for. */
   private final Map<Integer, Integer> askedFor = new ConcurrentHashMap<>();
@@ -47,7 +48,9 @@ final class OpenVswitch implements Vendor {
       Revalidators revalidators,
       BridgeKeeper keeper,
       BridgeWatch watch,
+      LinkResets resets,
       ZoneLimits zoneLimits) {
+    this.resets = resets;
     this.zoneLimits = zoneLimits;
     fragments = new FragmentStore(id, zoneLimits.controlSocket(), zoneLimits.datapath());
     claims = new ZoneClaims(bridge);
@@ -88,6 +91,7 @@ final class OpenVswitch implements Vendor {
       Path control = folder.resolve("ovs-vswitchd." + pid + ".ctl");
       new JsonRpc(control).close();
       var revalidators = new Revalidators(control, bridge, client);
+      var resets = new LinkResets(new BridgeInterfaces(bridge.database(), name, address.id()));
       var watch =
           new BridgeWatch(
               bridge,
@@ -96,6 +100,7 @@ final class OpenVswitch implements Vendor {
                   giveUp.accept(RESTORING);
                 }
                 keeper.keep(now);
+                resets.read();
               });
       return new OpenVswitch(
           address.id(),
@@ -103,6 +108,7 @@ final class OpenVswitch implements Vendor {
           revalidators,
           keeper,
           watch,
+          resets,
           new ZoneLimits(control, bridge.datapath()));
     } catch (IOException e) {
       throw new UnfitSwitchException(
@@ -118,6 +124,11 @@ final class OpenVswitch implements Vendor {
     keeper.setListener(listener);
     fragments.setListener(listener);
     claims.setListener(listener);
+  }
+
+  @Override
+  public void countCarriers(Consumer<Event> listener) {
+    resets.setListener(listener);
   }
 
   boolean hasKeptForwarding() {

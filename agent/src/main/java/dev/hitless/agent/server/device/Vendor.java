@@ -54,6 +54,12 @@ interface Vendor extends AutoCloseable {
   /** The listener hears what OpenFlow doesn't tell. It is called on any thread. */
   default void watch(Consumer<Event> listener) {}
 
+  /** The listener hears the {@link Event.CarriersCounted} from now on, on any thread. */
+  void countCarriers(Consumer<Event> listener);
+
+  /** OpenFlow has told of one. Returns at once. */
+  default void onPortChanged() {}
+
   /** Only for a switch that has told the listener of its interfaces. */
   default CompletableFuture<Event.Reply> sync(Effect.SyncInterfaces request, SwitchClient client) {
     throw new UnsupportedOperationException("it names no interfaces");

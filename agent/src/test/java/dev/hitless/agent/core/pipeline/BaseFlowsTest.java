@@ -12,7 +12,7 @@ class BaseFlowsTest {
   /** They may be all that an agent wrote between a flush of the tables and its own death. */
   @Test
   void theEntriesThatProveALinkShowThatAnAgentHasWritten() {
-    Flow listening = LinkEntries.listening(49, LinkEntries.Trust.PLACED);
+    Flow listening = LinkEntries.listening(49, LinkEntries.Trust.PLACED, 0);
     var foreign =
         new Flow(0, listening.priority(), 0, FlowMatch.ANY.with(Field.IN_PORT, 49), List.of());
 

@@ -1,5 +1,6 @@
 package dev.hitless.agent.server.process;
 
+import dev.hitless.knownbug.KnownBug;
 import static dev.hitless.agent.Examples.attachment;
 import static dev.hitless.agent.Examples.deliver;
 import static dev.hitless.agent.Examples.settled;
@@ -85,6 +86,22 @@ class BoundPortsTest {
 
     assertThat(exits("till", 2)).containsExactly("vault");
     assertThat(exits("lodger", 1)).isEmpty();
+  }
+
+  @Test
+  void nobodyIsServedUnderANumberThatItsHolderHasLeftWhileTheAgentIsDown() throws Exception {
+    plug("vault");
+    commit(1, SLICE);
+    awaitState(State.UP);
+    agent.stop(Site.ID);
+
+    vsctl("del-port vault");
+    plug("lodger", "ofport_request=2");
+    List<String> unwatched = exits("till", 2);
+    restartAgent();
+
+    assertShutOut("lodger");
+    KnownBug.shows("3-T21", "lodger", () -> assertThat(unwatched).isEmpty());
   }
 
   @Test

@@ -66,6 +66,41 @@ class OpenVswitchCableTest {
   }
 
   @Test
+  void theNextAgentClosesALinkWhoseNumberAHostHasGotMeanwhile(@TempDir Path folder)
+      throws Exception {
+    try (var site = new Site(folder)) {
+      PrivateOvs ovs = site.own(PrivateOvs.start(folder));
+      ovs.addPorts(List.of(1, 50), Map.of());
+      ovs.addPorts(List.of(), Map.of(49, PrivateOvs.port(folder, 50)));
+      AgentServer old = site.startAgent(ovs.openflow());
+      Peer peer = site.nextHello();
+      peer.ask(survey()).join();
+      Slice slice = Slice.of(Examples.attachment(1, 20), Examples.forward(1));
+      peer.ask(Examples.write(1, 7, Examples.settled(1, slice))).join();
+      await(peer, State.RIGHT);
+      Awaitility.await().atMost(Site.PATIENCE).until(() -> notesACountAt49(ovs));
+      old.stop(Site.ID);
+
+      ovs.vsctl("del-port", "p49");
+      ovs.addPorts(List.of(49), Map.of());
+      String unwatched = fateOfAPacket(ovs);
+      site.startAgent(ovs.openflow());
+
+      Awaitility.await().atMost(Site.PATIENCE).until(() -> fateOfAPacket(ovs).endsWith("drop"));
+      KnownBug.shows(
+          "3-E1",
+          "with no agent",
+          () -> assertThat(unwatched).as("with no agent").endsWith("drop"));
+    }
+  }
+
+  private static boolean notesACountAt49(PrivateOvs ovs) throws IOException {
+    return ovs.appctl("bridge/dump-flows", PrivateOvs.BRIDGE)
+        .lines()
+        .anyMatch(flow -> flow.matches(".*in_port=49,.*CONTROLLER.*write_metadata:0x\\w{9,}.*"));
+  }
+
+  @Test
   void carrierAndBfdReachTheControllerAndTheMetricsWhichCountDropsByCause(@TempDir Path folder)
       throws Exception {
     try (var site = new Site(folder)) {

@@ -7,6 +7,7 @@ import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.wire.FlowStatsCodec;
 import dev.hitless.openflow.wire.Messages;
 import dev.hitless.openflow.wire.Multipart;
+import dev.hitless.openflow.wire.PortCodec;
 import dev.hitless.openflow.wire.TableFeaturesCodec;
 import dev.hitless.softswitch.table.FlowTables;
 import io.netty.buffer.ByteBuf;
@@ -47,10 +48,21 @@ record Statistics(Datapath datapath, Session asker, ByteBuf request, ByteBuf out
         asker.watch(request);
         new Multipart(out, request).finish();
       }
-      // Every port number exists, so there is no list to give.
-      case Multipart.PORT_DESCRIPTIONS -> new Multipart(out, request).finish();
+      case Multipart.PORT_DESCRIPTIONS -> writePorts();
       default -> throw OpenFlowError.BAD_MULTIPART.exception();
     }
+  }
+
+  /** Every port number exists, so it lists only those whose carrier has changed. */
+  private void writePorts() {
+    var reply = new Multipart(out, request);
+    datapath
+        .carriers()
+        .forEach(
+            (port, now) ->
+                PortCodec.writePort(
+                    reply.item(), port, now.changes(), now.isThere(), now.isThere()));
+    reply.finish();
   }
 
   private void writeFlows() {

@@ -1,0 +1,54 @@
+package dev.hitless.agent.server.device;
+
+import dev.hitless.agent.core.Event;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads how often Open vSwitch has seen each interface's carrier change since it started. */
+final class LinkResets {
+  static final String COLUMN = "link_resets";
+
+  private static final Logger log = LoggerFactory.getLogger(LinkResets.class);
+
+  private final BridgeInterfaces interfaces;
+  private volatile @Nullable Consumer<Event> listener;
+
+  LinkResets(BridgeInterfaces interfaces) {
+    this.interfaces = interfaces;
+  }
+
+  /** Returns at once. If the database is down, the {@link BridgeWatch} reads on its return. */
+  void setListener(Consumer<Event> next) {
+    listener = next;
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            read();
+          } catch (IOException e) {
+            log.debug("Can't count the changes of carrier at {}", interfaces.id(), e);
+          }
+        });
+  }
+
+  synchronized void read() throws IOException {
+    Consumer<Event> told = listener;
+    if (told == null) {
+      return;
+    }
+    var counts = new HashMap<Integer, Long>();
+    for (Ovsdb.Row row : interfaces.rows(List.of("ofport", COLUMN))) {
+      Optional<Integer> port = row.optional("ofport").map(Integer::valueOf);
+      Optional<Long> changes = row.optional(COLUMN).map(Long::valueOf);
+      if (port.isPresent() && changes.isPresent()) {
+        counts.put(port.get(), Event.CarriersCounted.count(row.id(), changes.get()));
+      }
+    }
+    told.accept(new Event.CarriersCounted(counts, 0));
+  }
+}

@@ -1,0 +1,111 @@
+package dev.hitless.agent.core;
+
+import static dev.hitless.agent.Examples.LINK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
+import dev.hitless.openflow.flow.FlowMod;
+import dev.hitless.protocol.FormatLevel;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The same tests after a raise to format level 8, and what that level adds. */
+class CarrierCountsTest extends UnprovenLinksTest {
+  @Override
+  int level() {
+    return FormatLevel.FIFTH_RELEASE;
+  }
+
+  @BeforeEach
+  void countOnce() {
+    count("eth0", 4);
+  }
+
+  @Test
+  void aCableThatWasMovedWhileTheAgentWasCutOffCarriesNothing() {
+    agent = passingFrames(agent.reconnected());
+    agent.settle();
+
+    count("eth0", 6);
+
+    assertClosed();
+  }
+
+  @Test
+  void aCableThatWasPulledWhileTheAgentWasDownIsClosedUntilItAnswers() {
+    restart();
+
+    count("eth0", 6);
+    assertClosed();
+    assertThat(told().getUnprovenList()).containsExactly(LINK);
+
+    answerFrom(RIGHT, INSTANCE);
+    assertOpen();
+  }
+
+  @Test
+  void soIsAnotherInterfaceWithTheLinksNumber() {
+    restart();
+
+    count("tap0", 4);
+
+    assertClosed();
+  }
+
+  @Test
+  void aPlainRestartWritesNothingAndClosesNoSilentLink() {
+    int before = rig.flowMods;
+    restart();
+
+    count("eth0", 4);
+    agent.ask(survey(1, RIGHT));
+    pass(30);
+
+    assertThat(rig.flowMods).isEqualTo(before);
+  }
+
+  @Test
+  void aLateCountOfALossThatWasToldClosesNothingAndTheNextLossDoes() {
+    setCarrier(false);
+    setCarrier(true);
+    answerFrom(RIGHT, INSTANCE);
+
+    count("eth0", 5);
+    count("eth0", 6);
+    assertOpen();
+
+    count("eth0", 8);
+    assertClosed();
+  }
+
+  @Test
+  void aDaemonThatRestartsWhileItsCacheForwardsCountsAfresh() {
+    rig.tables.apply(List.of(FlowMod.add(SavedFlowsGuard.CLOSED)));
+    agent = passingFrames(agent.reconnected());
+    agent.tell(new Event.KeptForwarding());
+    agent.settle();
+
+    count("eth0", 0);
+
+    assertOpen();
+  }
+
+  @Test
+  void nothingIsNotedThatTheReleaseBeforeWouldMisread() {
+    comeBlank(survey(1, RIGHT, FormatLevel.FOURTH_RELEASE));
+    int before = rig.flowMods;
+
+    count("eth0", 4);
+    count("eth0", 6);
+
+    assertThat(rig.flowMods).isEqualTo(before);
+  }
+
+  private void count(String id, long changes) {
+    agent.tell(
+        new Event.CarriersCounted(Map.of(LINK, Event.CarriersCounted.count(id, changes)), 0));
+    agent.settle();
+  }
+}

@@ -1,0 +1,33 @@
+# A cable that was moved with no agent watching stayed open for good (3-E1)
+<!-- topic: Bugs -->
+
+**Found by** reading the fault model, which had it as an exception, and by a test of [what an earlier fix had left](links-reopened-from-memory.md).
+
+**How it showed.** An agent was killed, its uplink was given to a host, and the next agent only called the link silent. The host got tenants' packets for as long as it stayed.
+If the agent had only been cut off from its switch, that ended 13 s after its return.
+
+**The cause.** OpenFlow tells a lost carrier only to whoever is connected. And silence alone must close nothing at a plain restart: a neighbour under `hitless-restart-ovs` forwards, and answers no question.
+
+**The fix.** Switches count each port's changes of carrier: Open vSwitch in `link_resets`, and now the built-in one too. From format level 8, a link's listening entry notes the count, mixed with the interface's id, in the
+bundle that closes the link (`CarrierCounts`). An agent that finds a change of which it was not told closes the link at once, and the right answer opens it. That also catches another interface with the link's number.
+
+**What we didn't do.** A note in Open vSwitch's database would need no level. But it can't share a transaction with the tables, and an agent of the release before would leave it stale, so that the next upgrade closed good links.
+
+**The tests.** `CarrierCountsTest`, `OpenVswitchCableTest.theNextAgentClosesALinkWhoseNumberAHostHasGotMeanwhile`, and `KnownCablingBugsIT.theNextAgentClosesALinkThatWasGivenToAHostWhileNoneRan`.
+
+**The cost.** A cable that was pulled and put back while no agent ran is closed for one round trip when the next starts. Each change of a link's carrier costs one more write, and each change of Open vSwitch's database one more read.
+
+## What is left
+
+The link leaks until an agent is back. A switch by itself can act only on a port's present state, and the host gives it a carrier like any other. That leaves BFD, which we tried by hand on a dummy bridge of Open vSwitch 3.1,
+with an entry that outputs only to a live port:
+
+| at the far end | the packet |
+|---|---|
+| The right switch | passes |
+| A host that says nothing | is dropped, once the session has failed |
+| A host that sends every frame back | **passes** |
+
+So BFD proves nothing about the far end, and by reasoning, a session that is quick enough to stop a leak drops the packets of a whole link that holds them for a moment, which may be for 10 s. It was not built.
+
+A new `ovs-vswitchd` counts from 0. So a cable that is moved during `hitless-restart-ovs`, while no daemon runs, is still closed only after 13 s of silence.
