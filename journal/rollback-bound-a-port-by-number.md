@@ -19,9 +19,11 @@ the port waits for an `ofport_request`. The release before ignores both the note
 The simulation's `InterfaceTrial` demanded that such a port go to whatever has its number, so seed 38 failed. It now demands that the port serve nobody.
 
 **A second model broke the first version twice.** A returning port claimed a name that another tenant's port had been bound to since, and later took that machine over. Such a port now waits.
-And a port that 0.3.0 had freed had no note, so its rollback left it dark. An agent that finds bindings without notes now notes who has each free number, unless some port is moved or missing.
+And a port that 0.3.0 had freed had no note, so its rollback left it dark. An agent that finds bindings without notes now notes who has each free number, unless some port shows that numbers have changed.
+A missing interface or a bond once counted as that too, and needlessly left the port dark (`BoundPortsTest.aMissingInterfaceElsewhere...`).
 
 **The cost.** A second key in Open vSwitch's database for each port. Another tenant that attaches a port while a rollback may need it gets that port's last interface, and stays closed
 if that is gone, until the binding is set by hand.
 
-**What is left.** If another tenant has used the port since, a rollback by hand gets that tenant's interface, as it would if that tenant were still there.
+**What is left.** If another tenant is using the port, a rollback by hand gets that tenant's interface, like any commit. If it has left, [the port is closed](restore-served-a-stranger.md).
+A port that 0.3.0 freed still waits, and says so, if its switch had a moved port or no attachment at the upgrade. No fix is possible: 0.3.0 left the same database whether the interface with that number was the tenant's or a stranger's.

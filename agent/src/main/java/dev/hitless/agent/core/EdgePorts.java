@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.policy.TenantNumber;
 import dev.hitless.agent.core.pipeline.PortEntries;
 import dev.hitless.agent.core.ports.BridgeInterface;
 import dev.hitless.agent.core.ports.PortBindings;
@@ -50,6 +51,9 @@ final class EdgePorts {
 
   /** Stored bindings whose attachments went with no commit's write, as while the switch was off. */
   private final Map<Integer, String> ended = new HashMap<>();
+
+  /** Ports that are {@link PortBindings#IN_DOUBT}, until that is stored. */
+  private final Set<Integer> disputed = new HashSet<>();
 
   private Event.@Nullable InterfacesRead bridge;
   private boolean hasInterfaces;
@@ -114,6 +118,32 @@ final class EdgePorts {
 
   private void doubt(int port) {
     notNew.putIfAbsent(port, PortBindings.AWAITS);
+  }
+
+  /**
+   * A write is about to change a tenant's attachments. Returns the ports to which it brings one back
+   * that was made for another interface than the port's.
+   */
+  Set<Integer> onAttaching(TenantNumber tenant, InstalledSlice held, InstalledSlice next, Write write, Set<Integer> inUse) {
+    if (bridge == null || !isOn(bridge) || bridge.bindings().tenants().isEmpty()) {
+      return Set.of();
+    }
+    StoredBindings stored = bridge.bindings();
+    var strange = new TreeSet<Integer>();
+    next.claims().forEach(claim -> strange.add(claim.port()));
+    held.claims().forEach(claim -> strange.remove(claim.port()));
+    strange.removeIf(port -> !stored.isAnothers(port, tenant.value()));
+    if (!strange.isEmpty()) {
+      decidedFor = null;
+      var use = new PortUse(write, next.live());
+      strange.removeIf(port -> !(inUse.contains(port) ? use.isPutBack(port) : use.comesBack(port)));
+    }
+    return strange;
+  }
+
+  /** They serve nobody from now on. */
+  void dispute(Set<Integer> ports) {
+    disputed.addAll(ports);
   }
 
   /** A write is about to change which ports have attachments. */
@@ -225,6 +255,7 @@ final class EdgePorts {
         bridge != null
             && (!releases.isEmpty()
                 || !ended.isEmpty()
+                || !disputed.isEmpty()
                 || !wantedBindings.equals(bridge.bindings()));
     mustRead |= !pinChanges.isEmpty();
     wentLast = mustStore || (mustRead && !wentLast);
@@ -262,8 +293,9 @@ final class EdgePorts {
         now -> {
           var next =
               new StoredBindings(
-                  releases.takeFrom(wantedBindings.present()), wantedBindings.last());
+                  releases.takeFrom(wantedBindings.present()), wantedBindings.last(), wantedBindings.tenants());
           ended.clear();
+          disputed.clear();
           var pins = new LinkedHashMap<>(pinChanges);
           if (pins.containsValue(0) && !before.equals(Set.copyOf(upkeep.fixtures()))) {
             pins.values().removeIf(pin -> pin == 0);
@@ -316,11 +348,11 @@ final class EdgePorts {
     StoredBindings stored = known.bindings();
     // Only while no port shows that numbers have changed, or that the database was lost.
     if (stored.last().isEmpty()
-        && notNew.isEmpty()
+        && bindings.showsNoRenumbering()
         && decidedFor.stream().anyMatch(stored.present()::containsKey)) {
       stored = stored.withFirstNotes(known.interfaces());
     }
-    wantedBindings = stored.with(wanted, withoutLinks(decidedFor), bindings);
+    wantedBindings = stored.with(wanted, withoutLinks(decidedFor), bindings, ended.keySet(), tables::tenantsAt);
     pinChanges = bindings.pinChanges();
     missing = withoutLinks(decidedFor);
     missing.removeIf(port -> !bindings.serving(port).isEmpty());
@@ -341,6 +373,7 @@ final class EdgePorts {
   private PortBindings resolve(Event.InterfacesRead known, Set<Integer> portsInUse) {
     var stored = new TreeMap<>(known.bindings().present());
     ended.forEach(stored::remove);
+    disputed.forEach(port -> stored.put(port, PortBindings.IN_DOUBT));
     portsInUse.forEach(port -> stored.computeIfAbsent(port, notNew::get));
     return new PortBindings(
         known.interfaces().stream().filter(each -> !linkPorts.contains(each.number())).toList(),

@@ -295,8 +295,10 @@ final class OrderBatch {
     SortedSet<Integer> before = settings.portsInUse(tables);
     tables.put(tenant, next);
     SortedSet<Integer> after = settings.portsInUse(tables);
-    if (!before.equals(after)) {
+    Set<Integer> disputed = upkeep.ports().onAttaching(tenant, held, next, write, before);
+    if (!before.equals(after) || !disputed.isEmpty()) {
       List<Flow> entries = upkeep.ports().entriesFor(before);
+      upkeep.ports().dispute(disputed);
       upkeep.ports().onPortsAdded(before, after, new PortUse(write, next.live()));
       FlowDiff.between(BaseFlows.turnbacks(before), BaseFlows.turnbacks(after)).addTo(bundle);
       FlowDiff.between(entries, upkeep.ports().entriesFor(after)).addTo(bundle);

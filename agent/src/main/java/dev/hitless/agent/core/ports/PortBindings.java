@@ -25,6 +25,9 @@ public final class PortBindings {
   /** In place of an interface's name. */
   public static final String AWAITS = "";
 
+  /** Likewise, for a port that only an operator can bind. */
+  public static final String IN_DOUBT = "(was another tenant's: bind it by hand)";
+
   private final Map<Integer, BridgeInterface> byNumber = new HashMap<>();
   private final Map<Integer, BridgeInterface> byRequest = new HashMap<>();
   private final Map<String, List<BridgeInterface>> byName = new HashMap<>();
@@ -80,6 +83,13 @@ public final class PortBindings {
   public boolean isTaken(String binding) {
     return bindings.containsValue(binding)
         || ((byName.containsKey(binding) || byGroup.containsKey(binding)) && !hasFree(binding));
+  }
+
+  /** Whether each port in use has its own interface at its number, or is missing and unclaimed. */
+  public boolean showsNoRenumbering() {
+    return inUse.stream()
+        .allMatch(
+            port -> holderOf(port).map(serving(port)::contains).orElse(serving(port).isEmpty()));
   }
 
   /** Whether some member of that interface's bond doesn't serve the port. */

@@ -34,6 +34,11 @@ public final class PortUse {
     return !isCommit || refilled.contains(port) || returning.contains(port);
   }
 
+  /** Whether it comes back by a refill or a restore, for which nobody has chosen the port anew. */
+  public boolean isPutBack(int port) {
+    return !isCommit || refilled.contains(port);
+  }
+
   /** Whether attachments other than this write's new ones are known to name that port. */
   public boolean isUsed(int port) {
     return used.contains(port);

@@ -1,5 +1,6 @@
 package dev.hitless.agent.core.ports;
 
+import java.util.function.IntFunction;
 import dev.hitless.policy.Port;
 import java.util.List;
 import java.util.Map;
@@ -12,9 +13,10 @@ import java.util.TreeMap;
  * @param present which an operator may set too
  * @param last what each port was bound to when it last had attachments. It outlasts the binding,
  *     since a rollback may bring them back
+ * @param tenants the {@link PortTenants} of each port that has passed from one interface to another
  */
-public record StoredBindings(Map<Integer, String> present, Map<Integer, String> last) {
-  public static final StoredBindings NONE = new StoredBindings(Map.of(), Map.of());
+public record StoredBindings(Map<Integer, String> present, Map<Integer, String> last, Map<Integer, String> tenants) {
+  public static final StoredBindings NONE = new StoredBindings(Map.of(), Map.of(), Map.of());
 
   /** Before a last binding whose interface had another number than its port. */
   private static final String MOVED = "moved:";
@@ -22,8 +24,12 @@ public record StoredBindings(Map<Integer, String> present, Map<Integer, String> 
   /** Beyond so many free ports, those whose interfaces have gone are forgotten. */
   private static final int MAX_FREE_PORTS = 1_024;
 
-  /** With those bindings, and a note of each that is in use. */
-  public StoredBindings with(Map<Integer, String> next, Set<Integer> inUse, PortBindings ports) {
+  /**
+   * With those bindings, and a note of each that is in use.
+   *
+   * @param ended the ports whose present bindings were left over from attachments that have gone
+   */
+  public StoredBindings with(Map<Integer, String> next, Set<Integer> inUse, PortBindings ports, Set<Integer> ended, IntFunction<Set<Integer>> tenantsAt) {
     var notes = new TreeMap<>(last);
     if (notes.size() > next.size() + MAX_FREE_PORTS) {
       notes.keySet().removeIf(port -> !next.containsKey(port) && !ports.hasFree(lastOf(port)));
@@ -38,7 +44,29 @@ public record StoredBindings(Map<Integer, String> present, Map<Integer, String> 
       boolean moved = !serving.isEmpty() && serving.stream().noneMatch(it -> it.number() == port);
       notes.put(port, (moved ? MOVED : "") + next.getOrDefault(port, PortBindings.AWAITS));
     }
-    return new StoredBindings(next, notes);
+    var served = new TreeMap<>(tenants);
+    served.keySet().retainAll(notes.keySet());
+    for (int port : inUse) {
+      String binding = next.getOrDefault(port, PortBindings.AWAITS);
+      boolean wasFreed =
+          !present.containsKey(port) || ended.contains(port) || binding.equals(PortBindings.AWAITS);
+      if (served.containsKey(port)
+          || (wasFreed && last.containsKey(port) && !binding.equals(lastOf(port)))) {
+        served.compute(
+            port, (_, _) -> tenantsOf(port).noteAfter(binding, tenantsAt.apply(port)).orElse(null));
+      }
+    }
+    return new StoredBindings(next, notes, served);
+  }
+
+  /** Whether the port has passed to an interface that only other tenants were attached to. */
+  public boolean isAnothers(int port, int tenant) {
+    return tenants.containsKey(port)
+        && tenantsOf(port).excludes(tenant, present.getOrDefault(port, lastOf(port)));
+  }
+
+  private PortTenants tenantsOf(int port) {
+    return PortTenants.parse(tenants.getOrDefault(port, ""));
   }
 
   /**
@@ -53,7 +81,7 @@ public record StoredBindings(Map<Integer, String> present, Map<Integer, String> 
                     && each.number() <= Port.HIGHEST
                     && !present.containsKey(each.number()))
         .forEach(each -> notes.put(each.number(), each.identity()));
-    return new StoredBindings(present, notes);
+    return new StoredBindings(present, notes, tenants);
   }
 
   /** {@link PortBindings#AWAITS} if none is known. */

@@ -1,5 +1,6 @@
 package dev.hitless.agent.core.tables;
 
+import java.util.stream.Collectors;
 import dev.hitless.agent.core.pipeline.AttachmentFlows;
 import dev.hitless.agent.core.pipeline.GuardEntries;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
@@ -137,6 +138,14 @@ public final class InstalledTables {
         .mapToObj(vlan -> new Attachment(port, vlan, Attachment.NO_MAC))
         .filter(each -> tenantByPlace.containsKey(each.place()))
         .limit(placesByPort.getOrDefault(port, 0));
+  }
+
+  /** The numbers of those that have a {@linkplain #isCurrent current} attachment there. */
+  public Set<Integer> tenantsAt(int port) {
+    return attachmentsAt(port)
+        .filter(this::isCurrent)
+        .map(each -> tenantByPlace.get(each.place()))
+        .collect(Collectors.toSet());
   }
 
   /** The attachment at that place, as the version that is stamped there has it. */

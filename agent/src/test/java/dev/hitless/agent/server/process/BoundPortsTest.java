@@ -399,6 +399,74 @@ class BoundPortsTest {
   }
 
   @Test
+  void aRestoreServesNoInterfaceThatAnotherTenantHasBroughtToThePort() throws Exception {
+    passThePortToTenant8();
+
+    Order.Builder restore = write(1, 7, settled(2, SLICE));
+    restore.getWriteBuilder().clearStamp().setKeepStamp(true);
+    assertThat(peer.ask(restore).join().hasWritten()).isTrue();
+
+    assertShutOut("lodger");
+    agent.stop(Site.ID);
+    restartAgent();
+    assertShutOut("lodger");
+    assertThat(port().getInterface()).contains("by hand");
+    plug("vault");
+    vsctl("set Open_vSwitch . external_ids:hitless-leaf-1-port-2=vault");
+    awaitServing("vault");
+  }
+
+  @Test
+  void norDoesARollbackOnceThatTenantHasLeft() throws Exception {
+    passThePortToTenant8();
+    writeAfter(8, 2, settled(2, Slice.of(attachment(1, 30))), KnownPorts.newBuilder());
+    surveyAt(FormatLevel.THIRD_RELEASE);
+
+    writeAfter(7, 2, settled(3, SLICE), KnownPorts.newBuilder().addReturning(2));
+
+    assertShutOut("lodger");
+  }
+
+  @Test
+  void aTenantThatHasJoinedItThereGetsItBack() throws Exception {
+    passThePortToTenant8();
+    commit(3, SLICE);
+    commit(4, Slice.of(attachment(1, 20)));
+    surveyAt(FormatLevel.THIRD_RELEASE);
+
+    writeAfter(7, 5, settled(5, SLICE), KnownPorts.newBuilder().addUsed(2));
+
+    assertThat(exits("till", 2)).containsExactly("lodger");
+  }
+
+  private void passThePortToTenant8() throws IOException {
+    plug("vault");
+    commit(1, SLICE);
+    awaitState(State.UP);
+    commit(2, Slice.of(attachment(1, 20)));
+    surveyAt(FormatLevel.THIRD_RELEASE);
+    vsctl("del-port vault");
+    plug("lodger", "ofport_request=2");
+    writeAfter(8, 0, settled(1, Slice.of(attachment(2, 30))), KnownPorts.newBuilder().addUsed(1));
+    await().atMost(Site.PATIENCE).until(() -> port().getInterface().equals("lodger"));
+    surveyAt(FormatLevel.THIRD_RELEASE);
+  }
+
+  @Test
+  void aMissingInterfaceElsewhereKeepsNoPortDarkThatTheReleaseBeforeHasFreed() throws Exception {
+    plug("vault");
+    commit(2, Slice.of(attachment(1, 20), attachment(5, 20)));
+    surveyAt(FormatLevel.THIRD_RELEASE);
+    agent.stop(Site.ID);
+    vsctl("remove Open_vSwitch . external_ids hitless-leaf-1-last-1 hitless-leaf-1-last-5");
+    restartAgent();
+
+    writeAfter(7, 2, settled(3, SLICE), KnownPorts.newBuilder().addReturning(2));
+
+    assertThat(exits("till", 2)).containsExactly("vault");
+  }
+
+  @Test
   void aRollbackFindsTheInterfaceOfAPortThatTheReleaseBeforeHasFreed() throws Exception {
     plug("vault");
     commit(2, Slice.of(attachment(1, 20)));

@@ -51,7 +51,7 @@ class RestartScriptTest {
       assertThat(script.waitFor()).isZero();
       assertThat(readyMembers(ovs)).isEqualTo(2);
       assertThat(ovs.vsctl("get", "port", "pair", "lacp", "other_config"))
-          .isEqualTo("active\n{}\n");
+          .startsWith("active").doesNotContain("before-restart");
       await().atMost(Site.PATIENCE).until(() -> partnersOf(far).equals(known));
     }
   }

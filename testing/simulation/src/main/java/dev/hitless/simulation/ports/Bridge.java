@@ -32,7 +32,7 @@ final class Bridge {
   final SortedMap<Integer, String> interfaces = new TreeMap<>();
 
   final SortedMap<Integer, String> bindings = new TreeMap<>();
-  Map<Integer, String> lastBindings = Map.of();
+  StoredBindings notes = StoredBindings.NONE;
   final Map<String, Integer> pins = new TreeMap<>();
   final List<PortFrame> sentByAgent = new ArrayList<>();
   Ipv6Fixtures ipv6 = Ipv6Fixtures.NONE;
@@ -91,7 +91,7 @@ final class Bridge {
                 pins.put(each.name(), pin);
               }
             });
-        lastBindings = after.equals(before) ? lastBindings : after.last();
+        notes = after.equals(before) ? notes : after;
         yield sync(before.present(), after.present());
       }
       case Effect.ReadDisk _, Effect.TakeOverDisk _ -> disk;
@@ -122,7 +122,7 @@ final class Bridge {
         interfaces.entrySet().stream()
             .map(each -> describe(each.getKey(), each.getValue()))
             .toList();
-    return new Event.InterfacesRead(all, new StoredBindings(new TreeMap<>(bindings), lastBindings));
+    return new Event.InterfacesRead(all, new StoredBindings(new TreeMap<>(bindings), notes.last(), notes.tenants()));
   }
 
   private BridgeInterface describe(int number, String name) {

@@ -1,5 +1,6 @@
 package dev.hitless.simulation.ports;
 
+import dev.hitless.agent.core.ports.StoredBindings;
 import dev.hitless.agent.core.Event;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.policy.Action;
@@ -113,7 +114,7 @@ public final class InterfaceTrial {
     if (dice.percent(20)) {
       engine.note(this, () -> "it has lost its database too");
       bridge.bindings.clear();
-      bridge.lastBindings = Map.of();
+      bridge.notes = StoredBindings.NONE;
       hadMoved.clear();
       meant.replaceAll((_, _) -> "");
     }
