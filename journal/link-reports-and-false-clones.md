@@ -27,3 +27,5 @@ No neighbour has an answer from a clone's instance, so one accuser still stops t
 
 **A second reader** of the second fix found that it [also placed a switch that had found itself elsewhere](placed-by-an-old-answer.md), and mended that.
 The README had dropped the switch whose only witness is the thief, and names it again.
+
+**No fix is possible for that rest of K5.** A lying neighbour beside the true switch, and an honest one beside a clone, send the same reports, and the switch itself can ask nobody. The second case must be refused, or a deny is `IN_FORCE` on a clone.

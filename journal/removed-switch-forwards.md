@@ -13,3 +13,12 @@
 
 "Why it stays" assumed that a removal is never refused. From format level 6 the ledger refuses to remove an edge that a tenant pins, until the operator says that it is powered off. The check is in the record's own step, so no pin can come in between.
 The links can be removed first, which closes them. `RemovedSwitchTest` now passes, and the simulation has a check and a planted bug. `RemovedEdgeTest`, `StalledSwitchTest` and the simulation's operator say that the switch is off while it goes on forwarding, so the defences against an open link are tested as before.
+
+## A switch that comes back
+
+**Found by** reading. The operator's word may be true, and the switch be powered on later. An agent that had run throughout then put the old rules back, and let packets in after five seconds, though it had been told that the switch is not in the fabric.
+It now keeps its hold for as long as that is the last word, and remembers nothing for the next reboot (`RefillTest.aSwitchThatWasRemovedWhileItWasOffLetsNoPacketIn`).
+The cost: a switch that is newer than a restored backup, and reboots, stays dark until it is added again.
+
+**No fix is possible for a false word.** With its agent down and its links removed or cut, a switch that has power sends the controllers exactly what one without does: nothing. They must answer both alike, and refusing both keeps a dead switch's tenants waiting for good.
+An agent that is heard later could stop a switch that is still forwarding. But a ledger restored from an older backup says the same of a switch that it has never known, whose tenants must not be cut off.

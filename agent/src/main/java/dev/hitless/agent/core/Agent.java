@@ -154,7 +154,9 @@ public final class Agent {
         progress.check(switchWasHeard);
         proofs.onCheck();
         upkeep.macs().onCheck();
-        upkeep.hold().onCheck(!streams.where(_ -> true).isEmpty());
+        if (!identification.isReplaced()) {
+          upkeep.hold().onCheck(!streams.where(_ -> true).isEmpty());
+        }
         if (fence != null && upkeep.ports().knowsInterfaces()) {
           ipv6Router
               .after(Event.Checked.PERIOD_MS)

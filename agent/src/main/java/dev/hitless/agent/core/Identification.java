@@ -218,7 +218,8 @@ final class Identification {
           lookAgain();
         }
       } else if (order.hasTurnAway()) {
-        isReplaced = order.getTurnAway().getReason() == TurnAway.Reason.WRONG_DATAPATH;
+        TurnAway.Reason why = order.getTurnAway().getReason();
+        isReplaced = why == TurnAway.Reason.WRONG_DATAPATH || why == TurnAway.Reason.NOT_IN_FABRIC;
         complain(order.getTurnAway().getMessage());
         lookAgain();
       } else {
@@ -229,7 +230,7 @@ final class Identification {
     return others;
   }
 
-  /** Whether a controller has last said that other hardware has this switch's place. */
+  /** Whether a controller has last said that other hardware has this switch's place, or none. */
   boolean isReplaced() {
     return isReplaced;
   }

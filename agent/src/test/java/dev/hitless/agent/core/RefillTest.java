@@ -98,6 +98,24 @@ class RefillTest {
     assertThat(rig.flowsIn(PipelineLayout.RULES)).isEmpty();
   }
 
+  @Test
+  void aSwitchThatWasRemovedWhileItWasOffLetsNoPacketIn() {
+    rig.reboot();
+    Rig.Running agent = old.reconnected();
+    agent.settle();
+
+    var removed = TurnAway.newBuilder().setReason(TurnAway.Reason.NOT_IN_FABRIC);
+    agent.send(1, Order.newBuilder().setTurnAway(removed));
+    for (int check = 0; check < 30; check++) {
+      agent.tell(new Event.Checked(true));
+      agent.settle();
+    }
+    assertThat(passes(0)).isFalse();
+
+    agent.ask(Examples.survey(1, Rig.CAPACITY));
+    assertThat(passes(0)).isTrue();
+  }
+
   private void turnAway() {
     old.send(
         1,
