@@ -1,6 +1,5 @@
 package dev.hitless.agent.core;
 
-import dev.hitless.policy.TenantNumber;
 import dev.hitless.agent.core.pipeline.PortEntries;
 import dev.hitless.agent.core.ports.BridgeInterface;
 import dev.hitless.agent.core.ports.PortBindings;
@@ -13,6 +12,7 @@ import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.Feature;
 import dev.hitless.wire.agent.EdgePortList;
 import dev.hitless.wire.agent.Report;
@@ -121,10 +121,15 @@ final class EdgePorts {
   }
 
   /**
-   * A write is about to change a tenant's attachments. Returns the ports to which it brings one back
-   * that was made for another interface than the port's.
+   * A write is about to change a tenant's attachments. Returns the ports to which it brings one
+   * back that was made for another interface than the port's.
    */
-  Set<Integer> onAttaching(TenantNumber tenant, InstalledSlice held, InstalledSlice next, Write write, Set<Integer> inUse) {
+  Set<Integer> onAttaching(
+      TenantNumber tenant,
+      InstalledSlice held,
+      InstalledSlice next,
+      Write write,
+      Set<Integer> inUse) {
     if (bridge == null || !isOn(bridge) || bridge.bindings().tenants().isEmpty()) {
       return Set.of();
     }
@@ -293,7 +298,9 @@ final class EdgePorts {
         now -> {
           var next =
               new StoredBindings(
-                  releases.takeFrom(wantedBindings.present()), wantedBindings.last(), wantedBindings.tenants());
+                  releases.takeFrom(wantedBindings.present()),
+                  wantedBindings.last(),
+                  wantedBindings.tenants());
           ended.clear();
           disputed.clear();
           var pins = new LinkedHashMap<>(pinChanges);
@@ -352,7 +359,8 @@ final class EdgePorts {
         && decidedFor.stream().anyMatch(stored.present()::containsKey)) {
       stored = stored.withFirstNotes(known.interfaces());
     }
-    wantedBindings = stored.with(wanted, withoutLinks(decidedFor), bindings, ended.keySet(), tables::tenantsAt);
+    wantedBindings =
+        stored.with(wanted, withoutLinks(decidedFor), bindings, ended.keySet(), tables::tenantsAt);
     pinChanges = bindings.pinChanges();
     missing = withoutLinks(decidedFor);
     missing.removeIf(port -> !bindings.serving(port).isEmpty());

@@ -1,11 +1,11 @@
 package dev.hitless.agent.core.ports;
 
-import java.util.function.IntFunction;
 import dev.hitless.policy.Port;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 
 /**
  * What a switch keeps of its ports' bindings, each as {@link PortBindings} names it.
@@ -15,7 +15,8 @@ import java.util.TreeMap;
  *     since a rollback may bring them back
  * @param tenants the {@link PortTenants} of each port that has passed from one interface to another
  */
-public record StoredBindings(Map<Integer, String> present, Map<Integer, String> last, Map<Integer, String> tenants) {
+public record StoredBindings(
+    Map<Integer, String> present, Map<Integer, String> last, Map<Integer, String> tenants) {
   public static final StoredBindings NONE = new StoredBindings(Map.of(), Map.of(), Map.of());
 
   /** Before a last binding whose interface had another number than its port. */
@@ -29,7 +30,12 @@ public record StoredBindings(Map<Integer, String> present, Map<Integer, String> 
    *
    * @param ended the ports whose present bindings were left over from attachments that have gone
    */
-  public StoredBindings with(Map<Integer, String> next, Set<Integer> inUse, PortBindings ports, Set<Integer> ended, IntFunction<Set<Integer>> tenantsAt) {
+  public StoredBindings with(
+      Map<Integer, String> next,
+      Set<Integer> inUse,
+      PortBindings ports,
+      Set<Integer> ended,
+      IntFunction<Set<Integer>> tenantsAt) {
     var notes = new TreeMap<>(last);
     if (notes.size() > next.size() + MAX_FREE_PORTS) {
       notes.keySet().removeIf(port -> !next.containsKey(port) && !ports.hasFree(lastOf(port)));

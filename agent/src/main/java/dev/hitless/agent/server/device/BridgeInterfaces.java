@@ -95,7 +95,8 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
     }
     Row root = tables.get(3).getFirst();
     return new Event.InterfacesRead(
-        found, new StoredBindings(bindings(PRESENT, root), bindings(LAST, root), bindings(TENANTS, root)));
+        found,
+        new StoredBindings(bindings(PRESENT, root), bindings(LAST, root), bindings(TENANTS, root)));
   }
 
   /** A binding that an operator has changed meanwhile stays as it is. */

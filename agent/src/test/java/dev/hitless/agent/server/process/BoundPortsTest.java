@@ -1,6 +1,5 @@
 package dev.hitless.agent.server.process;
 
-import dev.hitless.knownbug.KnownBug;
 import static dev.hitless.agent.Examples.attachment;
 import static dev.hitless.agent.Examples.deliver;
 import static dev.hitless.agent.Examples.settled;
@@ -11,6 +10,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.hitless.agent.Examples;
 import dev.hitless.agent.server.process.FakeController.Peer;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.ovs.PrivateOvs;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;

@@ -51,7 +51,8 @@ class RestartScriptTest {
       assertThat(script.waitFor()).isZero();
       assertThat(readyMembers(ovs)).isEqualTo(2);
       assertThat(ovs.vsctl("get", "port", "pair", "lacp", "other_config"))
-          .startsWith("active").doesNotContain("before-restart");
+          .startsWith("active")
+          .doesNotContain("before-restart");
       await().atMost(Site.PATIENCE).until(() -> partnersOf(far).equals(known));
     }
   }

@@ -122,7 +122,8 @@ final class Bridge {
         interfaces.entrySet().stream()
             .map(each -> describe(each.getKey(), each.getValue()))
             .toList();
-    return new Event.InterfacesRead(all, new StoredBindings(new TreeMap<>(bindings), notes.last(), notes.tenants()));
+    return new Event.InterfacesRead(
+        all, new StoredBindings(new TreeMap<>(bindings), notes.last(), notes.tenants()));
   }
 
   private BridgeInterface describe(int number, String name) {

@@ -1,7 +1,7 @@
 package dev.hitless.simulation.ports;
 
-import dev.hitless.agent.core.ports.StoredBindings;
 import dev.hitless.agent.core.Event;
+import dev.hitless.agent.core.ports.StoredBindings;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
