@@ -259,6 +259,7 @@ final class EdgePorts {
     boolean mustStore =
         bridge != null
             && (!releases.isEmpty()
+                || !releases.notes().equals(bridge.bindings().newcomers())
                 || !ended.isEmpty()
                 || !disputed.isEmpty()
                 || !wantedBindings.equals(bridge.bindings()));
@@ -296,11 +297,7 @@ final class EdgePorts {
     ask(
         new Effect.SyncInterfaces(StoredBindings.NONE, StoredBindings.NONE, Map.of()),
         now -> {
-          var next =
-              new StoredBindings(
-                  releases.takeFrom(wantedBindings.present()),
-                  wantedBindings.last(),
-                  wantedBindings.tenants());
+          StoredBindings next = wantedBindings.after(releases);
           ended.clear();
           disputed.clear();
           var pins = new LinkedHashMap<>(pinChanges);
@@ -320,6 +317,9 @@ final class EdgePorts {
         request,
         Event.InterfacesRead.class,
         now -> {
+          if (bridge == null) {
+            releases.recall(now.bindings().newcomers());
+          }
           bridge = now;
           notNew.replaceAll(
               (port, last) ->

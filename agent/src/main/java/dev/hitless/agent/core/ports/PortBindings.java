@@ -26,7 +26,7 @@ public final class PortBindings {
   public static final String AWAITS = "";
 
   /** Likewise, for a port that only an operator can bind. */
-  public static final String IN_DOUBT = "(was another tenant's: bind it by hand)";
+  public static final String IN_DOUBT = "(unknown)";
 
   private final Map<Integer, BridgeInterface> byNumber = new HashMap<>();
   private final Map<Integer, BridgeInterface> byRequest = new HashMap<>();

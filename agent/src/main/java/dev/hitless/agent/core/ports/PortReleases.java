@@ -57,6 +57,27 @@ public final class PortReleases {
         });
   }
 
+  /** By port, the VLANs that wait there, for the next agent. */
+  public Map<Integer, String> notes() {
+    var notes = new TreeMap<Integer, String>();
+    newcomers.forEach(
+        (port, waiting) ->
+            waiting.stream()
+                .map(Attachment::vlan)
+                .sorted()
+                .forEach(
+                    vlan -> notes.merge(port, vlan.toString(), (all, one) -> all + "," + one)));
+    return notes;
+  }
+
+  public void recall(Map<Integer, String> notes) {
+    notes.keySet().stream()
+        .filter(tables.edgePorts()::contains)
+        .flatMap(tables::attachmentsAt)
+        .filter(each -> ("," + notes.get(each.port()) + ",").contains("," + each.vlan() + ","))
+        .forEach(each -> newcomers.computeIfAbsent(each.port(), _ -> new HashSet<>()).add(each));
+  }
+
   /** What is attached to a port that is served was meant for that interface. */
   public void forgetUnless(IntPredicate isMissing) {
     newcomers.keySet().removeIf(port -> !isMissing.test(port));

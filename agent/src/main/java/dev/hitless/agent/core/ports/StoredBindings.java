@@ -14,10 +14,15 @@ import java.util.function.IntFunction;
  * @param last what each port was bound to when it last had attachments. It outlasts the binding,
  *     since a rollback may bring them back
  * @param tenants the {@link PortTenants} of each port that has passed from one interface to another
+ * @param newcomers as {@link PortReleases#notes}
  */
 public record StoredBindings(
-    Map<Integer, String> present, Map<Integer, String> last, Map<Integer, String> tenants) {
-  public static final StoredBindings NONE = new StoredBindings(Map.of(), Map.of(), Map.of());
+    Map<Integer, String> present,
+    Map<Integer, String> last,
+    Map<Integer, String> tenants,
+    Map<Integer, String> newcomers) {
+  public static final StoredBindings NONE =
+      new StoredBindings(Map.of(), Map.of(), Map.of(), Map.of());
 
   /** Before a last binding whose interface had another number than its port. */
   private static final String MOVED = "moved:";
@@ -62,7 +67,13 @@ public record StoredBindings(
             port, (_, _) -> tenantsOf(port).noteAfter(binding, tenantsAt.apply(port)).orElse(null));
       }
     }
-    return new StoredBindings(next, notes, served);
+    return new StoredBindings(next, notes, served, newcomers);
+  }
+
+  /** With those releases made. */
+  public StoredBindings after(PortReleases releases) {
+    Map<Integer, String> rest = releases.takeFrom(present);
+    return new StoredBindings(rest, last, tenants, releases.notes());
   }
 
   /** Whether the port has passed to an interface that only other tenants were attached to. */
@@ -87,7 +98,7 @@ public record StoredBindings(
                     && each.number() <= Port.HIGHEST
                     && !present.containsKey(each.number()))
         .forEach(each -> notes.put(each.number(), each.identity()));
-    return new StoredBindings(present, notes, tenants);
+    return new StoredBindings(present, notes, tenants, newcomers);
   }
 
   /** {@link PortBindings#AWAITS} if none is known. */

@@ -34,6 +34,7 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
   private static final String PRESENT = "port";
   private static final String LAST = "last";
   private static final String TENANTS = "tenants";
+  private static final String NEWCOMERS = "next";
   private static final String REQUEST = "ofport_request";
 
   /** Its value is the agent's request, and then the one that it has replaced, or 0. */
@@ -55,6 +56,8 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
               changes.add(storing(PRESENT, request.before().present(), request.after().present()));
               changes.add(storing(LAST, request.before().last(), request.after().last()));
               changes.add(storing(TENANTS, request.before().tenants(), request.after().tenants()));
+              changes.add(
+                  storing(NEWCOMERS, request.before().newcomers(), request.after().newcomers()));
             }
             request.pins().forEach((each, pin) -> changes.addAll(pinning(each, pin)));
             if (!changes.isEmpty()) {
@@ -96,7 +99,11 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
     Row root = tables.get(3).getFirst();
     return new Event.InterfacesRead(
         found,
-        new StoredBindings(bindings(PRESENT, root), bindings(LAST, root), bindings(TENANTS, root)));
+        new StoredBindings(
+            bindings(PRESENT, root),
+            bindings(LAST, root),
+            bindings(TENANTS, root),
+            bindings(NEWCOMERS, root)));
   }
 
   /** A binding that an operator has changed meanwhile stays as it is. */

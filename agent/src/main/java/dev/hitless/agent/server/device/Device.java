@@ -8,6 +8,7 @@ import dev.hitless.agent.core.pipeline.DropCause;
 import dev.hitless.agent.core.pipeline.Ipv6Fixtures;
 import dev.hitless.agent.core.pipeline.MarkEntry;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
+import dev.hitless.agent.core.pipeline.PortEntries;
 import dev.hitless.agent.core.tables.Zones;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.connection.SwitchClient;
@@ -408,9 +409,27 @@ public final class Device implements AutoCloseable {
   /** The switch checks the role for each bundle, so a demoted agent gets no further. */
   private CompletableFuture<Void> commit(Effect.Apply apply) {
     if (apply.staging().isEmpty() || !vendor.stallsForwarding()) {
-      return commit(apply.bundle(), apply.paged());
+      return commit(apply.bundle(), apply.paged())
+          .exceptionallyCompose(
+              failure ->
+                  lacksRoomForAPort(apply, failure) && vendor instanceof OpenVswitch bridge
+                      ? bridge
+                          .liftLimit(PipelineLayout.DELIVERY)
+                          .thenCompose(_ -> commit(apply.bundle(), apply.paged()))
+                      : CompletableFuture.failedFuture(failure));
     }
     return CompletableFuture.runAsync(() -> commitInStages(apply), Thread::startVirtualThread);
+  }
+
+  /** No capacity counts those entries, and without them a stranger is served. */
+  private static boolean lacksRoomForAPort(Effect.Apply apply, Throwable failure) {
+    return isRefusal(failure, OpenFlowError.TABLE_FULL)
+        && apply.bundle().stream()
+            .anyMatch(
+                mod ->
+                    mod instanceof FlowMod.Add(Flow flow)
+                        && flow.table() == PipelineLayout.DELIVERY
+                        && PortEntries.isAt(flow));
   }
 
   /**

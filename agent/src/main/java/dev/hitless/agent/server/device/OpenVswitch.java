@@ -8,6 +8,7 @@ import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.SwitchId;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -222,6 +223,22 @@ final class OpenVswitch implements Vendor {
           table);
     }
     return CompletableFuture.completedFuture(current);
+  }
+
+  CompletableFuture<Void> liftLimit(int table) {
+    Map<String, ?> lifting =
+        Ovsdb.mutate(
+            "Bridge", Ovsdb.named(bridge.name()), List.of(Ovsdb.delete("flow_tables", table)));
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            bridge.database().apply(List.of(lifting));
+            log.info("{} was too full for a port's entry, so table {} has no limit now", id, table);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        Thread::startVirtualThread);
   }
 
   @Override

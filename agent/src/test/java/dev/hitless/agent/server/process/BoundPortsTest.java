@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.hitless.agent.Examples;
+import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.server.process.FakeController.Peer;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.ovs.PrivateOvs;
@@ -22,6 +23,7 @@ import dev.hitless.wire.api.PortStatus.State;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -186,6 +188,54 @@ class BoundPortsTest {
     assertShutOut("vault");
     vsctl("set interface vault ofport_request=2");
     awaitServing("vault");
+  }
+
+  @Test
+  void norIsAnyOtherServedByAnAgentThatHasHeardNoController() throws Exception {
+    plug("vault");
+    commit(1, SLICE);
+    awaitState(State.UP);
+    agent.stop(Site.ID);
+    agent = site.startAgent(ovs.openflow());
+    site.nextHello();
+    ovs.powerOff();
+    vsctl("--no-wait clear Open_vSwitch . external_ids");
+    ovs.powerOn();
+    peer = site.nextHello();
+
+    await().atMost(Site.PATIENCE).until(() -> exits("till", 1).equals(List.of("till")));
+    assertShutOut("vault");
+  }
+
+  @Test
+  void aPortIsClosedThoughItsTableIsFull() throws Exception {
+    plug("vault");
+    commit(1, SLICE);
+    awaitState(State.UP);
+    ovs.limitTables(Map.of(PipelineLayout.DELIVERY, 2));
+
+    vsctl("del-port vault");
+    plug("lodger", "ofport_request=2");
+
+    await().atMost(Site.PATIENCE).untilAsserted(() -> assertShutOut("lodger"));
+  }
+
+  @Test
+  void aPortPassesToTheNextMachineThoughTheAgentRestartsInBetween() throws Exception {
+    plug("vault");
+    commit(1, SLICE);
+    awaitState(State.UP);
+    vsctl("del-port vault");
+    awaitState(State.MISSING);
+    plug("next", "ofport_request=2");
+    peer.ask(write(1, 8, settled(1, Slice.of(attachment(2, 30))))).join();
+    surveyAt(FormatLevel.THIRD_RELEASE);
+    agent.stop(Site.ID);
+    restartAgent();
+
+    peer.ask(write(1, 7, LiveSlice.ABSENT)).join();
+
+    await().atMost(Site.PATIENCE).until(() -> port().getInterface().equals("next"));
   }
 
   /** The old attachment stays until it is collected, by when the next machine has its own. */
@@ -410,7 +460,7 @@ class BoundPortsTest {
     agent.stop(Site.ID);
     restartAgent();
     assertShutOut("lodger");
-    assertThat(port().getInterface()).contains("by hand");
+    assertThat(port().getInterface()).isEqualTo("(unknown)");
     plug("vault");
     vsctl("set Open_vSwitch . external_ids:hitless-leaf-1-port-2=vault");
     awaitServing("vault");

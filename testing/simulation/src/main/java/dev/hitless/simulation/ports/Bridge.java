@@ -123,7 +123,9 @@ final class Bridge {
             .map(each -> describe(each.getKey(), each.getValue()))
             .toList();
     return new Event.InterfacesRead(
-        all, new StoredBindings(new TreeMap<>(bindings), notes.last(), notes.tenants()));
+        all,
+        new StoredBindings(
+            new TreeMap<>(bindings), notes.last(), notes.tenants(), notes.newcomers()));
   }
 
   private BridgeInterface describe(int number, String name) {
