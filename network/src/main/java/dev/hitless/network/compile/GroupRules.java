@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Judges packets where they enter, in stages, with rules for each member of a group and for each
@@ -35,9 +36,17 @@ import java.util.stream.Collectors;
  */
 final class GroupRules {
   private static final int STEPS_TO_KEEP = 100;
+  private static final Match MISTAKEN =
+      Match.of(List.of(Condition.of(MatchField.REPLY, 1), Condition.of(MatchField.RELATED, 0)));
+  private static final Action TURN = new NextStage(StagePlan.LAST_STAGE, KEEP, KEEP, true);
+  private static final Action PASS = new NextStage(StagePlan.LAST_STAGE, KEEP, KEEP);
 
   private final Regions regions;
   private final int stageOfRequests;
+
+  /** That of {@link Step#isOpen open} steps. It is the same unless the switch has both kinds. */
+  private final int stageOfOpenRequests;
+
   private final Entries policy;
   private final Effort effort;
   private final List<Endpoint> senders;
@@ -71,6 +80,10 @@ final class GroupRules {
     while (!parts.isEmpty() && allowedBy(List.of(parts.getLast())).isEmpty()) {
       parts.removeLast();
     }
+    boolean isTaken =
+        stageOfRequests != StagePlan.LAST_STAGE
+            && requests().anyMatch(step -> step.clause().tracked() && !step.isOpen());
+    stageOfOpenRequests = isTaken ? stageOfRequests - 1 : stageOfRequests;
   }
 
   static void add(
@@ -105,6 +118,7 @@ final class GroupRules {
       for (int index = 0; index < edge.parts.size(); index++) {
         edge.addPart(index);
       }
+      edge.correctTracker();
       edge.sendOn(forwarding, onBothSides);
     }
   }
@@ -158,9 +172,6 @@ final class GroupRules {
       judge(part, step.clause(), priority, actionOf(part, step));
       below = step;
     }
-    if (part.kind() == Kind.REQUESTS && stageOfRequests != StagePlan.LAST_STAGE) {
-      correctTracker();
-    }
     if (part.kind() == Kind.STATELESS_REPLIES) {
       var opening =
           List.of(
@@ -178,16 +189,68 @@ final class GroupRules {
    * wrong way round.
    */
   private void correctTracker() {
-    Match mistaken =
-        Match.of(List.of(Condition.of(MatchField.REPLY, 1), Condition.of(MatchField.RELATED, 0)));
-    put(
-        Priorities.UNDECIDED,
-        at(stageOfRequests, mistaken),
-        new NextStage(StagePlan.LAST_STAGE, KEEP, KEEP, true));
-    put(
-        Priorities.UNDECIDED - 1,
-        at(stageOfRequests, Match.ALL),
-        new NextStage(StagePlan.LAST_STAGE, KEEP, KEEP));
+    if (stageOfRequests == StagePlan.LAST_STAGE || requests().findAny().isEmpty()) {
+      return;
+    }
+    List<Clause> open = requests().filter(Step::isOpen).map(Step::clause).toList();
+    if (open.isEmpty() || stageOfOpenRequests != stageOfRequests) {
+      put(Priorities.UNDECIDED, at(stageOfRequests, MISTAKEN), TURN);
+      put(Priorities.UNDECIDED - 1, at(stageOfRequests, Match.ALL), PASS);
+    }
+    if (!open.isEmpty()) {
+      correctTrackerTowards(targetsOf(open));
+    }
+  }
+
+  /**
+   * A server that may send anywhere must not turn its client's connection round once that has lost
+   * its rule, or the client's packets would pass as replies. So an open rule turns only what TCP
+   * opens anew, TCP whose other end is judged elsewhere, and what is for a machine that moves here.
+   */
+  private void correctTrackerTowards(BitSet targets) {
+    Match mistaken = at(stageOfOpenRequests, MISTAKEN);
+    Match tcp = mistaken.and(List.of(Condition.of(MatchField.IP_PROTO, Match.TCP)));
+    put(Priorities.DESTINATION_GROUPS - 2, at(stageOfOpenRequests, Match.ALL), PASS);
+    put(Priorities.DESTINATION_GROUPS - 1, tcp, TURN);
+    for (Endpoint place : senders) {
+      int region = regions.of(place.address());
+      if (targets.get(region) && !isHere(regions.holderOf(region))) {
+        put(Priorities.UNDECIDED - 1, boundFor(place.address(), mistaken), TURN);
+      }
+    }
+    if (senders.stream().map(Endpoint::name).distinct().count() == 1
+        || targets.stream().mapToObj(regions::holderOf).noneMatch(this::isHere)) {
+      return;
+    }
+    put(Priorities.UNDECIDED, tcp.and(List.of(Condition.of(MatchField.OPENS_CONNECTION, 1))), TURN);
+    var table = new PrefixTable<Action>();
+    targets.stream()
+        .mapToObj(regions::holderOf)
+        .forEach(target -> table.put(target.address(), isHere(target) ? PASS : TURN));
+    table
+        .joinHalves(whole -> !regions.isAnEndpoints(whole))
+        .forEachNeeded(
+            action -> action,
+            TURN,
+            (target, action) ->
+                put(
+                    Priorities.DESTINATION_GROUPS + target.length(),
+                    boundFor(target, tcp),
+                    action));
+  }
+
+  private Stream<Step> requests() {
+    return parts.stream()
+        .filter(part -> part.kind() == Kind.REQUESTS)
+        .flatMap(part -> part.steps().stream());
+  }
+
+  private boolean isHere(Endpoint endpoint) {
+    return endpoint.switchId().equals(senders.getFirst().switchId());
+  }
+
+  private static Match boundFor(Prefix target, Match match) {
+    return match.and(List.of(Condition.of(MatchField.IP_DST, target)));
   }
 
   private boolean sharesGroups(int index) {
@@ -213,17 +276,19 @@ final class GroupRules {
   private Action actionOf(Part part, Step step) {
     return switch (step.outcome()) {
       case ALLOW ->
-          new NextStage(
-              part.kind() == Kind.REQUESTS && step.clause().tracked()
-                  ? stageOfRequests
-                  : StagePlan.LAST_STAGE,
-              KEEP,
-              KEEP);
+          step.isOpen()
+              ? new NextStage(stageOfOpenRequests, KEEP, KEEP)
+              : allowing(part, step.clause());
       case DROP -> Action.DROP;
       case NEXT_KIND ->
           onTo(
               (int) parts.stream().filter(each -> each.kind().compareTo(part.kind()) <= 0).count());
     };
+  }
+
+  private Action allowing(Part part, Clause clause) {
+    boolean isRequest = part.kind() == Kind.REQUESTS && clause.tracked();
+    return new NextStage(isRequest ? stageOfRequests : StagePlan.LAST_STAGE, KEEP, KEEP);
   }
 
   /** A gateway's wide prefix doesn't include the endpoints inside it that are on other ports. */
@@ -281,7 +346,7 @@ final class GroupRules {
                 part.sources().conditionFor(clause.from(), MatchField.SRC_GROUP, MatchField.IP_SRC),
                 part.targets().conditionFor(clause.to(), MatchField.DST_GROUP, MatchField.IP_DST)));
     if (clause.tracked()) {
-      passErrors(part, clause, sides, action);
+      passErrors(part, clause, sides, clause.allow() ? allowing(part, clause) : action);
     }
     if (part.kind() == Kind.TRACKED_REPLIES) {
       sides = sides.and(List.of(Condition.of(MatchField.REPLY, 1)));
@@ -316,11 +381,12 @@ final class GroupRules {
 
   /** The regions of the endpoints that its senders may reach. */
   private BitSet targets() {
+    return targetsOf(allowedBy(parts));
+  }
+
+  private BitSet targetsOf(List<Clause> clauses) {
     var reached = new BitSet();
-    allowedBy(parts).stream()
-        .map(Clause::to)
-        .distinct()
-        .forEach(side -> reached.or(regions.of(side)));
+    clauses.stream().map(Clause::to).distinct().forEach(side -> reached.or(regions.of(side)));
     return regions.holdersOf(reached);
   }
 

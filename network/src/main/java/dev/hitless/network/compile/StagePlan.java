@@ -46,10 +46,19 @@ final class StagePlan {
   }
 
   record Step(Clause clause, Outcome outcome) {
-    /** What is allowed goes on to different stages, by whether its replies are tracked. */
+    /** What is allowed goes on to different stages, by what it may do to the tracker. */
     boolean endsLike(Step other) {
       return outcome == other.outcome
-          && (outcome != Outcome.ALLOW || clause.tracked() == other.clause.tracked());
+          && (outcome != Outcome.ALLOW
+              || (clause.tracked() == other.clause.tracked() && isOpen() == other.isOpen()));
+    }
+
+    /** Whether the tracked requests that it allows may as well be some server's replies. */
+    boolean isOpen() {
+      return outcome == Outcome.ALLOW
+          && clause.tracked()
+          && !clause.reply()
+          && clause.service().coversClients();
     }
   }
 

@@ -41,6 +41,9 @@ public record Service(int protocol, int srcPort, int dstPort, int morePorts) {
           "sctp",
           Match.SCTP);
 
+  /** Clients pick from 16,384 ports or more. */
+  private static final int MOST_PORTS_OF_A_SERVER = 4_096;
+
   /** Echoes and time stamps. */
   private static final Map<Integer, Integer> ICMP_REPLIES = Map.of(8, 0, 13, 14, 128, 129);
 
@@ -110,6 +113,14 @@ public record Service(int protocol, int srcPort, int dstPort, int morePorts) {
   /** Whether it looks into a header that later fragments lack. */
   public boolean namesHeader() {
     return srcPort != ANY || dstPort != ANY;
+  }
+
+  /**
+   * Whether it covers the ports that clients pick for themselves, and so their servers' replies.
+   */
+  public boolean coversClients() {
+    return protocol == ANY
+        || (Match.hasPorts(protocol) && (dstPort == ANY || morePorts >= MOST_PORTS_OF_A_SERVER));
   }
 
   public List<Condition> conditions() {

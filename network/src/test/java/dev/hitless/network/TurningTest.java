@@ -1,0 +1,90 @@
+package dev.hitless.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.network.trace.Packet;
+import dev.hitless.network.trace.PacketPath;
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Prefix;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The peer opened a connection to app, and has lost its rule. May app's packet turn it round? */
+class TurningTest {
+  private static final String FILE =
+      """
+      tenant: acme
+      endpoints:
+        app: {switch: leaf-0, port: 1, mac: "02:00:00:00:00:01", addresses: [10.0.0.1, "2001:db8::1"]}
+      %s
+      rules:
+      - allow: {from: app, to: peer, protocol: udp, ports: 53}
+      - allow: {from: app, to: peer%s}
+      """;
+  private static final String PLACE =
+      "  %s: {switch: %s, port: 2, mac: '02:00:00:00:00:02', addresses: [10.0.0.2, '2001:db8::2']}\n";
+  private static final String BESIDE = PLACE.formatted("peer", "leaf-0");
+  private static final String ELSEWHERE = PLACE.formatted("peer", "leaf-9");
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", protocol: udp", ", protocol: udp, ports: 1024-65535"})
+  void aRuleThatCoversClientsPortsTurnsNoExchangeOfUdp(String service) {
+    assertThat(turns(BESIDE, service, Match.UDP, false)).containsOnly(false);
+    assertThat(turns(ELSEWHERE, service, Match.UDP, false)).containsOnly(false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {", protocol: udp, ports: 51820", ", protocol: udp, ports: 51800-51899"})
+  void aRuleThatNamesThePeersPortDoes(String service) {
+    assertThat(turns(BESIDE, service, Match.UDP, false)).containsOnly(true);
+    assertThat(turns(ELSEWHERE, service, Match.UDP, false)).containsOnly(true);
+  }
+
+  @Test
+  void tcpInMidStreamIsNotTurnedWhereThePeerIsJudged() {
+    assertThat(turns(BESIDE, "", Match.TCP, false)).containsOnly(false);
+    assertThat(turns(BESIDE, "", Match.TCP, true)).containsOnly(true);
+    assertThat(turns(ELSEWHERE, "", Match.TCP, false)).containsOnly(true);
+  }
+
+  @Test
+  void aSwitchThatThePeerMovesToCorrectsItsGuess() {
+    String moving = ELSEWHERE + PLACE.formatted("peer-next", "leaf-0");
+
+    assertThat(turns(moving, "", Match.UDP, false)).containsOnly(true);
+  }
+
+  /** In IPv4 and in IPv6. */
+  private static List<Boolean> turns(String peer, String service, int protocol, boolean opens) {
+    var policy = Clos.compile(FILE.formatted(peer, service), Clos.WHOLE);
+    return List.of("10.0.0.", "2001:db8::").stream()
+        .map(
+            net ->
+                new Packet(
+                    Prefix.parse(net + 1),
+                    Prefix.parse(net + 2),
+                    protocol,
+                    1194,
+                    51_820,
+                    0,
+                    Packet.Part.WHOLE,
+                    opens,
+                    Packet.State.REPLY))
+        .map(
+            packet ->
+                PacketPath.of(
+                    Clos.WHOLE, policy, Clos.port("leaf-0", 1), Attachment.UNTAGGED, packet))
+        .map(TurningTest::turns)
+        .toList();
+  }
+
+  private static boolean turns(PacketPath path) {
+    assertThat(path.ending()).isEqualTo(PacketPath.Ending.DELIVERED);
+    return path.stops().getFirst().earlier().stream()
+        .anyMatch(rule -> rule.action() instanceof Action.NextStage next && next.reopens());
+  }
+}
