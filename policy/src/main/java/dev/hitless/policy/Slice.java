@@ -204,9 +204,17 @@ public final class Slice implements Iterable<Entry> {
 
   /** Whether some rule asks about a packet's connection, so that the switch must track them. */
   public boolean tracksConnections() {
-    return wide != null
-        && Arrays.stream(wide.extensions)
-            .anyMatch(each -> each.names(MatchField.REPLY) || each.names(MatchField.RELATED));
+    return wide != null && rulesAboutConnections().findAny().isPresent();
+  }
+
+  /** Those that name {@link MatchField#REPLY} or {@link MatchField#RELATED}. */
+  public Stream<Rule> rulesAboutConnections() {
+    return IntStream.range(attachmentCount, size())
+        .filter(
+            at ->
+                extensionAt(at).names(MatchField.REPLY)
+                    || extensionAt(at).names(MatchField.RELATED))
+        .mapToObj(at -> (Rule) get(at));
   }
 
   public boolean hasIpv6Rules() {

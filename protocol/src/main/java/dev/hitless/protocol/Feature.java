@@ -150,6 +150,9 @@ public enum Feature {
   /** Open vSwitch has an entry that drops a host's frames with two VLAN tags. */
   NO_SECOND_TAGS(FormatLevel.FOURTH_RELEASE),
 
+  /** In user space, a fragment that the rules allow by itself doesn't wait in the tracker. */
+  FRAGMENTS_BEFORE_TRACKING(FormatLevel.FIFTH_RELEASE),
+
   /** The tracker learns the connections of a port whose interface is yet to come. */
   TRACKING_AT_CLOSED_PORTS(FormatLevel.FOURTH_RELEASE),
 

@@ -186,7 +186,7 @@ public final class Agent {
       case Event.BfdChanged(int port, boolean isDown) -> proofs.onBfd(port, isDown);
       case Event.InterfacesChanged _ -> upkeep.ports().onInterfacesChanged();
       case Event.BridgeJudged judged -> bridge.judge(judged.flaws());
-      case Event.FragmentsBanned banned -> rewrites.banFragments(banned.zones());
+      case Event.FragmentsBanned banned -> rewrites.banFragments(banned.bans());
       case Event.ZonesTaken taken -> rewrites.leave(taken.zones());
       case Event.PortsShut _ -> portsShut = true;
       case Event.HasPredecessor _ -> handover.expectPredecessor();

@@ -2,6 +2,8 @@ package dev.hitless.agent.core;
 
 import dev.hitless.agent.core.pipeline.BaseFlows;
 import dev.hitless.agent.core.pipeline.EntryForm;
+import dev.hitless.agent.core.pipeline.FragmentBan;
+import dev.hitless.agent.core.pipeline.FragmentFlows;
 import dev.hitless.agent.core.pipeline.Ipv6Fixtures;
 import dev.hitless.agent.core.pipeline.MacLearningFlows;
 import dev.hitless.agent.core.pipeline.OpenerBit;
@@ -13,7 +15,9 @@ import dev.hitless.openflow.flow.FlowAction.CommitCopy.Turning;
 import dev.hitless.policy.Stamp;
 import dev.hitless.protocol.Feature;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Which {@link EntryForm} a switch's slices are written in, and the fixtures that it needs. */
 final class EntryForms {
@@ -27,12 +31,23 @@ final class EntryForms {
    */
   private boolean isRaised;
 
+  /** Likewise, for the {@link FragmentFlows}. */
+  private boolean isRaisedForFragments;
+
+  private boolean isInUserSpace;
+
+  /** The last agent's bans stay until the store has been looked at. */
+  private Set<FragmentBan> banned = Set.of();
+
+  private boolean isStale;
+
   EntryForms(Zones zones) {
     this.zones = zones;
   }
 
   void describe(Event.HasTracker tracker) {
     hasMarks = tracker.hasMarks();
+    isInUserSpace = tracker.isInUserSpace();
     ignoresSctpPorts = tracker.ignoresSctpPorts();
     fromLink = tracker.isInKernel() ? Turning.AFTER_LOOKUP : Turning.AT_ONCE;
   }
@@ -41,7 +56,12 @@ final class EntryForms {
   Runnable follow(int level) {
     boolean before = isRaised;
     isRaised |= Feature.MARKED_CONNECTIONS.isOnAt(level);
-    return () -> isRaised = before;
+    boolean beforeForFragments = isRaisedForFragments;
+    isRaisedForFragments |= Feature.FRAGMENTS_BEFORE_TRACKING.isOnAt(level);
+    return () -> {
+      isRaised = before;
+      isRaisedForFragments = beforeForFragments;
+    };
   }
 
   /** These are the fixtures that an agent has found, or remembers. */
@@ -49,6 +69,26 @@ final class EntryForms {
     isRaised |=
         fixtures.contains(TrackerFixtures.LOOKING_UP)
             || fixtures.stream().anyMatch(OpenerBit::isReading);
+    isRaisedForFragments |=
+        FragmentFlows.fixtures(List.of(), Ipv6Fixtures.NONE).stream().anyMatch(fixtures::contains);
+    banned = new LinkedHashSet<>(FragmentFlows.bannedBy(fixtures));
+  }
+
+  /** Whether the switch has the {@link FragmentFlows}, which then carry out the bans. */
+  boolean passesFragments() {
+    return isCurrent() && isRaisedForFragments && isInUserSpace;
+  }
+
+  void banFragments(Set<FragmentBan> bans) {
+    isStale |= passesFragments() && !banned.equals(bans);
+    banned = bans;
+  }
+
+  /** Whether the fixtures have changed since the last call. */
+  boolean takeStale() {
+    boolean was = isStale;
+    isStale = false;
+    return was;
   }
 
   boolean isCurrent() {
@@ -63,9 +103,9 @@ final class EntryForms {
     boolean beginsSeries =
         stamp.version().equals(stamp.series()) && !stamp.equals(held.live().stamp());
     boolean named =
-        held instanceof InstalledSlice.Intact intact
-            && intact.placement().form() == EntryForm.NAMING_OPENERS;
-    return beginsSeries || named ? EntryForm.NAMING_OPENERS : EntryForm.CURRENT;
+        held instanceof InstalledSlice.Intact intact && intact.placement().form().namesOpeners();
+    EntryForm latest = passesFragments() ? EntryForm.PASSING_FRAGMENTS : EntryForm.NAMING_OPENERS;
+    return beginsSeries || named ? latest : EntryForm.CURRENT;
   }
 
   /** Those of the earlier form come and go with the zones, as the release before expects. */
@@ -79,12 +119,17 @@ final class EntryForms {
   /** Those fixtures, with these in place of any others. */
   List<Flow> addTo(List<Flow> fixtures, Ipv6Fixtures ipv6) {
     var all = new ArrayList<>(fixtures);
-    all.removeIf(flow -> TrackerFixtures.isAt(flow) || OpenerBit.isReading(flow));
+    all.removeIf(
+        flow ->
+            TrackerFixtures.isAt(flow) || FragmentFlows.isAt(flow) || OpenerBit.isReading(flow));
     all.remove(MacLearningFlows.ENDING_COPIES);
     all.addAll(trackerFixtures(ipv6));
     if (isCurrent()) {
       all.replaceAll(MacLearningFlows::sparingCopies);
       all.add(MacLearningFlows.ENDING_COPIES);
+    }
+    if (passesFragments()) {
+      all.addAll(FragmentFlows.fixtures(banned, ipv6));
     }
     // A built-in switch from before IPv6 can't change single bits.
     if (isRaised && (hasMarks || ipv6 != Ipv6Fixtures.NONE)) {

@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.core.pipeline.FragmentBan;
 import dev.hitless.agent.core.pipeline.Ipv6Fixtures;
 import dev.hitless.agent.core.ports.BridgeInterface;
 import dev.hitless.agent.core.ports.StoredBindings;
@@ -66,10 +67,15 @@ public sealed interface Event {
    * @param ignoresSctpPorts whether it knows an association of SCTP by its addresses alone
    */
   record HasTracker(boolean hasMarks, boolean ignoresSctpPorts, boolean isInKernel)
-      implements Event {}
+      implements Event {
+    /** Whether it is Open vSwitch's own. The built-in switch's knows SCTP's ports. */
+    boolean isInUserSpace() {
+      return ignoresSctpPorts && !isInKernel;
+    }
+  }
 
-  /** The tracker must get no IP fragments in these zones, and may in all others. */
-  record FragmentsBanned(Set<Integer> zones) implements Event {}
+  /** The tracker must get none of these IP fragments, and may get all others. */
+  record FragmentsBanned(Set<FragmentBan> bans) implements Event {}
 
   /** The switch can match IPv6, and takes these entries for it. */
   record CarriesIpv6(Ipv6Fixtures fixtures) implements Event {}

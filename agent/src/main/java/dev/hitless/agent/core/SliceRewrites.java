@@ -1,6 +1,7 @@
 package dev.hitless.agent.core;
 
 import dev.hitless.agent.core.pipeline.EntryForm;
+import dev.hitless.agent.core.pipeline.FragmentBan;
 import dev.hitless.agent.core.pipeline.PlacedSlice;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
@@ -30,7 +31,7 @@ final class SliceRewrites {
   private final List<TenantNumber> refused = new ArrayList<>();
 
   /** The last agent's bans stay until the store has been looked at. */
-  private @Nullable Set<Integer> banned;
+  private @Nullable Set<FragmentBan> banned;
 
   private boolean converts;
   private boolean wentLast;
@@ -43,8 +44,9 @@ final class SliceRewrites {
     this.cache = cache;
   }
 
-  void banFragments(Set<Integer> zones) {
-    banned = zones;
+  void banFragments(Set<FragmentBan> bans) {
+    banned = bans;
+    upkeep.forms().banFragments(bans);
     due.addAll(tables.zones().tenants());
   }
 
@@ -61,6 +63,10 @@ final class SliceRewrites {
 
   /** Whether it has begun a request. Commits that wait get every other turn. */
   boolean takeTurn(Streams streams) {
+    if (upkeep.forms().takeStale()) {
+      upkeep.rewriteFixtures();
+      return true;
+    }
     if (freesZones && upkeep.settings().isPresent()) {
       freesZones = false;
       if (tables.zones().forgetUnused(tenant -> cache.isPast(cache.waitFor(tenant)))) {
@@ -95,7 +101,12 @@ final class SliceRewrites {
   }
 
   private PlacedSlice wanted(TenantNumber tenant, PlacedSlice now) {
-    PlacedSlice next = banned == null ? now : now.droppingFragments(banned.contains(now.zone()));
+    PlacedSlice next =
+        banned == null
+            ? now
+            : now.droppingFragments(
+                banned.contains(FragmentBan.ofZone(now.zone()))
+                    && !upkeep.forms().passesFragments());
     if (tables.zones().isForeign(now.zone())) {
       next = next.inZone(tables.zones().findFor(tenant, now.zone()).orElse(now.zone()));
     }

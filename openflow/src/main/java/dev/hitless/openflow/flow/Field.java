@@ -104,6 +104,7 @@ public enum Field {
   public static final int CT_ESTABLISHED = 0x02;
   public static final int CT_RELATED = 0x04;
   public static final int CT_REPLY = 0x08;
+  public static final int CT_INVALID = 0x10;
 
   private static final List<Field> ALL = List.of(values());
   private static final List<Field> WITHOUT_IPV6 = List.copyOf(ALL.subList(0, IPV6_SRC.ordinal()));

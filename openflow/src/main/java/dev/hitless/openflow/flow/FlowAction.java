@@ -334,6 +334,26 @@ public sealed interface FlowAction {
     }
   }
 
+  /**
+   * The packet goes through that table without its VLAN tag, and then gets its tag, its Ethernet
+   * source and its port back. On the wire it is a fixed run of Open vSwitch's actions.
+   */
+  record VisitUntagged(int table) implements FlowAction {
+    @Override
+    public String toString() {
+      return "push:vlan_tci,push:eth_src,push:in_port,set_field:0->vlan_tci,resubmit(,%d),pop:in_port,pop:eth_src,pop:vlan_tci"
+          .formatted(table);
+    }
+  }
+
+  /** As {@link Track}, for a copy. The packet itself goes on with the next action. */
+  record TrackCopy(Track track) implements FlowAction {
+    @Override
+    public String toString() {
+      return "clone(" + track + ")";
+    }
+  }
+
   /** Open vSwitch's extension: clears {@link Field#CT_STATE}. */
   record ClearState() implements FlowAction {
     @Override

@@ -148,6 +148,7 @@ final class ActionCodec {
               .writeInt(METER_PROPERTY)
               .writeInt(meter);
       case FlowAction.Track track -> HostActionCodec.write(out, track);
+      case FlowAction.TrackCopy copy -> HostActionCodec.write(out, copy);
       case FlowAction.ReopenConnection _ -> HostActionCodec.writeReopening(out);
       case FlowAction.CommitCopy commit -> HostActionCodec.write(out, commit);
       case FlowAction.StackDestination stack -> HostActionCodec.write(out, stack);
@@ -158,6 +159,10 @@ final class ActionCodec {
         return;
       }
       case FlowAction.ResubmitCopy copy -> HostActionCodec.write(out, copy);
+      case FlowAction.VisitUntagged visit -> {
+        HostActionCodec.write(out, visit);
+        return;
+      }
       case FlowAction.Note note -> HostActionCodec.write(out, note);
       case FlowAction.AnswerSolicitation answer -> {
         HostActionCodec.write(out, answer);

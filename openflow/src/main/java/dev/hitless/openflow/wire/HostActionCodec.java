@@ -34,6 +34,7 @@ final class HostActionCodec {
   private static final int NXM_REG12 = 1 << 16 | 12 << 9 | 4;
   private static final int NXM_ETH_DST = 1 << 9 | 6;
   private static final int NXM_ETH_SRC = 2 << 9 | 6;
+  private static final int NXM_VLAN_TCI = 4 << 9 | 2;
   private static final int NXM_ARP_SPA = 16 << 9 | 4;
   private static final int NXM_ARP_TPA = 17 << 9 | 4;
   private static final int NXM_ARP_SHA = 1 << 16 | 17 << 9 | 6;
@@ -54,6 +55,7 @@ final class HostActionCodec {
   private static final int CONNTRACK_BYTES = 24;
   private static final int CLONED_AT = 16;
   private static final int COPY_TABLE_AT = 28;
+  private static final int VISITED_TABLE_AT = 3 * STACK_BYTES + COPY_TABLE_AT;
   private static final int ARP_REPLY_BYTES = 8 * STACK_BYTES + 3 * 16;
 
   private HostActionCodec() {}
@@ -106,6 +108,10 @@ final class HostActionCodec {
     conntrack(out, 0, track.zone(), NXM_REG12, track.table(), false);
   }
 
+  static void write(ByteBuf out, FlowAction.TrackCopy copy) {
+    cloning(out, () -> write(out, copy.track()));
+  }
+
   static void write(ByteBuf out, FlowAction.CommitConnection commit) {
     cloning(out, () -> conntrack(out, COMMIT_FLAG, commit.zone(), NXM_CT_ZONE, NO_TABLE, false));
     writeClearState(out);
@@ -129,6 +135,17 @@ final class HostActionCodec {
 
   static void write(ByteBuf out, FlowAction.StackDestination stack) {
     stack(out, stack.pushes() ? PUSH : POP, NXM_ETH_DST);
+  }
+
+  static void write(ByteBuf out, FlowAction.VisitUntagged visit) {
+    stack(out, PUSH, NXM_VLAN_TCI);
+    stack(out, PUSH, NXM_ETH_SRC);
+    stack(out, PUSH, NXM_IN_PORT);
+    setField(out, NXM_VLAN_TCI, 0);
+    ActionCodec.write(out, new FlowAction.Resubmit(visit.table()));
+    stack(out, POP, NXM_IN_PORT);
+    stack(out, POP, NXM_ETH_SRC);
+    stack(out, POP, NXM_VLAN_TCI);
   }
 
   /** A zone of 0 stands for the low 16 bits of that field. */
@@ -206,18 +223,20 @@ final class HostActionCodec {
               ? new FlowAction.SetInPortFromSource()
               : null;
       case CLEAR_CONNTRACK -> new FlowAction.ClearState();
-      case CONNTRACK ->
-          run.readableBytes() > ZONE_AT
-              ? new FlowAction.Track(zoneIn(run), run.getUnsignedByte(ZONE_AT + 2))
-              : null;
+      case CONNTRACK -> run.readableBytes() > ZONE_AT ? guessTrack(run) : null;
       case CLONE ->
           run.readableBytes() > CLONED_AT + ZONE_AT
               ? guessClone(run.skipBytes(CLONED_AT).slice())
               : null;
       case PUSH ->
-          run.getInt(STACKED_FIELD_AT) == NXM_ETH_DST
-              ? new FlowAction.StackDestination(true)
-              : guessAnswer(run);
+          switch (run.getInt(STACKED_FIELD_AT)) {
+            case NXM_ETH_DST -> new FlowAction.StackDestination(true);
+            case NXM_VLAN_TCI ->
+                run.readableBytes() > VISITED_TABLE_AT
+                    ? new FlowAction.VisitUntagged(run.getUnsignedByte(VISITED_TABLE_AT))
+                    : null;
+            default -> guessAnswer(run);
+          };
       case POP -> new FlowAction.StackDestination(false);
       default -> null;
     };
@@ -236,7 +255,9 @@ final class HostActionCodec {
 
   private static @Nullable FlowAction guessClone(ByteBuf actions) {
     if (actions.getUnsignedShort(0) != ActionCodec.SET_FIELD) {
-      return guessCommit(actions);
+      return actions.getUnsignedByte(ZONE_AT + 2) == NO_TABLE
+          ? guessCommit(actions)
+          : new FlowAction.TrackCopy(guessTrack(actions));
     }
     return actions.readableBytes() > COPY_TABLE_AT
         ? new FlowAction.ResubmitCopy(
@@ -258,6 +279,10 @@ final class HostActionCodec {
       return new FlowAction.ReopenConnection();
     }
     return new FlowAction.CommitConnection(zoneIn(conntrack));
+  }
+
+  private static FlowAction.Track guessTrack(ByteBuf conntrack) {
+    return new FlowAction.Track(zoneIn(conntrack), conntrack.getUnsignedByte(ZONE_AT + 2));
   }
 
   /** 0 if a field names it. */

@@ -37,6 +37,7 @@ public enum DropCause {
     if (GuardEntries.isAt(fixture)) {
       return Optional.of(GUARD);
     } else if (TrackerFixtures.isAt(fixture)
+        || FragmentFlows.isAt(fixture)
         || (PortEntries.isAt(fixture) && fixture.table() == PipelineLayout.EGRESS)
         || fixture.equals(MacLearningFlows.ENDING_COPIES)
         || !fixture.actions().stream().allMatch(FlowAction.WriteMetadata.class::isInstance)) {

@@ -14,5 +14,12 @@ public enum EntryForm {
    * Its packets may also carry the {@link OpenerBit}. A switch that has not heard of the raise
    * misreads those if it has a row for their series, so this form begins with a new series.
    */
-  NAMING_OPENERS
+  NAMING_OPENERS,
+
+  /** Its fragments are also judged before the tracker has them, by {@link FragmentFlows}. */
+  PASSING_FRAGMENTS;
+
+  public boolean namesOpeners() {
+    return compareTo(NAMING_OPENERS) >= 0;
+  }
 }

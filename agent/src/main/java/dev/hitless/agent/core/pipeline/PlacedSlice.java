@@ -103,7 +103,7 @@ public record PlacedSlice(
     if (zone == TrackerFlows.NO_ZONE) {
       last = learning().findAny().isEmpty() ? EntryForm.EARLIER : EntryForm.CURRENT;
     } else {
-      last = live.stamp().isNone() ? EntryForm.CURRENT : EntryForm.NAMING_OPENERS;
+      last = live.stamp().isNone() ? EntryForm.CURRENT : EntryForm.PASSING_FRAGMENTS;
     }
     EntryForm taken = wanted.compareTo(last) < 0 ? wanted : last;
     return new PlacedSlice(live, generations, zone, dropsFragments, hidesOldEntries, taken);

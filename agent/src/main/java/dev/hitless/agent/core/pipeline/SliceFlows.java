@@ -61,6 +61,8 @@ public final class SliceFlows {
     if (before.zone() != after.zone()
         || (after.zone() != TrackerFlows.NO_ZONE && before.hasIpv6Rules() != after.hasIpv6Rules())
         || (before.form() == EntryForm.EARLIER) != (after.form() == EntryForm.EARLIER)
+        || (before.form() == EntryForm.PASSING_FRAGMENTS)
+            != (after.form() == EntryForm.PASSING_FRAGMENTS)
         || before.dropsFragments() != after.dropsFragments()) {
       return FlowDiff.between(of(tenant, before), of(tenant, after));
     }
@@ -218,6 +220,9 @@ public final class SliceFlows {
     if (!stamp.isNone()) {
       stamped = placement.live().at(stamp.version());
       flows.accept(stamp(tenant, stamp));
+    }
+    if (placement.form() == EntryForm.PASSING_FRAGMENTS) {
+      FragmentFlows.trying(tenant, FragmentFlows.mayPassUntracked(stamped)).forEach(flows);
     }
     var places = new HashSet<Integer>();
     boolean hasIpv6 = stamped.hasIpv6Rules();

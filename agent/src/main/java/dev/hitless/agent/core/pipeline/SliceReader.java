@@ -36,7 +36,10 @@ public final class SliceReader {
     if (tenant.value() <= 0) {
       return false;
     }
-    if (!AttachmentFlows.goesByPlace(flow.table(), flow.match())) {
+    if (FragmentFlows.isTrying(flow)) {
+      return FragmentFlows.trying(tenant, true).contains(flow)
+          || FragmentFlows.trying(tenant, false).contains(flow);
+    } else if (!AttachmentFlows.goesByPlace(flow.table(), flow.match())) {
       return PipelineLayout.TENANT_TABLES.contains(flow.table())
           && PipelineLayout.packetsOf(tenant).includes(flow.match());
     }

@@ -51,6 +51,15 @@ public final class TrackerFixtures {
           TrackerFlags.becoming(LOOKED_UP),
           new FlowAction.Track(FlowAction.Track.NAMED_ZONE, PipelineLayout.EGRESS));
 
+  static final Flow ADMITTING_AGAIN =
+      entry(
+          ENTERING,
+          ADMITTED.with(TrackerFlags.FIELD, LOOKED_UP),
+          TrackerFlags.becoming(LOOKED_UP | ENTERED),
+          new FlowAction.SetInPortFromSource(),
+          new FlowAction.StackDestination(true),
+          new Resubmit(PipelineLayout.ATTACHMENTS));
+
   private TrackerFixtures() {}
 
   /**
@@ -121,13 +130,7 @@ public final class TrackerFixtures {
     var stamp = new Resubmit(PipelineLayout.STAMPS);
     return List.of(
         LOOKING_UP,
-        entry(
-            ENTERING,
-            ADMITTED.with(TrackerFlags.FIELD, LOOKED_UP),
-            TrackerFlags.becoming(LOOKED_UP | ENTERED),
-            new FlowAction.SetInPortFromSource(),
-            new FlowAction.StackDestination(true),
-            new Resubmit(PipelineLayout.ATTACHMENTS)),
+        ADMITTING_AGAIN,
         entry(
             ENTERING,
             again.with(Field.VLAN_VID, 0),
@@ -182,7 +185,7 @@ public final class TrackerFixtures {
   }
 
   /** What has that and a port for its source, and has been through no rule. */
-  private static FlowMatch unstamped(long source) {
+  static FlowMatch unstamped(long source) {
     return IP.with(Field.METADATA, 0)
         .with(Field.ETH_SRC, source, Field.ETH_SRC.fullMask() & ~Field.IN_PORT.fullMask());
   }
@@ -199,7 +202,7 @@ public final class TrackerFixtures {
     return tcp(match).with(Field.TCP_OPENING, 1);
   }
 
-  private static Flow entry(int priority, FlowMatch match, FlowAction... actions) {
+  static Flow entry(int priority, FlowMatch match, FlowAction... actions) {
     return new Flow(PipelineLayout.EGRESS, priority, 0, match, List.of(actions));
   }
 }

@@ -7,6 +7,7 @@ import dev.hitless.openflow.flow.FlowAction.CommitConnection;
 import dev.hitless.openflow.flow.FlowAction.GotoTable;
 import dev.hitless.openflow.flow.FlowAction.ResubmitCopy;
 import dev.hitless.openflow.flow.FlowAction.SetField;
+import dev.hitless.policy.Action;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -72,7 +73,9 @@ public final class TrackerFlows {
 
   /** The first that has such an entry. */
   static EntryForm formOf(Flow flow) {
-    if (flow.table() == PipelineLayout.STAMPS
+    if (FragmentFlows.isTrying(flow)) {
+      return EntryForm.PASSING_FRAGMENTS;
+    } else if (flow.table() == PipelineLayout.STAMPS
         && flow.actions().contains(TrackerFlags.setting(TrackerFlags.MAY_TELL))) {
       return EntryForm.NAMING_OPENERS;
     }
@@ -94,10 +97,12 @@ public final class TrackerFlows {
           isEarlier
               ? List.of(new CommitConnection(zone))
               : List.of(new SetField(ZONE, zone), COMMIT, TrackerFlags.becoming(0)));
-    } else if (flow.table() == PipelineLayout.STAMPS && form == EntryForm.NAMING_OPENERS) {
+    } else if (flow.table() == PipelineLayout.STAMPS && form.namesOpeners()) {
       return withStart(flow, 0, List.of(TrackerFlags.setting(TrackerFlags.MAY_TELL)));
     } else if (!isEarlier && flow.actions().contains(REOPEN_ANY)) {
       return withStart(flow, 1, List.of(REOPEN, TrackerFlags.setting(TrackerFlags.OPENER)));
+    } else if (form == EntryForm.PASSING_FRAGMENTS && deliversCopies(flow)) {
+      return withStart(flow, 0, List.of(FragmentFlows.NOT_TO_COMMIT));
     } else if (!flow.actions().contains(STAMP)) {
       return flow;
     }
@@ -108,6 +113,12 @@ public final class TrackerFlows {
     }
     actions.addAll(lookUp(flow, zone, form));
     return flow.withActions(actions);
+  }
+
+  /** Their originals are delivered on the same switch. */
+  private static boolean deliversCopies(Flow flow) {
+    return flow.match().value(Field.REG2) == Action.Output.COPY_STAGE
+        && flow.actions().contains(new GotoTable(PipelineLayout.DELIVERY));
   }
 
   /** An entry of the attachment table as it would be without a zone. */

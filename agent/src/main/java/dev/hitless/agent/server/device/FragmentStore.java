@@ -2,6 +2,9 @@ package dev.hitless.agent.server.device;
 
 import com.google.gson.JsonElement;
 import dev.hitless.agent.core.Event;
+import dev.hitless.agent.core.pipeline.FragmentBan;
+import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.Prefix;
 import dev.hitless.policy.SwitchId;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,6 +37,11 @@ final class FragmentStore implements AutoCloseable {
   /** When the zones that are not banned hold more, the one that holds most is banned. */
   private static final int CROWDED = 1_000;
 
+  /** From here on a sender that holds over {@link #SENDERS_SHARE} is banned, to spare its zone. */
+  private static final int FILLING = 600;
+
+  private static final int SENDERS_SHARE = 200;
+
   /** What those zones may hold. Two floods at once leave a little of the largest limit. */
   private static final int ROOM = 2_400;
 
@@ -43,13 +51,14 @@ final class FragmentStore implements AutoCloseable {
   private static final String STATUS = "dpctl/ipf-get-status";
   private static final Pattern LIMIT = Pattern.compile("max num frags \\(v4/v6\\): (\\d+)");
   private static final Pattern TOTAL = Pattern.compile("num frag: (\\d+)");
-  private static final Pattern DATAGRAM = Pattern.compile("zone=(\\d+),.*num_fragments=(\\d+)");
+  private static final Pattern DATAGRAM =
+      Pattern.compile("src=([^,]+),.*zone=(\\d+),.*num_fragments=(\\d+)");
 
   private final SwitchId id;
   private final Path controlSocket;
   private final String datapath;
   private final AtomicBoolean started = new AtomicBoolean();
-  private final Map<Integer, Long> bannedAtNanos = new HashMap<>();
+  private final Map<FragmentBan, Long> bannedAtNanos = new HashMap<>();
   private volatile Consumer<Event> listener = _ -> {};
   private volatile boolean closed;
 
@@ -99,29 +108,52 @@ final class FragmentStore implements AutoCloseable {
   private int updateBans(JsonRpc control, int total) throws IOException {
     long now = System.nanoTime();
     bannedAtNanos.values().removeIf(since -> now - since > BAN.toNanos());
-    if (total <= CROWDED) {
+    if (total <= FILLING) {
       return 0;
     }
     var held = new HashMap<Integer, Integer>();
+    var bySender = new HashMap<FragmentBan, Integer>();
     Matcher datagram = DATAGRAM.matcher(listDatagrams(control));
     while (datagram.find()) {
-      held.merge(
-          Integer.valueOf(datagram.group(1)), Integer.valueOf(datagram.group(2)), Integer::sum);
+      int zone = Integer.parseInt(datagram.group(2));
+      int count = Integer.parseInt(datagram.group(3));
+      held.merge(zone, count, Integer::sum);
+      address(datagram.group(1))
+          .ifPresent(
+              sender ->
+                  bySender.merge(new FragmentBan(zone, Optional.of(sender)), count, Integer::sum));
     }
+    bySender.keySet().removeAll(bannedAtNanos.keySet());
+    bySender.values().removeIf(count -> count <= SENDERS_SHARE);
+    bySender.forEach((sender, count) -> ban(sender, count, now));
     int all = sum(held);
-    held.keySet().removeAll(bannedAtNanos.keySet());
+    held.keySet().removeIf(zone -> bannedAtNanos.containsKey(FragmentBan.ofZone(zone)));
     while (sum(held) > CROWDED) {
       int zone = Collections.max(held.entrySet(), Map.Entry.comparingByValue()).getKey();
-      bannedAtNanos.put(zone, now);
-      log.warn(
-          "{} drops the IP fragments of zone {} for {} s, since {} of them wait for the rest of their datagrams",
-          id,
-          zone,
-          BAN.toSeconds(),
-          held.get(zone));
+      ban(FragmentBan.ofZone(zone), held.getOrDefault(zone, 0), now);
       held.remove(zone);
     }
     return all - sum(held);
+  }
+
+  /** Empty for one that no rule could name. */
+  private static Optional<Prefix> address(String text) {
+    try {
+      return Optional.of(Prefix.parse(text));
+    } catch (InvalidPolicyException unnameable) {
+      return Optional.empty();
+    }
+  }
+
+  private void ban(FragmentBan fragments, int waiting, long nowNanos) {
+    bannedAtNanos.put(fragments, nowNanos);
+    log.warn(
+        "{} bans the IP fragments of {} in zone {} from its tracker for {} s, since {} of them wait for the rest of their datagrams",
+        id,
+        fragments.sender().map(String::valueOf).orElse("all senders"),
+        fragments.zone(),
+        BAN.toSeconds(),
+        waiting);
   }
 
   /** Open vSwitch 3.1 takes only one argument, and so can list only a sole datapath's. */

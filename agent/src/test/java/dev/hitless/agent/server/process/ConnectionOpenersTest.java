@@ -53,7 +53,7 @@ class ConnectionOpenersTest {
   private static final Slice HOSTS = Slice.of(attachment(1, VLAN), attachment(2, VLAN));
   private static final Condition REPLY = Condition.of(MatchField.REPLY, 1);
   private static final int REQUESTS = 1;
-  private static final int ALLOWED = 2;
+  private static final int ALLOWED = Action.NextStage.HIGHEST;
 
   private final Edge edge;
 
@@ -231,11 +231,11 @@ class ConnectionOpenersTest {
   void whatCachedFlowsNeedOutlastsTheLastTrackedVersion() throws IOException {
     edge.raise();
     edge.commit(allowing(1, 2));
-    long fixtures = flows().lines().filter(line -> line.startsWith("table_id=7,")).count();
+    long fixtures = fixturesInTheLastTable();
 
     edge.commit(HOSTS);
 
-    assertThat(flows().lines().filter(line -> line.startsWith("table_id=7,")).count())
+    assertThat(fixturesInTheLastTable())
         .isPositive()
         .isEqualTo(fixtures);
   }
@@ -328,6 +328,13 @@ class ConnectionOpenersTest {
     return edge.ovs.vsctl("get", "bridge", "br0", "external_ids");
   }
 
+  private long fixturesInTheLastTable() throws IOException {
+    return flows()
+        .lines()
+        .filter(line -> line.startsWith("table_id=7,") && !line.contains("=02:00:00:00:00:07"))
+        .count();
+  }
+
   private String flows() throws IOException {
     return edge.ovs.appctl("bridge/dump-flows", "br0");
   }
@@ -343,7 +350,7 @@ class ConnectionOpenersTest {
   }
 
   /** As a network file is compiled: one's requests, and the other's replies. */
-  private static Slice allowing(int client, int server) {
+  static Slice allowing(int client, int server) {
     return HOSTS.with(
         Slice.of(
             new Rule(

@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** A real Open vSwitch with its agent, a link, and tenant 7 on one VLAN of ports 1 to 3. */
 final class Edge implements AutoCloseable {
@@ -69,7 +70,18 @@ final class Edge implements AutoCloseable {
   }
 
   void plug(int port) throws IOException {
-    wires.put(port, site.own(Wire.plug(ovs, folder, "p" + port, port)));
+    plugAs(port, port);
+  }
+
+  /** That port's interface gets another OpenFlow number. */
+  void renumber(int port, int number) throws IOException {
+    unplug(port);
+    plugAs(port, number);
+    awaitState(port, PortStatus.State.MOVED);
+  }
+
+  private void plugAs(int port, int number) throws IOException {
+    wires.put(port, site.own(Wire.plug(ovs, folder, "p" + port, number)));
     taken.put(port, 0);
   }
 
@@ -188,9 +200,21 @@ final class Edge implements AutoCloseable {
 
   /** One of a datagram's two. */
   static byte[] fragment(int from, int to, boolean isFirst) {
-    var udp = ByteBuffer.allocate(FRAGMENT_BYTES);
-    udp.putChar((char) from).putChar((char) to).putChar((char) (2 * FRAGMENT_BYTES));
-    return packet(from, to, Match.UDP, isFirst ? 0x2000 : FRAGMENT_BYTES / 8, udp);
+    return fragments(from, to, 0, FRAGMENT_BYTES, FRAGMENT_BYTES)[isFirst ? 0 : 1];
+  }
+
+  /** A datagram in fragments of those sizes. */
+  static byte[][] fragments(int from, int to, int id, int... sizes) {
+    var udp = ByteBuffer.allocate(IntStream.of(sizes).sum());
+    udp.putChar(0, (char) from).putChar(2, (char) to).putChar(4, (char) udp.capacity());
+    var frames = new byte[sizes.length][];
+    for (int each = 0; each < sizes.length; each++) {
+      int offset = udp.position() / 8;
+      var data = new byte[sizes[each]];
+      int more = udp.get(data).hasRemaining() ? 0x2000 : 0;
+      frames[each] = packet(from, to, Match.UDP, id << 16 | more | offset, ByteBuffer.wrap(data));
+    }
+    return frames;
   }
 
   private static byte[] packet(int from, int to, int ipProto, int flagsAndOffset, ByteBuffer data) {

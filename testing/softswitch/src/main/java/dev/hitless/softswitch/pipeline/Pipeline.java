@@ -163,7 +163,8 @@ public final class Pipeline {
                     FlowAction.ChooseLive.OFFSET,
                     FlowAction.ChooseLive.BITS,
                     choose(choice)));
-        case FlowAction.OutputToLive _ -> throw new IllegalStateException("it is never accepted");
+        case FlowAction.OutputToLive _, FlowAction.VisitUntagged _, FlowAction.TrackCopy _ ->
+            throw new IllegalStateException("it is never accepted");
         case FlowAction.Resubmit(int next) -> {
           return ++resubmits > MAX_RESUBMITS ? FINISHED : next;
         }

@@ -105,8 +105,9 @@ public final class Validation {
           noted += ports.size();
           OpenFlowError.TOO_MANY_ACTIONS.unless(noted <= MAX_NOTED_WORDS);
         }
-        // This switch has no bonds.
-        case FlowAction.OutputToLive _ -> throw OpenFlowError.BAD_ACTION.exception();
+        // This switch has no bonds, and its tracker holds no fragments.
+        case FlowAction.OutputToLive _, FlowAction.VisitUntagged _, FlowAction.TrackCopy _ ->
+            throw OpenFlowError.BAD_ACTION.exception();
         case FlowAction.GotoTable(int next) ->
             OpenFlowError.BAD_GOTO.unless(last && next > table && FlowTables.exists(next));
       }

@@ -1,0 +1,206 @@
+package dev.hitless.agent.server.process;
+
+import static dev.hitless.agent.Examples.LINK;
+import static dev.hitless.agent.server.process.ConnectionOpenersTest.allowing;
+import static dev.hitless.agent.server.process.Edge.datagram;
+import static dev.hitless.agent.server.process.Edge.overTheLink;
+import static dev.hitless.agent.server.process.Edge.when;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.hitless.knownbug.KnownBug;
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Condition;
+import dev.hitless.policy.Groups;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.MatchField;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.Slice;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** On Open vSwitch in user space. Hosts 1 and 2 are at those ports, and host 9 is elsewhere. */
+@Timeout(300)
+class TrackedFragmentsTest {
+  private static final int FULL = 552;
+  private static final int SHORT = 104;
+
+  private final Edge edge;
+  private int lastId;
+
+  TrackedFragmentsTest(@TempDir Path folder) throws Exception {
+    edge = new Edge(folder);
+    edge.raise();
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    edge.close();
+  }
+
+  /** As a router makes of fragments that are a little too long for its next link. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 9})
+  void aRequestPassesThoughAFragmentInItsMiddleIsShort(int server) throws IOException {
+    edge.commit(allowing(1, server));
+
+    assertThat(passing(1, server, FULL, SHORT, FULL)).isEqualTo(3);
+  }
+
+  @Test
+  void soDoesAReply() throws IOException {
+    edge.commit(allowing(1, 2));
+    edge.send(1, datagram(1, 2));
+
+    int passed = passing(2, 1, FULL, SHORT, FULL);
+
+    KnownBug.shows("3-N7", "fragments", () -> assertThat(passed).as("fragments").isEqualTo(3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 32, 33, 45, 64})
+  void eachFragmentOfARequestAndItsReplyPassesOnce(int count) throws IOException {
+    int[] sizes = IntStream.generate(() -> FULL).limit(count).toArray();
+    edge.commit(allowing(1, 2).with(allowing(9, 2)));
+    assertThat(passing(2, 1, sizes)).as("unasked").isZero();
+    edge.send(LINK, overTheLink(datagram(9, 2), true));
+
+    for (int round = 0; round < 3; round++) {
+      assertThat(passing(1, 2, sizes)).as("the request").isEqualTo(count);
+      assertThat(passing(2, 1, sizes)).as("its reply").isEqualTo(count);
+      assertThat(passing(2, 9, sizes)).as("a reply over the link").isEqualTo(count);
+    }
+    assertThat(edge.ovs.appctl("dpctl/ipf-get-status", "-m"))
+        .doesNotContainPattern("state=(first|last|other)");
+  }
+
+  @Test
+  void soTheyDoBetweenInterfacesThatHaveOtherNumbers() throws IOException {
+    int[] sizes = IntStream.generate(() -> FULL).limit(45).toArray();
+    edge.commit(allowing(1, 2));
+    edge.renumber(1, 11);
+    edge.renumber(2, 12);
+    edge.commit(allowing(1, 2));
+
+    assertThat(passing(1, 2, sizes)).isEqualTo(45);
+    assertThat(passing(2, 1, sizes)).isEqualTo(45);
+  }
+
+  @Test
+  void aReplyPassesWhoseLaterFragmentsAreAllowedByThemselves() throws IOException {
+    Match later =
+        when(
+            MatchField.STAGE,
+            0,
+            Condition.of(MatchField.IN_PORT, 2),
+            Condition.of(MatchField.LATER_FRAGMENT, Match.LATER));
+    var allow = new Action.NextStage(Action.NextStage.HIGHEST, Groups.NONE, Groups.NONE);
+    edge.commit(allowing(1, 2).with(Slice.of(new Rule(145, later, allow))));
+    assertThat(passing(2, 1, FULL, FULL, FULL)).as("unasked").isEqualTo(2);
+    assertThat(edge.ovs.appctl("dpctl/dump-conntrack")).isBlank();
+
+    edge.send(1, datagram(1, 2));
+
+    assertThat(passing(2, 1, FULL, FULL, FULL)).isEqualTo(3);
+  }
+
+  @Test
+  void aRuleThatDropsRepliesDropsTheirFragments() throws IOException {
+    Slice bothWays = allowing(1, 2).with(allowing(2, 1));
+    edge.commit(bothWays);
+    edge.send(1, datagram(1, 2));
+    assertThat(passing(2, 1, FULL, FULL)).isEqualTo(2);
+
+    edge.commit(bothWays.with(Slice.of(new Rule(3_000, when(MatchField.REPLY, 1), Action.DROP))));
+
+    assertThat(passing(2, 1, FULL, FULL)).isZero();
+  }
+
+  @Test
+  void aBanCostsNoRequestAndIsLiftedByTheNextAgent() throws Exception {
+    edge.commit(allowing(1, 2));
+    await()
+        .atMost(Site.PATIENCE)
+        .until(
+            () -> {
+              int[] sizes = IntStream.range(0, 90).map(at -> at == 1 ? SHORT : FULL).toArray();
+              assertThat(passing(1, 2, sizes)).isEqualTo(sizes.length);
+              return flows().contains("reg12=0x8007");
+            });
+    edge.commit(allowing(1, 2));
+    assertThat(passing(1, 2, FULL, FULL)).isEqualTo(2);
+
+    edge.stopAgent();
+    edge.ovs.appctl("time/warp", "30000");
+    for (int batch = 0; batch < 50; batch++) {
+      edge.send(1, datagram(1, 2)); // Each has the tracker give up an expired datagram.
+    }
+    edge.replaceAgent();
+
+    await().atMost(Site.PATIENCE).until(() -> !flows().contains("reg12=0x8007"));
+    assertThat(edge.site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
+  }
+
+  @Test
+  void oneSendersLoneFragmentsCostNoOtherSendersReplies() throws IOException {
+    edge.commit(allowing(1, 2));
+    int[] sizes = IntStream.generate(() -> FULL).limit(51).toArray();
+
+    for (int id = 1; id <= 30; id++) {
+      for (byte[] later : Arrays.copyOfRange(Edge.fragments(9, 2, id, sizes), 1, sizes.length)) {
+        edge.send(LINK, overTheLink(later, false));
+      }
+      if (id == 15) {
+        await().atMost(Site.PATIENCE).until(() -> flows().contains("nw_src=10.0.0.9"));
+        edge.commit(allowing(1, 2));
+      }
+    }
+
+    assertThat(isAnsweredInFragments()).isTrue();
+  }
+
+  @Test
+  void aSecondPlaceOnTheSameSwitchLeavesNoFragmentBehind() throws IOException {
+    var toBoth = new Action.Output(2, Edge.VLAN, Action.Output.KEEP_DSCP, true);
+    Match arriving = when(MatchField.STAGE, 0, Condition.of(MatchField.IN_PORT, LINK));
+    Match copies = when(MatchField.STAGE, Action.Output.COPY_STAGE);
+    edge.commit(
+        allowing(9, 2)
+            .with(
+                Slice.of(
+                    new Rule(200, arriving, toBoth), new Rule(200, copies, Edge.delivery(1)))));
+
+    for (byte[] fragment : Edge.fragments(9, 2, 1, FULL, FULL)) {
+      edge.send(LINK, overTheLink(fragment, false));
+    }
+
+    assertThat(edge.takeFrom(1)).hasSize(2);
+    assertThat(edge.ovs.appctl("dpctl/ipf-get-status")).contains("num frag: 0");
+    assertThat(edge.carried(2, LINK, datagram(2, 9))).hasSize(1);
+  }
+
+  private String flows() throws IOException {
+    return edge.ovs.appctl("bridge/dump-flows", "br0");
+  }
+
+  private boolean isAnsweredInFragments() throws IOException {
+    edge.send(1, datagram(1, 2));
+    return passing(2, 1, FULL, FULL) == 2;
+  }
+
+  /** How many arrive of one datagram's fragments of those sizes. */
+  private int passing(int from, int to, int... sizes) throws IOException {
+    int port = to == 9 ? LINK : to;
+    edge.takeFrom(port);
+    edge.send(from, Edge.fragments(from, to, ++lastId, sizes));
+    return edge.takeFrom(port).size();
+  }
+}
