@@ -58,6 +58,18 @@ class TurningTest {
     assertThat(turns(moving, "", Match.UDP, false)).containsOnly(true);
   }
 
+  /** Here app is the client, whose new switch first met the connection by the peer's packet. */
+  @Test
+  void aRuleThatNamesThePortOutweighsAnOpenOnesReply() {
+    String back = ", ports: 51820}\n- allow: {from: peer, to: app";
+    String denied = ", protocol: 47}\n- deny: {from: app, to: peer}\n- allow: {from: app, to: peer";
+
+    assertThat(turns(BESIDE, ", protocol: tcp" + back, Match.TCP, false)).containsOnly(true);
+    assertThat(turns(BESIDE, denied + ", protocol: tcp" + back, Match.TCP, false))
+        .containsOnly(false);
+    assertThat(turns(BESIDE, ", protocol: udp" + back, Match.UDP, false)).containsOnly(false);
+  }
+
   /** In IPv4 and in IPv6. */
   private static List<Boolean> turns(String peer, String service, int protocol, boolean opens) {
     var policy = Clos.compile(FILE.formatted(peer, service), Clos.WHOLE);

@@ -28,7 +28,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Judges packets where they enter, in stages, with rules for each member of a group and for each
@@ -36,17 +35,9 @@ import java.util.stream.Stream;
  */
 final class GroupRules {
   private static final int STEPS_TO_KEEP = 100;
-  private static final Match MISTAKEN =
-      Match.of(List.of(Condition.of(MatchField.REPLY, 1), Condition.of(MatchField.RELATED, 0)));
-  private static final Action TURN = new NextStage(StagePlan.LAST_STAGE, KEEP, KEEP, true);
-  private static final Action PASS = new NextStage(StagePlan.LAST_STAGE, KEEP, KEEP);
 
   private final Regions regions;
-  private final int stageOfRequests;
-
-  /** That of {@link Step#isOpen open} steps. It is the same unless the switch has both kinds. */
-  private final int stageOfOpenRequests;
-
+  private final TurningRules turning;
   private final Entries policy;
   private final Effort effort;
   private final List<Endpoint> senders;
@@ -57,7 +48,6 @@ final class GroupRules {
 
   private GroupRules(StagePlan plan, List<Endpoint> senders, Entries policy, Effort effort) {
     this.regions = plan.regions();
-    stageOfRequests = plan.stageOfRequests();
     this.policy = policy;
     this.effort = effort;
     this.senders = senders;
@@ -80,10 +70,7 @@ final class GroupRules {
     while (!parts.isEmpty() && allowedBy(List.of(parts.getLast())).isEmpty()) {
       parts.removeLast();
     }
-    boolean isTaken =
-        stageOfRequests != StagePlan.LAST_STAGE
-            && requests().anyMatch(step -> step.clause().tracked() && !step.isOpen());
-    stageOfOpenRequests = isTaken ? stageOfRequests - 1 : stageOfRequests;
+    turning = new TurningRules(plan, parts, senders, policy);
   }
 
   static void add(
@@ -118,7 +105,7 @@ final class GroupRules {
       for (int index = 0; index < edge.parts.size(); index++) {
         edge.addPart(index);
       }
-      edge.correctTracker();
+      edge.turning.add();
       edge.sendOn(forwarding, onBothSides);
     }
   }
@@ -169,7 +156,7 @@ final class GroupRules {
     for (Step step : part.steps().reversed()) {
       int rise = Math.floorMod(step.outcome().ordinal() - priority, Outcome.values().length);
       priority += below == null ? rise : step.endsLike(below) ? 0 : Math.max(1, rise);
-      judge(part, step.clause(), priority, actionOf(part, step));
+      judge(part, step, priority);
       below = step;
     }
     if (part.kind() == Kind.STATELESS_REPLIES) {
@@ -182,75 +169,6 @@ final class GroupRules {
     if (index + 1 < parts.size()) {
       put(Priorities.UNDECIDED, at(clausesStage, Match.ALL), onTo(index + 1));
     }
-  }
-
-  /**
-   * A switch that first met a connection by a reply, as after its client has moved, has it the
-   * wrong way round.
-   */
-  private void correctTracker() {
-    if (stageOfRequests == StagePlan.LAST_STAGE || requests().findAny().isEmpty()) {
-      return;
-    }
-    List<Clause> open = requests().filter(Step::isOpen).map(Step::clause).toList();
-    if (open.isEmpty() || stageOfOpenRequests != stageOfRequests) {
-      put(Priorities.UNDECIDED, at(stageOfRequests, MISTAKEN), TURN);
-      put(Priorities.UNDECIDED - 1, at(stageOfRequests, Match.ALL), PASS);
-    }
-    if (!open.isEmpty()) {
-      correctTrackerTowards(targetsOf(open));
-    }
-  }
-
-  /**
-   * A server that may send anywhere must not turn its client's connection round once that has lost
-   * its rule, or the client's packets would pass as replies. So an open rule turns only what TCP
-   * opens anew, TCP whose other end is judged elsewhere, and what is for a machine that moves here.
-   */
-  private void correctTrackerTowards(BitSet targets) {
-    Match mistaken = at(stageOfOpenRequests, MISTAKEN);
-    Match tcp = mistaken.and(List.of(Condition.of(MatchField.IP_PROTO, Match.TCP)));
-    put(Priorities.DESTINATION_GROUPS - 2, at(stageOfOpenRequests, Match.ALL), PASS);
-    put(Priorities.DESTINATION_GROUPS - 1, tcp, TURN);
-    for (Endpoint place : senders) {
-      int region = regions.of(place.address());
-      if (targets.get(region) && !isHere(regions.holderOf(region))) {
-        put(Priorities.UNDECIDED - 1, boundFor(place.address(), mistaken), TURN);
-      }
-    }
-    if (senders.stream().map(Endpoint::name).distinct().count() == 1
-        || targets.stream().mapToObj(regions::holderOf).noneMatch(this::isHere)) {
-      return;
-    }
-    put(Priorities.UNDECIDED, tcp.and(List.of(Condition.of(MatchField.OPENS_CONNECTION, 1))), TURN);
-    var table = new PrefixTable<Action>();
-    targets.stream()
-        .mapToObj(regions::holderOf)
-        .forEach(target -> table.put(target.address(), isHere(target) ? PASS : TURN));
-    table
-        .joinHalves(whole -> !regions.isAnEndpoints(whole))
-        .forEachNeeded(
-            action -> action,
-            TURN,
-            (target, action) ->
-                put(
-                    Priorities.DESTINATION_GROUPS + target.length(),
-                    boundFor(target, tcp),
-                    action));
-  }
-
-  private Stream<Step> requests() {
-    return parts.stream()
-        .filter(part -> part.kind() == Kind.REQUESTS)
-        .flatMap(part -> part.steps().stream());
-  }
-
-  private boolean isHere(Endpoint endpoint) {
-    return endpoint.switchId().equals(senders.getFirst().switchId());
-  }
-
-  private static Match boundFor(Prefix target, Match match) {
-    return match.and(List.of(Condition.of(MatchField.IP_DST, target)));
   }
 
   private boolean sharesGroups(int index) {
@@ -275,20 +193,12 @@ final class GroupRules {
 
   private Action actionOf(Part part, Step step) {
     return switch (step.outcome()) {
-      case ALLOW ->
-          step.isOpen()
-              ? new NextStage(stageOfOpenRequests, KEEP, KEEP)
-              : allowing(part, step.clause());
+      case ALLOW -> turning.after(part, step);
       case DROP -> Action.DROP;
       case NEXT_KIND ->
           onTo(
               (int) parts.stream().filter(each -> each.kind().compareTo(part.kind()) <= 0).count());
     };
-  }
-
-  private Action allowing(Part part, Clause clause) {
-    boolean isRequest = part.kind() == Kind.REQUESTS && clause.tracked();
-    return new NextStage(isRequest ? stageOfRequests : StagePlan.LAST_STAGE, KEEP, KEEP);
   }
 
   /** A gateway's wide prefix doesn't include the endpoints inside it that are on other ports. */
@@ -337,16 +247,12 @@ final class GroupRules {
    * Later fragments have no ports, and in IPv6 no protocol. The first decides, since no datagram is
    * complete without it.
    */
-  private void judge(Part part, Clause clause, int priority, Action action) {
-    Match sides =
-        Match.of(
-            List.of(
-                Condition.of(MatchField.STAGE, clausesStageOf(part)),
-                Condition.of(MatchField.IP_VERSION, regions.version().number()),
-                part.sources().conditionFor(clause.from(), MatchField.SRC_GROUP, MatchField.IP_SRC),
-                part.targets().conditionFor(clause.to(), MatchField.DST_GROUP, MatchField.IP_DST)));
+  private void judge(Part part, Step step, int priority) {
+    Clause clause = step.clause();
+    Action action = actionOf(part, step);
+    Match sides = at(clausesStageOf(part), part.sidesOf(clause, regions.version()));
     if (clause.tracked()) {
-      passErrors(part, clause, sides, clause.allow() ? allowing(part, clause) : action);
+      passErrors(part, clause, sides, clause.allow() ? turning.afterError(part, step) : action);
     }
     if (part.kind() == Kind.TRACKED_REPLIES) {
       sides = sides.and(List.of(Condition.of(MatchField.REPLY, 1)));
@@ -381,12 +287,11 @@ final class GroupRules {
 
   /** The regions of the endpoints that its senders may reach. */
   private BitSet targets() {
-    return targetsOf(allowedBy(parts));
-  }
-
-  private BitSet targetsOf(List<Clause> clauses) {
     var reached = new BitSet();
-    clauses.stream().map(Clause::to).distinct().forEach(side -> reached.or(regions.of(side)));
+    allowedBy(parts).stream()
+        .map(Clause::to)
+        .distinct()
+        .forEach(side -> reached.or(regions.of(side)));
     return regions.holdersOf(reached);
   }
 
@@ -442,7 +347,7 @@ final class GroupRules {
     return new Match(port, source, target, ANY, ANY, ANY, ANY);
   }
 
-  private static Match at(int stage, Match match) {
+  static Match at(int stage, Match match) {
     return match.and(List.of(Condition.of(MatchField.STAGE, stage)));
   }
 

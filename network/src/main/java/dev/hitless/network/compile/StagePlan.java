@@ -4,7 +4,10 @@ import dev.hitless.network.source.Effort;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.Network.Clause;
 import dev.hitless.policy.Action;
+import dev.hitless.policy.Condition;
 import dev.hitless.policy.IpVersion;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.MatchField;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -53,17 +56,31 @@ final class StagePlan {
               || (clause.tracked() == other.clause.tracked() && isOpen() == other.isOpen()));
     }
 
-    /** Whether the tracked requests that it allows may as well be some server's replies. */
+    /** Whether it allows tracked traffic by a rule that doesn't tell clients from servers. */
     boolean isOpen() {
-      return outcome == Outcome.ALLOW
-          && clause.tracked()
-          && !clause.reply()
-          && clause.service().coversClients();
+      return allowsTracked() && clause.service().coversClients();
+    }
+
+    boolean namesServer() {
+      return allowsTracked() && !isOpen();
+    }
+
+    private boolean allowsTracked() {
+      return outcome == Outcome.ALLOW && clause.tracked();
     }
   }
 
   /** As many steps as the bits for groups, and the priorities, have room for. */
-  record Part(int number, Kind kind, GroupBits sources, GroupBits targets, List<Step> steps) {}
+  record Part(int number, Kind kind, GroupBits sources, GroupBits targets, List<Step> steps) {
+    /** Matches the packets between the clause's two sides, once they have this part's groups. */
+    Match sidesOf(Clause clause, IpVersion version) {
+      return Match.of(
+          List.of(
+              Condition.of(MatchField.IP_VERSION, version.number()),
+              sources.conditionFor(clause.from(), MatchField.SRC_GROUP, MatchField.IP_SRC),
+              targets.conditionFor(clause.to(), MatchField.DST_GROUP, MatchField.IP_DST)));
+    }
+  }
 
   private final Regions regions;
   private final Effort effort;

@@ -120,7 +120,7 @@ public record Service(int protocol, int srcPort, int dstPort, int morePorts) {
    */
   public boolean coversClients() {
     return protocol == ANY
-        || (Match.hasPorts(protocol) && (dstPort == ANY || morePorts >= MOST_PORTS_OF_A_SERVER));
+        || (Match.hasPorts(protocol) && (!namesHeader() || morePorts >= MOST_PORTS_OF_A_SERVER));
   }
 
   public List<Condition> conditions() {

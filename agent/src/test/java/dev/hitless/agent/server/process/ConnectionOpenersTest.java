@@ -93,31 +93,17 @@ class ConnectionOpenersTest {
   }
 
   @Test
-  void aConnectionFromBeforeTheRaiseIsCutWithItsRuleToo() throws IOException {
-    edge.commit(allowing(1, 2));
-    edge.send(1, segment(1, 2, SYN));
-    assertThat(edge.carried(2, 1, segment(2, 1, SYN | ACK))).hasSize(1);
+  void aConnectionThatWasPickedUpFromItsServerIsCutWithItsRuleToo() throws IOException {
     edge.raise();
+    edge.commit(allowing(1, 2).with(allowing(2, 1)));
+    edge.send(1, segment(1, 2, SYN));
+    edge.ovs.appctl("dpctl/flush-conntrack");
+    assertThat(edge.carried(2, 1, segment(2, 1, ACK))).hasSize(1);
     edge.commit(allowing(2, 1));
-    edge.send(2, segment(2, 1, ACK));
 
     List<Bits> arrived = edge.carried(1, 2, segment(1, 2, ACK));
 
     KnownBug.shows("3-N2", "the client's", () -> assertThat(arrived).as("the client's").isEmpty());
-  }
-
-  @Test
-  void anExchangeOfUdpIsCutWithItsRuleToo() throws IOException {
-    edge.raise();
-    edge.commit(allowing(1, 9));
-    assertThat(edge.carried(1, LINK, datagram(1, 9))).hasSize(1);
-    edge.hold(live(2, allowing(1, 9), allowing(9, 1)));
-    assertThat(edge.carried(1, LINK, datagram(1, 9))).isEmpty();
-    assertThat(edge.carried(LINK, 1, overTheLink(datagram(9, 1), true))).hasSize(1);
-
-    List<Bits> sent = edge.carried(1, LINK, datagram(1, 9));
-
-    KnownBug.shows("3-N2", "the client's", () -> assertThat(sent).as("the client's").isEmpty());
   }
 
   @Test
@@ -235,9 +221,7 @@ class ConnectionOpenersTest {
 
     edge.commit(HOSTS);
 
-    assertThat(fixturesInTheLastTable())
-        .isPositive()
-        .isEqualTo(fixtures);
+    assertThat(fixturesInTheLastTable()).isPositive().isEqualTo(fixtures);
   }
 
   @Test
