@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -33,6 +34,7 @@ final class OpenVswitch implements Vendor {
   private final BridgeSettings bridge;
   private final Revalidators revalidators;
   private final ZoneLimits zoneLimits;
+  private final AtomicBoolean hasWidenedStore = new AtomicBoolean();
   private final ZoneClaims claims;
   private final FragmentStore fragments;
   private final BridgeKeeper keeper;
@@ -174,7 +176,16 @@ final class OpenVswitch implements Vendor {
     if (!zones.isEmpty()) {
       fragments.watch();
     }
-    return zoneLimits.set(zones);
+    CompletableFuture<Void> limited = zoneLimits.set(zones);
+    return zones.isEmpty() || !isInKernel()
+        ? limited
+        : limited.thenRun(this::widenKernelStore);
+  }
+
+  private void widenKernelStore() {
+    if (!hasWidenedStore.getAndSet(true)) {
+      KernelFragmentStore.OF_THIS_MACHINE.widen();
+    }
   }
 
   @Override
