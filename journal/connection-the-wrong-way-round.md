@@ -13,8 +13,8 @@
 
 **What failed.** We first took the source's group bit. A model testing the fix found that a link through an Ethernet bridge drops such frames, and that a switch which tracked nothing for the tenant left the bit on frames for hosts without a `mac`. Both are mended, and tested.
 
-**UDP can't have both.** That model also showed that an inbound exchange of UDP now outlives its rule across two switches, if the server sends again and a rule of its own allows that. These are the very packets of this bug's first case, so no design passes the one and cuts the other. We keep the promise that an allowed request gets its reply.
+**It spread 3-N2.** That model also showed that an inbound exchange of UDP outlived its rule across two switches, if the server sends again and a rule of its own allows that. These are the very packets of this bug's first case, and we first took it that no design passes the one and cuts the other. [The rules tell them apart](connection-outlived-its-rule.md).
 
 **The test.** `ConnectionOpenersTest.anOpenersPacketTurnsTheConnectionWhereItIsDelivered` and `onlyAKnownOpenersPacketsSaySoOnALink`.
 
-**The cost.** Two entries of table 0 for each link. For a tenant from before the raise, the fix begins with its next commit. A UDP server that may itself send to its client now keeps their exchange alive across two switches, as it did on one.
+**The cost.** Two entries of table 0 for each link. For a tenant from before the raise, the fix begins with its next commit.

@@ -86,3 +86,14 @@ average of 35, the datapath carried a median of 579,000 packets/s untouched, 444
 
 No single flow went back. It is not fixed: the one cure that we know is to have no cache, at the price above, and the agent leaves that choice to the operator.
 It is K32. `OpenVswitchTest.aFlipReachesAllFlowsOfAnEdgeAtOnce` is expected to fail, and did in three runs of three. It may pass, since Open vSwitch's revalidator ends the window by itself.
+
+**A later attempt** took the cache away only for the flip: set the flow limit to 0, purge, flip, and put the limit back. On a bare bridge of the user-space datapath with no agent, one entry stamped 2,000 flows
+through ten flips in 6 s. It was one run each, on four busy cores:
+
+| packets a second | out of order; lost, as now | with no cache during the flip |
+|---|---|---|
+| 20,000 | 1,105; 5 | 0; 70 |
+| 100,000 | 6,617; 37,035 | 0; 58,132 |
+
+So the cause is Open vSwitch's alone, and the cure trades the order for lost packets, of every tenant and bridge, at every commit. We did not take it. Giving the stamp a cached flow of its own would not do either, since
+every cached flow is for one input port, and Open vSwitch changes them one by one.

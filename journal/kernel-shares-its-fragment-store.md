@@ -8,6 +8,16 @@
 **The cause.** `ct` reassembles in the network namespace's queue, which all zones share, up to `net.ipv4.ipfrag_high_thresh`. Its 4 MiB were full at 1,676 fragments, and Linux keeps each for 30 s.
 [The agent's bans](fragment-floods.md) watch only the user-space store. IPv6 has a like queue, which was not tried.
 
-**It is open,** and no fix was tried. The kernel names no zones there, so each tenant's fragments would have to be counted or metered before `ct`.
+**It is narrowed.** An agent that tracks on the kernel datapath raises both stores to 256 MiB and lowers both time-outs to 5 s (`KernelFragmentStore`). By the figures above, a flood then needs about 20,000 large fragments a second.
 
-**The test.** `python3 -m audit.kernel` ends with such a flood, and says whether the bug showed.
+**What would end it** is a limit for each zone, which Linux lacks. These were worked out, and not built:
+
+| option | why not |
+|---|---|
+| A meter for each tenant's fragments | It can't tell lone ones, so it drops honest traffic above the same rate |
+| A ban, as in user space | The store can't be listed, and no entry can count last fragments, so the busiest honest tenant looks like the culprit |
+| [Judging fragments before the tracker](tracker-loses-fragments.md) | The kernel gives a datagram back whole, so a reply whose later fragments are allowed by themselves would arrive with those twice |
+
+**The test.** `python3 -m audit.kernel` ends with a flood of 3,000, which must cost nothing. It then puts Linux's defaults back, in place of a faster flood, and says whether the bug showed.
+
+**The cost.** A flood can take 256 MiB of the machine's memory for each version of IP. The machine's own IPv4 datagrams must be whole within 5 s too.

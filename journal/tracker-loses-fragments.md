@@ -6,8 +6,18 @@
 **How it shows.** A tracked tenant got 0 of 10 datagrams of 3,000 bytes through a Linux router that goes from an MTU of 1,500 to 1,400, and 0 of 40 of 60,000 bytes from a neighbour. Those of 46,000 bytes passed.
 What was left in the store then made the agent [ban the tenant's fragments](fragment-floods.md) for 30 s.
 
-**The cause,** as far as Open vSwitch's counters show it. Its tracker takes no middle fragment of under 400 bytes, and holds the others. It also gives back at most 32 fragments at once.
+**The cause** is in Open vSwitch's `lib/ipf.c`. It takes no middle fragment of under 400 bytes, which no setting lowers, and holds the others for 15 s. It also gives back at most 32 fragments at once, and the rest to the next `ct`, which was a commit whose copy ends there.
 
-**It is open,** and no fix was tried. A fragment that passes as a request could go around the tracker.
+**The fix** needs level 8, and is for this datapath only (`FragmentFlows`).
 
-**The test.** `ConnectionTrackingTest.anAllowedDatagramPassesThoughAFragmentInItsMiddleIsShort` is expected to fail. No test has the case of over 32 fragments.
+- A fragment is first judged without the tracker, and sent on if that allows it. The tracker gets it all the same, marked as sent, since its datagram's first fragment may be a reply, and a request must be committed. A rule in JSON may drop a reply that would pass as a request, so this is done only for a stamped slice that has the shape of a compiled file.
+- Each fragment that comes back first has a copy looked up in a spare zone, which brings the rest out.
+- A ban keeps fragments from the tracker, and no longer drops requests.
+
+**What failed.** With the copy's `ct` behind a `resubmit`, Open vSwitch 3.1 left the `clone` out, and the following commit took in a denied datagram. A commit's own copies came back as if new, until they were marked. We didn't try it on the kernel datapath, which reassembles, and so would send a reply's later fragments twice.
+
+**What is left.** A datagram with a short middle fragment is never whole in the tracker, which looks nothing up for a fragment, and no action can change a fragment's length or flags. So it is no reply, and opens no connection. A reply of 90 fragments lost 14, which queued behind spent copies. An MTU of 1,100 gives no datagram over 64.
+
+**The test.** `TrackedFragmentsTest`. Its `soDoesAReply` is expected to fail, and so is `ConnectionTrackingTest.anAllowedDatagramPassesThoughAFragmentInItsMiddleIsShort`, for rules in JSON.
+
+**The cost.** Each fragment passes the tracker once more. Table 7 has 14 more fixtures, and two entries for each tracked tenant.

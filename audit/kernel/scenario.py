@@ -61,6 +61,9 @@ class Scenario:
 
     def _try_known_bug(self) -> None:
         """Fragments expire, so in a slow guest it may not show."""
+        if not self._guest.call("fragments_are_isolated"):
+            raise RuntimeError("a few thousand lone fragments of one tenant cost another a large reply")
+        self._guest.call("shrink_fragment_store")
         if self._guest.call("fragments_are_isolated"):
             print("Known bug 3-X5 did not show in this run. If it is fixed, make its loss a fault.")
         else:

@@ -1,5 +1,6 @@
 """Shows the known bug 3-X5: the kernel's tracker keeps the fragments of all zones in one store."""
 
+import itertools
 import socket
 import struct
 
@@ -12,6 +13,7 @@ LONE_FRAGMENTS = 3_000
 LARGE_BYTES = 3_000
 IP_NODEFRAG = 22
 MORE_FRAGMENTS = 0x2000
+_DATAGRAM_IDS = itertools.count(1)
 
 
 def large_reply_survives_a_flood(quiet: list[Host], noisy: list[Host]) -> bool:
@@ -40,6 +42,6 @@ def _send_lone_fragments(sender: Host, receiver: Host) -> None:
     body = struct.pack("!4H", PORT, PORT, LARGE_BYTES, 0) + bytes(1_472)
     with sender.open_socket(socket.SOCK_RAW, protocol=socket.IPPROTO_RAW) as raw:
         raw.setsockopt(socket.IPPROTO_IP, IP_NODEFRAG, 1)
-        for number in range(1, LONE_FRAGMENTS + 1):
+        for number in itertools.islice(_DATAGRAM_IDS, LONE_FRAGMENTS):
             header = struct.pack("!BBHHHBBH", 0x45, 0, 0, number, MORE_FRAGMENTS, 64, socket.IPPROTO_UDP, 0)
             raw.sendto(header + addresses + body, (receiver.address, 0))

@@ -100,6 +100,11 @@ class Machine:
     def fragments_are_isolated(self) -> bool:
         return large_reply_survives_a_flood(self._hosts[plan.NEIGHBOUR], self._hosts[plan.COMMITTER])
 
+    def shrink_fragment_store(self) -> None:
+        """Linux's defaults stand in for a faster flood than the guest can send."""
+        Path("/proc/sys/net/ipv4/ipfrag_high_thresh").write_text(str(4 << 20))
+        Path("/proc/sys/net/ipv4/ipfrag_time").write_text("30")
+
     def aborts(self) -> list[str]:
         log = Path("/var/log/openvswitch/ovs-vswitchd.log").read_text()
         return re.findall(r"^.*(?:\|EMER\||crashes: pid).*$", log, re.MULTILINE)

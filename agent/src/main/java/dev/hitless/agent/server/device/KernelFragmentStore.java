@@ -13,14 +13,16 @@ import org.slf4j.LoggerFactory;
  * by default. This makes it take 20,000. See journal/kernel-shares-its-fragment-store.md.
  */
 record KernelFragmentStore(Path settings) {
-  static final KernelFragmentStore OF_THIS_MACHINE = new KernelFragmentStore(Path.of("/proc/sys/net"));
+  static final KernelFragmentStore OF_THIS_MACHINE =
+      new KernelFragmentStore(Path.of("/proc/sys/net"));
 
   private static final Logger log = LoggerFactory.getLogger(KernelFragmentStore.class);
   private static final long LEAST_BYTES = 256 << 20;
   private static final long MOST_SECONDS = 5;
 
   void widen() {
-    for (String size : List.of("ipv4/ipfrag_high_thresh", "netfilter/nf_conntrack_frag6_high_thresh")) {
+    for (String size :
+        List.of("ipv4/ipfrag_high_thresh", "netfilter/nf_conntrack_frag6_high_thresh")) {
       change(settings.resolve(size), bytes -> Math.max(bytes, LEAST_BYTES));
     }
     for (String time : List.of("ipv4/ipfrag_time", "netfilter/nf_conntrack_frag6_timeout")) {
@@ -35,7 +37,10 @@ record KernelFragmentStore(Path settings) {
         Files.writeString(setting, Long.toString(wanted.applyAsLong(now)));
       }
     } catch (IOException | NumberFormatException e) {
-      log.warn("a few lone IP fragments of one tenant can stop those of the others, since {} can't be set: {}", setting, e.toString());
+      log.warn(
+          "a few lone IP fragments of one tenant can stop those of the others, since {} can't be set: {}",
+          setting,
+          e.toString());
     }
   }
 }

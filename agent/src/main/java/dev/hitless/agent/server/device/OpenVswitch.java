@@ -15,9 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -177,9 +177,7 @@ final class OpenVswitch implements Vendor {
       fragments.watch();
     }
     CompletableFuture<Void> limited = zoneLimits.set(zones);
-    return zones.isEmpty() || !isInKernel()
-        ? limited
-        : limited.thenRun(this::widenKernelStore);
+    return zones.isEmpty() || !isInKernel() ? limited : limited.thenRun(this::widenKernelStore);
   }
 
   private void widenKernelStore() {

@@ -8,6 +8,8 @@ import dev.hitless.agent.Examples;
 import dev.hitless.agent.core.hosts.Ipv6Router;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowAction.CommitCopy.Turning;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.frame.Dhcpv6Message;
 import dev.hitless.openflow.frame.Ipv6Address;
@@ -54,7 +56,7 @@ class Ipv6FramesFuzzTest {
       new Ipv6Envelope(0, MAC, Ipv6Matches.addressOf(HOST), 1, Ipv6Address.ALL_NODES);
 
   private final InstalledTables installed = new InstalledTables();
-  private final FlowTables tables = new FlowTables(100);
+  private final List<FlowTables> switches = new ArrayList<>();
 
   Ipv6FramesFuzzTest() {
     var tenant = new TenantNumber(7);
@@ -69,7 +71,15 @@ class Ipv6FramesFuzzTest {
     PlacedSlice placed =
         PlacedSlice.ABSENT.next(Examples.settled(1, slice), new DigestKey(1, 2)).inZone(9);
     installed.put(tenant, InstalledSlice.of(placed));
-    var flows = new ArrayList<>(SliceFlows.of(tenant, placed));
+    addSwitch(SliceFlows.of(tenant, placed), addressing, TrackerFixtures.earlier(false));
+    addSwitch(
+        SliceFlows.of(tenant, placed.inForm(EntryForm.NAMING_OPENERS)),
+        addressing,
+        TrackerFixtures.current(false, Turning.AT_ONCE));
+  }
+
+  private void addSwitch(List<Flow> own, Addressing addressing, List<Flow> tracker) {
+    var flows = new ArrayList<>(own);
     assertThat(flows)
         .allMatch(SliceReader::belongsToTenant)
         .filteredOn(flow -> flow.table() == PipelineLayout.ATTACHMENTS)
@@ -77,7 +87,9 @@ class Ipv6FramesFuzzTest {
     flows.addAll(
         Ipv6Fixtures.ADVERTISING.addTo(
             BaseFlows.of(new TreeSet<>(), new TreeSet<>(Set.of(1)), true)));
-    flows.addAll(Ipv6Fixtures.ADVERTISING.withTwins(TrackerFixtures.earlier(false)));
+    flows.addAll(Ipv6Fixtures.ADVERTISING.withTwins(tracker));
+    var tables = new FlowTables(100);
+    switches.add(tables);
     tables.apply(flows.stream().<FlowMod>map(FlowMod::add).toList());
   }
 
@@ -109,7 +121,7 @@ class Ipv6FramesFuzzTest {
   void anyFrameIsSurvived(byte @NotNull [] frame) {
     byte[] before = frame.clone();
 
-    Pipeline.process(tables, 1, frame);
+    switches.forEach(tables -> Pipeline.process(tables, 1, frame));
     new Ipv6Router(installed)
         .answer(new PortFrame(1, frame))
         .ifPresent(
