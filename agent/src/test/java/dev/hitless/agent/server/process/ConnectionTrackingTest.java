@@ -90,6 +90,33 @@ class ConnectionTrackingTest {
     assertThat(serverSends(8, errorAbout(8, request))).isFalse();
   }
 
+  /** No rule can tell which connection an error is about, so a network file's are like these. */
+  @Test
+  void anErrorAboutAConnectionThatIsNowDeniedIsDropped() throws IOException {
+    byte[] request = request(7, 1000);
+    Match service =
+        Match.of(
+            List.of(
+                Condition.of(MatchField.IP_PROTO, Match.UDP),
+                Condition.of(MatchField.DST_PORT, SERVICE)));
+    commit(7, true, new Rule(9, service, Action.DROP));
+
+    boolean passed = serverSends(7, errorAbout(7, request));
+
+    KnownBug.shows("3-T24", "the error", () -> assertThat(passed).as("the error").isFalse());
+  }
+
+  @Test
+  void aTagKeepsItsPriority() throws IOException {
+    byte[] frame = new Probe(1, 0, 7, address(1), address(2), Match.UDP, 1000, SERVICE).toFrame();
+    frame[Headers.ETHERNET_BYTES] |= (byte) (5 << 5);
+    client.send(frame);
+
+    int priority = server.receive()[Headers.ETHERNET_BYTES] >> 5 & 7;
+
+    KnownBug.shows("3-T41", "priority", () -> assertThat(priority).as("priority").isEqualTo(5));
+  }
+
   @Test
   void anAssociationOfSctpOpensNoOtherPortOfItsClient() throws IOException {
     client.send(sctp(1, 2, 5000, 3868));
@@ -361,7 +388,7 @@ class ConnectionTrackingTest {
     return (char) Math.floorMod(-bytes.asCharBuffer().chars().sum(), 0xffff);
   }
 
-  private void commit(int tenant, boolean allowsReplies) {
+  private void commit(int tenant, boolean allowsReplies, Rule... more) {
     Match fromServer = Match.of(List.of(Condition.of(MatchField.IN_PORT, 2)));
     var toClient = new Action.Output(1, tenant, Action.Output.KEEP_DSCP);
     var entries =
@@ -396,6 +423,7 @@ class ConnectionTrackingTest {
       entries.add(
           new Rule(1, fromServer.and(List.of(Condition.of(MatchField.RELATED, 1))), toClient));
     }
+    entries.addAll(List.of(more));
     Report answer = peer.ask(write(1, tenant, settled(++version, Slice.of(entries)))).join();
     assertThat(answer.hasWritten()).as("%s", answer).isTrue();
   }
