@@ -68,6 +68,9 @@ public final class FragmentFlows {
    */
   static boolean mayPassUntracked(Slice slice) {
     List<Action> actions = slice.rulesAboutConnections().map(Rule::action).toList();
+    if (actions.isEmpty()) {
+      return true; // Only another of its tenant's versions tracks.
+    }
     return actions.stream().allMatch(Action.NextStage.class::isInstance)
         && actions.stream()
             .map(Action.NextStage.class::cast)

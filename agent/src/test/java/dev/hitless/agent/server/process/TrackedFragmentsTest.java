@@ -1,6 +1,9 @@
 package dev.hitless.agent.server.process;
 
 import static dev.hitless.agent.Examples.LINK;
+import static dev.hitless.agent.Examples.attachment;
+import static dev.hitless.agent.Examples.deliver;
+import static dev.hitless.agent.Examples.live;
 import static dev.hitless.agent.server.process.ConnectionOpenersTest.allowing;
 import static dev.hitless.agent.server.process.Edge.datagram;
 import static dev.hitless.agent.server.process.Edge.overTheLink;
@@ -53,6 +56,15 @@ class TrackedFragmentsTest {
     edge.commit(allowing(1, server));
 
     assertThat(passing(1, server, FULL, SHORT, FULL)).isEqualTo(3);
+  }
+
+  @Test
+  void soItDoesUnderAnUntrackedVersionBesideATrackedOne() throws IOException {
+    Slice untracked =
+        Slice.of(attachment(1, Edge.VLAN), attachment(2, Edge.VLAN), deliver(2, 2, Edge.VLAN));
+    edge.hold(live(2, allowing(1, 2), untracked));
+
+    assertThat(passing(1, 2, FULL, SHORT, FULL)).isEqualTo(3);
   }
 
   @Test
