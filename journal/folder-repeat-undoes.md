@@ -10,8 +10,11 @@
 **The fix.** Both ask `CommitOptions.insistOnCommit`. The advice that comes with a made-up id names the files to repeat, and leaves out the unchanged ones.
 A repeat whose dry run has become invalid now looks its id up, and no longer says "Nothing has changed" of a commit that was made.
 
-**What we didn't do.** Recording a made-up id for unchanged tenants would cost every routine `apply` a record for each tenant.
+That left whoever repeats the whole folder under the made-up id, as the manual of 0.3.0 said to. If some tenants are unchanged, that id now ends in a checksum of the others' names (`PartialRunId`).
+A repeat compares it with the tenants that it is given, with those that have a commit under the id, and with those that have one or differ. It commits for the set that fits. If none does, it refuses those in doubt.
 
-**The test.** `ManyTenantsIT.aFolderThatIsRepeatedUnderItsIdUndoesNoLaterCommit` and `aRepeatedFolderGetsItsOutcomeThoughItIsInvalidByNow`.
+**What we didn't do.** Recording a made-up id for unchanged tenants would cost every routine `apply` a record for each tenant. A time in the id would depend on clocks, and a cursor of `watch` is forgotten after 10,000 commits.
+
+**The test.** `ManyTenantsIT.aFolderThatIsRepeatedUnderItsIdUndoesNoLaterCommit`, `aFolderThatIsRepeatedUnderAMadeUpIdUndoesNoLaterCommit` and `aRepeatedFolderGetsItsOutcomeThoughItIsInvalidByNow`.
 
 **The cost.** With an id or a window, a version for every tenant of the folder.

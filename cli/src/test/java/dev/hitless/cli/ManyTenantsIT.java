@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -290,6 +291,27 @@ class ManyTenantsIT {
     apply(folder, "--request-id=deploy-17").succeeded();
 
     browse("job").exitedWith(DROPPED);
+  }
+
+  @Test
+  void aFolderThatIsRepeatedUnderAMadeUpIdUndoesNoLaterCommit(@TempDir Path folder)
+      throws IOException {
+    apply(Files.writeString(folder.resolve("idle.yaml"), network("idle", 281))).succeeded();
+    Files.writeString(folder.resolve("fresh.yaml"), network("fresh", 282));
+    apply(folder).succeeded();
+    String madeUp = lab.json("history fresh").at("/versions/0/requestId").asText();
+    // The id of such a run whose commit never arrived.
+    String unsent = new UUID(0, 0) + madeUp.substring(36);
+    assertThat(apply(folder, "--request-id=" + madeUp).succeeded()).contains("1 unchanged");
+    apply(lab.write("fix.yaml", network("idle", 281).replace("80", "443"))).succeeded();
+
+    assertThat(apply(folder, "--request-id=" + madeUp).succeeded()).contains("fresh: version 1");
+    apply(folder, "--request-id=" + unsent).exitedWith(REFUSED);
+
+    browse("idle").exitedWith(DROPPED);
+    apply(folder.resolve("idle.yaml")).succeeded();
+    Files.writeString(folder.resolve("fresh.yaml"), network("fresh", 283));
+    assertThat(apply(folder, "--request-id=" + unsent).succeeded()).contains("fresh: version 2");
   }
 
   @Test

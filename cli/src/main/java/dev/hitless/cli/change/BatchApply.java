@@ -2,6 +2,7 @@ package dev.hitless.cli.change;
 
 import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.CommandFailure;
+import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.Problem;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Applies the files of many tenants, each as a commit of its own, and none if any is invalid. */
@@ -28,7 +30,7 @@ final class BatchApply {
   private final Batch batch;
 
   /** It serves all files that have none, as each tenant has its own ids. */
-  private final String requestId;
+  private String requestId;
 
   private final Map<String, CommitRequest> requests = new ConcurrentHashMap<>();
 
@@ -46,6 +48,9 @@ final class BatchApply {
 
   void run() {
     BatchReport checked = command.advisingIfInterrupted(adviceToRepeat(requestId), this::check);
+    if (options.givenRequestId().isEmpty() && checked.count(Result.UNCHANGED) > 0) {
+      requestId = PartialRunId.of(requestId, allButUnchanged());
+    }
     String advice = adviceAfter(checked);
     BatchReport report =
         checked.hasInvalidFile() ? checked : command.advisingIfInterrupted(advice, this::commit);
@@ -53,24 +58,65 @@ final class BatchApply {
   }
 
   private BatchReport check() {
-    Set<String> busy =
-        Drift.warnOfBusy(
-            command, items.stream().map(ChangeFile.Item::tenant).collect(Collectors.toSet()));
+    Set<String> all = items.stream().map(ChangeFile.Item::tenant).collect(Collectors.toSet());
+    Set<String> busy = Drift.warnOfBusy(command, all);
+    if (PartialRunId.isFor(requestId, all)) {
+      checkEach(wanted -> options.insistOnCommit(wanted) || busy.contains(wanted.getTenant()));
+    } else {
+      checkRepeatOfPartialRun();
+    }
+    return batch.report();
+  }
+
+  private void checkEach(Predicate<CommitRequest.Builder> needsCommit) {
     batch.forEachThatDiffers(
         "checked",
         (item, result) -> {
           CommitRequest.Builder wanted = item.request().get();
-          boolean mustCommit = options.insistOnCommit(wanted) || busy.contains(item.tenant());
-          // A file's own id wins, or a repeat under the made-up one would commit it again.
-          String id = wanted.getRequestId().isEmpty() ? requestId : wanted.getRequestId();
-          CommitRequest.Builder request = options.complete(wanted).toBuilder().setRequestId(id);
-          requests.put(item.tenant(), request.build());
+          boolean mustCommit = needsCommit.test(wanted);
+          String ownId = wanted.getRequestId();
+          requests.put(
+              item.tenant(), options.complete(wanted).toBuilder().setRequestId(ownId).build());
+          CommitRequest.Builder request = requestOf(item.tenant()).toBuilder();
           if (passes(request, result) && !mustCommit) {
             Drift.unchanged(session, request, result.getStatus())
                 .ifPresent(status -> result.setResult(Result.UNCHANGED).setStatus(status));
           }
         });
-    return batch.report();
+  }
+
+  /** Commits nothing for a tenant that the first run may have found unchanged. */
+  private void checkRepeatOfPartialRun() {
+    Set<String> sent = ConcurrentHashMap.newKeySet();
+    batch.forEachThatDiffers(
+        "looked up",
+        (item, _) -> {
+          if (Submission.versionMadeBy(session, item.tenant(), requestId).isPresent()
+              || !item.request().get().getRequestId().isEmpty()) {
+            sent.add(item.tenant());
+          }
+        });
+    if (PartialRunId.isFor(requestId, sent)) {
+      batch.settleAllBut(sent, result -> result.setResult(Result.UNCHANGED));
+    }
+    checkEach(wanted -> sent.contains(wanted.getTenant()));
+    if (!PartialRunId.isFor(requestId, allButUnchanged())) {
+      batch.settleAllBut(
+          sent,
+          _ -> {
+            throw new CommandFailure(
+                Exit.REFUSED,
+                "refused: it has no commit under this request id, and may have been unchanged then."
+                    + " To leave no doubt, apply its file without --request-id");
+          });
+    }
+  }
+
+  private Set<String> allButUnchanged() {
+    return batch.report().results().stream()
+        .filter(each -> each.getResult() != Result.UNCHANGED)
+        .map(TenantResult::getTenant)
+        .collect(Collectors.toSet());
   }
 
   /** Throws a refusal, unless another commit may lift it, or the commit has been made already. */
@@ -116,11 +162,15 @@ final class BatchApply {
         });
   }
 
+  /** A file's own id wins, or a repeat under the made-up one would commit it again. */
   private CommitRequest requestOf(String tenant) {
-    return Objects.requireNonNull(requests.get(tenant));
+    CommitRequest request = Objects.requireNonNull(requests.get(tenant));
+    return request.getRequestId().isEmpty()
+        ? request.toBuilder().setRequestId(requestId).build()
+        : request;
   }
 
-  /** Nothing is recorded for an unchanged tenant, so a repeat would undo its later commits. */
+  /** With only the files that the id is for, a repeat is never in doubt. */
   private String adviceAfter(BatchReport checked) {
     if (checked.count(Result.UNCHANGED) == 0) {
       return adviceToRepeat(requestId);
@@ -129,9 +179,8 @@ final class BatchApply {
         checked.results().stream().filter(each -> each.getResult() != Result.UNCHANGED).toList();
     // For a file that is given alone, the flag overrides its id.
     String id =
-        others.size() == 1
-                && requests.get(others.getFirst().getTenant()) instanceof CommitRequest only
-            ? only.getRequestId()
+        others.size() == 1 && requests.containsKey(others.getFirst().getTenant())
+            ? requestOf(others.getFirst().getTenant()).getRequestId()
             : requestId;
     return adviceToRepeat(id)
         + others.stream()
