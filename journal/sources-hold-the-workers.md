@@ -10,6 +10,10 @@
 **The fix.** Automatic rollbacks, collection and routes have threads beside the callers' four. `NetworkSearch` parses no text that can't have the key `endpoints`, looks at the
 tenant's name first, and has one budget for the whole history. A file beyond that budget is forgotten, so the next one is refused unless it overwrites.
 
+Two tokens could still take all four workers from other callers. The last free one now goes only to a token that has none (`JobSchedulerTest.twoTokensLeaveAThreadForOthers`), so two busy tokens share three.
+
+**What is left.** Three tokens can. A thread for every token would leave the heap unbounded, and a job can't be put aside once it has begun.
+
 **What we didn't do.** Recording at each commit whether its source is a network takes a worker for every commit with a source, and older history would still need the budget.
 
 **The test.** `NetworkCommitTest.callersWhoHoldEveryWorkerDelayNoAutomaticRollback` and `AnybodysTextTest.sourcesThatAreSlowToReadShareOneBudget`.

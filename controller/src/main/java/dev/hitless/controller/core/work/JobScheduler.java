@@ -126,18 +126,17 @@ public final class JobScheduler {
   }
 
   private Optional<Job<?>> next() {
-    boolean callersMustWait =
-        running.values().stream().filter(job -> !job.token().startsWith(DUTY)).count() >= THREADS;
+    long free =
+        THREADS - running.values().stream().filter(job -> !job.token().startsWith(DUTY)).count();
     for (var token : waiting.entrySet()) {
-      if (callersMustWait && !token.getKey().startsWith(DUTY)) {
-        continue;
-      }
       var busy =
           running.values().stream()
               .filter(job -> job.token().equals(token.getKey()))
               .map(Job::tenant)
               .toList();
-      if (busy.size() < MAX_THREADS_PER_TOKEN) {
+      // The last thread is for a token that has none.
+      if (busy.size() < MAX_THREADS_PER_TOKEN
+          && (busy.size() < free || token.getKey().startsWith(DUTY))) {
         for (var tenant : token.getValue().entrySet()) {
           if (!busy.contains(tenant.getKey())) {
             return Optional.of(tenant.getValue().getFirst());

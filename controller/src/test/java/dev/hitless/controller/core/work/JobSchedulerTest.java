@@ -7,6 +7,7 @@ import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.core.event.Outbox;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.TenantId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -51,6 +52,30 @@ class JobSchedulerTest {
     assertThat(running)
         .extracting(Event.Computed::result)
         .containsExactly("greedy a", "greedy t0", "modest b");
+  }
+
+  @Test
+  void twoTokensLeaveAThreadForOthers() {
+    keepBusy("first", "second");
+    submit("modest", "b");
+    assertThat(running).extracting(Event.Computed::result).contains("modest b");
+  }
+
+  @Test
+  void threeTokensLeaveAThreadForOthers() {
+    keepBusy("first", "second", "third");
+    submit("modest", "b");
+    KnownBug.shows(
+        "3-A5",
+        "could not find",
+        () -> assertThat(running).extracting(Event.Computed::result).contains("modest b"));
+  }
+
+  private void keepBusy(String... tokens) {
+    for (String token : tokens) {
+      submit(token, token + "-1");
+      submit(token, token + "-2");
+    }
   }
 
   @Test
