@@ -1,9 +1,10 @@
-# A port stayed bound after its tenant was deleted (3-E3)
+# A port stayed bound after its tenant was deleted (3-E3, 3-T3)
 <!-- topic: Bugs -->
 
 **Found by** a model testing the fence, at `9af0c8e3`.
 
 **How it showed.** A tenant was deleted while its host was down and evicted. The next tenant on that port lost all its packets to an unrelated interface that had been given the old name.
+A model testing the clients showed the same with no eviction (3-T3): the host was shut down between the deletion's flip and its collection.
 
 **The cause.** Only a commit's write ended a binding, and a blank or repaired switch gets none. An agent can't tell a port that is free from one that is yet to be refilled.
 
