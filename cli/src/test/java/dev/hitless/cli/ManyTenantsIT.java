@@ -302,13 +302,12 @@ class ManyTenantsIT {
     String madeUp = lab.json("history fresh").at("/versions/0/requestId").asText();
     // The id of such a run whose commit never arrived.
     String unsent = new UUID(0, 0) + madeUp.substring(36);
-    assertThat(apply(folder, "--request-id=" + madeUp).succeeded()).contains("1 unchanged");
     apply(lab.write("fix.yaml", network("idle", 281).replace("80", "443"))).succeeded();
 
     assertThat(apply(folder, "--request-id=" + madeUp).succeeded()).contains("fresh: version 1");
-    apply(folder, "--request-id=" + unsent).exitedWith(REFUSED);
 
     browse("idle").exitedWith(DROPPED);
+    apply(folder, "--request-id=" + unsent).exitedWith(REFUSED);
     apply(folder.resolve("idle.yaml")).succeeded();
     Files.writeString(folder.resolve("fresh.yaml"), network("fresh", 283));
     assertThat(apply(folder, "--request-id=" + unsent).succeeded()).contains("fresh: version 2");
@@ -390,5 +389,71 @@ class ManyTenantsIT {
     }
     assertThat(lab.run(rollback.formatted(2)).succeeded()).contains("version 4");
     lab.run("rollback again --to 1 --request-id to-2").exitedWith(REFUSED);
+  }
+
+  @Test
+  void aRollbackToAVersionWithABlockIsNoRepeatOfOneWithout() throws IOException {
+    apply(lab.write("twice.yaml", network("twice", 274) + "paths: {explicit: true}")).succeeded();
+    addDrop("twice", 3000);
+    String spine = lab.run("get twice").succeeded().contains("spine-1") ? "spine-1" : "spine-2";
+    lab.run("fabric drain " + spine).succeeded();
+    try {
+      lab.run("rollback twice --timeout 2m --to 1 --request-id job").succeeded();
+      lab.run("rollback twice --timeout 2m --to 2 --request-id job").exitedWith(REFUSED);
+    } finally {
+      lab.run("fabric undrain " + spine).succeeded();
+    }
+  }
+
+  private static void addDrop(String tenant, int priority) throws IOException {
+    String change =
+        """
+        {"tenant": "%s", "put": {"rules": [
+          {"switch": "leaf-1", "priority": %d, "match": {"ipProto": 17}, "action": {"drop": true}}]}}
+        """;
+    apply(lab.write("drop.json", change.formatted(tenant, priority))).succeeded();
+  }
+
+  @Test
+  void anInvalidFileStopsItsFolderThoughItWouldAlsoUndoAChange(@TempDir Path folder)
+      throws IOException {
+    String file = network("edited", 275);
+    apply(lab.write("edited.yaml", file)).succeeded();
+    addDrop("edited", 1900);
+    Files.writeString(folder.resolve("edited.yaml"), file.replace("leaf-2", "leaf-99"));
+    Files.writeString(folder.resolve("beside.yaml"), network("beside", 276));
+
+    assertThat(apply(folder).code()).isEqualTo(REFUSED);
+
+    lab.run("get beside").exitedWith(REFUSED);
+  }
+
+  @Test
+  void aCopyCanBeEditedAgainAfterItsConfirmation() throws IOException {
+    apply(lab.write("kept.yaml", network("confirmed", 277))).succeeded();
+    String copy = lab.run("get confirmed --source").out();
+    apply(lab.write("kept.yaml", copy.replace("ports: 80", "ports: 81")), "--confirm-within=10m")
+        .succeeded();
+    lab.run("confirm confirmed --timeout 2m").succeeded();
+
+    apply(lab.write("kept.yaml", copy.replace("ports: 80", "ports: 82"))).succeeded();
+  }
+
+  @Test
+  void aTenantWhoseReturnIsRolledBackIsDeletedAgain() throws IOException {
+    Path file = lab.write("ghost.yaml", network("ghost", 278));
+    apply(file).succeeded();
+    lab.run("delete ghost --timeout 2m --confirm-within 10m").succeeded();
+    lab.run("confirm ghost --timeout 2m").succeeded();
+
+    apply(file, "--confirm-within=1s").succeeded();
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> lab.json("get ghost").get("version").asInt() == 5);
+    assertThat(lab.run("get").succeeded()).doesNotContain("ghost");
+
+    apply(file).succeeded();
+    lab.run("rollback ghost --timeout 2m").succeeded();
+    assertThat(lab.run("get").succeeded()).doesNotContain("ghost");
   }
 }

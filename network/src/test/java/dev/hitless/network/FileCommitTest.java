@@ -160,7 +160,26 @@ class FileCommitTest {
     apply(CLOSED);
 
     fabric = Clos.draining(Set.of(core().value()));
-    assertRefused(CLOSED, "get around a block");
+    assertThatThrownBy(this::recompile).hasMessageContaining("get around a block");
+    assertChangesNothing(CLOSED);
+  }
+
+  @Test
+  void aDenyCanBeAddedThoughThePathOfABlockDrains() {
+    for (String paths : List.of("explicit: true", "throughOneOf: [core-0, core-1]")) {
+      fabric = Clos.WHOLE;
+      overwrite(FILE.replace("explicit: true", paths));
+      edit(new Change.Builder().put(core(), BLOCK));
+      fabric = Clos.draining(Set.of(core().value()));
+      Set<SwitchId> before = Set.copyOf(tenant.policy().switches());
+
+      assertThat(apply(DENYING.replace("explicit: true", paths)))
+          .anyMatch(warning -> warning.contains("stays on core"));
+
+      assertThat(tenant.policy().switches()).containsExactlyInAnyOrderElementsOf(before);
+      assertThat(tenant.policy().sliceOn(LEAF).rules())
+          .anyMatch(rule -> rule.match().dstPort() == 53);
+    }
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.SwitchId;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,6 +55,47 @@ class MovesTest {
     assertThatThrownBy(() -> Clos.compile(FILE.replace(right, wrong), Clos.WHOLE))
         .hasMessageStartingWith("net.yaml:5: ")
         .hasMessageContaining(fix);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      allow: {from: db, | deny: {from: db-next,
+      to: db}           | to: {in: any, except: db-next}}
+      port: 3,          | port: 3, groups: [locked],
+      """)
+  void aSecondPlaceHasNoRightsOfItsOwn(String right, String wrong) {
+    assertThatThrownBy(() -> Clos.compile(FILE.replace(right, wrong), Clos.WHOLE))
+        .hasMessageContaining("db-next is the second place of db");
+  }
+
+  @Test
+  void aSecondPlaceMayBeNamedBesideItsMachine() {
+    String both = FILE.replace("to: db}", "to: [db, db-next]}") + "groups: {all: [db-next, db]}";
+    assertThat(Clos.compile(both, Clos.WHOLE).switches()).hasSize(3);
+    assertThatThrownBy(() -> Clos.compile(FILE + "groups: {one: [db-next]}", Clos.WHOLE))
+        .hasMessageContaining("db-next is the second place of db");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"leaf-4, false", "leaf-4, true", "leaf-9, false", "leaf-0, true"})
+  void aTraceFollowsTheCopyOnceTheFirstPlaceIsGone(String second, boolean explicit) {
+    String file = FILE.replace("leaf-4", second) + "paths: {explicit: %s}".formatted(explicit);
+    var packet = new Packet(10 << 24 | 1, 10 << 24 | 2, Match.UDP, 1, 2, 0, Packet.Part.WHOLE);
+
+    PacketPath path =
+        PacketPath.of(
+            Clos.WHOLE,
+            Set.of(Clos.port("leaf-9", 2)),
+            Clos.compile(file, Clos.WHOLE),
+            Clos.port("leaf-0", 1),
+            7,
+            packet);
+
+    assertThat(path.stops().getLast().in().switchId()).hasToString(second);
+    assertThat(path.stops().getLast().rule().orElseThrow().action()).hasToString("output=3 vlan=7");
   }
 
   @Test

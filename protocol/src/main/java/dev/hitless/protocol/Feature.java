@@ -172,7 +172,10 @@ public enum Feature {
   DELETES_AT_THE_BOUND(FormatLevel.FOURTH_RELEASE),
 
   /** A link's entries note how often its carrier has changed, so the next agent misses no loss. */
-  CARRIER_COUNTS(FormatLevel.FIFTH_RELEASE);
+  CARRIER_COUNTS(FormatLevel.FIFTH_RELEASE),
+
+  /** A tenant whose first wave is aborted no longer counts for its token. */
+  UNBORN_TENANTS_ARE_DELETED(FormatLevel.FIFTH_RELEASE);
 
   private final int since;
 

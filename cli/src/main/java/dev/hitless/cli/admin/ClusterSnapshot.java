@@ -7,8 +7,16 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
-/** The controllers and agents at one moment, as an upgrade sees them. */
-record ClusterSnapshot(ClusterStatus cluster, List<SwitchStatus> switches) {
+/**
+ * The controllers and agents at one moment, as an upgrade sees them.
+ *
+ * @param answers of several controllers, since each has alarms of its own
+ */
+record ClusterSnapshot(List<ClusterStatus> answers, List<SwitchStatus> switches) {
+  ClusterStatus cluster() {
+    return answers.getFirst();
+  }
+
   /**
    * A controller, or the agent of a switch.
    *
@@ -20,15 +28,15 @@ record ClusterSnapshot(ClusterStatus cluster, List<SwitchStatus> switches) {
 
   /** The leader is last, so that restarting them in this order moves the leadership only once. */
   List<Node> controllers() {
-    return cluster.getControllersList().stream()
-        .sorted(Comparator.comparing(each -> each.getName().equals(cluster.getLeader())))
+    return cluster().getControllersList().stream()
+        .sorted(Comparator.comparing(each -> each.getName().equals(cluster().getLeader())))
         .map(each -> new Node(each.getName(), each.getRelease(), each.getStartId(), trouble(each)))
         .toList();
   }
 
   /** Those that are unreachable, if every other voter can restart without them. */
   List<String> dispensableControllers() {
-    List<ControllerStatus> all = cluster.getControllersList();
+    List<ControllerStatus> all = cluster().getControllersList();
     return all.stream()
             .filter(each -> each.getVoter() && each.getReachable())
             .allMatch(ControllerStatus::getRestartsUnaided)

@@ -44,12 +44,16 @@ final class KnownAlarms {
   /** Each controller has alarms of its own, and those of its first answer may be old. */
   private final Map<String, List<Alarm>> byController = new HashMap<>();
 
-  KnownAlarms(ClusterStatus start) {
-    atStart = start.getAlarmsList();
-    knownTo(start);
+  KnownAlarms(List<ClusterStatus> answers) {
+    atStart = answers.stream().flatMap(each -> each.getAlarmsList().stream()).toList();
+    answers.forEach(this::knownTo);
   }
 
-  List<String> newIn(ClusterStatus now) {
+  List<String> newIn(List<ClusterStatus> answers) {
+    return answers.stream().flatMap(each -> newIn(each).stream()).distinct().toList();
+  }
+
+  private List<String> newIn(ClusterStatus now) {
     List<Alarm> known = knownTo(now);
     return now.getAlarmsList().stream()
         .filter(text -> !NOTICE.matcher(text).lookingAt())

@@ -133,7 +133,7 @@ final class RollingUpgrade {
     this.options = options;
     this.outside = outside;
     this.start = start;
-    alarms = new KnownAlarms(start.cluster());
+    alarms = new KnownAlarms(start.answers());
     var asking = UpgradeLease.newBuilder().setKeepDue(true);
     List<Integer> earlier = options.resume || !options.dryRun ? outside.lease(asking) : List.of();
     hasEarlierNotes = !earlier.isEmpty();
@@ -353,7 +353,7 @@ final class RollingUpgrade {
         .filter(each -> each.getCutFromCount() > 0)
         .map(each -> each.getName() + " is cut from " + Phrases.some(each.getCutFromList()))
         .forEach(troubles::add);
-    alarms.newIn(cluster).forEach(alarm -> troubles.add("there is a new alarm: " + alarm));
+    alarms.newIn(now.answers()).forEach(alarm -> troubles.add("there is a new alarm: " + alarm));
     now.quarantined().stream()
         .filter(id -> !start.quarantined().contains(id))
         .forEach(id -> troubles.add(id + " has been quarantined"));

@@ -22,7 +22,7 @@ record UpgradeSession(
   /** The controllers are asked about last, since a restart must act on fresh news of them. */
   ClusterSnapshot snapshot(boolean withSwitches) {
     List<SwitchStatus> switches = withSwitches ? session.switches().getSwitchesList() : List.of();
-    return new ClusterSnapshot(session.cluster(), switches);
+    return new ClusterSnapshot(session.clusterByEach(), switches);
   }
 
   @Override

@@ -128,6 +128,10 @@ final class BatchApply {
     } catch (CompletionException e) {
       Problem.Reason reason = CommandFailure.from(e).orElseThrow(() -> e).problem().getReason();
       if (MAY_PASS.contains(reason)) {
+        if (reason == Problem.Reason.CONFLICT && request.hasNetwork() && !request.getOverwrite()) {
+          // A file that would undo something is refused before it is compiled, and may be invalid.
+          passes(request.clone().setOverwrite(true), result.clone());
+        }
         blocked.add(request.getTenant());
       } else if (reason != Problem.Reason.INVALID
           || Submission.versionMadeBy(session, request.getTenant(), request.getRequestId())

@@ -41,19 +41,13 @@ public final class ConfirmCommand extends OperatorCommand implements Runnable {
         CommitRequest.newBuilder()
             .setTenant(tenant)
             .setBaseVersion(latest.getVersion())
-            .setSource(latest.getSource())
             .setComment("confirm version " + latest.getVersion());
     var past = new VersionHistory(session(), tenant);
     Submission.commit(
         this,
         options,
         request,
-        made ->
-            Optional.of(
-                request
-                    .clone()
-                    .setBaseVersion(past.versionBefore(made))
-                    .setSource(session().summary(tenant, made).getSource())));
+        made -> Optional.of(request.clone().setBaseVersion(past.versionBefore(made))));
   }
 
   /**

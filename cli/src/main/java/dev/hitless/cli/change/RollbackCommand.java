@@ -88,8 +88,7 @@ public final class RollbackCommand extends OperatorCommand implements Runnable {
     TenantState result = past.stateAt(made);
     var detour = new Detour(Policy.NONE.differenceTo(result.policy()), result.file(), false);
     return targets
-        .filter(
-            target -> !result.file().isEmpty() && past.stateAt(target).file().equals(result.file()))
+        .filter(target -> Drains.differOnlyInPaths(past.stateAt(target), result))
         .mapToObj(target -> backTo(target, Optional.of(detour)))
         .findFirst();
   }

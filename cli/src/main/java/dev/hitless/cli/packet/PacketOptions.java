@@ -3,6 +3,7 @@ package dev.hitless.cli.packet;
 import dev.hitless.cli.change.VersionHistory;
 import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.CommandFailure;
+import dev.hitless.network.source.Network;
 import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.network.source.Service;
@@ -227,7 +228,11 @@ final class PacketOptions {
     }
     List<Endpoint> endpoints = NetworkReader.endpointsOf(tenant, networkFile);
     List<String> names = endpoints.stream().map(Endpoint::name).distinct().toList();
-    if (!names.contains(name)) {
+    List<Endpoint> secondPlaces =
+        Network.secondPlacesIn(endpoints).stream()
+            .filter(each -> name.equals(each.name() + Network.SECOND_PLACE))
+            .toList();
+    if (!names.contains(name) && secondPlaces.isEmpty()) {
       throw CommandFailure.notSent(
           "%s has no endpoint %s. %s"
               .formatted(
@@ -235,7 +240,8 @@ final class PacketOptions {
                   name,
                   Spelling.didYouMean(name, names).orElse("It has " + String.join(", ", names))));
     }
-    return endpoints.stream().filter(each -> each.name().equals(name));
+    return Stream.concat(
+        endpoints.stream().filter(each -> each.name().equals(name)), secondPlaces.stream());
   }
 
   /** An address that is this endpoint's, and no narrower one's. */

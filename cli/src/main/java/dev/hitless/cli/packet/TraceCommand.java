@@ -16,6 +16,7 @@ import dev.hitless.policy.Action;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.GetSwitchRequest;
@@ -23,11 +24,11 @@ import dev.hitless.wire.api.ListLinksRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.PortStatus;
 import dev.hitless.wire.api.TenantPolicy;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -67,7 +68,12 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
     Policy policy = PolicyReader.whole(ClusterSession.itemsOf(stored));
     PacketPath journey =
         PacketPath.of(
-            fabric, portsDown(policy), policy, sending.entry(), sending.vlan(), sending.packet());
+            fabric,
+            portsDown(stored, policy),
+            policy,
+            sending.entry(),
+            sending.vlan(),
+            sending.packet());
     if (stored.getInForceVersion() < stored.getVersion()) {
       err().printf("Version %d is not yet in force at every edge.%n", stored.getVersion());
     }
@@ -120,15 +126,25 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
     }
   }
 
-  private Set<Port> portsDown(Policy policy) {
-    if (version != null || !policy.usesUnderlay()) {
+  private Set<Port> portsDown(TenantPolicy stored, Policy policy) {
+    if (version != null) {
       return Set.of();
     }
-    var request = ListLinksRequest.newBuilder().setDown(true).build();
-    return session().call(OperatorGrpc.getListLinksMethod(), request).getLinksList().stream()
-        .flatMap(link -> Stream.of(link.getA(), link.getB()))
-        .map(FabricSpecs::port)
-        .collect(Collectors.toSet());
+    var down = new HashSet<Port>();
+    stored.getTroubledPortsList().stream()
+        .filter(TraceCommand::servesNobody)
+        .forEach(each -> down.add(new Port(new SwitchId(each.getSwitch()), each.getPort())));
+    if (policy.usesUnderlay()) {
+      var request = ListLinksRequest.newBuilder().setDown(true).build();
+      session().call(OperatorGrpc.getListLinksMethod(), request).getLinksList().stream()
+          .flatMap(link -> Stream.of(link.getA(), link.getB()))
+          .forEach(end -> down.add(FabricSpecs.port(end)));
+    }
+    return down;
+  }
+
+  private static boolean servesNobody(PortStatus port) {
+    return port.getState() == PortStatus.State.MISSING || port.getState() == PortStatus.State.DOWN;
   }
 
   /** A port that is changed and works is only mentioned. */
@@ -147,8 +163,7 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
     for (PortStatus each : stored.getTroubledPortsList()) {
       if (each.getSwitch().equals(port.switchId().value()) && each.getPort() == port.number()) {
         String message = Phrases.printable(each.getMessage());
-        if (each.getState() == PortStatus.State.MISSING
-            || each.getState() == PortStatus.State.DOWN) {
+        if (servesNobody(each)) {
           return Optional.of("Lost: " + message);
         }
         err().println(message);

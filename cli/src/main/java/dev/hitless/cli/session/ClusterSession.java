@@ -2,6 +2,7 @@ package dev.hitless.cli.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.MessageLite;
 import dev.hitless.client.CallFailure;
 import dev.hitless.client.ClientSettings;
@@ -10,6 +11,7 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.protocol.Feature;
 import dev.hitless.wire.api.ClusterStatus;
+import dev.hitless.wire.api.ControllerStatus;
 import dev.hitless.wire.api.FabricDescription;
 import dev.hitless.wire.api.FabricSpec;
 import dev.hitless.wire.api.GetClusterRequest;
@@ -28,9 +30,14 @@ import dev.hitless.wire.api.TenantPolicy;
 import io.grpc.MethodDescriptor;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterSession {
   private final ClientSettings settings;
   private final HitlessClient client;
+  private final Map<URI, HitlessClient> ofEach = new HashMap<>();
 
   private ClusterSession(ClientSettings settings, HitlessClient client) {
     this.settings = settings;
@@ -62,9 +70,7 @@ public final class ClusterSession {
   /** A further client, of one controller that is ready, for calls that must all reach the same. */
   public HitlessClient connectToOne() {
     for (URI address : settings.controllers()) {
-      var one =
-          HitlessClient.connect(
-              new ClientSettings(List.of(address), settings.authority(), settings.token()));
+      var one = connectTo(address);
       if (one.call(
               OperatorGrpc.getPingMethod(), PingRequest.getDefaultInstance(), Duration.ofSeconds(5))
           .handle((pong, failure) -> failure == null && pong.getReady())
@@ -75,6 +81,11 @@ public final class ClusterSession {
     }
     throw CommandFailure.notSent("no controller is ready. See: hitless cluster status")
         .because(Problem.Reason.UNKNOWN);
+  }
+
+  private HitlessClient connectTo(URI address) {
+    return HitlessClient.connect(
+        new ClientSettings(List.of(address), settings.authority(), settings.token()));
   }
 
   public HitlessClient client() {
@@ -92,6 +103,31 @@ public final class ClusterSession {
 
   public ClusterStatus cluster() {
     return call(OperatorGrpc.getGetClusterMethod(), GetClusterRequest.getDefaultInstance());
+  }
+
+  /** That answer, and then the one of each controller that is at work and answers in time. */
+  public List<ClusterStatus> clusterByEach() {
+    var arriving = new LinkedBlockingQueue<Optional<ClusterStatus>>();
+    for (URI address : settings.controllers()) {
+      var _ =
+          ofEach
+              .computeIfAbsent(address, this::connectTo)
+              .call(
+                  OperatorGrpc.getGetClusterMethod(),
+                  GetClusterRequest.getDefaultInstance(),
+                  Duration.ofSeconds(3))
+              .handle((answer, _) -> arriving.add(Optional.ofNullable(answer)));
+    }
+    var answers = new ArrayList<>(List.of(cluster()));
+    var awaited = new HashSet<String>();
+    answers.getFirst().getControllersList().stream()
+        .filter(ControllerStatus::getCaughtUp)
+        .forEach(each -> awaited.add(each.getName()));
+    for (int left = settings.controllers().size(); left > 0 && !awaited.isEmpty(); left--) {
+      Uninterruptibles.takeUninterruptibly(arriving).ifPresent(answers::add);
+      awaited.remove(answers.getLast().getAnsweredBy());
+    }
+    return answers;
   }
 
   /** A ping is quick, but may be answered by a controller that is starting, or behind. */
@@ -174,6 +210,7 @@ public final class ClusterSession {
   }
 
   void close() {
+    ofEach.values().forEach(HitlessClient::close);
     client.close();
   }
 }

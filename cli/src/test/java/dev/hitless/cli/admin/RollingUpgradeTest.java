@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RollingUpgradeTest implements RollingUpgrade.Outside {
   private final UpgradeOptions options = new UpgradeOptions();
   private final ClusterStatus.Builder cluster = ClusterStatus.newBuilder().setLeader("c1");
+  private final ClusterStatus.Builder ofAnother = ClusterStatus.newBuilder().setAnsweredBy("c3");
   private final SwitchList.Builder switches = SwitchList.newBuilder();
   private final List<String> batches = new ArrayList<>();
   private final TreeMap<Long, Runnable> later = new TreeMap<>();
@@ -122,6 +123,13 @@ class RollingUpgradeTest implements RollingUpgrade.Outside {
     cluster.addAlarms("a port is down");
     mishaps.put("c3", () -> cluster.addAlarms("tables differ"));
     assertStops(Exit.PARTLY_DONE, "new alarm: tables differ", "c2", "c3");
+  }
+
+  @Test
+  void soItIsWithAlarmsThatOnlyAnotherControllerHas() {
+    ofAnother.addAlarms("a port is down");
+    mishaps.put("c2", () -> ofAnother.addAlarms("shop is not yet rolled back"));
+    assertStops(Exit.PARTLY_DONE, "new alarm: shop is not yet rolled back", "c2");
   }
 
   @Test
@@ -344,7 +352,8 @@ class RollingUpgradeTest implements RollingUpgrade.Outside {
   public Optional<ClusterSnapshot> look(boolean withSwitches) {
     return Optional.of(
         new ClusterSnapshot(
-            cluster.build(), withSwitches ? switches.build().getSwitchesList() : List.of()));
+            List.of(cluster.build(), ofAnother.build()),
+            withSwitches ? switches.build().getSwitchesList() : List.of()));
   }
 
   @Override

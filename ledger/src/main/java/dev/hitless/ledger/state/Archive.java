@@ -119,6 +119,19 @@ public final class Archive {
     return provenance(tenant, version).map(Provenance::getSource).orElse("");
   }
 
+  /** Whether the last commit up to that version that did anything deleted the tenant. */
+  public boolean wasDeletedAt(Tenant tenant, Version version) {
+    Version at = version;
+    // The first step is stored without its difference.
+    while (storedStep(tenant.number(), at).orElse(null) instanceof Step step) {
+      if (step.getProvenance().getDeletes() || isFirst(at, step) || !Tenant.isIdle(step)) {
+        return step.getProvenance().getDeletes();
+      }
+      at = before(at, step);
+    }
+    return false;
+  }
+
   /** The version that this one was made from. Numbers are skipped after a restore. */
   public Version before(Tenant tenant, Version version) {
     return before(version, storedStep(tenant.number(), version).orElse(Step.getDefaultInstance()));

@@ -32,7 +32,11 @@ record RestoreTransition(Ledger ledger, Tenants tenants, long timeMs) {
   private void renew(Tenant tenant) {
     Version version = ledger.skippedToVersion();
     if (tenant.version().equals(Version.NONE)) {
-      tenants.save(tenants.recount(tenant, tenant.aborting().revised(), tenant.untidy()));
+      tenants.save(
+          tenants.recount(
+              tenant,
+              tenant.aborting(ledger.has(Feature.UNBORN_TENANTS_ARE_DELETED)).revised(),
+              tenant.untidy()));
     } else if (tenant.version().isBefore(version)) {
       Step step = stepRenewing(tenant, version);
       Tenant renewed = tenant.renewedAs(version, ledger.fabric()).reserving(step, ledger.fabric());

@@ -194,7 +194,7 @@ public final class Tenant {
   }
 
   private boolean isDeletedAfter(Wave wave) {
-    boolean gone = deleted;
+    boolean gone = deleted && !version().equals(Version.NONE);
     for (Step step : wave.steps()) {
       gone = step.getProvenance().getDeletes() || (gone && isIdle(step));
     }
@@ -399,7 +399,7 @@ public final class Tenant {
   }
 
   /** As a confirmation is. */
-  private static boolean isIdle(Step step) {
+  static boolean isIdle(Step step) {
     return step.getDifference().getEditsCount() == 0
         && step.getProvenance().getSourceBytes().isEmpty();
   }
@@ -422,9 +422,11 @@ public final class Tenant {
     return frozen(deleted);
   }
 
-  Tenant aborting() {
+  /** One whose first wave fails is like a deleted one, so that it doesn't count for its token. */
+  Tenant aborting(boolean deletesUnborn) {
     return changed(
         next -> {
+          next.deleted |= deletesUnborn && version().equals(Version.NONE);
           next.open = null;
           next.stamps = stamps.endingAt(version(), version());
         });

@@ -64,6 +64,18 @@ class TokenUseTest extends OneSwitchLedger {
   }
 
   @Test
+  void aTenantWhoseFirstWaveFailsCountsOnlyOnceItIsMade() {
+    commitAsAna(ACME, Slice.EMPTY, 0, 0);
+    ledger.apply(beginAsAna(BOLT, Slice.EMPTY, 0, 0));
+    ledger.apply(record(BOLT, record -> record.setAbort(Abort.getDefaultInstance())));
+    assertThat(boundOn(THIRD, Slice.EMPTY)).isEmpty();
+
+    commitAsAna(BOLT, Slice.EMPTY, 0, 0);
+    assertThat(ledger.tenantOrUnborn(BOLT).isDeleted()).isFalse();
+    assertThat(boundOn(THIRD, Slice.EMPTY)).isPresent();
+  }
+
+  @Test
   void aDeletedTenantCountsUntilItsDeletionIsConfirmed() {
     commitAsAna(ACME, Slice.EMPTY, 0, 0);
     createAndDelete(BOLT, 60_000);

@@ -49,6 +49,11 @@ record Blocks(Policy policy, List<Block> all) {
     return policy.after(removal.build(false), policy.version());
   }
 
+  /** What else has changed since that policy. */
+  Change editsSince(Policy compiled) {
+    return of(compiled).rest().differenceTo(rest());
+  }
+
   /** The same whole policy, with these blocks, which also follow the endpoints that move. */
   Change addTo(Change compiled, List<Move> moved, List<Endpoint> after, Effort effort) {
     Map<SwitchId, List<Move>> moves =

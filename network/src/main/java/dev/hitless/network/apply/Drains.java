@@ -52,4 +52,13 @@ public final class Drains {
       return Optional.empty();
     }
   }
+
+  /** Whether {@link #reroute} can have made the later of the earlier. */
+  public static boolean differOnlyInPaths(TenantState earlier, TenantState later) {
+    Blocks blocks = Blocks.of(earlier.policy());
+    return !later.file().isEmpty()
+        && later.file().equals(earlier.file())
+        && Blocks.of(later.policy()).all().equals(blocks.all())
+        && blocks.editsSince(earlier.compiled()).edits().isEmpty();
+  }
 }

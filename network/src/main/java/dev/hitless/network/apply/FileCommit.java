@@ -15,6 +15,7 @@ import dev.hitless.policy.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * What applying a network file to a tenant comes to.
@@ -35,8 +36,7 @@ public record FileCommit(Change policy, Version base, String source, List<String
       String text, Network network, Fabric fabric, PathLimits limits, TenantState tenant) {
     requireUpToDate(text, network, tenant);
     Blocks blocks = Blocks.of(tenant.policy());
-    requireNoEdits(
-        network, tenant, Blocks.of(tenant.compiled()).rest().differenceTo(blocks.rest()));
+    requireNoEdits(network, tenant, blocks.editsSince(tenant.compiled()));
     FileCommit plain = overwriting(text, network, fabric, limits, tenant);
     if (blocks.all().isEmpty()) {
       return plain;
@@ -47,14 +47,14 @@ public record FileCommit(Change policy, Version base, String source, List<String
             : NetworkReader.endpointsOf("the last file", tenant.file());
     var effort = new Effort(network.start());
     List<Move> moves = Move.between(before, network.endpoints(), effort);
-    blocks
-        .findBypassed(plain.policy(), moves, fabric)
-        .ifPresent(
-            block -> {
-              throw new OverwriteException(
-                  "this moves traffic of %s that may then get around a block: %s. Write a deny for it in the file, and delete the block or overwrite it"
-                      .formatted(network.tenant(), block));
-            });
+    Optional<Blocks.Block> bypassed = blocks.findBypassed(plain.policy(), moves, fabric);
+    if (bypassed.isPresent() && limits.choice() == PathLimits.Choice.BEST) {
+      return of(text, network, fabric, limits.keepingPaths(), tenant);
+    } else if (bypassed.isPresent()) {
+      throw new OverwriteException(
+          "this moves traffic of %s that may then get around a block: %s. Write a deny for it in the file, and delete the block or overwrite it"
+              .formatted(network.tenant(), bypassed.get()));
+    }
     var warnings = new ArrayList<>(plain.warnings());
     warnings.add(
         "%s keeps what blocks it has beside its file, %d in all, such as %s"

@@ -2,6 +2,7 @@ package dev.hitless.network.compile;
 
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.SwitchId;
 import java.util.Set;
 
 /**
@@ -10,14 +11,34 @@ import java.util.Set;
  * @param deadLinks each by either end
  * @param routed paths may stay on what this policy sends over, though it drains
  */
-public record PathLimits(Set<Port> deadLinks, boolean mayUseDeadLinks, Policy routed) {
+public record PathLimits(Set<Port> deadLinks, Choice choice, Policy routed) {
+  /** Which paths are wanted. */
+  public enum Choice {
+    SOUND,
+    BEST,
+    PRESENT
+  }
+
   /** Only what works and doesn't drain. A tenant that has no such path is better left as it is. */
   public static PathLimits strict(Set<Port> deadLinks) {
-    return new PathLimits(deadLinks, false, Policy.NONE);
+    return new PathLimits(deadLinks, Choice.SOUND, Policy.NONE);
   }
 
   /** Whatever is best, since a change of rules must wait for no drain and no repair. */
   public static PathLimits lenient(Set<Port> deadLinks, Policy present) {
-    return new PathLimits(deadLinks, true, present);
+    return new PathLimits(deadLinks, Choice.BEST, present);
+  }
+
+  /** Stays on what is in use, however bad, for a tenant that has a block there. */
+  public PathLimits keepingPaths() {
+    return new PathLimits(deadLinks, Choice.PRESENT, routed);
+  }
+
+  boolean isInUse(SwitchId id) {
+    return routed.sliceOn(id).sendsTo(_ -> true) || routed.sliceOn(id).usesUnderlay();
+  }
+
+  boolean keepsPaths() {
+    return choice == Choice.PRESENT;
   }
 }

@@ -36,7 +36,8 @@ record PlacedNetwork(Routes routes, Optional<SwitchId> waypoint, boolean usesUnd
             avoided,
             hasNoChoice ? PathLimits.strict(Set.of()) : limits,
             network.usesUnderlay());
-    return new PlacedNetwork(routes, waypoint(network, fabric, routes), network.usesUnderlay());
+    return new PlacedNetwork(
+        routes, waypoint(network, fabric, routes, limits), network.usesUnderlay());
   }
 
   static void requireConnected(Routes routes, Endpoint endpoint, SwitchId other) {
@@ -50,7 +51,8 @@ record PlacedNetwork(Routes routes, Optional<SwitchId> waypoint, boolean usesUnd
     }
   }
 
-  private static Optional<SwitchId> waypoint(Network network, Fabric fabric, Routes routes) {
+  private static Optional<SwitchId> waypoint(
+      Network network, Fabric fabric, Routes routes, PathLimits limits) {
     List<NamedSwitch> named = network.throughOneOf();
     if (named.isEmpty()) {
       return Optional.empty();
@@ -69,6 +71,7 @@ record PlacedNetwork(Routes routes, Optional<SwitchId> waypoint, boolean usesUnd
     Comparator<SwitchId> bestFirst =
         Comparator.<SwitchId, Boolean>comparing(
                 id -> !edges.stream().allMatch(edge -> routes.connects(edge, id)))
+            .thenComparing(id -> limits.keepsPaths() && !limits.isInUse(id))
             .thenComparingLong(
                 id -> edges.stream().filter(edge -> !routes.hasLivePath(edge, id)).count())
             .thenComparing(id -> fabric.require(id).draining())

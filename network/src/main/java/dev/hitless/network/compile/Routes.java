@@ -79,8 +79,9 @@ final class Routes {
       if (length == UNREACHED || next == root) {
         return length;
       }
+      boolean isToBeLeft = graph.nodes().get(next).spec().draining() && !limits.keepsPaths();
       return crossable.get(next) || usesUnderlay
-          ? length + distances[next] + (graph.nodes().get(next).spec().draining() ? DRAINING : 0)
+          ? length + distances[next] + (isToBeLeft ? DRAINING : 0)
           : UNREACHED;
     }
 
@@ -119,7 +120,6 @@ final class Routes {
     graph = LinkGraph.of(fabric);
     this.limits = limits;
     this.usesUnderlay = usesUnderlay;
-    Policy routed = limits.routed();
     for (Port end : limits.deadLinks()) {
       fabric
           .find(end.switchId())
@@ -134,11 +134,7 @@ final class Routes {
     for (int number = 0; number < graph.nodes().size(); number++) {
       Fabric.Switch each = graph.nodes().get(number).spec();
       crossable.set(
-          number,
-          !avoided.get(number)
-              && (!each.draining()
-                  || routed.sliceOn(each.id()).sendsTo(_ -> true)
-                  || routed.sliceOn(each.id()).usesUnderlay()));
+          number, !avoided.get(number) && (!each.draining() || limits.isInUse(each.id())));
     }
   }
 
@@ -147,7 +143,7 @@ final class Routes {
     int peer = node.peers()[index];
     if (avoided.get(peer)) {
       return UNREACHED;
-    } else if (!node.hasDrainingLink() && !besideDeadLink.get(peer)) {
+    } else if (!limits.keepsPaths() && !node.hasDrainingLink() && !besideDeadLink.get(peer)) {
       return 1;
     }
     LinkGraph.Link link = node.links().get(index);
@@ -155,8 +151,10 @@ final class Routes {
     boolean isDead = ends.stream().anyMatch(limits.deadLinks()::contains);
     boolean isInUse =
         usesUnderlay || ends.stream().anyMatch(end -> sendsFrom(limits.routed(), end));
-    if ((link.draining() && !isInUse) || (isDead && !limits.mayUseDeadLinks())) {
+    if ((link.draining() && !isInUse) || (isDead && limits.choice() == PathLimits.Choice.SOUND)) {
       return UNREACHED;
+    } else if (limits.keepsPaths()) {
+      return isInUse ? 1 : isDead ? DEAD : DRAINING;
     }
     return 1 + (link.draining() ? DRAINING : 0) + (!isDead ? 0 : isInUse ? DEAD : 2 * DEAD);
   }

@@ -23,8 +23,8 @@ final class ClauseReader {
   private Optional<SourceLocation> firstOfLevel6 = Optional.empty();
   private boolean saysStateless;
 
-  ClauseReader(YamlValue file) {
-    selections = new SelectionReader(file, this::onNeedOfLevel6);
+  ClauseReader(YamlValue file, List<Network.Endpoint> endpoints) {
+    selections = new SelectionReader(file, endpoints, this::onNeedOfLevel6);
     byDefault = defaultOf(file);
   }
 

@@ -125,7 +125,7 @@ final class EndpointReader {
   }
 
   private static boolean isSecondPlace(Endpoint first, Endpoint later) {
-    return later.name().equals(first.name() + "-next")
+    return later.name().equals(first.name() + Network.SECOND_PLACE)
         && later.address().isSingle()
         && later.attachment().mac() == first.attachment().mac()
         && !(later.switchId().equals(first.switchId())

@@ -7,6 +7,7 @@ import dev.hitless.policy.Prefix;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -171,4 +172,12 @@ public record Network(
 
   /** A switch as the file names it, which the fabric may not have. */
   public record NamedSwitch(SwitchId id, SourceLocation line) {}
+
+  /** Ends the name under which a file gives a moving machine its second place. */
+  public static final String SECOND_PLACE = "-next";
+
+  public static List<Endpoint> secondPlacesIn(List<Endpoint> endpoints) {
+    var seen = new HashSet<Prefix>();
+    return endpoints.stream().filter(each -> !seen.add(each.address())).toList();
+  }
 }

@@ -11,7 +11,6 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -31,7 +30,7 @@ public final class NetworkReader {
             .withKeys("tenant", "subnets", "groups", "endpoints", "rules", "paths");
     TenantId tenant = root.require("tenant", "acme").as(TenantId::new);
     List<Endpoint> endpoints = EndpointReader.read(root);
-    var reader = new ClauseReader(root);
+    var reader = new ClauseReader(root, endpoints);
     List<Clause> clauses =
         root.find("rules").map(YamlValue::items).orElse(List.of()).stream()
             .flatMap(rule -> reader.read(rule).stream())
@@ -61,7 +60,9 @@ public final class NetworkReader {
             reader
                 .firstOfLevel6()
                 .or(() -> nestedOnOnePort(endpoints))
-                .or(() -> secondPlace(endpoints))
+                .or(
+                    () ->
+                        Network.secondPlacesIn(endpoints).stream().map(Endpoint::line).findFirst())
                 .or(
                     () ->
                         endpoints.stream()
@@ -106,14 +107,6 @@ public final class NetworkReader {
             each ->
                 each.line()
                     + ": on Open vSwitch, SCTP gets its replies only on the kernel datapath. Elsewhere write replies: stateless");
-  }
-
-  private static Optional<SourceLocation> secondPlace(List<Endpoint> endpoints) {
-    var seen = new HashSet<Prefix>();
-    return endpoints.stream()
-        .filter(each -> !seen.add(each.address()))
-        .map(Endpoint::line)
-        .findFirst();
   }
 
   private static Optional<SourceLocation> nestedOnOnePort(List<Endpoint> endpoints) {

@@ -1,5 +1,7 @@
 package dev.hitless.network.source;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.network.source.Selection.Form;
 import dev.hitless.network.source.Selection.Members;
@@ -29,6 +31,7 @@ final class SelectionReader {
 
   private final NavigableSet<String> endpoints = new TreeSet<>();
   private final Map<String, Members> groups = new TreeMap<>();
+  private final Map<String, String> machinesBySecondPlace = new HashMap<>();
   private final Map<String, Selection> byText = new HashMap<>();
   private final Map<Prefix, SourceLocation> prefixes = new LinkedHashMap<>();
   private final List<String> warnings = new ArrayList<>();
@@ -37,8 +40,11 @@ final class SelectionReader {
   /**
    * @param needsLevel6 hears of each value that is more than names and patterns of endpoints
    */
-  SelectionReader(YamlValue file, Consumer<YamlValue> needsLevel6) {
+  SelectionReader(YamlValue file, List<Endpoint> all, Consumer<YamlValue> needsLevel6) {
     this.needsLevel6 = needsLevel6;
+    Network.secondPlacesIn(all)
+        .forEach(
+            each -> machinesBySecondPlace.put(each.name() + Network.SECOND_PLACE, each.name()));
     Map<String, YamlValue> written = file.require("endpoints", "{}").entries();
     endpoints.addAll(written.keySet());
     var firstNamedAt = new LinkedHashMap<String, YamlValue>();
@@ -48,6 +54,11 @@ final class SelectionReader {
       }
     }
     file.find("groups").ifPresent(declared -> declare(declared, firstNamedAt));
+    for (YamlValue endpoint : written.values()) {
+      for (YamlValue name : endpoint.find("groups").map(YamlValue::items).orElse(List.of())) {
+        requireItsMachine(endpoint.name(), name, requireNonNull(groups.get(name.text())));
+      }
+    }
     firstNamedAt.forEach(
         (name, at) -> {
           if (endpoints.contains(name)
@@ -66,7 +77,8 @@ final class SelectionReader {
     for (YamlValue each : declared.entries().values()) {
       Members group = group(each.name(), each, firstNamedAt);
       boolean isEmptyMapping = each.isMapping() && each.entries().isEmpty();
-      for (YamlValue member : isEmptyMapping ? List.<YamlValue>of() : each.items()) {
+      List<YamlValue> members = isEmptyMapping ? List.of() : each.items();
+      for (YamlValue member : members) {
         if (!addUnlessUnknown(member, group)) {
           throw member
               .line()
@@ -77,6 +89,16 @@ final class SelectionReader {
                       .orElse("A group holds endpoints, patterns and prefixes, but no groups"));
         }
       }
+      members.forEach(member -> requireItsMachine(member.text(), member, group));
+    }
+  }
+
+  /** A second place has its machine's rights, so it would select nothing by itself. */
+  private void requireItsMachine(String name, YamlValue at, Members among) {
+    if (machinesBySecondPlace.get(name) instanceof String machine
+        && !among.endpoints().contains(machine)) {
+      throw at.line()
+          .error("%s is the second place of %s, and has the same rights. Name %<s", name, machine);
     }
   }
 
@@ -157,6 +179,7 @@ final class SelectionReader {
                     .orElse("Add it under endpoints, or under groups if it may be empty"));
       }
     }
+    items.forEach(item -> requireItsMachine(item.text(), item, all));
     return all;
   }
 

@@ -16,4 +16,8 @@ record Lookup(int inPort, int stage, Groups srcGroups, Groups dstGroups) {
         next.setSrcGroups().isEmpty() ? srcGroups : next.setSrcGroups(),
         next.setDstGroups().isEmpty() ? dstGroups : next.setDstGroups());
   }
+
+  Lookup ofCopy() {
+    return new Lookup(inPort, Action.Output.COPY_STAGE, srcGroups, dstGroups);
+  }
 }

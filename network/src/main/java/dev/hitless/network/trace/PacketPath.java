@@ -51,6 +51,7 @@ public record PacketPath(List<Stop> stops, Ending ending) {
 
   /**
    * The underlay goes around the links of those ports. The switches that it crosses are no stops.
+   * Where a moving machine's first place is among them, the way is that of the packet's copy.
    */
   public static PacketPath of(
       Fabric fabric, Set<Port> down, Policy policy, Port entry, int vlan, Packet sent) {
@@ -72,6 +73,11 @@ public record PacketPath(List<Stop> stops, Ending ending) {
     if (sent.isNeighbourDiscovery() && !attachment.get().addressing().isNone()) {
       return new PacketPath(List.of(new Stop(entry, Optional.empty())), Ending.NEIGHBOUR_DISCOVERY);
     }
+    return follow(fabric, down, policy, entry, sent);
+  }
+
+  private static PacketPath follow(
+      Fabric fabric, Set<Port> down, Policy policy, Port entry, Packet sent) {
     var stops = new ArrayList<Stop>();
     Packet packet = sent;
     Port in = entry;
@@ -79,7 +85,7 @@ public record PacketPath(List<Stop> stops, Ending ending) {
       boolean wasCarried =
           !stops.isEmpty()
               && stops.getLast().rule().orElseThrow().action() instanceof Action.Towards;
-      stops.add(visit(policy, in, wasCarried, packet));
+      stops.add(visit(policy, down, in, wasCarried, packet));
       Optional<Rule> rule = stops.getLast().rule();
       if (rule.isEmpty()) {
         return new PacketPath(stops, Ending.NO_RULE);
@@ -130,7 +136,8 @@ public record PacketPath(List<Stop> stops, Ending ending) {
     };
   }
 
-  private static Stop visit(Policy policy, Port in, boolean wasCarried, Packet packet) {
+  private static Stop visit(
+      Policy policy, Set<Port> down, Port in, boolean wasCarried, Packet packet) {
     List<Rule> rules = List.copyOf(policy.sliceOn(in.switchId()).rules());
     var earlier = new ArrayList<Rule>();
     Lookup lookup = Lookup.first(wasCarried ? 0 : in.number());
@@ -139,6 +146,12 @@ public record PacketPath(List<Stop> stops, Ending ending) {
       earlier.add(rule.get());
       lookup = lookup.after(next);
       rule = winner(rules, packet, lookup);
+    }
+    if (rule.isPresent()
+        && rule.get().action() instanceof Action.Output output
+        && output.copies()
+        && down.contains(new Port(in.switchId(), output.port()))) {
+      rule = winner(rules, packet, lookup.ofCopy());
     }
     return new Stop(in, earlier, rule);
   }

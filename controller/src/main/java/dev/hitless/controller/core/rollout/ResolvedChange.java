@@ -231,9 +231,13 @@ sealed interface ResolvedChange {
             provenance.toBuilder().setSource(file.source()).addAllWarnings(file.warnings()).build();
       } else if (call.hasRollbackTo()) {
         asked = rewind(call.getRollbackTo(), tenant, archive);
-        Provenance then =
-            archive.provenance(tenant, new Version(call.getRollbackTo())).orElse(provenance);
-        provenance = provenance.toBuilder().setSource(then.getSource()).build();
+        var target = new Version(call.getRollbackTo());
+        Provenance then = archive.provenance(tenant, target).orElse(provenance);
+        provenance =
+            provenance.toBuilder()
+                .setSource(then.getSource())
+                .setDeletes(provenance.getDeletes() || archive.wasDeletedAt(tenant, target))
+                .build();
       } else {
         asked = PackedChanges.unpack(call.getChange(), basis.fabric());
       }
