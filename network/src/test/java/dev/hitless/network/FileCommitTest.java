@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hitless.network.apply.CopyMark;
+import dev.hitless.network.apply.Drains;
 import dev.hitless.network.apply.FileCommit;
 import dev.hitless.network.apply.OverwriteException;
 import dev.hitless.network.apply.TenantState;
+import dev.hitless.network.compile.Compiler;
 import dev.hitless.network.compile.PathLimits;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.network.trace.Packet;
@@ -21,6 +23,7 @@ import dev.hitless.policy.Port;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.SwitchLabels;
 import dev.hitless.policy.Validation;
 import java.util.List;
 import java.util.Set;
@@ -180,6 +183,33 @@ class FileCommitTest {
       assertThat(tenant.policy().sliceOn(LEAF).rules())
           .anyMatch(rule -> rule.match().dstPort() == 53);
     }
+  }
+
+  @Test
+  void aBlockOnAWaypointOfTheUnderlayStopsNoFile() {
+    fabric = fabric.labelled(SwitchLabels.NONE);
+    List<SwitchId> all = fabric.switches().stream().map(Fabric.Switch::id).toList();
+    fabric = fabric.labelled(fabric.labels().targeting(all, fabric));
+    String text = FILE.replace("explicit: true", "through: core-0");
+    apply(text);
+    edit(new Change.Builder().put(core(), BLOCK));
+
+    assertChangesNothing(text);
+    apply(DENYING.replace("explicit: true", "through: core-0"));
+  }
+
+  @Test
+  void aVersionThatWasStatelessStaysSoOnOtherPaths() {
+    Policy stateless =
+        after(
+            Compiler.compile(
+                NetworkReader.read("net.yaml", FILE).withoutTracking(), fabric, Policy.NONE));
+    tenant = new TenantState(stateless, FILE, stateless, false);
+    fabric = Clos.draining(Set.of(core().value()));
+
+    Policy moved = after(Drains.reroute(tenant, fabric, lenient(), true).orElseThrow());
+
+    assertThat(moved.sliceOn(LEAF).tracksConnections()).isFalse();
   }
 
   @Test

@@ -124,7 +124,7 @@ public final class SwitchLabels {
   /**
    * The same change, in which each rule that is put has its target's label, if that is routed to.
    */
-  Change applyTo(Change change) {
+  public Change applyTo(Change change) {
     if (change.edits().values().stream().noneMatch(edit -> edit.put().usesUnderlay())) {
       return change;
     }

@@ -127,7 +127,11 @@ record Blocks(Policy policy, List<Block> all) {
   Optional<Block> findBypassed(Change compiled, List<Move> moves, Fabric fabric) {
     boolean rerouted =
         moves.stream().anyMatch(move -> move.changesSwitch() && !move.mayBeAnotherMachine())
-            || policy.differenceMadeBy(compiled).edits().entrySet().stream()
+            || policy
+                .differenceMadeBy(fabric.labels().applyTo(compiled))
+                .edits()
+                .entrySet()
+                .stream()
                 .anyMatch(
                     each -> reroutes(each.getValue(), fabric.require(each.getKey()), compiled));
     return all.stream().filter(block -> rerouted && reliesOnAPath(block, fabric)).findFirst();

@@ -37,7 +37,11 @@ public final class Drains {
       return Optional.empty();
     }
     try {
-      Network network = NetworkReader.read("the last file", then.file());
+      // A file that an earlier release compiled may now get tracked replies, or address checks.
+      Network read = NetworkReader.read("the last file", then.file());
+      boolean wasTracked =
+          policy.switches().stream().anyMatch(id -> policy.sliceOn(id).tracksConnections());
+      Network network = wasTracked ? read : read.withoutTracking();
       var unhurried = new TenantState(policy, then.file(), then.compiled(), false);
       return Optional.of(
               FileCommit.of(
@@ -47,10 +51,15 @@ public final class Drains {
                       limits,
                       unhurried)
                   .policy())
-          .filter(whole -> !policy.differenceMadeBy(whole).edits().isEmpty());
+          .filter(whole -> changesOnlyRules(policy.differenceMadeBy(whole)));
     } catch (NetworkException | OverwriteException _) {
       return Optional.empty();
     }
+  }
+
+  private static boolean changesOnlyRules(Change difference) {
+    return !difference.edits().isEmpty()
+        && difference.edits().values().stream().allMatch(edit -> edit.put().attachmentCount() == 0);
   }
 
   /** Whether {@link #reroute} can have made the later of the earlier. */
