@@ -16,8 +16,10 @@ import dev.hitless.network.trace.PacketPath;
 import dev.hitless.network.trace.PacketPath.Ending;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Condition;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Match;
+import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Prefix;
@@ -210,6 +212,21 @@ class FileCommitTest {
     Policy moved = after(Drains.reroute(tenant, fabric, lenient(), true).orElseThrow());
 
     assertThat(moved.sliceOn(LEAF).tracksConnections()).isFalse();
+  }
+
+  @Test
+  void aBlockedMachineThatWasLeftOutDoesNotReturnElsewhere() {
+    Match ofB = Match.of(List.of(Condition.of(MatchField.IP_SRC, Prefix.parse("10.0.0.2"))));
+    var block = new Rule(60_000, ofB, Action.DROP);
+    edit(new Change.Builder().put(LEAF, block));
+    String without = FILE.replace("  b:", "# b:");
+    String elsewhere = FILE.replace("leaf-0, port: 2", "leaf-5, port: 2");
+    List.of(without, FILE, without).forEach(this::apply);
+
+    assertRefused(elsewhere, "b is added on leaf-5");
+
+    edit(new Change.Builder().put(new SwitchId("leaf-5"), block));
+    apply(elsewhere);
   }
 
   @Test

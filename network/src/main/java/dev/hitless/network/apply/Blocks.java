@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 
 /** The rules of a policy that drop, above all that a file compiles to. They outlast its files. */
 record Blocks(Policy policy, List<Block> all) {
+  private static final long STEPS_PER_COMPARISON = 5;
 
   record Block(SwitchId on, Rule rule) {
     @Override
@@ -121,6 +122,43 @@ record Blocks(Policy policy, List<Block> all) {
         match.laterFragment(),
         match.opensConnection(),
         match.wide());
+  }
+
+  /** A machine may return after a file has left it out, and no move tells its block to follow. */
+  void requireNoneLeftBehind(List<Endpoint> before, List<Endpoint> after, Effort effort) {
+    for (Block block : all) {
+      Match match = block.rule().match();
+      effort.spend(2L * (before.size() + after.size()));
+      for (Prefix named : List.of(match.ipSrc(), match.ipDst())) {
+        if (before.stream()
+            .anyMatch(
+                old ->
+                    old.switchId().equals(block.on())
+                        ? old.address().contains(named)
+                        : has(old, named))) {
+          continue;
+        }
+        for (Endpoint now : after.stream().filter(each -> has(each, named)).toList()) {
+          effort.spend(STEPS_PER_COMPARISON * all.size());
+          if (all.stream().noneMatch(other -> stopsAlike(other, match, now))) {
+            throw new OverwriteException(
+                "%s is added on %s, where it may get around a block of its address: %s. Put that block there too, or write a deny for it in the file and delete the block"
+                    .formatted(now.name(), now.switchId(), block));
+          }
+        }
+      }
+    }
+  }
+
+  private static boolean has(Endpoint endpoint, Prefix addresses) {
+    return endpoint.address().length() > 0 && endpoint.address().contains(addresses);
+  }
+
+  private static boolean stopsAlike(Block block, Match wanted, Endpoint at) {
+    int inPort = block.rule().match().inPort();
+    return block.on().equals(at.switchId())
+        && (inPort == Match.ANY || inPort == at.attachment().port() || !has(at, wanted.ipSrc()))
+        && block.rule().match().equals(narrowed(wanted, inPort, wanted.ipSrc(), wanted.ipDst()));
   }
 
   /** A block stops only what passes its switch. This finds one on a path, if paths change. */

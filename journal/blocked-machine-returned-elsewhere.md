@@ -1,0 +1,17 @@
+# A blocked machine that returned on another switch passed its block (3-T47)
+<!-- topic: Bugs -->
+
+**Found by** a model testing the clients, at `6a131e5b`.
+
+**How it showed.** A block on leaf-1 named a machine's address. One file left the machine out, and the next had it on leaf-3. Both were accepted, and its packets arrived.
+
+**The cause.** A block follows a move, and moves are found by comparing a file with the last one only.
+
+**The fix.** A file is refused if it adds an endpoint whose address a block names, unless its switch has that block too.
+
+**What we didn't do.** Copying the block could stop too much: it may have been put at a target's edge, to keep the machine from that target alone.
+A block of a wider prefix is passed over, since every new endpoint of that prefix would be refused for it.
+
+**The test.** `FileCommitTest.aBlockedMachineThatWasLeftOutDoesNotReturnElsewhere`.
+
+**The cost.** A block that was set in advance, for a machine that is new, gets that refusal too.
