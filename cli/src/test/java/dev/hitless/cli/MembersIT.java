@@ -97,6 +97,28 @@ class MembersIT {
     }
   }
 
+  /** Otherwise systemd starts it again. */
+  @Test
+  void aRemovedVoterExitsWithSuccess() throws IOException {
+    List<String> command = lab.site.supervisor().commandOf("c3");
+    lab.site.supervisor().kill("c3");
+    Process leaving =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(scratch.resolve("c3.log").toFile())
+            .start();
+    try {
+      until("c3 is back", () -> status().getControllersList().getLast().getCaughtUp());
+
+      step("remove c3");
+
+      until("c3 stops by itself", () -> !leaving.isAlive());
+      assertThat(leaving.exitValue()).isZero();
+    } finally {
+      leaving.destroyForcibly();
+    }
+  }
+
   /** A step has a deadline, which a starved machine may miss. It is then safe to ask again. */
   private void step(String words) {
     until(words, () -> lab.run("cluster " + words).code() == 0);

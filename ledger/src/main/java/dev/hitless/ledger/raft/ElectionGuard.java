@@ -133,9 +133,7 @@ final class ElectionGuard implements Runnable {
     if (removed && ForkDetector.isLeftOut(rollCall.own(), answer.orElseThrow())) {
       alarm.raise("the ledger has shut down, because " + ForkDetector.LEFT_OUT, null);
     } else if (removed) {
-      alarm.raise(
-          "the ledger has shut down, because %s was removed from the cluster".formatted(self),
-          null);
+      alarm.raise(new LogFailure.Removal(self));
     }
   }
 

@@ -29,8 +29,12 @@ final class FatalErrorHandler {
   }
 
   void raise(String message, @Nullable Throwable cause) {
+    raise(new LogFailure(message, cause));
+  }
+
+  void raise(LogFailure failure) {
     if (silence()) {
-      onFatal.accept(new LogFailure(message, cause));
+      onFatal.accept(failure);
     }
   }
 

@@ -142,7 +142,7 @@ public final class ControllerCommand implements Callable<Integer> {
         LOG.error("stopping: {}", failure.getMessage(), failure);
       }
     } finally {
-      Runtime.getRuntime().halt(1);
+      Runtime.getRuntime().halt(failure instanceof LogFailure.Removal ? 0 : 1);
     }
   }
 }
