@@ -25,7 +25,7 @@ class RollingUpgradeIT {
       {"atMs": 25000, "do": "upgradeAgents", "batch": 5}
       {"atMs": 50000, "do": "upgradeControllers", "afterEarlier": true}
       {"atMs": 50000, "do": "upgradeAgents", "batch": 5, "afterEarlier": true}
-      {"atMs": 75000, "do": "raiseLevel", "afterEarlier": true, "holdsCommitsFromMs": 130000}
+      {"atMs": 75000, "do": "raiseLevel", "afterEarlier": true, "holdsCommitsFromMs": 240000}
       """;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -40,7 +40,7 @@ class RollingUpgradeIT {
         .doesNotExist();
 
     try (var lab = new TestLab(scratch, "lab")) {
-      lab.lab("generate steady --scale 0.001 --seed 1 --seconds 135 --rate 20 --out w").succeeded();
+      lab.lab("generate steady --scale 0.001 --seed 1 --seconds 245 --rate 20 --out w").succeeded();
       Files.writeString(scratch.resolve("w/faults.jsonl"), THERE_BACK_AND_FOR_GOOD);
 
       Finished run =
@@ -51,7 +51,7 @@ class RollingUpgradeIT {
                       + " --upgrade-to current/*"
                       + (" --controller-option=" + SteppedLab.NO_WARM_UP)
                       + " --warm-up-s 0 --probe-rate 1000"
-                      + " --min-commits 2700 --min-probes 10000 --min-faults 7"),
+                      + " --min-commits 4900 --min-probes 10000 --min-faults 7"),
               scratch,
               RUN_MINUTES);
       System.out.println(run.succeeded());
