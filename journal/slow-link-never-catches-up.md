@@ -13,6 +13,6 @@
 
 **What we got wrong.** Heartbeats at first still shared the connection, so a leader whose majority was behind such links lost its office during a large commit. Entries, parcels and snapshots now have a connection of their own (`MemberLink`).
 
-**The tests.** `SitesTest.aMemberCatchesUpOverALinkThatTakesSecondsForOneBatch` and `aLargeCommitOverSlowLinksDoesNotCostTheLeaderItsOffice`.
+**The tests.** `SitesTest.aMemberCatchesUpOverALinkThatTakesSecondsForOneBatch` and `noCallWaitsBehindTheEntriesThatASlowLinkIsCarrying`.
 
 **The cost.** For a minute after a pause or a cut, a follower gets smaller batches, and a second cut during a large batch is noticed later. Each member has two connections to each other one.

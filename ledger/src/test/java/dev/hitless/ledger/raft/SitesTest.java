@@ -3,6 +3,10 @@ package dev.hitless.ledger.raft;
 import static dev.hitless.ledger.raft.Cluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import dev.hitless.ledger.raft.transport.Transport;
+import dev.hitless.wire.replication.Parcel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -45,19 +49,19 @@ class SitesTest {
   }
 
   @Test
-  void aLargeCommitOverSlowLinksDoesNotCostTheLeaderItsOffice() throws Exception {
-    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
-      // More than a busy machine makes, and less than the record takes.
-      cluster.nodes().forEach(node -> node.log.tolerateSilence(Duration.ofSeconds(5)));
-      cluster.nodes().forEach(Node::read);
-      Node leader = cluster.leader();
-      long term = leader.log.status().term();
-      cluster.others(leader).forEach(to -> cluster.relay(leader.name, to.name).setBytesPerMs(100));
+  void noCallWaitsBehindTheEntriesThatASlowLinkIsCarrying() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b").startAll()) {
+      Transport transport = cluster.node("a").log.parts.transport;
+      cluster.relay("a", "b").setBytesPerMs(2);
+      var parcel = Parcel.newBuilder().addRecords(ByteString.copyFrom(new byte[1_000_000])).build();
+      var large = transport.callInOrder("b", RaftRpcs.PROPOSE, parcel, Duration.ofHours(1));
+      Cluster.staysTrue("it is on its way", () -> !large.isDone());
 
-      leader.log.append(Notebook.record("large", 1_000_000));
+      var small =
+          transport.call("b", RaftRpcs.INTRODUCE, Empty.getDefaultInstance(), Cluster.PATIENCE);
 
-      assertThat(leader.read()).hasSize(1);
-      assertThat(leader.log.status().term()).isEqualTo(term);
+      assertThat(small).succeedsWithin(Cluster.PATIENCE);
+      assertThat(large).isNotDone();
     }
   }
 

@@ -24,7 +24,7 @@ class SlowDisksTest {
       cluster.relay(candidate.name, voter.name).setDelayMs(15);
       LocalRaft raft = candidate.log.parts.raft;
 
-      cluster.crash(leader.name);
+      cluster.isolate(leader.name);
 
       Cluster.eventually(
           "it leads",
