@@ -15,4 +15,4 @@
 
 **The tests.** `SitesTest.aMemberCatchesUpOverALinkThatTakesSecondsForOneBatch` and `noCallWaitsBehindTheEntriesThatASlowLinkIsCarrying`.
 
-**The cost.** For a minute after a pause or a cut, a follower gets smaller batches, and a second cut during a large batch is noticed later. Each member has two connections to each other one.
+**The cost.** For a minute after a pause or a cut, a follower gets smaller batches, and a second cut during a large batch is noticed later. Each member has two connections to each other one. If a firewall drops the idle one, a new leader loses 2 s.

@@ -18,10 +18,11 @@ final class Lineages {
 
   private final List<Lineage> kept;
 
-  /** Those who have told this process themselves that no other lineage of theirs counts. */
+  /** This member, and those who have told this process that no other lineage of theirs counts. */
   private final Set<String> settled = new HashSet<>();
 
-  Lineages(List<Lineage> kept) {
+  Lineages(String self, List<Lineage> kept) {
+    settled.add(self);
     this.kept = new ArrayList<>(kept);
   }
 

@@ -31,7 +31,7 @@ final class PromiseRecorder {
   private @Nullable Memory memory;
   private volatile boolean hadProof;
   private volatile MemberNote note = MemberNote.getDefaultInstance();
-  private Lineages lineages = new Lineages(List.of());
+  private Lineages lineages;
   private @Nullable ListOfCluster noted;
 
   PromiseRecorder(
@@ -40,6 +40,7 @@ final class PromiseRecorder {
     this.standing = standing;
     this.state = state;
     this.label = label;
+    lineages = new Lineages(raft.name(), List.of());
   }
 
   /** Once the disk is open and locked, and before the first roll call. */
@@ -84,7 +85,7 @@ final class PromiseRecorder {
       left.clearVoters();
     }
     note = left.setFolder(folder).build();
-    lineages = new Lineages(note.getOthersLineagesList());
+    lineages = new Lineages(raft.name(), note.getOthersLineagesList());
     from.members().write(note);
   }
 
