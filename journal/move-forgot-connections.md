@@ -9,7 +9,7 @@
 
 **The fix.** From level 7 a closed port's packets pass the tenant's entry, as a renumbered port's do, and are dropped in table 7. In user space the agent's zones keep half-open entries for 120 s (`ZoneTimeouts`).
 
-**What is left.** A client that stays silent for longer is still forgotten. A time-out of hours would let a few unanswered SYNs a second fill the zone.
+**What is left.** A client that stays silent for longer is still forgotten. A time-out of hours would let a few unanswered SYNs a second fill the zone. Open vSwitch's source shows that lengthening only `tcp_syn_recv` would spare those, but not SYNs with forged sources, which are answered.
 
 **The test.** `ConnectionOpenersTest.aPortLearnsItsConnectionsBeforeItsInterfaceComes` and `aSecondPlaceRemembersARequestForOverAMinute`. `aSecondPlaceRemembersARequestForAnHour` is expected to fail.
 
