@@ -53,23 +53,24 @@ public final class Simulation {
   private static final int UNDERLAY_TRIAL_EVERY = 5;
   private static final int GUARD_TRIAL_EVERY = 10;
 
-  /** One seed in so many begins at the level of the release before, and raises it in the storm. */
+  /** Of so many seeds, one begins at level 5 and one at a later release's. The storm raises it. */
   private static final int RAISE_EVERY = 4;
 
   private final Engine engine;
-  private final boolean raises;
+  private final int foundingLevel;
   private final Scenario scenario;
   private final Referee referee;
   private final Cluster cluster;
   private final Administrator administrator;
   private final Operators operators;
 
-  private Simulation(Engine engine, boolean raises) {
+  private Simulation(Engine engine, int foundingLevel) {
     this.engine = engine;
-    this.raises = raises;
+    this.foundingLevel = foundingLevel;
     scenario = Scenario.draw(engine.dice());
     referee = new Referee(engine, scenario);
     cluster = new Cluster(engine, scenario, referee);
+    cluster.log().foundAt(foundingLevel);
     operators = new Operators(cluster, referee);
     administrator = new Administrator(cluster, referee, operators);
   }
@@ -78,7 +79,9 @@ public final class Simulation {
     var engine = new Engine(seed, timeline);
     Violation found = null;
     try {
-      new Simulation(engine, seed % RAISE_EVERY == RAISE_EVERY - 1).play(finale);
+      boolean fromOldest = seed % RAISE_EVERY == RAISE_EVERY - 1;
+      new Simulation(engine, fromOldest ? FormatLevel.SECOND_RELEASE : levelOfTurn(seed))
+          .play(finale);
       for (int trial = 0; trial < GATE_TRIALS; trial++) {
         var gateEngine = new Engine(seed * GATE_TRIALS + trial, timeline);
         new GateTrial(gateEngine).play();
@@ -94,16 +97,16 @@ public final class Simulation {
       new Ipv6Trial(new Engine(seed, timeline)).play();
       if (seed % UNDERLAY_TRIAL_EVERY == 1) {
         var underlayEngine = new Engine(-seed, timeline);
-        new Simulation(underlayEngine, false).playOverUnderlay();
+        new Simulation(underlayEngine, levelOfTurn(seed / UNDERLAY_TRIAL_EVERY)).playOverUnderlay();
         engine.coverage().addAll(underlayEngine.coverage());
       }
       if (seed % HANDOVER_TRIAL_EVERY == 2) {
         var handoverEngine = new Engine(~seed, timeline);
-        new Simulation(handoverEngine, false).playWithHandovers();
+        new Simulation(handoverEngine, levelOfTurn(seed / HANDOVER_TRIAL_EVERY)).playWithHandovers();
         engine.coverage().addAll(handoverEngine.coverage());
       }
       if (seed % GUARD_TRIAL_EVERY == 2) {
-        new Simulation(new Engine(-seed, timeline), false)
+        new Simulation(new Engine(-seed, timeline), FormatLevel.SUPPORTED)
             .playWithGuards((int) (seed / GUARD_TRIAL_EVERY % 3));
       }
       if (seed % QUEUE_TRIAL_EVERY == 0) {
@@ -121,10 +124,19 @@ public final class Simulation {
     return new Outcome(seed, Optional.ofNullable(found), engine.coverage());
   }
 
+  /** Mostly the newest level, and otherwise each earlier one that has an underlay, in turn. */
+  private static int levelOfTurn(long turn) {
+    int earlier = FormatLevel.SUPPORTED - FormatLevel.THIRD_RELEASE;
+    return turn % RAISE_EVERY == 1
+        ? FormatLevel.THIRD_RELEASE + (int) (turn / RAISE_EVERY % earlier)
+        : FormatLevel.SUPPORTED;
+  }
+
   /** The log that a seed leaves. The kinds of run take turns. */
   static List<LedgerRecord> logOf(long seed) {
     int turn = Math.floorMod(seed, 6);
-    var run = new Simulation(new Engine(seed, Timeline.discarded()), turn == 0);
+    int level = turn == 0 ? FormatLevel.SECOND_RELEASE : FormatLevel.SUPPORTED;
+    var run = new Simulation(new Engine(seed, Timeline.discarded()), level);
     switch (turn) {
       case 1, 2 -> run.playOverUnderlay();
       case 3 -> run.playWithGuards((int) (seed / 6 % 3));
@@ -222,17 +234,11 @@ public final class Simulation {
 
   private void play(Optional<Finale.Kind> finale) {
     engine.note("scenario", scenario::toString);
-    if (raises) {
-      cluster.log().foundAt(FormatLevel.SECOND_RELEASE);
-    }
     cluster.start();
     administrator.putFirstFabric();
     new Traffic(cluster, referee).start();
     RestoreWatch.Backup backup = storm();
     var settling = new Settling(cluster, referee, operators);
-    Check.SETTLES.require(
-        engine.runUntil(administrator::isAtNewestLevel, 60 * SECOND),
-        () -> "the format level is not raised");
     settling.await("after the faults stopped");
     administrator.putWholeFabric();
     operators.lookUpEveryCommit();
@@ -248,7 +254,7 @@ public final class Simulation {
     cluster.setStormy(!scenario.isCalm());
     operators.start();
     nemesis.start();
-    if (raises) {
+    if (foundingLevel < FormatLevel.SUPPORTED) {
       long micros = scenario.stormMicros() * engine.dice().between(0, 100) / 100;
       engine.after(micros, administrator::insistOnNewestLevel);
     }
@@ -260,6 +266,9 @@ public final class Simulation {
     engine.note("scenario", () -> "no more faults");
     // A stray proposal may be three seconds on its way.
     engine.runFor(Math.max(nemesis.remainingMicros(), scenario.isCalm() ? 0 : 3 * SECOND));
+    Check.SETTLES.require(
+        engine.runUntil(administrator::isAtNewestLevel, 60 * SECOND),
+        () -> "the format level is not raised");
     return backup;
   }
 }
