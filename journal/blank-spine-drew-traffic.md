@@ -21,7 +21,7 @@ If all links of a switch fail at once, it was that switch which stood still, and
 | After | 4, in 30 ms | 0 |
 | Open vSwitch, after | 8, in 40 ms | 0 |
 
-**What is left.** A neighbour whose own agent is down uses the link as soon as BFD is up.
+**What is left.** A neighbour whose own agent is down uses the link as soon as BFD is up. That was [mended later](blank-spine-draws-traffic.md).
 
 **The built-in switch imitates BFD.** The real thing would be four million frames a second at full size. A switch that is paused or switched off tells its neighbours after 60 ms, and a cut end does at once. So a lab shows what happens after a failure is noticed, and only Open vSwitch shows how soon that is.
 

@@ -28,6 +28,6 @@ It is wrong only if that link was down or draining when the agent died, and no l
 
 **The cost.** A new field in echoes, which older agents ignore, so beside them nothing is gained. Routes go around an unknown silent switch 0.1 s later, or 1 s if a neighbour hangs too.
 
-**A silent spine that restarts blank** stays in the routes until its links are called silent, for up to 10 s. Its neighbours' agents avoid it meanwhile, unless all their links seem down. On Open vSwitch, with the other spine drained and a load of over 100,
+**A silent spine that restarts blank** [keeps its BFD down](blank-spine-draws-traffic.md) from level 8. Below that it stays in the routes until its links are called silent, for up to 10 s. Its neighbours' agents avoid it meanwhile, unless all their links seem down. On Open vSwitch, with the other spine drained and a load of over 100,
 three runs of three lost packets in that time, and one run of `9af0c8e3` lost none. In the two that we watched, BFD flapped on every link throughout. It was not tried on a quiet machine. We didn't forget such a switch's routes
 whenever all its links have been down, since one stall would then bring this bug back until the agent returns.

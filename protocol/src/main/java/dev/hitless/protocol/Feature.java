@@ -168,6 +168,9 @@ public enum Feature {
   /** A tenant that a restore renews keeps what is reserved for its rollback. */
   RENEWED_RESERVATIONS(FormatLevel.FOURTH_RELEASE),
 
+  /** BFD's packets pass the tables at both ends of a link, so no blank switch draws traffic. */
+  TURNED_BFD(FormatLevel.FIFTH_RELEASE),
+
   /** A token whose tenants take all their room on disk can still delete. */
   DELETES_AT_THE_BOUND(FormatLevel.FOURTH_RELEASE),
 

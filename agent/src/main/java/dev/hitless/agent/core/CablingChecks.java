@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.core.pipeline.BfdEntries;
 import dev.hitless.agent.core.pipeline.LinkEntries;
 import dev.hitless.agent.core.pipeline.LinkEntries.Trust;
 import dev.hitless.agent.core.pipeline.LinkFrames;
@@ -49,6 +50,7 @@ final class CablingChecks {
   private final Identification identification;
   private final LinkDrainer drainer;
   private final ReturningNeighbours returning;
+  private final TurnedBfd bfd;
   private final SortedMap<Integer, CablingCheck> byPort = new TreeMap<>();
   private final Map<Integer, Bound> instances = new HashMap<>();
   private final CarrierCounts counts = new CarrierCounts();
@@ -80,6 +82,11 @@ final class CablingChecks {
     this.identification = identification;
     drainer = new LinkDrainer(outbox, streams);
     returning = new ReturningNeighbours(outbox);
+    bfd = new TurnedBfd(outbox);
+  }
+
+  TurnedBfd bfd() {
+    return bfd;
   }
 
   ReturningNeighbours returning() {
@@ -117,6 +124,7 @@ final class CablingChecks {
     expect(LinkEntries.expectedAmong(fixtures), port -> closed.getOrDefault(port, 0L));
     trust = LinkEntries.trustAmong(fixtures);
     blank = isBlank(fixtures);
+    bfd.recall(fixtures);
     awaitSurvey();
     // Answering as a former instance, it would pass for a clone, and might get no survey.
     entriesAreStale |= !byPort.values().stream().map(this::answering).allMatch(fixtures::contains);
@@ -171,6 +179,7 @@ final class CablingChecks {
   void adopt(SwitchSettings settings, List<Integer> openPorts) {
     Map<Integer, Long> farEnds = settings.farEnds();
     surveyed |= !farEnds.isEmpty();
+    bfd.adopt(settings);
     if (nonces == null || !Feature.LINKS_START_CLOSED.isOnAt(settings.level())) {
       trust = Trust.LINKS_START_OPEN;
     } else {
@@ -244,6 +253,9 @@ final class CablingChecks {
       if (nonces != null) {
         all.add(LinkEntries.listening(link.port, trust, counts.noted(link.port)));
       }
+      if (bfd.turns() && link.closedFor() != LinkEntries.UNPROVEN) {
+        all.addAll(BfdEntries.of(link.port));
+      }
       if (link.closedFor() != 0) {
         all.addAll(LinkEntries.closing(link.port, link.closedFor()));
       }
@@ -297,12 +309,14 @@ final class CablingChecks {
   void onCheck() {
     byPort.values().forEach(link -> entriesAreStale |= link.onCheck());
     returning.onCheck();
+    bfd.onCheck(byPort.keySet().stream().anyMatch(withBfdDown::contains));
     checksSinceSurvey += surveyed && checksSinceSurvey < EARLY_CHECKS ? 1 : 0;
     hasNews = true;
   }
 
   void onFrame(PortFrame frame) {
     returning.onFrame(frame);
+    bfd.onFrame(frame);
     CablingCheck link = byPort.get(frame.port());
     LinkFrames.Answer answer = LinkFrames.answerIn(frame.bytes()).orElse(null);
     if (link == null || answer == null || nonces == null) {
@@ -411,6 +425,7 @@ final class CablingChecks {
     return Optional.of(
         cabling
             .setEarly(checksSinceSurvey < EARLY_CHECKS)
+            .setWithholdsBfd(bfd.isWithheld())
             .setUnplaced(trust == Trust.UNPLACED)
             .setWasBlank(
                 trust == Trust.LINKS_START_OPEN

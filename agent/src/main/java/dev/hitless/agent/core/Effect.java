@@ -129,8 +129,12 @@ public sealed interface Effect {
   /**
    * Has a switch that can do so watch the links of these ports, and no others, by BFD. Without
    * routes it starts no session, but an operator may have.
+   *
+   * @param turned the links whose sessions are to send by way of the tables from now on
+   * @param direct whether all are to stop that
    */
-  record RunBfd(Set<Integer> links, boolean hasRoutes) implements Effect {}
+  record RunBfd(Set<Integer> links, boolean hasRoutes, Set<Integer> turned, boolean direct)
+      implements Effect {}
 
   record EndStream(long stream, String why) implements Effect {}
 

@@ -44,7 +44,8 @@ final class InstalledRoutes {
   private Set<Integer> doubted = Set.of();
 
   private Optional<Cabling> seen = Optional.empty();
-  private Effect.RunBfd watched = new Effect.RunBfd(Set.of(), false);
+  private Effect.RunBfd watched = new Effect.RunBfd(Set.of(), false, Set.of(), false);
+  private boolean lacksBfdEntries;
 
   InstalledRoutes(Outbox outbox, CablingChecks links, DirtyPartitions dirty) {
     this.dirty = dirty;
@@ -60,6 +61,7 @@ final class InstalledRoutes {
   void recall(List<Flow> fixtures) {
     table = RouteEntries.read(fixtures);
     isComplete = !table.isNone();
+    links.bfd().setHasRoutes(isComplete);
     doubted = RouteEntries.avoidedAmong(fixtures);
     links.returning().await(doubted);
   }
@@ -84,9 +86,15 @@ final class InstalledRoutes {
     }
     if (!isComplete && !order.getMoreFollow()) {
       isComplete = true;
+      links.bfd().onRouted();
+      lacksBfdEntries = links.bfd().turns();
       links.returning().answerUnasked(links.ports());
     }
-    return Report.newBuilder().setRouted(Routed.newBuilder().setDigest(table.digest()));
+    return Report.newBuilder()
+        .setRouted(
+            Routed.newBuilder()
+                .setDigest(table.digest())
+                .setAwaitsMore(links.bfd().awaitsRoutes()));
   }
 
   /** Those fixtures, whose links' entries must be up to date, with the routes as they should be. */
@@ -105,10 +113,11 @@ final class InstalledRoutes {
 
   /** Follows the links, and returns whether the caller must write the fixtures anew. */
   boolean takeStale() {
-    if (!watched.equals(new Effect.RunBfd(links.ports(), !table.isNone()))) {
-      watched = new Effect.RunBfd(new TreeSet<>(links.ports()), !table.isNone());
-      outbox.emit(watched);
+    if (lacksBfdEntries) {
+      lacksBfdEntries = false;
+      return true;
     }
+    watchLinks();
     if (table.isNone()) {
       return false;
     }
@@ -123,6 +132,20 @@ final class InstalledRoutes {
     doubted = new HashSet<>(unanswering);
     doubted.addAll(links.returning().avoidedAmong(links.ports()));
     return !doubted.equals(before);
+  }
+
+  private void watchLinks() {
+    Set<Integer> ports = links.ports();
+    Set<Integer> turned = links.bfd().turnedAmong(ports);
+    boolean direct = links.bfd().isOff();
+    if (!watched.equals(new Effect.RunBfd(ports, !table.isNone(), turned, direct))) {
+      watched =
+          new Effect.RunBfd(new TreeSet<>(ports), !table.isNone(), new TreeSet<>(turned), direct);
+      outbox.emit(watched);
+    }
+    if (!dirty.exists() && links.passesFrames()) {
+      links.bfd().speak(ports);
+    }
   }
 
   /**

@@ -20,11 +20,12 @@ record SwitchSettings(
     int capacity,
     DigestKey key,
     int level,
-    GuardEntries guards) {
+    GuardEntries guards,
+    boolean turnsBfd) {
   private static final int MAX_SHARDS = 1 << 16;
 
   SwitchSettings unrevised() {
-    return new SwitchSettings(-1, linkPorts, farEnds, capacity, key, level, guards);
+    return new SwitchSettings(-1, linkPorts, farEnds, capacity, key, level, guards, turnsBfd);
   }
 
   static SwitchSettings of(Survey survey) {
@@ -37,7 +38,8 @@ record SwitchSettings(
         survey.getCapacity(),
         DigestKeys.read(survey.getDigestKey()),
         survey.getLevel(),
-        GuardEntries.of(survey.getGuards()));
+        GuardEntries.of(survey.getGuards()),
+        survey.getTurnsBfd());
   }
 
   static boolean isSensible(Survey survey) {

@@ -56,6 +56,7 @@ final class FakeAgent {
   List<Integer> openLinks = List.of();
   List<Guard> guards = List.of();
   RouteTable routes = RouteTable.NONE;
+  boolean awaitsMoreRoutes;
 
   /** Each takes the place of the next answer, after the order has been carried out. */
   final Deque<Report> forged = new ArrayDeque<>();
@@ -132,7 +133,8 @@ final class FakeAgent {
       }
       case SET_ROUTES -> {
         routes = RouteOrders.apply(order.getSetRoutes(), routes);
-        report.getRoutedBuilder().setDigest(routes.digest());
+        awaitsMoreRoutes &= order.getSetRoutes().getMoreFollow();
+        report.getRoutedBuilder().setDigest(routes.digest()).setAwaitsMore(awaitsMoreRoutes);
       }
       case LIST_SLICES -> {
         report.setSliceList(SliceList.getDefaultInstance());

@@ -2,7 +2,6 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.RouteTable;
 import dev.hitless.wire.agent.Cabling;
@@ -62,25 +61,6 @@ class SilentSpineTest extends TwoSpines {
     bench.run(2_000);
 
     assertThat(wayEast(0)).containsExactly(TO_SPINE);
-  }
-
-  @Test
-  void routesDoNotReturnToItAfterItHasRestartedBlank() {
-    putFabric(linked().put(CORE, 100, true, DatapathId.NONE));
-    bench.run(2_000);
-    loseItsAgentAndTheOwner();
-    say(WEST, Cabling.newBuilder().addBfdDown(TO_SPINE));
-    bench.run(1_000);
-    assertThat(wayEast(0)).containsExactly(TO_CORE);
-
-    bench.agent(SPINE).routes = RouteTable.NONE;
-    say(WEST, Cabling.newBuilder());
-    bench.run(5_000);
-
-    KnownBug.shows(
-        "3-F2",
-        "the way east",
-        () -> assertThat(wayEast(0)).as("the way east").containsExactly(TO_CORE));
   }
 
   private void loseItsAgentAndTheOwner() {

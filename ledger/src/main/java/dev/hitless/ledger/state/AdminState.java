@@ -257,7 +257,7 @@ final class AdminState {
             obstacle = guards.add(record.getAddGuard(), timeMs, envelope.getAgreedTimeMs(), ledger);
         case REMOVE_GUARD -> obstacle = guards.remove(record.getRemoveGuard(), ledger);
         case REPLACE_HARDWARE -> obstacle = replace(record.getReplaceHardware());
-        case ROUTE_TO -> routeTo(Tenant.idsOf(record.getRouteTo().getSwitchesList()));
+        case ROUTE_TO -> routeTo(Tenant.idsOf(record.getRouteTo().getSwitchesList()), ledger);
         case KIND_NOT_SET -> {}
       }
     } catch (InvalidPolicyException invalid) {
@@ -270,7 +270,10 @@ final class AdminState {
     return new Applied.Administered(obstacle.map(Blocker::refusal));
   }
 
-  private void routeTo(Set<SwitchId> targets) {
+  private void routeTo(Set<SwitchId> targets, Ledger ledger) {
+    if (ledger.has(Feature.TURNED_BFD) && fabric.labels().isEmpty()) {
+      surveyRevision++;
+    }
     setFabric(
         fabric.labelled(fabric.labelled(fabric.labels()).labels().targeting(targets, fabric)));
   }

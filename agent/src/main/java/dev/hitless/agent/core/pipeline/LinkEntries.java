@@ -114,7 +114,7 @@ public final class LinkEntries {
         entry(PipelineLayout.EGRESS, CLOSING, leaving));
   }
 
-  /** No other fixture of those tables has one of these priorities. */
+  /** Of the other fixtures of those tables, only the {@link BfdEntries} have such a priority. */
   public static boolean isAt(Flow flow) {
     return (flow.table() == PipelineLayout.PORTS || flow.table() == PipelineLayout.EGRESS)
         && flow.priority() >= CLOSING

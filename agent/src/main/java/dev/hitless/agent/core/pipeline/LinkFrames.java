@@ -60,7 +60,10 @@ public final class LinkFrames {
   /** What two agents say to each other of routes. No port has such a source, so it is no answer. */
   public enum OfRoutes {
     QUESTION(ASKER | 1L << Short.SIZE),
-    HAS_THEM(ASKER | 2L << Short.SIZE);
+    HAS_THEM(ASKER | 2L << Short.SIZE),
+    /** The sender has the {@link BfdEntries}, and asks whether the far end has. */
+    TURNS_BFD(ASKER | 3L << Short.SIZE),
+    TURNS_BFD_TOO(ASKER | 4L << Short.SIZE);
 
     private final long source;
 

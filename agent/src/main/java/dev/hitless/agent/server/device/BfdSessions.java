@@ -1,8 +1,10 @@
 package dev.hitless.agent.server.device;
 
 import dev.hitless.agent.core.Effect;
+import dev.hitless.openflow.flow.BfdAddresses;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,10 +29,9 @@ final class BfdSessions {
   /** Without it, a session takes every packet for UDP port 3784, also a tenant's. */
   private static final String OWN_PACKETS = "bfd_remote_dst_mac";
 
-  /**
-   * Where Open vSwitch sends by default, so the far end needs no change. No tenant's tag is this.
-   */
-  private static final String USUAL_DESTINATION = "00:23:20:00:00:01";
+  private static final String SENDS_TO = "bfd_local_dst_mac";
+  private static final String USUAL_DESTINATION = textOf(BfdAddresses.USUAL);
+  private static final String FAR_TABLES = textOf(BfdAddresses.SENT);
 
   private final BridgeInterfaces interfaces;
   private volatile Effect.@Nullable RunBfd wanted;
@@ -76,7 +77,7 @@ final class BfdSessions {
       Map<String, String> has, int number, Effect.RunBfd plan) {
     var mutations = new ArrayList<List<?>>();
     if (plan.links().contains(number)) {
-      if (!has.containsKey(OWN_PACKETS) && !has.containsKey("bfd_local_dst_mac")) {
+      if (!has.containsKey(OWN_PACKETS) && !has.containsKey(SENDS_TO)) {
         mutations.add(Ovsdb.insert(COLUMN, OWN_PACKETS, USUAL_DESTINATION));
       }
       if (plan.hasRoutes() && !has.containsKey("enable")) {
@@ -86,6 +87,17 @@ final class BfdSessions {
       SETTINGS.forEach((key, value) -> mutations.add(Ovsdb.delete(COLUMN, Ovsdb.pair(key, value))));
       mutations.add(Ovsdb.delete(COLUMN, Ovsdb.pair(OWN_PACKETS, USUAL_DESTINATION)));
     }
+    if (plan.turned().contains(number) && !has.containsKey(SENDS_TO)) {
+      mutations.add(Ovsdb.insert(COLUMN, SENDS_TO, FAR_TABLES));
+    } else if (FAR_TABLES.equals(has.get(SENDS_TO))
+        && (plan.direct() || !plan.links().contains(number))) {
+      mutations.add(Ovsdb.delete(COLUMN, Ovsdb.pair(SENDS_TO, FAR_TABLES)));
+    }
     return mutations;
+  }
+
+  private static String textOf(long address) {
+    HexFormat hex = HexFormat.of();
+    return hex.withDelimiter(":").formatHex(hex.parseHex(hex.toHexDigits(address, 12)));
   }
 }

@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.agent.Examples;
 import dev.hitless.agent.server.metrics.MetricsServer;
 import dev.hitless.agent.server.process.FakeController.Peer;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.ovs.PrivateOvs;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.RouteTable;
 import dev.hitless.policy.Slice;
 import dev.hitless.protocol.LinkFaults;
+import dev.hitless.protocol.RouteOrders;
 import dev.hitless.wire.agent.Cable;
 import dev.hitless.wire.agent.Echo;
 import dev.hitless.wire.agent.LinkFinding;
@@ -159,31 +160,54 @@ class OpenVswitchCableTest {
           .atMost(Site.PATIENCE)
           .untilAsserted(
               () -> assertThat(ovs.appctl("ofproto/trace", "br0", tenants)).contains("output:1"));
-      Awaitility.await()
-          .atMost(Site.PATIENCE)
-          .until(() -> ovs.appctl("bfd/show", "p49").contains("Forwarding: true"));
+      awaitSession(ovs, "Forwarding: true");
     }
   }
 
-  /** Only a running agent at the other end keeps frames from a link whose BFD is up. */
   @Test
   void aSwitchWithNoRoutesKeepsItsNeighboursBfdDown(@TempDir Path folder) throws Exception {
     try (var site = new Site(folder)) {
       PrivateOvs ovs = site.own(PrivateOvs.start(folder));
       cableWithBfd(ovs, folder);
+      Order.Builder survey = survey();
+      survey.getSurveyBuilder().setTurnsBfd(true);
+      AgentServer first = site.startAgent(ovs.openflow());
+      Peer peer = site.nextHello();
+      peer.ask(survey).join();
+      peer.ask(routes(false)).join();
+      Awaitility.await()
+          .atMost(Site.PATIENCE)
+          .until(() -> ovs.vsctl("get", "interface", "p50", "bfd").contains("bfd_local_dst_mac"));
+      awaitSession(ovs, "Forwarding: true");
+
+      first.close();
+      ovs.ofctl("del-flows");
+      awaitSession(ovs, "Forwarding: false");
+
       site.startAgent(ovs.openflow());
-      site.nextHello().ask(survey()).join();
+      peer = site.nextHello();
+      peer.ask(survey).join();
+      await(peer, State.RIGHT);
+      assertThat(peer.ask(routes(true)).join().getRouted().getAwaitsMore()).isTrue();
+      String packet = "in_port=49,udp,udp_dst=3784,nw_ttl=255,dl_dst=00:23:20:00:68:01";
+      assertThat(ovs.appctl("ofproto/trace", PrivateOvs.BRIDGE, packet).strip()).endsWith("drop");
+      var echo = Order.newBuilder().setEcho(Echo.newBuilder().setWithLinks(true));
+      assertThat(peer.ask(echo).join().getEchoed().getCabling().getWithholdsBfd()).isTrue();
 
-      String session =
-          Awaitility.await()
-              .atMost(Site.PATIENCE)
-              .until(
-                  () -> ovs.appctl("bfd/show", "p49"),
-                  said -> said.contains("Local Session State: up"));
-
-      KnownBug.shows(
-          "3-J7", "Forwarding: true", () -> assertThat(session).contains("Forwarding: false"));
+      peer.ask(routes(false)).join();
+      awaitSession(ovs, "Forwarding: true");
     }
+  }
+
+  private static Order.Builder routes(boolean moreFollow) {
+    var runs = List.of(new RouteTable.Run(2, 9, List.of(49)));
+    return Order.newBuilder().setEpoch(1).setSetRoutes(RouteOrders.write(1, runs, moreFollow));
+  }
+
+  private static void awaitSession(PrivateOvs ovs, String state) {
+    Awaitility.await()
+        .atMost(Site.PATIENCE)
+        .until(() -> ovs.appctl("bfd/show", "p49").contains(state));
   }
 
   private static void cableWithBfd(PrivateOvs ovs, Path folder) throws IOException {

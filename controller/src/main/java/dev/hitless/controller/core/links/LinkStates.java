@@ -12,6 +12,7 @@ import dev.hitless.wire.api.LinkStatus.State;
 import dev.hitless.wire.peer.Call;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,11 @@ public final class LinkStates {
    */
   private final SortedMap<SwitchId, SortedMap<Integer, State>> alarming = new TreeMap<>();
 
+  /** The switches that keep their links' BFD down until they have routes over those links. */
+  private final Set<SwitchId> withholdingBfd = new HashSet<>();
+
+  private final Map<SwitchId, Set<Integer>> downOnlyByBfd = new HashMap<>();
+
   private long changes;
   private long loggedChanges;
   private long nextLogMs;
@@ -52,10 +58,15 @@ public final class LinkStates {
 
   public void onReport(SwitchId id, Cabling cabling) {
     heard.add(id);
+    changes +=
+        (cabling.getWithholdsBfd() ? withholdingBfd.add(id) : withholdingBfd.remove(id)) ? 1 : 0;
     SortedMap<Integer, State> now = LinkFaults.in(cabling);
     now.keySet()
         .retainAll(
             replica.ledger().fabric().find(id).map(on -> on.links().keySet()).orElse(Set.of()));
+    var onlyBfd = new HashSet<>(now.keySet());
+    onlyBfd.removeAll(LinkFaults.in(cabling.toBuilder().clearBfdDown().build()).keySet());
+    downOnlyByBfd.compute(id, (_, _) -> onlyBfd.isEmpty() ? null : onlyBfd);
     SortedMap<Integer, State> before = now.isEmpty() ? faults.remove(id) : faults.put(id, now);
     alarming.compute(id, (_, _) -> Collections.disjoint(now.values(), DEAD) ? null : now);
     changes += now.equals(before == null ? Map.of() : before) ? 0 : 1;
@@ -64,7 +75,9 @@ public final class LinkStates {
   /** The other end's agent goes on reporting the link. */
   public void onLost(SwitchId id) {
     heard.remove(id);
+    changes += withholdingBfd.remove(id) ? 1 : 0;
     alarming.remove(id);
+    downOnlyByBfd.remove(id);
     changes += faults.remove(id) == null ? 0 : 1;
   }
 
@@ -88,11 +101,17 @@ public final class LinkStates {
                     fabric
                         .find(id)
                         .map(on -> on.links().get(port))
+                        .filter(link -> !isOnlyWithheld(id, port, link))
                         .ifPresent(
                             link ->
                                 down.merge(
                                     nameOf(new Port(id, port), link), state, LinkFaults::graver))));
     return down;
+  }
+
+  private boolean isOnlyWithheld(SwitchId at, int port, Fabric.LinkEnd link) {
+    return (withholdingBfd.contains(at) || withholdingBfd.contains(link.peer().switchId()))
+        && downOnlyByBfd.getOrDefault(at, Set.of()).contains(port);
   }
 
   /** Tells the compiler of a call's file which links are down. */

@@ -116,6 +116,7 @@ public final class SurveyScheduler {
                     .toList()
                 : List.of())
         .setLevel(ledger.ownership().level())
+        .setTurnsBfd(ledger.has(Feature.TURNED_BFD) && !ledger.fabric().labels().isEmpty())
         .setCapacity(spec.capacity())
         .setGuards(ledger.guards())
         .setDigestKey(DigestKeys.write(ledger.digestKey(switchId)));

@@ -145,6 +145,14 @@ public final class PlannedRoutes {
         .toList();
   }
 
+  /** How many keys get their routes from the first of those rounds until before the second. */
+  int keyCountIn(int from, int until) {
+    return Arrays.stream(routes)
+        .filter(route -> round(route) >= from && round(route) < until)
+        .mapToInt(route -> last(route) - first(route) + 1)
+        .sum();
+  }
+
   /** Of the 64 keys from that one on, a bit for each that gets its route in that round. */
   long keysIn(int round, int base) {
     int found = Arrays.binarySearch(routes, pack(base + Long.SIZE, 0, 0));

@@ -173,6 +173,20 @@ public final class RoutePlan {
     return bySwitch;
   }
 
+  /** If not, as while its links come back one by one, it would drop what they might send to it. */
+  boolean reachesAsFarAsItsNeighbours(SwitchId id) {
+    int reach = reachOf(id);
+    return reach > 0
+        && topology.fabric().require(id).links().values().stream()
+            .allMatch(link -> reachOf(link.peer().switchId()) <= reach);
+  }
+
+  private int reachOf(SwitchId id) {
+    int label = topology.fabric().labels().of(id);
+    return byLabel[label].keyCountIn(FIRST_SHORTEST_ROUND, CLEARING_ROUND)
+        + (graph.targets.get(label) ? 1 : 0);
+  }
+
   LinkGraph graph() {
     return graph;
   }

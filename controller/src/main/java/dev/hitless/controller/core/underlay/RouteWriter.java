@@ -47,6 +47,9 @@ final class RouteWriter {
     /** What its neighbours send there says nothing, until it holds a whole plan again. */
     boolean isWrong;
 
+    /** It draws no traffic until it has had an order after which no more follow. */
+    boolean awaitsMore;
+
     boolean isLabelled;
     boolean isWriting;
     long retryMs;
@@ -197,7 +200,9 @@ final class RouteWriter {
             each -> {
               Target target = target(each.getKey());
               PlannedRoutes routes = each.getValue();
-              if (!target.isWriting
+              if (target.awaitsMore && routes.nextRound(round + 1) != RoutePlan.END) {
+                return false;
+              } else if (!target.isWriting
                   && (routes.nextRound(round + 1) == RoutePlan.END
                       || target.digest.equals(OptionalLong.of(routes.digest())))) {
                 target.holds = routes;
@@ -256,7 +261,8 @@ final class RouteWriter {
     boolean moreFollow =
         runs.isEmpty()
             || Objects.requireNonNull(behind.get(id)).nextRound(round + 1)
-                < RoutePlan.CLEARING_ROUND;
+                < RoutePlan.CLEARING_ROUND
+            || !Objects.requireNonNull(plan).reachesAsFarAsItsNeighbours(id);
     target.holds = runs.isEmpty() ? target.holds : null;
     out.count(CoreCounters.Name.ROUTE_ORDERS);
     sessions.send(
@@ -270,6 +276,7 @@ final class RouteWriter {
             inquiries.remove(id);
             target.digest = digest;
             target.isLabelled = true;
+            target.awaitsMore = answer.get().getRouted().getAwaitsMore();
             onConfirmed.run();
           } else {
             // What it held may be gone too, and the next survey couldn't tell.

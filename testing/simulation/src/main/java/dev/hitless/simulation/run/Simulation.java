@@ -102,7 +102,8 @@ public final class Simulation {
       }
       if (seed % HANDOVER_TRIAL_EVERY == 2) {
         var handoverEngine = new Engine(~seed, timeline);
-        new Simulation(handoverEngine, levelOfTurn(seed / HANDOVER_TRIAL_EVERY)).playWithHandovers();
+        new Simulation(handoverEngine, levelOfTurn(seed / HANDOVER_TRIAL_EVERY))
+            .playWithHandovers();
         engine.coverage().addAll(handoverEngine.coverage());
       }
       if (seed % GUARD_TRIAL_EVERY == 2) {

@@ -207,11 +207,15 @@ final class HostedSwitch {
             settings.id(),
             datapathId(),
             tables,
-            change -> process.feeds.changed(settings.id(), change),
+            change -> {
+              process.feeds.changed(settings.id(), change);
+              ports.onTablesChanged(settings.id(), change);
+            },
             frame ->
                 ports.send(
                     new Frame(settings.id(), frame.port(), frame.bytes(), ProbeHops.NONE), 0));
     datapath = fresh;
+    ports.onTablesLost(settings.id());
     listener =
         settings.openflow().listen(loop, channel -> accept(channel, fresh)).thenApply(c -> c);
     listener.whenComplete(

@@ -21,6 +21,16 @@ final class LinkLiveness {
   /** The answer to {@link #BACK}. */
   static final byte[] HERE = {2};
 
+  /** The sender's tables turn BFD's packets back. It is answered with one of the next two. */
+  static final byte[] TURNING = {3};
+
+  static final byte[] TURNING_TOO = {4};
+  static final byte[] NOT_TURNING = {5};
+
+  /** Ports whose far ends have once turned BFD's packets back, and so must go on doing that. */
+  private final Set<Integer> turned = ConcurrentHashMap.newKeySet();
+
+  private final Set<Integer> noLongerTurned = ConcurrentHashMap.newKeySet();
   private final Set<Integer> dead = ConcurrentHashMap.newKeySet();
   private final IntConsumer onChange;
 
@@ -32,13 +42,34 @@ final class LinkLiveness {
   }
 
   void set(int port, boolean isLive) {
+    if (!isLive) {
+      setTurned(port, false);
+    }
     if ((isLive ? dead.remove(port) : dead.add(port)) && isInUse) {
       onChange.accept(port);
     }
   }
 
+  private void setTurned(int port, boolean isTurned) {
+    if (isTurned) {
+      turned.add(port);
+    }
+    if (turned.contains(port)
+        && (isTurned ? noLongerTurned.remove(port) : noLongerTurned.add(port))
+        && isInUse) {
+      onChange.accept(port);
+    }
+  }
+
+  boolean isSilent(int port) {
+    return dead.contains(port);
+  }
+
   /** Takes any frame from a link, and returns whether it was meant only for this. */
   boolean hear(int port, byte[] frame) {
+    if (frame.length == GONE.length && frame[0] >= TURNING[0]) {
+      setTurned(port, !Arrays.equals(frame, NOT_TURNING));
+    }
     set(port, !Arrays.equals(frame, GONE));
     return frame.length == GONE.length;
   }
@@ -51,6 +82,6 @@ final class LinkLiveness {
   }
 
   boolean isLive(int port) {
-    return !dead.contains(port);
+    return !dead.contains(port) && !noLongerTurned.contains(port);
   }
 }

@@ -1,5 +1,7 @@
 package dev.hitless.softswitch.host;
 
+import dev.hitless.openflow.flow.BfdAddresses;
+import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowAction;
 import dev.hitless.openflow.frame.FrameFate;
@@ -13,6 +15,7 @@ import dev.hitless.openflow.plane.ProbeHops;
 import dev.hitless.softswitch.control.Datapath;
 import dev.hitless.softswitch.pipeline.Pipeline;
 import dev.hitless.softswitch.pipeline.Verdict;
+import dev.hitless.softswitch.table.TableChange;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
@@ -39,6 +42,10 @@ final class Ports {
   private final Map<Integer, Command.Link> links = new HashMap<>();
   private final BitSet cut = new BitSet();
 
+  /** The ports whose entries turn BFD's packets back, and those whose far ends know whether. */
+  private final BitSet turning = new BitSet();
+
+  private final BitSet toldOfTurning = new BitSet();
   final LinkLiveness liveness;
 
   private final Map<Integer, Channel> attached = new ConcurrentHashMap<>();
@@ -88,10 +95,7 @@ final class Ports {
       process.feeds.ended(arrived, FrameFate.LINK_DOWN, 0);
       return;
     }
-    if (links.containsKey(arrived.port()) && liveness.hear(arrived.port(), arrived.bytes())) {
-      if (Arrays.equals(arrived.bytes(), LinkLiveness.BACK)) {
-        tell(arrived.switchId(), arrived.port(), LinkLiveness.HERE);
-      }
+    if (links.containsKey(arrived.port()) && takeAsSignOfLife(arrived)) {
       return;
     }
     if (arrived.journey().encoded().length > MAX_JOURNEY_BYTES) {
@@ -122,6 +126,43 @@ final class Ports {
         send(new Frame(id, departure.port(), departure.frame(), journey), verdict.lastTable());
       }
     }
+  }
+
+  /** Returns whether the frame was meant only for that. */
+  private boolean takeAsSignOfLife(Frame arrived) {
+    int port = arrived.port();
+    boolean wasSilent = liveness.isSilent(port);
+    boolean isNotice = liveness.hear(port, arrived.bytes());
+    if (Arrays.equals(arrived.bytes(), LinkLiveness.BACK)) {
+      tell(arrived.switchId(), port, LinkLiveness.HERE);
+    }
+    if (Arrays.equals(arrived.bytes(), LinkLiveness.TURNING)) {
+      tellOfTurning(arrived.switchId(), port, LinkLiveness.TURNING_TOO);
+    } else if (!liveness.isSilent(port) && (wasSilent || !toldOfTurning.get(port))) {
+      tellOfTurning(arrived.switchId(), port, LinkLiveness.TURNING);
+    }
+    return isNotice;
+  }
+
+  void onTablesChanged(String ownId, TableChange change) {
+    for (TableChange.Step step : change.steps()) {
+      Flow entry = step.entry();
+      if (entry.table() == 0 && entry.match().value(Field.ETH_DST) == BfdAddresses.TURNED) {
+        int port = (int) entry.match().value(Field.IN_PORT);
+        turning.set(port, step.after() != null);
+        tellOfTurning(ownId, port, LinkLiveness.TURNING);
+      }
+    }
+  }
+
+  void onTablesLost(String ownId) {
+    turning.stream().forEach(port -> tell(ownId, port, LinkLiveness.NOT_TURNING));
+    turning.clear();
+  }
+
+  private void tellOfTurning(String ownId, int port, byte[] ifSo) {
+    toldOfTurning.set(port);
+    tell(ownId, port, turning.get(port) ? ifSo : LinkLiveness.NOT_TURNING);
   }
 
   void tellNeighbours(String ownId, byte[] notice) {

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.connection.SwitchClient;
+import dev.hitless.openflow.flow.BfdAddresses;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowAction;
@@ -201,6 +202,34 @@ final class SwitchProcessTest implements PlaneListener {
   @Test
   void aPortIsNotChosenFromTheDeathOfItsPeersProcessUntilThatSendsAgain()
       throws InterruptedException {
+    chooseLiveAtA();
+    host("b").process().close();
+    assertThat(ending(trace())).isEqualTo("LINK_DOWN at a 2");
+    assertThat(ending(trace())).isEqualTo("MISSED at a 1");
+
+    start("b", "link b 3 a 2 " + plane("a"), AT_B);
+    commit("b", flow(0, 1, inPort(4), output(3)));
+    host("b").plane().send("b", 4, probe(1, 0));
+    assertThat(ending(traces.take())).isEqualTo("MISSED at a 2");
+
+    assertThat(ending(trace())).isEqualTo("LEFT at b 4");
+  }
+
+  @Test
+  void aPortIsNotChosenOnceItsPeerNoLongerTurnsBfdBack() throws InterruptedException {
+    chooseLiveAtA();
+    Flow turning = flow(0, 4, inPort(3).with(Field.ETH_DST, BfdAddresses.TURNED));
+    commit("b", turning, flow(0, 1, inPort(4), output(3)));
+    assertThat(ending(trace())).isEqualTo("LEFT at b 4");
+
+    host("b").controller().commit(List.of(FlowMod.deleteStrict(turning))).join();
+    host("b").plane().send("b", 4, probe(1, 0));
+    assertThat(ending(traces.take())).isEqualTo("MISSED at a 2");
+
+    assertThat(ending(trace())).isEqualTo("MISSED at a 1");
+  }
+
+  private void chooseLiveAtA() {
     commit(
         "a",
         flow(
@@ -214,16 +243,6 @@ final class SwitchProcessTest implements PlaneListener {
             1,
             FlowMatch.ANY.with(Field.METADATA, 2L << FlowAction.ChooseLive.OFFSET),
             output(2)));
-    host("b").process().close();
-    assertThat(ending(trace())).isEqualTo("LINK_DOWN at a 2");
-    assertThat(ending(trace())).isEqualTo("MISSED at a 1");
-
-    start("b", "link b 3 a 2 " + plane("a"), AT_B);
-    commit("b", flow(0, 1, inPort(4), output(3)));
-    host("b").plane().send("b", 4, probe(1, 0));
-    assertThat(ending(traces.take())).isEqualTo("MISSED at a 2");
-
-    assertThat(ending(trace())).isEqualTo("LEFT at b 4");
   }
 
   @Test
