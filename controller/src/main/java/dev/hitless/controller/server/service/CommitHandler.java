@@ -198,6 +198,9 @@ final class CommitHandler {
     if (answer.hasTimeSpent()) {
       status.setTimeSpent(answer.getTimeSpent());
     }
+    if (standing.getInForceVersion() > standing.getVersion()) {
+      status.setReplacedBy(standing.getInForceVersion());
+    }
     return status
         .setVersion(standing.getVersion())
         .setState(CommitState.valueOf(standing.getStage().name()))
