@@ -19,6 +19,7 @@
 
 **The cause.** Only an agent's report is counted, and a new agent has no memory to compare with.
 
-**It is open,** and no fix was tried. The controllers could count what they find wrong, but must then tell it from a reboot, saved flows and a write that the switch has missed.
+**The fix.** An owner also counts a listing that shows a wrong slice, unless the switch came blank, has reported drift, is evicted or distrusted, or is owed that write.
+Entries of no tenant are in no listing, so a new agent reports drift if its first survey brings the same links and still changes those. A switch whose table 0 was emptied can't be told from one that rebooted, and is not counted for that.
 
-**The test.** `RepairTest.aForeignWriteWhileTheAgentWasDownIsCounted` is expected to fail.
+**The tests.** `RepairTest.aForeignWriteWhileTheAgentWasDownIsCounted` and `ForeignWriteTest.theControllersHearOfFixturesThatWereDeletedWhileNoAgentRan`.

@@ -293,12 +293,17 @@ final class DriftRepair {
   void adopt(SwitchSettings newer, Consumer<OpenFlowError> onRefusal) {
     proofs.adopt(newer, linkPorts());
     SwitchSettings older = settings;
-    settings = newer;
     hold.end();
     vouches = true;
     capacity = newer.capacity();
     level = newer.level();
     Runnable keepForm = forms.follow(level);
+    boolean isAsFound = older == null && !CablingChecks.isBlank(keptFixtures);
+    List<Flow> found = isAsFound ? fixtures() : List.of();
+    settings = newer;
+    if (isAsFound && BaseFlows.showForeignWrite(found, fixtures())) {
+      streams.tellOfDrift();
+    }
     ports.follow(fixtures(), level);
     setLimits(
         () ->

@@ -46,6 +46,18 @@ class ForeignWriteTest {
   }
 
   @Test
+  void theControllersHearOfFixturesThatWereDeletedWhileNoAgentRan() {
+    agent.die();
+    Rig.Running second = rig.serving();
+    assertThat(second.reports).noneMatch(Report::hasDrifted);
+
+    second.die();
+    rig.writeAsAStranger(rig.flowsIn(PipelineLayout.FLOOR).stream().map(FlowMod::deleteStrict).toList());
+
+    assertThat(rig.serving().reports).anyMatch(Report::hasDrifted);
+  }
+
+  @Test
   void theControllersHearOfAForeignWriteBeforeItIsMended() {
     rig.writeAsAStranger(FLUSH);
     while (agent.reports.stream().noneMatch(Report::hasDrifted)) {

@@ -40,10 +40,18 @@ class RepairTest extends ThreeSwitches {
     bench.connect(CORE);
     assertSettles();
 
-    long counted = bench.total(CoreCounters.Name.DRIFTS_REPORTED);
+    assertThat(bench.total(CoreCounters.Name.DRIFTS_REPORTED)).isOne();
+  }
 
-    KnownBug.shows(
-        "3-T20", "foreign writes", () -> assertThat(counted).as("foreign writes").isPositive());
+  @Test
+  void aWriteThatTheSwitchHasMissedIsNoForeignWrite() {
+    bench.disconnect(EAST);
+    commit(new Change.Builder().put(WEST, rule(2)), Stage.COMMITTED);
+    bench.run(5_000);
+    bench.connect(EAST);
+    assertSettles();
+
+    assertThat(bench.total(CoreCounters.Name.DRIFTS_REPORTED)).isZero();
   }
 
   @Test

@@ -90,6 +90,15 @@ public final class BaseFlows {
         || List.of(link(inPortOf(flow)), send(port), turnback(port)).contains(flow);
   }
 
+  /** Whether the fixtures that an agent has found differ from the right ones by no survey's doing. */
+  public static boolean showForeignWrite(List<Flow> found, List<Flow> right) {
+    Set<Flow> had = Set.copyOf(found);
+    Set<Flow> wanted = Set.copyOf(right);
+    return Set.copyOf(linkPortsAmong(found)).equals(Set.copyOf(linkPortsAmong(right)))
+        && (found.stream().anyMatch(flow -> !wanted.contains(flow) && !isKnown(flow))
+            || right.stream().anyMatch(flow -> !had.contains(flow) && !GuardEntries.isAt(flow)));
+  }
+
   public static List<Integer> linkPortsAmong(List<Flow> fixtures) {
     return fixtures.stream()
         .filter(flow -> flow.equals(link(inPortOf(flow))))

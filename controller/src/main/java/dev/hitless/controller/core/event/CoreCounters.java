@@ -38,7 +38,7 @@ public final class CoreCounters {
     WRITES_MISMATCHED("Writes that found another slice than they expected"),
     ROUTE_ORDERS("Orders that set or read a switch's routes"),
     ORDERS_FENCED("Orders that an agent rejected for their old epoch"),
-    DRIFTS_REPORTED("Times that an agent found that something else had written to its switch"),
+    DRIFTS_REPORTED("Times that something else was found to have written to a switch"),
     EDGES_PINNED("Times that a silent edge began to keep old versions live"),
     PINS_WIDENED("Times that a pin was made to cover a later version"),
     GRACE_ECHOES("Echoes sent to see whether a switch may be holding an old version's packets"),

@@ -143,12 +143,22 @@ public final class Reconciler {
         order,
         answer -> {
           listing.remove(id);
+          boolean isExplained = mayDiffer(id);
           answer
               .filter(Report::hasSliceList)
               .ifPresentOrElse(
                   report -> compare(id, shards, report.getSliceList()),
                   () -> sessions.surveyAgain(id));
+          if (!isExplained && sessions.doubts().hasFirmSign(id)) {
+            out.count(CoreCounters.Name.DRIFTS_REPORTED);
+          }
         });
+  }
+
+  /** If not, a wrong slice was written while no agent watched. */
+  private boolean mayDiffer(SwitchId id) {
+    Ledger ledger = replica.ledger();
+    return sessions.doubts().hasFirmSign(id) || ledger.distrusts(id) || ledger.evicted().contains(id);
   }
 
   private void compare(SwitchId id, List<Integer> shards, SliceList list) {

@@ -115,6 +115,10 @@ public final class SuspectSlices {
     return doubt != null && doubt.drifted.get(tenant.shard(shardCount()));
   }
 
+  public boolean hasFirmSign(SwitchId id) {
+    return bySwitch.get(id) instanceof Doubt doubt && doubt.isFirm();
+  }
+
   public void onWrong(SwitchId id, TenantNumber tenant) {
     of(id).wrong.add(tenant);
     wrongOn.computeIfAbsent(tenant, _ -> new HashSet<>()).add(id);
