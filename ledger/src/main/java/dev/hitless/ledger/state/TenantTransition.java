@@ -142,6 +142,8 @@ final class TenantTransition {
   private Tenant commit(Tenant tenant, Wave wave) {
     if (ledger.missesSkip(tenant, wave.begin())) {
       return tenant;
+    } else if (ledger.has(Feature.NO_COMMITS_WHILE_HELD) && ledger.quarantines().isOnlyPaused()) {
+      return tenant;
     }
     Version version = tenant.version();
     for (Step step : wave.steps()) {
