@@ -39,7 +39,7 @@ A hold exempted every commit that was starved itself, or past half of its time, 
 Hasty commits are held too, since running out of time under a hold now costs a 503 and no refusal. That would have let a commit that waits in vain turn them away for a fifth of the time.
 So room is held only if the commit would fit without what is kept for silent switches.
 
-What is left of T5: a commit in the last 2 s of its tenant's confirm window is never held, or it could be rolled back for that.
+A commit in the last 2 s of its tenant's confirm window was still never held, [until the window was made to wait](starved-of-room.md#short-confirm-windows).
 
 ## Figures
 

@@ -34,3 +34,12 @@ And it leaves a commit no time for a real disk or switch, so commits that fit wo
 
 **No fix is possible** for commits whose time is shorter than the grace period. If they come without pause and each is to succeed, a version was stamped within the last period at every moment, and its packets need its room.
 So either one of them is refused, or packets lose their version, or the large commit is refused. We chose the last, as the table is then really too full for it.
+
+## Short confirm windows
+
+Hasty commits [were held later](late-commits.md#holds-t5). But none was held in the last 2 s of a window, so a tenant whose windows were all shorter still kept the room.
+Such a commit has come in time and could begin, so its owner now holds it and lets the window wait: once for each version, for the hold and 2 s more. It is held for half of its own time at most.
+A smaller margin would only have moved the bound, and risked rollbacks on slow disks.
+
+The cost: if that commit then fails or is cancelled, the rollback is up to 4 s late. The extension is in the owner's memory, so after a failover the window ends when it would have.
+`StarvedRoomTest.aCommitThatFitsGetsInBesideATenantWhoseCommitsAllHaveShortWindows` failed without this.

@@ -134,7 +134,9 @@ class StarvedRoomTest extends ThreeSwitches {
     CallId patient = submitAs("bolt", rules(CORE, 1, 78), 10_000);
     changeTenRulesFor(11_000);
 
-    KnownBug.shows("T5", "TABLE_FULL", () -> assertCommitted(patient));
+    assertCommitted(patient);
+    assertThat(bench.rollbacks).isEmpty();
+    busy.forEach(this::assertCommitted);
   }
 
   /**

@@ -54,6 +54,10 @@ final class CapacityHolds {
     lengthMs = Math.max(MIN_LENGTH_MS, MAX_GRACE_PERIODS * tuning.graceMs());
   }
 
+  long lengthMs() {
+    return lengthMs;
+  }
+
   void onWanted(RoomWanted wanted) {
     forgetOld();
     wanted.getStarvedOnList().forEach(this::extend);

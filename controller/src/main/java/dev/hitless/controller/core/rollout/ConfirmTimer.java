@@ -30,6 +30,7 @@ final class ConfirmTimer {
   private long versionSeenMs;
   private boolean sawCommit;
   private OptionalLong dueMs = OptionalLong.empty();
+  private OptionalLong extendedToMs = OptionalLong.empty();
   private boolean alarmed;
 
   ConfirmTimer(LedgerReplica replica, Outbox out, WakeUpTimer timer) {
@@ -45,6 +46,7 @@ final class ConfirmTimer {
     nextRollbackMs = 0;
     sawCommit = true;
     dueMs = OptionalLong.empty();
+    extendedToMs = OptionalLong.empty();
     alarmed = false;
   }
 
@@ -70,6 +72,17 @@ final class ConfirmTimer {
   /** Whether it has a window that is over, or will be in that time. */
   boolean endsWithin(Tenant tenant, long ms) {
     return tenant.rollback().filter(each -> endsWithin(each.window(), ms)).isPresent();
+  }
+
+  /** A window that is not over lasts for that much longer, unless it has been extended before. */
+  void extendOnce(Tenant tenant, long ms) {
+    if (!isExtended() && !isOver(tenant)) {
+      extendedToMs = OptionalLong.of(out.nowMs() + ms);
+    }
+  }
+
+  boolean isExtended() {
+    return extendedToMs.isPresent();
   }
 
   /** Whether nothing but a confirmation may commit before its rollback, which any commit ends. */
@@ -118,6 +131,9 @@ final class ConfirmTimer {
    * long as the commit record was on its way.
    */
   private boolean endsWithin(ConfirmWindow window, long ms) {
+    if (isExtended()) {
+      return timer.reached(extendedToMs.getAsLong() - ms);
+    }
     return timer.reached(versionSeenMs + window.getLengthMs() - ms)
         || (!sawCommit
             && timer.reached(

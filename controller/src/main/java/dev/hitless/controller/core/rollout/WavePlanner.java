@@ -323,7 +323,16 @@ final class WavePlanner {
     return holds
         .holdOn(request, timer)
         .filter(_ -> !appeal.isStarved(request))
-        .filter(_ -> !confirmTimer.endsWithin(tenant, CapacityHolds.WINDOW_MARGIN_MS));
+        .filter(_ -> leavesTimeToConfirm(request, tenant));
+  }
+
+  /** A commit that has come in time must not miss its tenant's window for another's sake. */
+  private boolean leavesTimeToConfirm(PendingCommit request, Tenant tenant) {
+    if (confirmTimer.endsWithin(tenant, CapacityHolds.WINDOW_MARGIN_MS)) {
+      confirmTimer.extendOnce(tenant, holds.lengthMs() + CapacityHolds.WINDOW_MARGIN_MS);
+    }
+    return !confirmTimer.endsWithin(tenant, CapacityHolds.WINDOW_MARGIN_MS)
+        && !(confirmTimer.isExtended() && timer.reached(request.halfTimeMs()));
   }
 
   private boolean isStillHeld(PendingCommit request, Tenant tenant) {
