@@ -63,6 +63,14 @@ class CommitApiTest {
   }
 
   @Test
+  void aCommitThatHasBeenReplacedNamesTheVersionInForce() {
+    assertThat(one.commit("undone", "{'requestId': 'a'}").ok().has("replacedBy")).isFalse();
+    one.commit("undone", "{}").ok();
+
+    assertThat(other.get("/v1/tenants/undone/commits/a").ok().path("replacedBy").asInt()).isEqualTo(2);
+  }
+
+  @Test
   void aDiffToAVersionBeyondAnyIsNotFound() {
     one.commit("far", "{}").ok();
 
