@@ -34,7 +34,7 @@ We had also guessed that leaving out rounds would halve the whole fabric's frame
 
 ## What is left
 
-- While routes change there is no evidence. For 12 s afterwards, a paused switch or a quiet link anywhere holds up all versions with `towards`. A link that has lost its carrier doesn't.
+- While routes change there is no evidence. For 12 s afterwards, a paused switch or a quiet link anywhere holds up the versions [whose routes may have changed](quiet-link-held-all-versions.md). A link that has lost its carrier doesn't.
 - A paused spine holds up all requests that share a sweep with one that crosses it.
 - A tenant with a leaf to which no route is found waits 12 s, until that leaf is evicted.
 - At 24,000 switches a sweep for 200 leaves has 804,000 frames, and the whole one 5.4 million, which takes 6.6 s to plan. So there the first sweep after a change gains nothing.

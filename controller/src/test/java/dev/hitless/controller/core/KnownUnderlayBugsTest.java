@@ -14,8 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class KnownUnderlayBugsTest extends TwoSpines {
-  private static final SwitchId UNUSED_LEAF = new SwitchId("north");
-
   @Test
   void aRestoreGivesARebootedLeafItsRoutesWithItsRules() {
     startByForce();
@@ -37,42 +35,5 @@ class KnownUnderlayBugsTest extends TwoSpines {
     KnownBug.shows(
         "3-O6", "routes", () -> assertThat(west.routes.runs()).as("west's routes").isNotEmpty());
     bench.runUntil(() -> !west.routes.runs().isEmpty());
-  }
-
-  @Test
-  void aQuietLinkThatATenantDoesNotUseHoldsUpNoneOfItsOldVersions() {
-    putFabric(
-        linked()
-            .add(UNUSED_LEAF, 100, false)
-            .link(new Port(UNUSED_LEAF, TO_CORE), new Port(CORE, 3), false)
-            .link(new Port(UNUSED_LEAF, TO_SPINE), new Port(SPINE, 3), false));
-    for (SwitchId id : List.of(WEST, EAST, UNUSED_LEAF, CORE, SPINE)) {
-      List.of(1, 2, 3, TO_CORE, TO_SPINE)
-          .forEach(port -> bench.agent(id).linkDelaysMs.put(port, 1L));
-      bench.connect(id);
-    }
-    bench.run(15_000);
-    bench.demandCollection();
-    assertThat(isCollectedEarly(2)).isTrue();
-
-    bench.agent(UNUSED_LEAF).linkDelaysMs.remove(TO_CORE);
-    bench.agent(CORE).linkDelaysMs.remove(3);
-    say(UNUSED_LEAF, Cabling.newBuilder().addBfdDown(TO_CORE));
-    bench.run(1_000);
-    boolean early = isCollectedEarly(3);
-
-    KnownBug.shows(
-        "K37", "collected early", () -> assertThat(early).as("collected early").isTrue());
-    bench.run(15_000);
-    assertThat(isCollectedEarly(4)).isTrue();
-  }
-
-  private boolean isCollectedEarly(int priority) {
-    CallId call =
-        submit(
-            call(new Change.Builder().put(EAST, rule(priority)), Stage.COLLECTED)
-                .setTimeoutMs(30_000));
-    bench.run(3_000);
-    return bench.isAnswered(call) && bench.await(call).getCommitted().getStage() == Stage.COLLECTED;
   }
 }

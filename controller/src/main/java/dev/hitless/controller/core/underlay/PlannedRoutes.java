@@ -145,6 +145,21 @@ public final class PlannedRoutes {
         .toList();
   }
 
+  /** In the first layer. */
+  BitSet targetsDifferingFrom(PlannedRoutes other) {
+    var byPorts = new HashMap<List<Integer>, BitSet>();
+    for (PlannedRoutes each : List.of(this, other)) {
+      for (long route : each.routes) {
+        if (first(route) < RouteTable.KEYS_PER_LAYER && round(route) < RoutePlan.CLEARING_ROUND) {
+          byPorts.computeIfAbsent(each.ports(route), _ -> new BitSet()).flip(first(route), last(route) + 1);
+        }
+      }
+    }
+    var differing = new BitSet();
+    byPorts.values().forEach(differing::or);
+    return differing;
+  }
+
   /** How many keys get their routes from the first of those rounds until before the second. */
   int keyCountIn(int from, int until) {
     return Arrays.stream(routes)

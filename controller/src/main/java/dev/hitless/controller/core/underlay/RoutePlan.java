@@ -62,7 +62,7 @@ public final class RoutePlan {
    * changed, unless that shows that others would find something else.
    */
   public RoutePlan changedTo(Topology next) {
-    if (!next.fabric().labels().names().equals(topology.fabric().labels().names())) {
+    if (!hasLabelsOf(next)) {
       return of(next);
     }
     var plan = new RoutePlan(next);
@@ -82,6 +82,10 @@ public final class RoutePlan {
         .forEach(node -> plan.byLabel[node].addAllBut(searched, byLabel[node]));
     plan.finish(this::routesOf);
     return plan;
+  }
+
+  boolean hasLabelsOf(Topology other) {
+    return other.fabric().labels().names().equals(topology.fabric().labels().names());
   }
 
   private IntStream bases() {

@@ -115,12 +115,15 @@ final class RouteWriter {
     mustBeginAgain = true;
   }
 
-  void onSurveyed(SwitchId id, long digest) {
+  /** Returns whether it holds something else than it last confirmed. */
+  boolean onSurveyed(SwitchId id, long digest) {
     Target target = target(id);
-    if (!target.digest.equals(OptionalLong.of(digest))) {
+    boolean differs = !target.digest.equals(OptionalLong.of(digest));
+    if (differs) {
       // One that has never been asked may since have taken an order of the last epoch.
       forget(id, target.digest.isPresent() || digest == 0);
     }
+    return differs;
   }
 
   /**

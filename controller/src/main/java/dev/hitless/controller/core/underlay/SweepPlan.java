@@ -72,8 +72,29 @@ final class SweepPlan {
 
   /** If not, frames between them may be following routes that nobody knows. */
   boolean knowsRoutes(BitSet sources, BitSet targets) {
-    return held.entrySet().stream()
-        .noneMatch(
+    return !meets(held, sources, targets);
+  }
+
+  /** By switch, the targets to which any of those plans had another shortest route. */
+  Map<Integer, BitSet> changesSince(List<RoutePlan> earlier) {
+    var changes = new TreeMap<Integer, BitSet>();
+    for (RoutePlan old : earlier) {
+      for (int node = 1; node < graph.nodeCount(); node++) {
+        PlannedRoutes before = old.routesOf(node);
+        if (before != plan.routesOf(node)) {
+          changes
+              .computeIfAbsent(node, _ -> new BitSet())
+              .or(plan.routesOf(node).targetsDifferingFrom(before));
+        }
+      }
+    }
+    return changes;
+  }
+
+  /** Whether frames between them may be at one of those switches, bound for one of its targets. */
+  boolean meets(Map<Integer, BitSet> targetsBySwitch, BitSet sources, BitSet targets) {
+    return targetsBySwitch.entrySet().stream()
+        .anyMatch(
             each ->
                 (sources.get(each.getKey()) || transit.get(each.getKey()))
                     && each.getValue().intersects(targets));

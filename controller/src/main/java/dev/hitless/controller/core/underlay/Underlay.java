@@ -93,7 +93,9 @@ public final class Underlay {
 
   public void onSurveyed(SwitchId id, long routesDigest) {
     if (writer != null && planned != null) {
-      writer.onSurveyed(id, routesDigest);
+      if (writer.onSurveyed(id, routesDigest)) {
+ sweeps.onUnknownRoutes();
+}
     } else if (writer != null
         && replica.ledger().distrusts(id)
         && LostRoutes.show(routesDigest, replica.ledger().fabric())
@@ -166,6 +168,7 @@ public final class Underlay {
       ownedSince = ledger.ownership().since(0);
       writer = new RouteWriter(sessions, out, ledger.fabric().labels().names());
       planned = null;
+      sweeps.onUnknownRoutes();
       isPlanning = false;
     }
   }
@@ -221,6 +224,7 @@ public final class Underlay {
               isPlanning = false;
               plannedMs = out.nowMs();
               latest = Optional.of(plan);
+              sweeps.onPlanned(plan);
               current.follow(plan);
             }));
   }

@@ -46,9 +46,11 @@ final class UnderlaySweeps {
   /** Those beyond it come again. */
   private static final int MAX_REQUESTS = 10_000;
 
+  private static final int MAX_RECENT_PLANS = 16;
+
   private record Request(ReplyAddress from, BitSet sources, BitSet targets, long arrivedMs) {}
 
-  private record Planned(SweepPlan scope, List<Map<SwitchId, List<Integer>>> hops) {}
+  private record Planned(Sweep sweep, SweepPlan scope, List<Map<SwitchId, List<Integer>>> hops) {}
 
   private static final class Sweep {
     final List<Request> served;
@@ -89,6 +91,12 @@ final class UnderlaySweeps {
   /** Until then frames may be where no present route leads. */
   private long straysUntilMs;
 
+  /** All plans that may have left such frames; empty if they are not known. */
+  private final List<RoutePlan> recent = new ArrayList<>();
+
+  /** They need a whole sweep, and came after the one that is under way had begun. */
+  private final List<Request> forNextWhole = new ArrayList<>();
+
   private long nextSweepMs;
 
   UnderlaySweeps(
@@ -119,6 +127,19 @@ final class UnderlaySweeps {
     }
   }
 
+  void onPlanned(RoutePlan plan) {
+    if (!recent.isEmpty() && recent.size() < MAX_RECENT_PLANS && plan.hasLabelsOf(recent.getLast().topology())) {
+      recent.add(plan);
+    } else {
+      recent.clear();
+    }
+  }
+
+  /** Some switch may have had routes that are of no recent plan. */
+  void onUnknownRoutes() {
+    recent.clear();
+  }
+
   /**
    * @param plan what the switches hold; empty while that changes
    * @param stalled the links that are down, and may yet pass on what they were given
@@ -130,53 +151,102 @@ final class UnderlaySweeps {
       sweeps.forEach(this::giveUp);
       sweeps.clear();
     }
+    if (plan.isPresent() && out.nowMs() >= straysUntilMs) {
+      recent.clear();
+      recent.add(plan.get());
+    }
     if (known.isEmpty()) {
       return;
     }
     sweeps.removeIf(this::advance);
+    if (!isSweepingWhole()) {
+      waiting.getLast().addAll(forNextWhole);
+      forNextWhole.clear();
+    }
     if (out.nowMs() >= nextSweepMs
-        && sweeps.stream().noneMatch(each -> each.isWhole || each.drain == null)) {
+        && !(isSweepingWhole() && recent.isEmpty())
+        && sweeps.stream().noneMatch(each -> each.drain == null)) {
       nextSweepMs = out.nowMs() + SHORTEST_GAP_MS;
       waiting.forEach(requests -> remove(requests, this::hasExpired));
       plan.ifPresent(routes -> beginNext(routes, stalled));
     }
   }
 
+  private boolean isSweepingWhole() {
+    return sweeps.stream().anyMatch(each -> each.isWhole);
+  }
+
   private void beginNext(RoutePlan plan, Supplier<Set<Port>> stalled) {
-    var sweep = new Sweep(waiting.removeFirst(), out.nowMs() < straysUntilMs);
+    var unplanned = new Sweep(waiting.removeFirst(), false);
     if (waiting.isEmpty()) {
       waiting.add(new ArrayList<>());
     }
-    if (sweep.served.isEmpty()) {
+    if (unplanned.served.isEmpty()) {
       return;
     }
-    sweeps.add(sweep);
-    var sources = new BitSet();
-    var targets = new BitSet();
-    for (Request request : sweep.served) {
-      sources.or(request.sources());
-      targets.or(request.targets());
-    }
-    Set<Port> links = sweep.isWhole ? stalled.get() : Set.of();
+    sweeps.add(unplanned);
+    List<Request> requests = List.copyOf(unplanned.served);
+    List<RoutePlan> earlier = List.copyOf(recent);
+    Set<Port> links = earlier.equals(List.of(plan)) ? Set.of() : stalled.get();
+    Supplier<List<Map<SwitchId, List<Integer>>>> fromAnywhere =
+        isSweepingWhole() ? List::of : () -> SweepPlan.hopsFromAnywhere(plan, links);
     workers.submit(
         new JobScheduler.Job<>(
             WORKERS_TURN,
             NO_TENANT,
-            () -> sweeps.contains(sweep),
-            () -> {
-              var scope = new SweepPlan(plan, sources, targets);
-              return new Planned(
-                  scope, sweep.isWhole ? SweepPlan.hopsFromAnywhere(plan, links) : scope.hops());
-            },
-            planned -> begin(sweep, planned)));
+            () -> sweeps.contains(unplanned),
+            () -> planFor(requests, plan, earlier, fromAnywhere),
+            planned -> {
+              sweeps.remove(unplanned);
+              planned.forEach(this::begin);
+            }));
   }
 
-  private void begin(Sweep sweep, Planned planned) {
+  /** Frames whose routes were the same in all the earlier plans can be nowhere else. */
+  private static List<Planned> planFor(
+      List<Request> requests,
+      RoutePlan plan,
+      List<RoutePlan> earlier,
+      Supplier<List<Map<SwitchId, List<Integer>>>> fromAnywhere) {
+    SweepPlan scope = scopeOf(requests, plan);
+    Map<Integer, BitSet> changes = scope.changesSince(earlier);
+    var steady = new ArrayList<Request>();
+    var moved = new ArrayList<Request>();
+    for (Request each : requests) {
+      (earlier.isEmpty() || scope.meets(changes, each.sources(), each.targets()) ? moved : steady)
+          .add(each);
+    }
+    var planned = new ArrayList<Planned>();
+    if (!steady.isEmpty()) {
+      SweepPlan own = moved.isEmpty() ? scope : scopeOf(steady, plan);
+      planned.add(new Planned(new Sweep(steady, false), own, own.hops()));
+    }
+    if (!moved.isEmpty()) {
+      planned.add(new Planned(new Sweep(moved, true), scope, fromAnywhere.get()));
+    }
+    return planned;
+  }
+
+  private static SweepPlan scopeOf(List<Request> requests, RoutePlan plan) {
+    var sources = new BitSet();
+    var targets = new BitSet();
+    for (Request request : requests) {
+      sources.or(request.sources());
+      targets.or(request.targets());
+    }
+    return new SweepPlan(plan, sources, targets);
+  }
+
+  private void begin(Planned planned) {
+    Sweep sweep = planned.sweep();
     remove(sweep.served, each -> !planned.scope().knowsRoutes(each.sources(), each.targets()));
     if (sweep.served.isEmpty()) {
-      sweeps.remove(sweep);
+      return;
+    } else if (sweep.isWhole && planned.hops().isEmpty()) {
+      forNextWhole.addAll(sweep.served);
       return;
     }
+    sweeps.add(sweep);
     out.count(CoreCounters.Name.UNDERLAY_SWEEPS);
     sweep.scope = planned.scope();
     sweep.timelyMs = out.nowMs();
@@ -199,7 +269,7 @@ final class UnderlaySweeps {
     } else if (drain.isOver()) {
       // Packets that were held up get as much slack as the others.
       if (out.nowMs() >= drain.lateMs() + settings.graceMs()) {
-        straysUntilMs = Math.min(straysUntilMs, out.nowMs());
+        straysUntilMs = sweep.isWhole ? Math.min(straysUntilMs, out.nowMs()) : straysUntilMs;
         remove(sweep.served, _ -> true).forEach(this::answer);
       }
     } else if (!drain.isLate()) {
