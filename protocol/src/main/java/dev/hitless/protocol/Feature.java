@@ -168,7 +168,7 @@ public enum Feature {
   /** A tenant that a restore renews keeps what is reserved for its rollback. */
   RENEWED_RESERVATIONS(FormatLevel.FOURTH_RELEASE),
 
-  /** No wave is committed under an operator's hold, though its record was on its way before. */
+  /** No wave is committed under a hold, though its record was on its way before. */
   NO_COMMITS_WHILE_HELD(FormatLevel.FIFTH_RELEASE),
 
   /** BFD's packets pass the tables at both ends of a link, so no blank switch draws traffic. */

@@ -169,18 +169,26 @@ final class InstalledRoutes {
   Map<Integer, ByteString> targetsByPort() {
     var labels = new TreeMap<Integer, BitSet>();
     for (RouteTable.Run run : table.runs()) {
-      if (run.last() < RouteTable.KEYS_PER_LAYER) {
-        run.ports()
-            .forEach(
-                port ->
-                    labels
-                        .computeIfAbsent(port, _ -> new BitSet())
-                        .set(run.first(), run.last() + 1));
+      if (run.last() < RouteTable.KEYS_PER_LAYER && !run.ports().isEmpty()) {
+        for (int label = run.first(); label <= run.last(); label++) {
+          for (int port : portsInUseFor(label)) {
+            labels.computeIfAbsent(port, _ -> new BitSet()).set(label);
+          }
+        }
       }
     }
     var packed = new TreeMap<Integer, ByteString>();
     labels.forEach((port, bits) -> packed.put(port, ByteString.copyFrom(bits.toByteArray())));
     return packed;
+  }
+
+  /** With a detour's, if all those before it are avoided. */
+  private List<Integer> portsInUseFor(int label) {
+    var ports = new ArrayList<Integer>();
+    for (int layer = 0; layer < RouteTable.LAYERS && doubted.containsAll(ports); layer++) {
+      ports.addAll(table.portsOf(layer * RouteTable.KEYS_PER_LAYER + label));
+    }
+    return ports;
   }
 
   Optional<SetRoutes> over(List<Integer> ports) {

@@ -203,7 +203,9 @@ final class OrderBatch {
       return ReportBuilder.declined(
           Declined.Cause.MISMATCH, "doesn't hold the slice that was expected");
     }
-    if (isPrepare(write) && upkeep.routes().lacksRouteFor(held.live(), desired.get())) {
+    if (isPrepare(write)
+        && !write.getRollsBack()
+        && upkeep.routes().lacksRouteFor(held.live(), desired.get())) {
       return ReportBuilder.declined(
           Declined.Cause.UNROUTED,
           "has no route yet to a switch that the change sends towards. See: hitless link list --down");

@@ -52,7 +52,8 @@ class ForeignWriteTest {
     assertThat(second.reports).noneMatch(Report::hasDrifted);
 
     second.die();
-    rig.writeAsAStranger(rig.flowsIn(PipelineLayout.FLOOR).stream().map(FlowMod::deleteStrict).toList());
+    rig.writeAsAStranger(
+        rig.flowsIn(PipelineLayout.FLOOR).stream().map(FlowMod::deleteStrict).toList());
 
     assertThat(rig.serving().reports).anyMatch(Report::hasDrifted);
   }

@@ -65,9 +65,13 @@ public final class Phrases {
   public static String standing(CommitStatus status) {
     String subject = status.getTenant() + ": version " + status.getVersion();
     return switch (status.getState()) {
-      case IN_FORCE, COLLECTED -> status.hasReplacedBy()
-  ? subject + " took effect, and the later version " + status.getReplacedBy() + " is in force."
-  : subject + " is in force.";
+      case IN_FORCE, COLLECTED ->
+          status.hasReplacedBy()
+              ? subject
+                  + " took effect, and the later version "
+                  + status.getReplacedBy()
+                  + " is in force."
+              : subject + " is in force.";
       default ->
           subject
               + " is committed, and in force at "

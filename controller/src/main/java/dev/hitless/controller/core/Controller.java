@@ -362,7 +362,8 @@ public final class Controller {
   }
 
   public DrainView drainView() {
-    return new DrainView(ledger().fabric(), underlay.deadLinks());
+    return new DrainView(
+        ledger().fabric(), underlay.deadLinks(), switches.linkStates().down().keySet());
   }
 
   public LinkStates links() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.controller.core.underlay.DrainView;
 import dev.hitless.policy.Port;
 import dev.hitless.wire.agent.Cabling;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -26,5 +27,15 @@ class DrainViewTest extends TwoSpines {
 
   private Stream<DrainView> views() {
     return bench.controllers.values().stream().map(Controller::drainView);
+  }
+
+  @Test
+  void theLastPathThatWorksIsNeeded() {
+    say(WEST, Cabling.newBuilder().addBfdDown(TO_SPINE));
+    var ends = List.of(new Port(WEST, TO_CORE), new Port(EAST, TO_CORE));
+
+    List<Port> down = bench.controllers.values().iterator().next().drainView().downBeside(ends);
+
+    assertThat(bench.ledger().sendersThatNeed(ends, down)).containsExactly(WEST);
   }
 }

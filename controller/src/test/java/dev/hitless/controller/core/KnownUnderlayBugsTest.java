@@ -2,15 +2,8 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hitless.controller.core.event.CallId;
 import dev.hitless.knownbug.KnownBug;
-import dev.hitless.policy.Change;
-import dev.hitless.policy.Port;
 import dev.hitless.policy.RouteTable;
-import dev.hitless.policy.SwitchId;
-import dev.hitless.wire.agent.Cabling;
-import dev.hitless.wire.peer.Stage;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class KnownUnderlayBugsTest extends TwoSpines {

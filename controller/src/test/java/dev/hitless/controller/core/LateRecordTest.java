@@ -1,14 +1,15 @@
 package dev.hitless.controller.core;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.hitless.controller.core.event.Event;
+import dev.hitless.policy.Change;
+import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Commit;
 import dev.hitless.wire.ledger.Hold;
-import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.peer.Stage;
-import dev.hitless.policy.Change;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class LateRecordTest extends ThreeSwitches {
   @Test

@@ -1,17 +1,16 @@
 package dev.hitless.controller.core;
 
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Port;
-import dev.hitless.policy.RouteTable;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.peer.Stage;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A link loses BFD and keeps its carrier, so it may still hold frames. */
@@ -33,7 +32,6 @@ class QuietLinkTest extends TwoSpines {
     bench.run(15_000);
     bench.demandCollection();
     assertThat(isCollectedEarly(2)).isTrue();
-
   }
 
   @Test
@@ -65,6 +63,13 @@ class QuietLinkTest extends TwoSpines {
         "K37", "collected early", () -> assertThat(early).as("collected early").isTrue());
     bench.run(15_000);
     assertThat(isCollectedEarly(4)).isTrue();
+  }
+
+  private void silenceTheUnusedLink() {
+    bench.agent(UNUSED_LEAF).linkDelaysMs.remove(TO_CORE);
+    bench.agent(CORE).linkDelaysMs.remove(3);
+    say(UNUSED_LEAF, Cabling.newBuilder().addBfdDown(TO_CORE));
+    bench.run(1_000);
   }
 
   private boolean isCollectedEarly(int priority) {

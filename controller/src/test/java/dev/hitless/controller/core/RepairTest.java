@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Event;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.TenantId;

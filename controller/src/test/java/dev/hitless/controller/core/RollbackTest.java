@@ -34,6 +34,21 @@ class RollbackTest extends Unconfirmed {
   }
 
   @Test
+  void aDeletedTenantThatComesBackUnconfirmedIsDeletedAgain() {
+    Call.Builder deletion = call(new Change.Builder(), Stage.COLLECTED);
+    deletion.getChangeBuilder().setReplace(true);
+    deletion.getProvenanceBuilder().setDeletes(true);
+    bench.await(submit(deletion));
+    commit(new Change.Builder(), Stage.COLLECTED);
+    commitUnconfirmed(2, 3_000);
+    assertThat(acme().isDeleted()).isFalse();
+
+    assertSettles();
+
+    assertThat(acme().isDeleted()).isTrue();
+  }
+
+  @Test
   void anotherTenantCannotTakeTheRoomThatARollbackNeeds() {
     dropRulesUnconfirmed();
 

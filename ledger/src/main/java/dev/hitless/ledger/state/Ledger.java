@@ -735,11 +735,19 @@ public final class Ledger {
                         .map(last -> change.obstacle(false).orElse(last)));
   }
 
-  /** The switches that send towards another, and have no path there without those links. */
-  public List<SwitchId> sendersThatNeed(List<Port> ends) {
-    Fabric.Builder without = fabric().toBuilder();
-    ends.stream().filter(end -> fabric().find(end.switchId()).isPresent()).forEach(without::unlink);
-    return new FabricChange(fabric(), without.build(), Map.of(), tenants).strandedSenders();
+  /**
+   * The switches that send towards another, and have no path there without those links, if the
+   * links that are {@code down} count for none.
+   */
+  public List<SwitchId> sendersThatNeed(List<Port> ends, List<Port> down) {
+    Fabric working = unlinked(fabric(), down);
+    return new FabricChange(working, unlinked(working, ends), Map.of(), tenants).strandedSenders();
+  }
+
+  private static Fabric unlinked(Fabric fabric, List<Port> ends) {
+    Fabric.Builder without = fabric.toBuilder();
+    ends.stream().filter(end -> fabric.find(end.switchId()).isPresent()).forEach(without::unlink);
+    return ends.isEmpty() ? fabric : without.build();
   }
 
   private Optional<FabricChange> changeBy(PutFabric edit) {

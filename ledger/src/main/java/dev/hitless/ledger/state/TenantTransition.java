@@ -142,7 +142,7 @@ final class TenantTransition {
   private Tenant commit(Tenant tenant, Wave wave) {
     if (ledger.missesSkip(tenant, wave.begin())) {
       return tenant;
-    } else if (ledger.has(Feature.NO_COMMITS_WHILE_HELD) && ledger.quarantines().isOnlyPaused()) {
+    } else if (ledger.has(Feature.NO_COMMITS_WHILE_HELD) && ledger.quarantines().isHeld()) {
       return tenant;
     }
     Version version = tenant.version();

@@ -10,6 +10,7 @@ import dev.hitless.openflow.flow.FlowAction.WriteMetadata;
 import dev.hitless.openflow.flow.FlowMatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.stream.Stream;
 
@@ -90,7 +91,9 @@ public final class BaseFlows {
         || List.of(link(inPortOf(flow)), send(port), turnback(port)).contains(flow);
   }
 
-  /** Whether the fixtures that an agent has found differ from the right ones by no survey's doing. */
+  /**
+   * Whether the fixtures that an agent has found differ from the right ones by no survey's doing.
+   */
   public static boolean showForeignWrite(List<Flow> found, List<Flow> right) {
     Set<Flow> had = Set.copyOf(found);
     Set<Flow> wanted = Set.copyOf(right);

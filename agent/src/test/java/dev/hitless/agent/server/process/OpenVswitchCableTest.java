@@ -23,6 +23,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -171,21 +172,27 @@ class OpenVswitchCableTest {
       cableWithBfd(ovs, folder);
       Order.Builder survey = survey();
       survey.getSurveyBuilder().setTurnsBfd(true);
-      AgentServer first = site.startAgent(ovs.openflow());
-      Peer peer = site.nextHello();
-      peer.ask(survey).join();
-      peer.ask(routes(false)).join();
-      Awaitility.await()
-          .atMost(Site.PATIENCE)
-          .until(() -> ovs.vsctl("get", "interface", "p50", "bfd").contains("bfd_local_dst_mac"));
-      awaitSession(ovs, "Forwarding: true");
+      try (var before = new Site(Files.createDirectory(folder.resolve("before")))) {
+        before.startAgent(ovs.openflow());
+        Peer peer = before.nextHello();
+        peer.ask(survey).join();
+        peer.ask(routes(false)).join();
+        Awaitility.await()
+            .atMost(Site.PATIENCE)
+            .until(() -> ovs.vsctl("get", "interface", "p50", "bfd").contains("bfd_local_dst_mac"));
+        awaitSession(ovs, "Forwarding: true");
+      }
 
-      first.close();
-      ovs.ofctl("del-flows");
+      assertThat(
+              new ProcessBuilder(
+                      "ovs-ofctl", "-OOpenFlow14", "del-flows", ovs.openflow().toString())
+                  .start()
+                  .waitFor())
+          .isZero();
       awaitSession(ovs, "Forwarding: false");
 
       site.startAgent(ovs.openflow());
-      peer = site.nextHello();
+      Peer peer = site.nextHello();
       peer.ask(survey).join();
       await(peer, State.RIGHT);
       assertThat(peer.ask(routes(true)).join().getRouted().getAwaitsMore()).isTrue();

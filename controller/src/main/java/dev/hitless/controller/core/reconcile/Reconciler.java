@@ -158,7 +158,9 @@ public final class Reconciler {
   /** If not, a wrong slice was written while no agent watched. */
   private boolean mayDiffer(SwitchId id) {
     Ledger ledger = replica.ledger();
-    return sessions.doubts().hasFirmSign(id) || ledger.distrusts(id) || ledger.evicted().contains(id);
+    return sessions.doubts().hasFirmSign(id)
+        || ledger.distrusts(id)
+        || ledger.evicted().contains(id);
   }
 
   private void compare(SwitchId id, List<Integer> shards, SliceList list) {

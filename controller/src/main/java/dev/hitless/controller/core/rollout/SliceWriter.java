@@ -230,6 +230,7 @@ final class SliceWriter {
     Write.Builder write =
         SliceWrites.describe(tenant.number(), next, held, target.key)
             .setCommitted(SliceWrites.nameOf(tenant.stamp()))
+            .setRollsBack(ConfirmTimer.isRollingBack(tenant))
             .setBackground(target.isSuspect() && !tenant.isUnfinished());
     replica.ledger().portsBeside(tenant, target.id).ifPresent(write::setKnownPorts);
     return write.build();

@@ -4,8 +4,10 @@ import dev.hitless.controller.core.links.LinkStates;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Which routes keep a switch or a link from being unplugged. Routes that have no other way stay
@@ -13,7 +15,14 @@ import java.util.Set;
  *
  * @param dead the links that have been down for longer, by {@linkplain LinkStates#nameOf name}
  */
-public record DrainView(Fabric fabric, Set<Port> dead) {
+public record DrainView(Fabric fabric, Set<Port> dead, Set<Port> down) {
+  /** The links that are down, but for those with one of these ends that may only have stalled. */
+  public List<Port> downBeside(List<Port> ends) {
+    var beside = new TreeSet<>(down);
+    ends.stream().filter(this::mayCarry).map(this::nameOf).forEach(beside::remove);
+    return List.copyOf(beside);
+  }
+
   /** The routes to a switch that has no link left carry nothing. */
   public BitSet reachableTargets() {
     var labels = new BitSet();
@@ -27,7 +36,11 @@ public record DrainView(Fabric fabric, Set<Port> dead) {
   }
 
   public boolean mayCarry(Port end) {
+    return !dead.contains(nameOf(end));
+  }
+
+  private Port nameOf(Port end) {
     Fabric.LinkEnd link = fabric.require(end.switchId()).links().get(end.number());
-    return !dead.contains(LinkStates.nameOf(end, Objects.requireNonNull(link)));
+    return LinkStates.nameOf(end, Objects.requireNonNull(link));
   }
 }

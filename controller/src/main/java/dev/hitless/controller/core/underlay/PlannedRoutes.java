@@ -145,18 +145,24 @@ public final class PlannedRoutes {
         .toList();
   }
 
-  /** In the first layer. */
-  BitSet targetsDifferingFrom(PlannedRoutes other) {
+  /** In so many layers. */
+  BitSet targetsDifferingFrom(PlannedRoutes other, int layers) {
     var byPorts = new HashMap<List<Integer>, BitSet>();
     for (PlannedRoutes each : List.of(this, other)) {
       for (long route : each.routes) {
-        if (first(route) < RouteTable.KEYS_PER_LAYER && round(route) < RoutePlan.CLEARING_ROUND) {
-          byPorts.computeIfAbsent(each.ports(route), _ -> new BitSet()).flip(first(route), last(route) + 1);
+        if (first(route) < layers * RouteTable.KEYS_PER_LAYER
+            && round(route) < RoutePlan.CLEARING_ROUND) {
+          byPorts
+              .computeIfAbsent(each.ports(route), _ -> new BitSet())
+              .flip(first(route), last(route) + 1);
         }
       }
     }
     var differing = new BitSet();
-    byPorts.values().forEach(differing::or);
+    byPorts
+        .values()
+        .forEach(
+            keys -> keys.stream().forEach(key -> differing.set(key % RouteTable.KEYS_PER_LAYER)));
     return differing;
   }
 

@@ -75,7 +75,10 @@ final class SweepPlan {
     return !meets(held, sources, targets);
   }
 
-  /** By switch, the targets to which any of those plans had another shortest route. */
+  /**
+   * By switch, the targets to which any of those plans had another route. Where frames pass
+   * through, detours don't count, since those lead by way of any leaf.
+   */
   Map<Integer, BitSet> changesSince(List<RoutePlan> earlier) {
     var changes = new TreeMap<Integer, BitSet>();
     for (RoutePlan old : earlier) {
@@ -84,7 +87,9 @@ final class SweepPlan {
         if (before != plan.routesOf(node)) {
           changes
               .computeIfAbsent(node, _ -> new BitSet())
-              .or(plan.routesOf(node).targetsDifferingFrom(before));
+              .or(
+                  plan.routesOf(node)
+                      .targetsDifferingFrom(before, transit.get(node) ? 1 : RouteTable.LAYERS));
         }
       }
     }

@@ -94,8 +94,8 @@ public final class Underlay {
   public void onSurveyed(SwitchId id, long routesDigest) {
     if (writer != null && planned != null) {
       if (writer.onSurveyed(id, routesDigest)) {
- sweeps.onUnknownRoutes();
-}
+        sweeps.onUnknownRoutes();
+      }
     } else if (writer != null
         && replica.ledger().distrusts(id)
         && LostRoutes.show(routesDigest, replica.ledger().fabric())

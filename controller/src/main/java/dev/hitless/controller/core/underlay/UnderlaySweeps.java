@@ -128,7 +128,9 @@ final class UnderlaySweeps {
   }
 
   void onPlanned(RoutePlan plan) {
-    if (!recent.isEmpty() && recent.size() < MAX_RECENT_PLANS && plan.hasLabelsOf(recent.getLast().topology())) {
+    if (!recent.isEmpty()
+        && recent.size() < MAX_RECENT_PLANS
+        && plan.hasLabelsOf(recent.getLast().topology())) {
       recent.add(plan);
     } else {
       recent.clear();

@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds what still uses a switch or a link. Of the routes, it believes only the switches. */
 record DrainHandler(CoreQueries core, ConnectedAgents agents) {
@@ -45,7 +46,7 @@ record DrainHandler(CoreQueries core, ConnectedAgents agents) {
           slice -> slice.attachmentCount() > 0,
           (_, slice) -> slice.passesOn(),
           status);
-      return withLastPaths(entrances, status.setDraining(on.draining()));
+      return withLastPaths(entrances, now, status.setDraining(on.draining()));
     }
     Fabric.LinkEnd link = on.links().get(request.getPort());
     if (link == null) {
@@ -62,13 +63,21 @@ record DrainHandler(CoreQueries core, ConnectedAgents agents) {
                     end ->
                         end.switchId().equals(at) && slice.sendsTo(port -> port == end.number())),
         status);
-    return withLastPaths(ends, status.setDraining(link.draining()));
+    return withLastPaths(ends, now, status.setDraining(link.draining()));
   }
 
-  /** However long its links have been down, nothing is safe to unplug that is some last path. */
-  private DrainStatus withLastPaths(List<Port> ends, DrainStatus.Builder status) {
+  /**
+   * However long its links have been down, nothing is safe to unplug that is some last path. Nor is
+   * the last that works.
+   */
+  private DrainStatus withLastPaths(List<Port> ends, DrainView now, DrainStatus.Builder status) {
     if (status.build().equals(DrainStatus.newBuilder().setDraining(true).build())) {
-      core.peek(controller -> controller.ledger().sendersThatNeed(ends))
+      Stream.of(List.<Port>of(), now.downBeside(ends))
+          .distinct()
+          .flatMap(
+              down ->
+                  core.peek(controller -> controller.ledger().sendersThatNeed(ends, down)).stream())
+          .distinct()
           .forEach(id -> status.addRoutingSwitches(id.value()));
     }
     return status.build();

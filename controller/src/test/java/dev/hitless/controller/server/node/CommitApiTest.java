@@ -67,7 +67,8 @@ class CommitApiTest {
     assertThat(one.commit("undone", "{'requestId': 'a'}").ok().has("replacedBy")).isFalse();
     one.commit("undone", "{}").ok();
 
-    assertThat(other.get("/v1/tenants/undone/commits/a").ok().path("replacedBy").asInt()).isEqualTo(2);
+    assertThat(other.get("/v1/tenants/undone/commits/a").ok().path("replacedBy").asInt())
+        .isEqualTo(2);
   }
 
   @Test
