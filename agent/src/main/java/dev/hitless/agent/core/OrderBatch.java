@@ -203,9 +203,7 @@ final class OrderBatch {
       return ReportBuilder.declined(
           Declined.Cause.MISMATCH, "doesn't hold the slice that was expected");
     }
-    if (isPrepare(write)
-        && !write.getRollsBack()
-        && upkeep.routes().lacksRouteFor(held.live(), desired.get())) {
+    if (isPrepare(write) && upkeep.routes().lacksRouteFor(held.live(), desired.get())) {
       return ReportBuilder.declined(
           Declined.Cause.UNROUTED,
           "has no route yet to a switch that the change sends towards. See: hitless link list --down");
@@ -264,9 +262,10 @@ final class OrderBatch {
     return ReportBuilder.written();
   }
 
-  /** What is committed is written whatever becomes of its packets. */
+  /** What is committed is written whatever becomes of its packets, and so is a rollback. */
   private static boolean isPrepare(Write write) {
     return write.getRowsCount() > 0
+        && !write.getRollsBack()
         && write.hasCommitted()
         && write.getRowsList().getLast().getVersion() > write.getCommitted().getVersion();
   }

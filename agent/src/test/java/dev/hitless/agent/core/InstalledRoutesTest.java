@@ -58,8 +58,9 @@ class InstalledRoutesTest {
 
   @Test
   void anAutomaticRollbackWaitsForNoRoute() {
-    Slice near = Slice.of(Examples.rule(1, new Action.ToLabel(2, 4)));
-    Slice unrouted = Slice.of(Examples.rule(1, new Action.ToLabel(3, 4)));
+    Slice near = Slice.of(Examples.attachment(1, 20), Examples.rule(1, new Action.ToLabel(2, 4)));
+    Slice unrouted =
+        Slice.of(Examples.attachment(1, 20), Examples.rule(1, new Action.ToLabel(3, 4)));
     agent.ask(Examples.write(1, 7, Examples.settled(1, near)));
     Order.Builder prepare = Examples.writeAfter(1, 7, Examples.live(1, near, unrouted));
     assertThat(agent.ask(prepare).getDeclined().getCause()).isEqualTo(Declined.Cause.UNROUTED);

@@ -87,6 +87,7 @@ final class Flows {
     return (fixture.table() == PORTS
             && field(fixture, Field.IN_PORT) == port
             && !provesLink(fixture)
+            && !turnsBfdBack(fixture)
             && !closesLink(fixture))
         || fixture.actions().contains(new Output(port));
   }
@@ -101,6 +102,14 @@ final class Flows {
   /** It takes only frames of a type that no tenant's packet has. */
   static boolean provesLink(Flow fixture) {
     return field(fixture, Field.ETH_TYPE) == 0x88b5;
+  }
+
+  /** It takes only an address that is no tenant's tag, and sends the frame back where it came. */
+  private static boolean turnsBfdBack(Flow fixture) {
+    return fixture.match().value(Field.ETH_DST) >>> 24 == 0x002320
+        && fixture.actions().size() == 2
+        && fixture.actions().getFirst() instanceof FlowAction.SetField
+        && fixture.actions().getLast().equals(new Output(Output.IN_PORT));
   }
 
   /** The port that a fixture accepts from, sends to or turns back to. */
