@@ -2,6 +2,7 @@ package dev.hitless.simulation.check;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.hitless.agent.core.pipeline.BfdEntries;
 import dev.hitless.agent.core.pipeline.LinkEntries;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
@@ -144,6 +145,12 @@ final class DriftWatch {
 
   /** Nor need the two that kept a link closed until it answered, once it has. */
   void proven(Predicate<Integer> hasAnswered) {
+    // A link has these only from its answer on.
+    wanted(
+        strays.values().stream()
+            .filter(
+                flow -> BfdEntries.includes(flow) && hasAnswered.test(portMatchedBy(flow.match())))
+            .toList());
     for (Wrong wrong : List.copyOf(unmended.values())) {
       int port = wrong.right() == null ? 0 : portMatchedBy(wrong.right().match());
       List<Flow> closing = LinkEntries.closing(port, LinkEntries.UNPROVEN);
@@ -157,8 +164,19 @@ final class DriftWatch {
           && hasAnswered.test(port)
           && answersAsOpen(right, new Port(on, port))) {
         unmended.remove(new Identity(right));
+      } else if (wrong.right() instanceof Flow right
+          && listensAsPlaced(right)
+          && hasAnswered.test(port)) {
+        unmended.remove(new Identity(right));
       }
     }
+  }
+
+  /** An answer places the switch, and the stray in that entry's place may say just that. */
+  private boolean listensAsPlaced(Flow right) {
+    return strays.get(new Identity(right)) instanceof Flow stray
+        && LinkEntries.trustAmong(List.of(right)) == LinkEntries.Trust.UNPLACED
+        && LinkEntries.trustAmong(List.of(stray)) == LinkEntries.Trust.PLACED;
   }
 
   /** The one that a frame comes in by, or else is to leave by. */
