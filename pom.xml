@@ -36,6 +36,7 @@
     <!-- Jazzer would instrument every test that follows it. Only scripts/fuzz lets it. -->
     <jazzer.hooks>false</jazzer.hooks>
     <test.jvm.flags>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</test.jvm.flags>
+    <fuzz.jvm.flags/>
   </properties>
 
   <dependencyManagement>
@@ -326,7 +327,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>${test.jvm.flags}</argLine>
+          <argLine>${test.jvm.flags} ${fuzz.jvm.flags}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <systemPropertyVariables>

@@ -10,7 +10,9 @@
 **The fix.** A file is refused if it adds an endpoint whose address a block names, unless its switch has that block too.
 
 **What we didn't do.** Copying the block could stop too much: it may have been put at a target's edge, to keep the machine from that target alone.
-A block of a wider prefix is passed over, since every new endpoint of that prefix would be refused for it.
+
+**What is left.** The first mend passed over blocks of a wider prefix, which a model testing it found. They now count if they stop every endpoint of that prefix at its own switch. Otherwise the block is a local one, and every
+new endpoint of the prefix would be refused for it. Telling one that returns takes all earlier files.
 
 **The test.** `FileCommitTest.aBlockedMachineThatWasLeftOutDoesNotReturnElsewhere`.
 

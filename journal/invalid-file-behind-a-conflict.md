@@ -7,7 +7,7 @@
 
 **The cause.** The dry run ended at the `CONFLICT`, before the file was compiled, and a conflict doesn't stop a folder.
 
-**The fix.** After a conflict, the dry run is repeated with `overwrite`, only to learn whether the file is valid.
+**The fix.** After a conflict, the dry run is repeated with `overwrite` and no base version, only to learn whether the file is valid. The first mend forgot the base version, which a model testing it found.
 
 **The test.** `ManyTenantsIT.anInvalidFileStopsItsFolderThoughItWouldAlsoUndoAChange`.
 

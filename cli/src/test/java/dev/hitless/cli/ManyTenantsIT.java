@@ -425,6 +425,14 @@ class ManyTenantsIT {
 
     assertThat(apply(folder).code()).isEqualTo(REFUSED);
 
+    Files.delete(folder.resolve("edited.yaml"));
+    Files.writeString(
+        folder.resolve("edited.json"),
+        """
+        {"tenant": "edited", "baseVersion": 1, "put": {"rules": [
+          {"switch": "leaf-99", "priority": 1, "match": {}, "action": {"drop": true}}]}}
+        """);
+    assertThat(apply(folder).code()).isEqualTo(REFUSED);
     lab.run("get beside").exitedWith(REFUSED);
   }
 

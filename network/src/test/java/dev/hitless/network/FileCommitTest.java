@@ -3,6 +3,7 @@ package dev.hitless.network;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.network.apply.CopyMark;
 import dev.hitless.network.apply.Drains;
 import dev.hitless.network.apply.FileCommit;
@@ -32,6 +33,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileCommitTest {
   private static final String FILE =
@@ -50,6 +53,8 @@ class FileCommitTest {
   private static final String CLOSED = FILE.replace("[80, 443]", "443");
   private static final String DENYING =
       FILE.replace("#", "- deny: {from: any, to: any, protocol: udp, ports: 53}");
+  private static final String WITHOUT_A = FILE.replace("  a:", "# a:");
+  private static final String A_ELSEWHERE = FILE.replace("leaf-0, port: 1", "leaf-5, port: 1");
   private static final SwitchId LEAF = new SwitchId("leaf-0");
   private static final Rule BLOCK = new Rule(60_000, Match.ALL, Action.DROP);
 
@@ -214,19 +219,31 @@ class FileCommitTest {
     assertThat(moved.sliceOn(LEAF).tracksConnections()).isFalse();
   }
 
-  @Test
-  void aBlockedMachineThatWasLeftOutDoesNotReturnElsewhere() {
-    Match ofB = Match.of(List.of(Condition.of(MatchField.IP_SRC, Prefix.parse("10.0.0.2"))));
-    var block = new Rule(60_000, ofB, Action.DROP);
+  @ParameterizedTest
+  @ValueSource(strings = {"10.0.0.1", "10.0.0.0/31"})
+  void aBlockedMachineThatWasLeftOutDoesNotReturnElsewhere(String named) {
+    Rule block = blockOf(named);
     edit(new Change.Builder().put(LEAF, block));
-    String without = FILE.replace("  b:", "# b:");
-    String elsewhere = FILE.replace("leaf-0, port: 2", "leaf-5, port: 2");
-    List.of(without, FILE, without).forEach(this::apply);
+    List.of(WITHOUT_A, FILE, WITHOUT_A).forEach(this::apply);
 
-    assertRefused(elsewhere, "b is added on leaf-5");
+    assertRefused(A_ELSEWHERE, "a is added on leaf-5");
 
     edit(new Change.Builder().put(new SwitchId("leaf-5"), block));
-    apply(elsewhere);
+    apply(A_ELSEWHERE);
+  }
+
+  @Test
+  void norDoesOneWhoseBlockAlsoNamesAMachineOfAnotherSwitch() {
+    edit(new Change.Builder().put(LEAF, blockOf("10.0.0.0/24")));
+    apply(WITHOUT_A);
+
+    KnownBug.shows(
+        "3-T47", "raise a throwable", () -> assertRefused(A_ELSEWHERE, "a is added on leaf-5"));
+  }
+
+  private static Rule blockOf(String source) {
+    var from = Condition.of(MatchField.IP_SRC, Prefix.parse(source));
+    return new Rule(60_000, Match.of(List.of(from)), Action.DROP);
   }
 
   @Test

@@ -128,9 +128,11 @@ final class BatchApply {
     } catch (CompletionException e) {
       Problem.Reason reason = CommandFailure.from(e).orElseThrow(() -> e).problem().getReason();
       if (MAY_PASS.contains(reason)) {
-        if (reason == Problem.Reason.CONFLICT && request.hasNetwork() && !request.getOverwrite()) {
-          // A file that would undo something is refused before it is compiled, and may be invalid.
-          passes(request.clone().setOverwrite(true), result.clone());
+        // A conflict is found first, and may hide that the file is invalid.
+        CommitRequest.Builder regardless =
+            request.clone().clearBaseVersion().clearBaseTag().setOverwrite(request.hasNetwork());
+        if (reason == Problem.Reason.CONFLICT && !regardless.build().equals(request.build())) {
+          passes(regardless, result.clone());
         }
         blocked.add(request.getTenant());
       } else if (reason != Problem.Reason.INVALID

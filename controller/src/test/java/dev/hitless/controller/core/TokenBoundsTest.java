@@ -34,6 +34,17 @@ class TokenBoundsTest extends ThreeSwitches {
   }
 
   @Test
+  void aTenantWhoseFirstCommitFailedIsChargedToWhoeverMakesIt() {
+    bench.pause(CORE, 2_000);
+    var refused = by("ana", 1, 2).setTenant("bolt").setTimeoutMs(1_000);
+    assertThat(bench.await(submit(refused)).hasRefused()).isTrue();
+    assertThat(bench.await(submit(by("bob", 1, 2).setTenant("bolt"))).hasCommitted()).isTrue();
+
+    assertThat(bench.await(submit(by("bob", 3, 80).setTenant("bolt"))).getRefused().getMessage())
+        .contains("token bob may have 50 rules on core");
+  }
+
+  @Test
   void anAutomaticRollbackHasNoBounds() {
     bench.await(submit(putting(2, 80)));
     var drop = new Change.Builder();

@@ -35,7 +35,7 @@ record RestoreTransition(Ledger ledger, Tenants tenants, long timeMs) {
       tenants.save(
           tenants.recount(
               tenant,
-              tenant.aborting(ledger.has(Feature.UNBORN_TENANTS_ARE_DELETED)).revised(),
+              tenant.aborting().deletedIfUnborn(ledger.ownership().level()).revised(),
               tenant.untidy()));
     } else if (tenant.version().isBefore(version)) {
       Step step = stepRenewing(tenant, version);

@@ -10,6 +10,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.ConfirmWindow;
 import dev.hitless.wire.ledger.PinRange;
@@ -188,13 +189,18 @@ public final class Tenant {
     return deleted;
   }
 
+  /** Whether its waves have all failed, so that it is charged to whoever begins the next. */
+  public boolean wasNeverMade() {
+    return deleted && version().equals(Version.NONE);
+  }
+
   /** Whether it is deleted, and its open wave or its rollback may bring it back. */
   boolean mayReturn() {
     return deleted && (rollback != null || (open != null && !isDeletedAfter(open)));
   }
 
   private boolean isDeletedAfter(Wave wave) {
-    boolean gone = deleted && !version().equals(Version.NONE);
+    boolean gone = deleted && !wasNeverMade();
     for (Step step : wave.steps()) {
       gone = step.getProvenance().getDeletes() || (gone && isIdle(step));
     }
@@ -423,10 +429,18 @@ public final class Tenant {
   }
 
   /** One whose first wave fails is like a deleted one, so that it doesn't count for its token. */
-  Tenant aborting(boolean deletesUnborn) {
+  Tenant deletedIfUnborn(int level) {
+    return open == null
+            && !chargedTo.isEmpty()
+            && version().equals(Version.NONE)
+            && Feature.UNBORN_TENANTS_ARE_DELETED.isOnAt(level)
+        ? changed(next -> next.deleted = true)
+        : this;
+  }
+
+  Tenant aborting() {
     return changed(
         next -> {
-          next.deleted |= deletesUnborn && version().equals(Version.NONE);
           next.open = null;
           next.stamps = stamps.endingAt(version(), version());
         });

@@ -61,12 +61,10 @@ final class TenantTransition {
           case BEGIN -> begin(tenant, record.getBegin());
           case COMMIT -> commit(tenant, tenant.open().orElseThrow());
           case ABORT ->
-              tenants.recount(
-                  tenant,
-                  tenant.aborting(ledger.has(Feature.UNBORN_TENANTS_ARE_DELETED)),
-                  tenant.open().orElseThrow().touched());
+              tenants.recount(tenant, tenant.aborting(), tenant.open().orElseThrow().touched());
           case STEP_NOT_SET -> tenant;
         };
+    tenant = tenant.deletedIfUnborn(ledger.ownership().level());
     for (Verdict verdict : record.getRefusalsList()) {
       String requestId = verdict.getRequestId();
       if (isOpenTo(tenant, requestId, verdict.getFingerprint())

@@ -278,7 +278,13 @@ final class Tenants {
       overall().add(DELETED, tenant.isDeleted() ? 1 : -1);
     }
     if (!tenant.chargedTo().isEmpty()) {
-      useOf(tenant.chargedTo()).recount(before, tenant);
+      boolean passesOn = before.wasNeverMade() && !before.chargedTo().equals(tenant.chargedTo());
+      Tenant counted = passesOn ? before.charging("") : before;
+      if (passesOn) {
+        useOf(before.chargedTo()).recount(before, counted);
+        useOf(before.chargedTo()).setBytes(tenant.number(), 0);
+      }
+      useOf(tenant.chargedTo()).recount(counted, tenant);
       measure(tenant);
     }
     sums.named("unfinished").set(number, tenant.isUnfinished() ? 1 : 0);

@@ -130,17 +130,21 @@ record Blocks(Policy policy, List<Block> all) {
       Match match = block.rule().match();
       effort.spend(2L * (before.size() + after.size()));
       for (Prefix named : List.of(match.ipSrc(), match.ipDst())) {
+        List<Endpoint> earlier = before.stream().filter(old -> has(old, named)).toList();
+        // It then follows a move from the default route, or was never meant for the whole prefix.
         if (before.stream()
-            .anyMatch(
-                old ->
-                    old.switchId().equals(block.on())
-                        ? old.address().contains(named)
-                        : has(old, named))) {
+                .anyMatch(
+                    old ->
+                        old.address().length() == 0
+                            && old.switchId().equals(block.on())
+                            && old.address().contains(named))
+            || !earlier.stream().allMatch(old -> isStopped(old, match, effort))) {
           continue;
         }
         for (Endpoint now : after.stream().filter(each -> has(each, named)).toList()) {
-          effort.spend(STEPS_PER_COMPARISON * all.size());
-          if (all.stream().noneMatch(other -> stopsAlike(other, match, now))) {
+          effort.spend(earlier.size());
+          if (earlier.stream().noneMatch(old -> has(old, now.address()))
+              && !isStopped(now, match, effort)) {
             throw new OverwriteException(
                 "%s is added on %s, where it may get around a block of its address: %s. Put that block there too, or write a deny for it in the file and delete the block"
                     .formatted(now.name(), now.switchId(), block));
@@ -151,7 +155,14 @@ record Blocks(Policy policy, List<Block> all) {
   }
 
   private static boolean has(Endpoint endpoint, Prefix addresses) {
-    return endpoint.address().length() > 0 && endpoint.address().contains(addresses);
+    return endpoint.address().length() > 0
+        && addresses.length() > 0
+        && endpoint.address().overlaps(addresses);
+  }
+
+  private boolean isStopped(Endpoint at, Match wanted, Effort effort) {
+    effort.spend(STEPS_PER_COMPARISON * all.size());
+    return all.stream().anyMatch(block -> stopsAlike(block, wanted, at));
   }
 
   private static boolean stopsAlike(Block block, Match wanted, Endpoint at) {

@@ -151,7 +151,9 @@ final class Admission {
     if (!call.getBounded() || isConfirmation(call, tenant)) {
       return "";
     }
-    return tenant.chargedTo().isEmpty() ? call.getProvenance().getAuthor() : tenant.chargedTo();
+    return tenant.chargedTo().isEmpty() || tenant.wasNeverMade()
+        ? call.getProvenance().getAuthor()
+        : tenant.chargedTo();
   }
 
   /** Whether it ends a confirm window and does nothing else. No bound stops that. */
