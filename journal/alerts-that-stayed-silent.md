@@ -20,6 +20,7 @@
 **The cause.** Only an agent's report is counted, and a new agent has no memory to compare with.
 
 **The fix.** An owner also counts a listing that shows a wrong slice, unless the switch came blank, has reported drift, is evicted or distrusted, or is owed that write.
-Entries of no tenant are in no listing, so a new agent reports drift if its first survey brings the same links and still changes those. A switch whose table 0 was emptied can't be told from one that rebooted, and is not counted for that.
+Entries of no tenant are in no listing, so a new agent reports drift if its first survey brings the same links and still changes those. A switch that has lost every tenant's entries is taken for one that rebooted, and is not counted.
+So at first was one whose only slice was damaged, as in the original case. Its hello is now counted.
 
 **The tests.** `RepairTest.aForeignWriteWhileTheAgentWasDownIsCounted` and `ForeignWriteTest.theControllersHearOfFixturesThatWereDeletedWhileNoAgentRan`.

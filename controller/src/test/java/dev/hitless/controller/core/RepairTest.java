@@ -43,6 +43,17 @@ class RepairTest extends ThreeSwitches {
   }
 
   @Test
+  void soIsOneThatHasLeftNoSliceWhole() {
+    bench.disconnect(CORE);
+    var hello = bench.agent(CORE).hello().toBuilder();
+    hello.getHelloBuilder().getHighestBuilder().setTenant(acme().number().value());
+    bench.connect(CORE, hello.build());
+    assertSettles();
+
+    assertThat(bench.total(CoreCounters.Name.DRIFTS_REPORTED)).isPositive();
+  }
+
+  @Test
   void aWriteThatTheSwitchHasMissedIsNoForeignWrite() {
     bench.disconnect(EAST);
     commit(new Change.Builder().put(WEST, rule(2)), Stage.COMMITTED);

@@ -324,6 +324,8 @@ public final class AgentSessions {
     }
     if (hello.hasHighest() && hello.getHighest().getVersion() == 0) {
       doubts.onBlank(line.switchId);
+      // It has tenants' entries, so it has not rebooted, and yet none of its slices is whole.
+      out.count(CoreCounters.Name.DRIFTS_REPORTED, hello.getHighest().getTenant() == 0 ? 0 : 1);
     }
     lines.put(line.switchId, line);
     byStream.put(stream, line);
