@@ -37,6 +37,7 @@ class AdoptionIT {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final @Nullable Integer STAY_SECONDS = Integer.getInteger("adoption.staySeconds");
   private static final Path BIN = Path.of(System.getProperty("hitless.root"), "packaging/bin");
+  private static final String GATEWAY = "02:00:00:00:00:01";
   private static final int CAPACITY = 1_000;
   private static final int FILLER = 850;
 
@@ -125,9 +126,7 @@ class AdoptionIT {
     stay("move", "moved", true);
     stay("back", "old", false);
     stay("finish", "finished", true);
-    await()
-        .atMost(PATIENCE)
-        .until(() -> hosts.get(3).run("ip neighbour").contains("02:00:00:00:00:01"));
+    await().atMost(PATIENCE).until(() -> hosts.get(3).run("ip neighbour").contains(GATEWAY));
     assertThat(adopt("back", "shop", "lab", "--accept=unknown").succeeded())
         .contains("lab: returning");
     await()
@@ -198,6 +197,71 @@ class AdoptionIT {
 
     fabric.ofctl("leaf-1", "add-flow br0 table=1,priority=30,arp,actions=drop");
     assertThat(adopt("back", "shop").exitedWith(3)).contains("an ARP request of 10.0.1.1");
+  }
+
+  @Test
+  void ipv6AndLearningOutlastTheUndoOfACompletion() throws IOException {
+    startHitless();
+    prepare();
+    for (int n = 1; n <= 2; n++) {
+      hosts
+          .get(n - 1)
+          .run(
+              """
+              echo 0 >/proc/sys/net/ipv6/conf/eth0/disable_ipv6
+              ip ntable change name ndisc_cache dev eth0 base_reachable 1000 delay_probe 1000
+              ip address add fd00::%1$d/64 dev eth0 nodad
+              ip address add fe80::a%1$d/64 dev eth0 nodad"""
+                  .formatted(n));
+    }
+    String shop =
+        endpoints("shop", 1).replaceAll("address: (10.0.1.(\\d))", "addresses: [$1, \"fd00::$2\"]");
+    apply("shop.yaml", shop + "rules: [allow: {from: any, to: any, replies: false}]");
+    assertThat(advertisementsPass()).isFalse();
+    adopt("finish", "shop", "--accept=different,uncarried").succeeded();
+    adopt("complete").succeeded();
+    assertThat(advertisementsPass()).isTrue();
+    // Ping confirms the entry at its own host, so only the other's expires.
+    hosts.get(1).start("ipv6", "ping -i 0.1 fd00::1");
+    awaitIpv6Neighbour(GATEWAY);
+
+    adopt("complete", "--undo").succeeded();
+    assertThat(trace("in_port=1,arp,arp_op=2,dl_dst=" + GATEWAY)).contains("bridge(\"hitless\")");
+    atLevel6OnlyStagesOfThatLevelAreStored();
+    assertThat(advertisementsPass()).isTrue();
+
+    fabric.ofctl("leaf-1", "add-flow br0 table=1,priority=30,ipv6,actions=drop");
+    assertThat(adopt("back", "shop").exitedWith(3)).contains("all IPv6 of fd00::1");
+    fabric.ofctl("leaf-1", "del-flows br0 table=1,ipv6");
+    adopt("back", "shop", "--switch=leaf-1").succeeded();
+    assertThat(trace("in_port=1,udp6,dl_dst=" + GATEWAY)).contains("bridge(\"hitless\")");
+    assertThat(advertisementsPass()).isFalse();
+    awaitIpv6Neighbour("52:54:00:00:01:02");
+  }
+
+  private void atLevel6OnlyStagesOfThatLevelAreStored() throws IOException {
+    String asAtLevel6 = "--via=sed 's/ steer completed$/ steer finished/' | " + via;
+    hitless("adopt", "complete", "--undo", asAtLevel6).succeeded();
+    adopt("finish", "shop").succeeded();
+
+    assertThat(fabric.ovs("leaf-1").vsctl("br-get-external-id", "hitless-gate", "at-1-4095"))
+        .isEqualTo("shop.finished\n");
+    assertThat(adopt("status").succeeded()).contains("shop: finished");
+    assertThat(trace("in_port=1,ipv6")).contains("bridge(\"hitless\")");
+  }
+
+  private boolean advertisementsPass() throws IOException {
+    return fabric
+        .ovs("leaf-1")
+        .appctl("ofproto/trace", "hitless-gate", "in_port=1,icmp6,icmpv6_type=134")
+        .contains("bridge(\"br0\")");
+  }
+
+  private void awaitIpv6Neighbour(String mac) {
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(
+            () -> assertThat(hosts.get(0).run("ip neighbour show fd00::2")).contains(mac));
   }
 
   private void bothBridgesKeepTheirOwnBfd() {

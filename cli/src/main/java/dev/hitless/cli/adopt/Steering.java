@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -40,18 +41,21 @@ record Steering(
 
   static Steering read(String report) {
     var places = new LinkedHashMap<Place, Steered>();
+    Set<String> lines = Set.copyOf(report.lines().toList());
     for (Matcher line = PLACE.matcher(report); line.find(); ) {
+      Stage stored = Stage.valueOf(line.group(4).toUpperCase(Locale.ROOT).replace('-', '_'));
+      boolean hasIpv6 =
+          lines.contains("ipv6-%s-%s %s".formatted(line.group(1), line.group(2), line.group(3)));
       places.put(
           new Place(Integer.parseInt(line.group(1)), Integer.parseInt(line.group(2))),
           new Steered(
-              line.group(3),
-              Stage.valueOf(line.group(4).toUpperCase(Locale.ROOT).replace('-', '_'))));
+              line.group(3), stored == Stage.FINISHED && hasIpv6 ? Stage.COMPLETED : stored));
     }
     Matcher wrong = WRONG.matcher(report);
     boolean isPrepared = wrong.find();
     return new Steering(
         isPrepared,
-        report.lines().anyMatch("complete true"::equals),
+        lines.contains("complete true"),
         isPrepared ? Integer.parseInt(wrong.group(1)) : 0,
         places,
         NEIGHBOURS
@@ -68,7 +72,16 @@ record Steering(
   }
 
   static String request(Map<Place, Steered> changes) {
-    var text = new StringJoiner("\n").add("steer");
+    return request("steer", changes);
+  }
+
+  /** Also tells the switch as which stage to store {@link Stage#COMPLETED} from now on. */
+  static String request(Map<Place, Steered> changes, Stage completedAs) {
+    return request("steer " + completedAs.word(), changes);
+  }
+
+  private static String request(String firstLine, Map<Place, Steered> changes) {
+    var text = new StringJoiner("\n").add(firstLine);
     changes.forEach(
         (at, to) ->
             text.add(at.port() + " " + at.vlan() + " " + to.tenant() + " " + to.stage().word()));

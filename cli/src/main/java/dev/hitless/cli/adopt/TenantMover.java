@@ -124,9 +124,7 @@ final class TenantMover {
             ? List.of()
             : Stream.concat(
                     Comparison.of(old, policy).stream(),
-                    !isToHitless && stagesOf(policy).anyMatch(Stage::isFinished)
-                        ? ArpCheck.of(old, policy).stream()
-                        : Stream.empty())
+                    isToHitless ? Stream.empty() : lackedByOldFlows(old, policy))
                 .filter(each -> goal == Stage.FINISHED || each.kind() != Finding.Kind.UNCARRIED)
                 .toList();
     TenantReport report = TenantReport.judged(tenant, "", findings, accepted);
@@ -140,6 +138,17 @@ final class TenantMover {
           edge -> placesOf(tenant, policy, edge).forEach(place -> plan(tenant, edge, place)));
     }
     return report;
+  }
+
+  /** What the old flows lack for the other packets that hitless has been carrying. */
+  private Stream<Finding> lackedByOldFlows(OldFabric old, Policy policy) {
+    return Stream.concat(
+        stagesOf(policy).anyMatch(Stage::isFinished)
+            ? ArpCheck.of(old, policy).stream()
+            : Stream.empty(),
+        stagesOf(policy).anyMatch(Stage.COMPLETED::equals)
+            ? ArpCheck.ofIpv6(old, policy).stream()
+            : Stream.empty());
   }
 
   private static Optional<String> faultOf(TenantPolicy stored) {

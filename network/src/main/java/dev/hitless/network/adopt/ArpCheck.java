@@ -2,6 +2,7 @@ package dev.hitless.network.adopt;
 
 import dev.hitless.network.adopt.OldVerdicts.Walk;
 import dev.hitless.network.adopt.OldWalk.Branch;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Policy;
 import java.util.List;
 
@@ -31,6 +32,16 @@ public final class ArpCheck {
     return check.findings.all();
   }
 
+  /** Finds the attachments that have IPv6 addresses, but whose IPv6 no old flow takes anywhere. */
+  public static List<Finding> ofIpv6(OldFabric fabric, Policy policy) {
+    var sets = new PacketSets();
+    var check = new ArpCheck(new OldVerdicts(fabric, sets, List.of()), new Findings(sets));
+    for (HostAddress host : HostAddress.allOf(policy, IpVersion.V6)) {
+      check.follow("all IPv6", host, host.frame().with(HeaderField.ETH_TYPE.is(HeaderField.IPV6)));
+    }
+    return check.findings.all();
+  }
+
   private void resolve(HostAddress target, Walk packets) {
     if (packets.branches().stream().allMatch(branch -> branch.fate().equals(Fate.DROPPED))) {
       return;
@@ -41,10 +52,12 @@ public final class ArpCheck {
     boolean isDirect = packets.header().value(HeaderField.ETH_DST) == target.attachment().mac();
     List<Branch> ways =
         follow(
-            "request", source, isDirect ? request.with(target.as(HeaderField.ARP_TPA)) : request);
+            "an ARP request",
+            source,
+            isDirect ? request.with(target.as(HeaderField.ARP_TPA)) : request);
     if (isDirect && ways.stream().anyMatch(branch -> target.receives(branch.fate()))) {
       Header reply = arp(REPLY, target, source.attachment().mac());
-      follow("reply", target, reply.with(source.as(HeaderField.ARP_TPA)));
+      follow("an ARP reply", target, reply.with(source.as(HeaderField.ARP_TPA)));
     }
   }
 
@@ -62,7 +75,7 @@ public final class ArpCheck {
     List<Branch> ways = old.walk(sender, header, PacketSets.ALL).branches();
     List<Branch> open = ways.stream().filter(each -> !each.fate().equals(Fate.DROPPED)).toList();
     String packet =
-        "an ARP %s of %s at %s".formatted(what, sender.prefix().toShortString(), sender.port());
+        "%s of %s at %s".formatted(what, sender.prefix().toShortString(), sender.port());
     if (open.isEmpty()) {
       ways.forEach(
           each ->

@@ -55,6 +55,7 @@ enum HeaderField {
 
   static final List<HeaderField> ALL = List.of(values());
   static final int IPV4 = 0x0800;
+  static final int IPV6 = 0x86dd;
   static final int ARP = 0x0806;
   static final int VLAN_PRESENT = 0x1000;
   static final int VLAN_ID = 0x0fff;

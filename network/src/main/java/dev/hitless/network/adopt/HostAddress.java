@@ -15,8 +15,12 @@ import java.util.List;
 record HostAddress(Port port, Attachment attachment, Prefix prefix) {
   private static final int USUAL_TTL = 64;
 
-  /** Inner prefixes come before those around them. */
   static List<HostAddress> allOf(Policy policy) {
+    return allOf(policy, IpVersion.V4);
+  }
+
+  /** Inner prefixes come before those around them. */
+  static List<HostAddress> allOf(Policy policy, IpVersion version) {
     var all = new ArrayList<HostAddress>();
     for (SwitchId edge : policy.edges()) {
       for (Attachment each : policy.sliceOn(edge).attachments()) {
@@ -25,7 +29,7 @@ record HostAddress(Port port, Attachment attachment, Prefix prefix) {
               "%s on %s needs a mac and addresses, to tell which packets its host sends and takes"
                   .formatted(each, edge));
         }
-        for (Prefix prefix : each.addressing().addresses(IpVersion.V4)) {
+        for (Prefix prefix : each.addressing().addresses(version)) {
           all.add(new HostAddress(new Port(edge, each.port()), each, prefix));
         }
       }

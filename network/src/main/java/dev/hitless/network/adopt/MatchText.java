@@ -9,7 +9,6 @@ import java.util.Map;
 /** What stands before a flow's actions. */
 final class MatchText {
   private static final int DEFAULT_PRIORITY = 32_768;
-  private static final int IPV6 = 0x86dd;
   private static final int TAG = HeaderField.VLAN_PRESENT | HeaderField.VLAN_ID;
 
   /** The Ethernet type that each stands for, and the IP protocol if it has one. */
@@ -21,11 +20,11 @@ final class MatchText {
           Map.entry("tcp", List.of(HeaderField.IPV4, Match.TCP)),
           Map.entry("udp", List.of(HeaderField.IPV4, Match.UDP)),
           Map.entry("sctp", List.of(HeaderField.IPV4, Match.SCTP)),
-          Map.entry("ipv6", List.of(IPV6)),
-          Map.entry("icmp6", List.of(IPV6, 58)),
-          Map.entry("tcp6", List.of(IPV6, Match.TCP)),
-          Map.entry("udp6", List.of(IPV6, Match.UDP)),
-          Map.entry("sctp6", List.of(IPV6, Match.SCTP)),
+          Map.entry("ipv6", List.of(HeaderField.IPV6)),
+          Map.entry("icmp6", List.of(HeaderField.IPV6, 58)),
+          Map.entry("tcp6", List.of(HeaderField.IPV6, Match.TCP)),
+          Map.entry("udp6", List.of(HeaderField.IPV6, Match.UDP)),
+          Map.entry("sctp6", List.of(HeaderField.IPV6, Match.SCTP)),
           Map.entry("arp", List.of(HeaderField.ARP)),
           Map.entry("rarp", List.of(0x8035)),
           Map.entry("mpls", List.of(0x8847)),

@@ -151,6 +151,18 @@ class AdoptionTest {
   }
 
   @Test
+  void ipv6ThatTheOldFlowsWouldNotCarryIsFound() {
+    Policy policy = compiled(ENDPOINTS.replace("[10.0.0.1]", "[10.0.0.1, \"fd00::1\"]"));
+
+    assertThat(ArpCheck.ofIpv6(old(ON_A), compiled(ENDPOINTS))).isEmpty();
+    assertThat(ArpCheck.ofIpv6(old(ON_A + "table=1,ipv6 actions=output:49"), policy)).isEmpty();
+    assertThat(ArpCheck.ofIpv6(old(ON_A), policy))
+        .singleElement()
+        .asString()
+        .contains("all IPv6 of fd00::1 at a:1 is dropped");
+  }
+
+  @Test
   void onePacketThatDiffersIsFound() {
     Policy policy = policyOf(importOf(ON_A).policy());
     String hole = "table=1,tcp,tp_src=31337,tp_dst=5432,nw_tos=8 actions=drop";
