@@ -17,7 +17,7 @@ The links can be removed first, which closes them. `RemovedSwitchTest` now passe
 ## A switch that comes back
 
 **Found by** reading. The operator's word may be true, and the switch be powered on later. An agent that had run throughout then put the old rules back, and let packets in after five seconds, though it had been told that the switch is not in the fabric.
-It now keeps its hold for as long as that is the last word, and remembers nothing for the next reboot (`RefillTest.aSwitchThatWasRemovedWhileItWasOffLetsNoPacketIn`).
+It now keeps its hold, or begins it again if no controller answered in time, for as long as that is the last word, and remembers nothing for the next reboot (`RefillTest.aSwitchThatWasRemovedWhileItWasOffLetsNoPacketIn`).
 The cost: a switch that is newer than a restored backup, and reboots, stays dark until it is added again.
 
 **No fix is possible for a false word.** With its agent down and its links removed or cut, a switch that has power sends the controllers exactly what one without does: nothing. They must answer both alike, and refusing both keeps a dead switch's tenants waiting for good.

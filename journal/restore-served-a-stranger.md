@@ -12,7 +12,10 @@ a port that is free again, the same bundle closes the port. `hitless switch show
 
 **What we didn't do.** Keeping each tenant's own last interface would reopen the port by itself, and would take a key for each attachment that ever was.
 
-**The tests.** Three in `BoundPortsTest`, from `aRestoreServesNoInterfaceThatAnotherTenantHasBroughtToThePort` on.
+**A second model broke the first version four times.** A rollback still leaked while the other tenant was there. The agent now declines it, since closing the port would let one tenant cut another off. An automatic one is declined too.
+A port that an operator had bound ahead got no note. The refill of an old attachment that only awaited collection closed the port to its rightful tenant. And an agent that died between the bundle and the database let the next reopen the port.
+
+**The tests.** Six in `BoundPortsTest`, from `aRestoreServesNoInterfaceThatAnotherTenantHasBroughtToThePort` on.
 
 **The cost.** A third key for each port that has changed hands, and a transaction when a tenant joins such a port. If the host loses power just before that, the port may have to be bound by hand.
 

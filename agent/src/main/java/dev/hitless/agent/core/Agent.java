@@ -134,8 +134,12 @@ public final class Agent {
     switch (event) {
       case Event.StreamOpened(long stream, String controller) -> streams.open(stream, controller);
       case Event.StreamEnded(long stream) -> streams.end(stream);
-      case Event.Received(long stream, List<Order> orders) ->
-          streams.receive(stream, proofs.hear(stream, identification.hear(orders)));
+      case Event.Received(long stream, List<Order> orders) -> {
+        streams.receive(stream, proofs.hear(stream, identification.hear(orders)));
+        if (identification.isReplaced()) {
+          upkeep.hold().onTurnedAway();
+        }
+      }
       case Event.RereadDue _ -> {
         upkeep.advanceCycle();
         rewrites.advanceCycle();

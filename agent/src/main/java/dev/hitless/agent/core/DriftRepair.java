@@ -223,7 +223,8 @@ final class DriftRepair {
   void takeAsFound(List<Flow> fixtures) {
     keep(fixtures);
     vouches =
-        !fixtures.contains(SavedFlowsGuard.CLOSED)
+        !suspicion.exists()
+            && !fixtures.contains(SavedFlowsGuard.CLOSED)
             && (CacheKeyEntry.isAmong(fixtures) || ipv6.areAmong(fixtures));
   }
 

@@ -12,7 +12,6 @@ import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.policy.Attachment;
-import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.Feature;
 import dev.hitless.wire.agent.EdgePortList;
 import dev.hitless.wire.agent.Report;
@@ -23,6 +22,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -55,6 +55,10 @@ final class EdgePorts {
   /** Ports that are {@link PortBindings#IN_DOUBT}, until that is stored. */
   private final Set<Integer> disputed = new HashSet<>();
 
+  /** Ports that have got a first attachment since the bindings were last stored. */
+  private final Set<Integer> reused = new HashSet<>();
+
+  private Set<Integer> foundClosed = Set.of();
   private Event.@Nullable InterfacesRead bridge;
   private boolean hasInterfaces;
   private boolean mustRead;
@@ -107,6 +111,7 @@ final class EdgePorts {
   /** These are the fixtures that an agent has found, or remembers. */
   void recall(List<Flow> fixtures) {
     PortEntries.divertedAmong(fixtures).forEach(this::doubt);
+    foundClosed = PortEntries.closedAmong(fixtures);
   }
 
   /** The agent remembers attachments on those ports from its last connection. */
@@ -121,29 +126,44 @@ final class EdgePorts {
   }
 
   /**
-   * A write is about to change a tenant's attachments. Returns the ports to which it brings one
-   * back that was made for another interface than the port's.
+   * A port in use, to which that write rolls back an attachment that was made for another
+   * interface. To close it would let one tenant cut another off.
    */
-  Set<Integer> onAttaching(
-      TenantNumber tenant,
-      InstalledSlice held,
-      InstalledSlice next,
-      Write write,
-      Set<Integer> inUse) {
-    if (bridge == null || !isOn(bridge) || bridge.bindings().tenants().isEmpty()) {
-      return Set.of();
-    }
-    StoredBindings stored = bridge.bindings();
-    var strange = new TreeSet<Integer>();
-    next.claims().forEach(claim -> strange.add(claim.port()));
-    held.claims().forEach(claim -> strange.remove(claim.port()));
-    strange.removeIf(port -> !stored.isAnothers(port, tenant.value()));
-    if (!strange.isEmpty()) {
+  Optional<Integer> takenFrom(InstalledSlice held, InstalledSlice next, Write write) {
+    return enteredAsStranger(held, next, write).stream()
+        .filter(write.getKnownPorts().getRolledBackList()::contains)
+        .filter(tables.edgePorts()::contains)
+        .findFirst();
+  }
+
+  /** A write is about to be made. Returns the ports that it must {@link #dispute}. */
+  Set<Integer> onAttaching(InstalledSlice held, InstalledSlice next, Write write) {
+    Set<Integer> ports = enteredAsStranger(held, next, write);
+    if (!ports.isEmpty()) {
       decidedFor = null;
       var use = new PortUse(write, next.live());
-      strange.removeIf(port -> !(inUse.contains(port) ? use.isPutBack(port) : use.comesBack(port)));
+      ports.removeIf(
+          port ->
+              !use.isPutBack(port) && !write.getKnownPorts().getRolledBackList().contains(port));
     }
-    return strange;
+    return ports;
+  }
+
+  /** The ports at which that write gives its tenant an interface that only others have had. */
+  private Set<Integer> enteredAsStranger(InstalledSlice held, InstalledSlice next, Write write) {
+    var ports = new TreeSet<Integer>();
+    if (bridge != null && isOn(bridge) && !bridge.bindings().tenants().isEmpty()) {
+      for (Attachment claim : next.claims()) {
+        if (bridge.bindings().isAnothers(claim.port(), write.getTenant())
+            && next.isCurrent(claim)) {
+          ports.add(claim.port());
+        }
+      }
+      held.claims().stream()
+          .filter(claim -> ports.contains(claim.port()) && held.isCurrent(claim))
+          .forEach(claim -> ports.remove(claim.port()));
+    }
+    return ports;
   }
 
   /** They serve nobody from now on. */
@@ -166,6 +186,9 @@ final class EdgePorts {
     notNew.keySet().removeAll(added);
     PortBindings others = resolve(bridge, before);
     for (int port : added) {
+      if (!use.isPutBack(port) && !use.isUsed(port)) {
+        reused.add(port);
+      }
       if (use.comesBack(port) && others.isTaken(stored.lastOf(port))) {
         doubt(port);
       } else if (use.comesBack(port)) {
@@ -300,6 +323,7 @@ final class EdgePorts {
           StoredBindings next = wantedBindings.after(releases);
           ended.clear();
           disputed.clear();
+          reused.clear();
           var pins = new LinkedHashMap<>(pinChanges);
           if (pins.containsValue(0) && !before.equals(Set.copyOf(upkeep.fixtures()))) {
             pins.values().removeIf(pin -> pin == 0);
@@ -319,6 +343,7 @@ final class EdgePorts {
         now -> {
           if (bridge == null) {
             releases.recall(now.bindings().newcomers());
+            recallDisputes(now.bindings());
           }
           bridge = now;
           notNew.replaceAll(
@@ -333,6 +358,14 @@ final class EdgePorts {
           }
           then.accept(now);
         });
+  }
+
+  /** The last agent may have died between closing a port and storing why. */
+  private void recallDisputes(StoredBindings stored) {
+    foundClosed.stream()
+        .filter(
+            port -> tables.tenantsAt(port).stream().anyMatch(each -> stored.isAnothers(port, each)))
+        .forEach(disputed::add);
   }
 
   private void findHandovers(Event.InterfacesRead now) {
@@ -360,7 +393,7 @@ final class EdgePorts {
       stored = stored.withFirstNotes(known.interfaces());
     }
     wantedBindings =
-        stored.with(wanted, withoutLinks(decidedFor), bindings, ended.keySet(), tables::tenantsAt);
+        stored.with(wanted, withoutLinks(decidedFor), bindings, reused, tables::tenantsAt);
     pinChanges = bindings.pinChanges();
     missing = withoutLinks(decidedFor);
     missing.removeIf(port -> !bindings.serving(port).isEmpty());

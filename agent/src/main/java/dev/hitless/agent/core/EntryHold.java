@@ -14,22 +14,31 @@ final class EntryHold {
   private static final int CHECKS_FOR_A_SURVEY = 6;
 
   private boolean isOn;
+  private boolean awaitsSurvey;
   private int checks;
   private boolean isStale;
 
   void begin() {
     isOn = true;
+    awaitsSurvey = true;
   }
 
   void end() {
     isOn = false;
+    awaitsSurvey = false;
   }
 
   void onCheck(boolean hasStream) {
     if (isOn && ++checks >= (hasStream ? CHECKS_FOR_A_SURVEY : CHECKS_FOR_A_STREAM)) {
-      end();
+      isOn = false;
       isStale = true;
     }
+  }
+
+  /** The switch has lost its place while it was off, however late that is heard. */
+  void onTurnedAway() {
+    isStale |= awaitsSurvey && !isOn;
+    isOn = awaitsSurvey;
   }
 
   /** Whether the caller must write the fixtures anew. */

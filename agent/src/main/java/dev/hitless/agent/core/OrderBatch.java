@@ -224,7 +224,9 @@ final class OrderBatch {
             .inZone(zone.getAsInt())
             .inForm(upkeep.forms().after(held, desired.get().stamp()));
     InstalledSlice next = InstalledSlice.of(placement);
-    Optional<Report.Builder> refusal = admit(tenant, next, settings.capacity());
+    Optional<Report.Builder> refusal =
+        admit(tenant, next, settings.capacity())
+            .or(() -> upkeep.ports().takenFrom(held, next, write).map(OrderBatch::portIsTaken));
     if (refusal.isPresent()) {
       return refusal.get();
     }
@@ -270,6 +272,13 @@ final class OrderBatch {
         && write.getRowsList().getLast().getVersion() > write.getCommitted().getVersion();
   }
 
+  private static Report.Builder portIsTaken(int port) {
+    return ReportBuilder.declined(
+        Declined.Cause.FAILED,
+        "its port %d has passed to another tenant's interface, which no rollback attaches. Apply the old version as a file, with the ports that are right now"
+            .formatted(port));
+  }
+
   private Optional<Report.Builder> admit(TenantNumber tenant, InstalledSlice next, int capacity) {
     Optional<Attachment> contested = tables.contested(tenant, next);
     if (contested.isPresent()) {
@@ -289,14 +298,14 @@ final class OrderBatch {
       Write write) {
     replaced.add(new Replaced(tenant, held));
     written.add(tenant.value());
-    if (Set.copyOf(held.claims()).equals(Set.copyOf(next.claims()))) {
+    Set<Integer> disputed = upkeep.ports().onAttaching(held, next, write);
+    if (disputed.isEmpty() && Set.copyOf(held.claims()).equals(Set.copyOf(next.claims()))) {
       tables.put(tenant, next);
       return;
     }
     SortedSet<Integer> before = settings.portsInUse(tables);
     tables.put(tenant, next);
     SortedSet<Integer> after = settings.portsInUse(tables);
-    Set<Integer> disputed = upkeep.ports().onAttaching(tenant, held, next, write, before);
     if (!before.equals(after) || !disputed.isEmpty()) {
       List<Flow> entries = upkeep.ports().entriesFor(before);
       upkeep.ports().dispute(disputed);

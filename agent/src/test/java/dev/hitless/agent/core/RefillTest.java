@@ -116,6 +116,24 @@ class RefillTest {
     assertThat(passes(0)).isTrue();
   }
 
+  @Test
+  void norDoesOneThatHearsSoOnlyAfterItHasStoppedWaiting() {
+    rig.reboot();
+    Rig.Running agent = old.reconnected();
+    agent.settle();
+    for (int check = 0; check < 6; check++) {
+      agent.tell(new Event.Checked(true));
+      agent.settle();
+    }
+    assertThat(passes(0)).isTrue();
+
+    var removed = TurnAway.newBuilder().setReason(TurnAway.Reason.NOT_IN_FABRIC);
+    agent.send(1, Order.newBuilder().setTurnAway(removed));
+    agent.settle();
+
+    assertThat(passes(0)).isFalse();
+  }
+
   private void turnAway() {
     old.send(
         1,

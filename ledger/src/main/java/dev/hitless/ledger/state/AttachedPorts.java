@@ -33,6 +33,7 @@ final class AttachedPorts {
       return Optional.empty();
     }
     Set<Integer> returning = portsAdded(rolledBackBy(wave, on, ledger), committed);
+    var known = KnownPorts.newBuilder().addAllRolledBack(returning);
     returning.addAll(all.reservations.portsKeptFrom(tenant));
     var used = new TreeSet<Integer>();
     for (var each : Int2LongMaps.fastIterable(all.tenantsByPlace())) {
@@ -45,7 +46,7 @@ final class AttachedPorts {
         used.add(Attachment.portOf(place));
       }
     }
-    return Optional.of(KnownPorts.newBuilder().addAllUsed(used).addAllReturning(returning).build());
+    return Optional.of(known.addAllUsed(used).addAllReturning(returning).build());
   }
 
   private static boolean isLive(int place, Tenant holder, SwitchId on) {

@@ -39,6 +39,7 @@ class AttachedPortsTest extends OneSwitchLedger {
     ledger.apply(begin(BOLT, "c", Slice.of(SAME_PORT)));
 
     assertThat(portsBeside(BOLT).getReturningList()).containsExactly(1);
+    assertThat(portsBeside(BOLT).getRolledBackList()).isEmpty();
   }
 
   private KnownPorts portsBeside(TenantId tenant) {

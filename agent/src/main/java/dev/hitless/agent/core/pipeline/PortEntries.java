@@ -101,6 +101,14 @@ public final class PortEntries {
         .collect(Collectors.toSet());
   }
 
+  public static Set<Integer> closedAmong(List<Flow> fixtures) {
+    Set<Flow> all = Set.copyOf(fixtures);
+    var none = new Route(List.of(), false);
+    return divertedAmong(fixtures).stream()
+        .filter(port -> all.contains(closing(port)) || all.containsAll(leaving(port, none)))
+        .collect(Collectors.toSet());
+  }
+
   /** The ports that the other fixtures treat apart, which are those of links. */
   public static Set<Integer> reservedBy(List<Flow> fixtures) {
     return fixtures.stream()

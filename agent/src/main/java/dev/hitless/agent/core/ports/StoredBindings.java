@@ -33,13 +33,13 @@ public record StoredBindings(
   /**
    * With those bindings, and a note of each that is in use.
    *
-   * @param ended the ports whose present bindings were left over from attachments that have gone
+   * @param reused the ports that were free until now, though they have a present binding
    */
   public StoredBindings with(
       Map<Integer, String> next,
       Set<Integer> inUse,
       PortBindings ports,
-      Set<Integer> ended,
+      Set<Integer> reused,
       IntFunction<Set<Integer>> tenantsAt) {
     var notes = new TreeMap<>(last);
     if (notes.size() > next.size() + MAX_FREE_PORTS) {
@@ -59,10 +59,14 @@ public record StoredBindings(
     served.keySet().retainAll(notes.keySet());
     for (int port : inUse) {
       String binding = next.getOrDefault(port, PortBindings.AWAITS);
-      boolean wasFreed =
-          !present.containsKey(port) || ended.contains(port) || binding.equals(PortBindings.AWAITS);
-      if (served.containsKey(port)
-          || (wasFreed && last.containsKey(port) && !binding.equals(lastOf(port)))) {
+      boolean changesHands =
+          last.containsKey(port)
+              && !binding.equals(lastOf(port))
+              && (!present.containsKey(port)
+                  || reused.contains(port)
+                  || binding.equals(PortBindings.AWAITS)
+                  || tenantsAt.apply(port).isEmpty());
+      if (served.containsKey(port) || changesHands) {
         served.compute(
             port, (_, _) -> tenantsOf(port).noteAfter(binding, tenantsAt.apply(port)).orElse(null));
       }

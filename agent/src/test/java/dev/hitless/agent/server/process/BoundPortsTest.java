@@ -472,9 +472,55 @@ class BoundPortsTest {
     writeAfter(8, 2, settled(2, Slice.of(attachment(1, 30))), KnownPorts.newBuilder());
     surveyAt(FormatLevel.THIRD_RELEASE);
 
-    writeAfter(7, 2, settled(3, SLICE), KnownPorts.newBuilder().addReturning(2));
+    writeAfter(7, 2, settled(3, SLICE), rollingBack());
 
     assertShutOut("lodger");
+  }
+
+  @Test
+  void itStaysClosedIfTheAgentDiesBeforeItHasStoredThat() throws Exception {
+    passThePortToTenant8();
+    writeAfter(8, 2, settled(2, Slice.of(attachment(1, 30))), KnownPorts.newBuilder());
+    surveyAt(FormatLevel.THIRD_RELEASE);
+    String stored = vsctl("get Open_vSwitch . external_ids");
+    writeAfter(7, 2, settled(3, SLICE), rollingBack());
+    surveyAt(FormatLevel.THIRD_RELEASE);
+    agent.stop(Site.ID);
+    ovs.vsctl("set", "Open_vSwitch", ".", "external_ids=" + stored);
+
+    restartAgent();
+
+    assertShutOut("lodger");
+  }
+
+  @Test
+  void whileThatTenantIsThereARollbackIsDeclinedAlsoIfThePortWasBoundByHand() throws Exception {
+    passThePortToTenant8("set Open_vSwitch . external_ids:hitless-leaf-1-port-2=lodger");
+    Order.Builder rollback = write(1, 7, settled(3, SLICE));
+    rollback.getWriteBuilder().setKnownPorts(rollingBack().addUsed(2));
+
+    assertThat(peer.ask(rollback).join().getDeclined().getDetail()).contains("port 2 has passed");
+
+    assertShutOut("lodger");
+    assertThat(port().getInterface()).isEqualTo("lodger");
+  }
+
+  @Test
+  void theRefillOfAnAttachmentThatOnlyAwaitsCollectionClosesNoPort() throws Exception {
+    passThePortToTenant8();
+
+    writeAfter(
+        7,
+        2,
+        Examples.live(2, SLICE, Slice.of(attachment(1, 20))),
+        KnownPorts.newBuilder().addUsed(2));
+    surveyAt(FormatLevel.THIRD_RELEASE);
+
+    assertThat(vsctl("get Open_vSwitch . external_ids:hitless-leaf-1-port-2")).isEqualTo("lodger");
+  }
+
+  private static KnownPorts.Builder rollingBack() {
+    return KnownPorts.newBuilder().addReturning(2).addRolledBack(2);
   }
 
   @Test
@@ -489,7 +535,7 @@ class BoundPortsTest {
     assertThat(exits("till", 2)).containsExactly("lodger");
   }
 
-  private void passThePortToTenant8() throws IOException {
+  private void passThePortToTenant8(String... commands) throws IOException {
     plug("vault");
     commit(1, SLICE);
     awaitState(State.UP);
@@ -497,6 +543,9 @@ class BoundPortsTest {
     surveyAt(FormatLevel.THIRD_RELEASE);
     vsctl("del-port vault");
     plug("lodger", "ofport_request=2");
+    for (String command : commands) {
+      vsctl(command);
+    }
     writeAfter(8, 0, settled(1, Slice.of(attachment(2, 30))), KnownPorts.newBuilder().addUsed(1));
     await().atMost(Site.PATIENCE).until(() -> port().getInterface().equals("lodger"));
     surveyAt(FormatLevel.THIRD_RELEASE);
