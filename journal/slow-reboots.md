@@ -55,3 +55,18 @@ All else is needed before the first rule, or is the log that says why there is n
 **Why it stayed open**, until [start-up caches](start-up-caches.md) shipped. The rest is a JVM's start, which takes as long as the machine gives it. Only the agent can write to its switch, so nothing bounds that time.
 
 **A second reader** of the shorter rehearsal killed Open vSwitch and its agent together, once. With 80,000 rules to put back, on three cores, the switch forwarded again after 7.9 s. Agents that replaced a serving one still refused no commit.
+
+**Starvation, measured,** at `6a131e5b`. `python3 -m audit.load --seed 52004 --quick-compiler --rate 20 --faults reboot --seconds 70 --gap 2` ran on four cores, while the kernel's counts for those cores and for each new agent's threads were read five times a second.
+The cores were at most 1% idle during each of five reboots. Until it served, an agent ran for 1.1 to 1.3 s, not counting its compiler, and waited for a core for 2.0 to 3.1 s. The slowest reboot failed the run, with 652 probes dropped.
+
+| s | until |
+|---|---|
+| 2.6 to 3.5 | the JVMs of the switch and its agent had started, and were connected |
+| 0.5 to 0.7 | the agent had read the tables, and claimed the switch |
+| 0.2 to 0.8 | it was admitted |
+| 0.5 to 1.0 | its first rules came |
+| 0.1 to 0.6 | most of the others had |
+
+Seeds 52004 and 53007 were also run with all faults, and the first failed again. We read the timelines of seven of their slow refills. The gaps of many seconds lay beside faults that left no working majority, or starved the controllers.
+By the code, one timer can add to those: after such an outage nothing is written until the agents have been heard, or none has come for 3 s (`AgentArrivalBarrier`). Without it a ledger that is behind would refill a switch with old rules.
+We found no wait to take out, so **U7 stays open**. The same run on cores with time to spare was not made.
