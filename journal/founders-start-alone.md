@@ -17,6 +17,7 @@ or disks that knew c4 as a listener or as removed. c4 then stopped with the fals
 | A newer voter that runs | It calls every second, and shows [its references](woken-voter-shuts-out-the-newcomer.md), also to a member that refuses its roll call. A cold start leaves it 3 s for that |
 
 A voter that was left out all the same stays at the gate, so nothing overwrites its log. It says how to get its commits back, and the others raise an alarm.
+A model testing this found that a removed voter said so too after a restore, which forgets removals, and that its advice then lost commits. It is now said only within one era, and only if no removal of it can have been forgotten (`ForkDetectorTest`).
 
 **What is left, and why no fix is possible.** Let the first voters have old disks, old lists and fresh memory, and let every newer voter be silent. They then hold and hear exactly what they would
 after a loss of power in a cluster that never changed, and that one must start unaided. Agents know the newer controllers, but can be as silent as those, and a cluster must start without agents too.

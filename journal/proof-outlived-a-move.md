@@ -11,8 +11,11 @@
 Such a start is let in only by a majority without that member, or by all, so every majority that would accept the older proof has a voter that knows a different lineage. The proof is then void (`Lineages`).
 A member that has lost its own memory learns the lineages from those who let it in.
 
+**What we got wrong.** Any other lineage at first voided the proof, even an earlier one from a voter that had been away. A model testing this fix stopped three voters of five so. Members now keep the lineages that have ended, and one
+that any of them knows to have ended voids nothing.
+
 **What we didn't do.** Keeping lineages in the log would miss a member that acknowledges entries before its own is committed.
 
-**The test.** `IntactDiskTest.aProofIsVoidOnceItsMemberHasRunOnAnotherMachine`.
+**The tests.** `IntactDiskTest.aProofIsVoidOnceItsMemberHasRunOnAnotherMachine` and `OutdatedMembersTest.aVoterThatMissedARebootVoidsNoLaterProof`.
 
-**The cost.** About 20 bytes for each member in a roll call. Earlier releases neither state nor note lineages, so the note still expires after ten minutes. Among five, a voter that was down during a member's reboot can void that member's next proof, if they have not met in between.
+**The cost.** About 20 bytes for each lineage in a roll call, of 64 at most. Earlier releases neither state nor note lineages, so the note still expires after ten minutes.

@@ -15,4 +15,6 @@
 
 **The tests.** `SitesTest.aMemberCatchesUpOverALinkThatTakesSecondsForOneBatch` and `noCallWaitsBehindTheEntriesThatASlowLinkIsCarrying`.
 
-**The cost.** For a minute after a pause or a cut, a follower gets smaller batches, and a second cut during a large batch is noticed later. Each member has two connections to each other one. If a firewall drops the idle one, a new leader loses 2 s.
+On real processes at 3 Mbit/s, 0.4.0 answered no commit of 1 MB in a minute. Two now take 46 s together, with no election.
+
+**The cost.** For a minute after a pause or a cut, a follower gets smaller batches, and a second cut during a large batch is noticed later. Each member has two connections to each other one. A model testing this saw that a firewall which forgets the idle one stalls a failover, so voters now use it once a second.

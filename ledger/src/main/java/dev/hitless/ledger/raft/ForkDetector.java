@@ -15,21 +15,25 @@ import java.util.TreeSet;
  */
 final class ForkDetector {
   static final String LEFT_OUT =
-      "the others were started without it, from disks or a backup from before it was added, so it"
+      "the others were started without it, from disks from before it was added, so it"
           + " may hold commits that they lack. To get those back, stop all controllers, move the"
           + " others' data folders aside, and start them all with this one in --member. To give"
           + " them up, keep a copy of this one's folder, then empty it";
 
   private ForkDetector() {}
 
-  /** Whether the first is a voter that the other's later history has neither added nor removed. */
+  /**
+   * Whether the first is a voter that the other's later history has neither added nor removed.
+   * False where removals may have been forgotten, as by a restore. That and a forced start are an
+   * operator's choice anyway.
+   */
   static boolean isLeftOut(RollCallAnswer own, RollCallAnswer other) {
     String name = own.getName();
-    long removedAt =
-        other.getRemovedAtOrDefault(
-            name, other.getRemovedList().contains(name) ? Member.AFTER_ALL : Member.FOUNDING);
+    long removedAt = new RemovedMembers(other.getRemovedAtMap()).latestPossibleOf(name);
     return Terms.haveASkipBetween(own.getLastTerm(), other.getLastTerm())
-        && !Terms.isFirstOfAnEra(other.getLastTerm())
+        && Terms.eraOf(own.getLastTerm()) == Terms.eraOf(other.getLastTerm())
+        // Releases before 0.5 don't say when they removed whom.
+        && other.hasLineage()
         && own.getVotersList().stream()
             .anyMatch(each -> each.getName().equals(name) && each.getAddedAt() > removedAt)
         && !MemberStatusPoll.forGate(other).voters().all().contains(name)

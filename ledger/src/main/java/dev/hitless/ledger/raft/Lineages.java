@@ -14,7 +14,7 @@ import java.util.Set;
  * those. No I/O, and not thread-safe.
  */
 final class Lineages {
-  private static final int MAX_KEPT = 256;
+  private static final int MAX_KEPT = 64;
 
   private final List<Lineage> kept;
 
@@ -26,15 +26,22 @@ final class Lineages {
     this.kept = new ArrayList<>(kept);
   }
 
-  /** Whether a voter knows that the first to answer has run without its proof's knowledge. */
+  /**
+   * Whether a voter knows that the first to answer has run without its proof's knowledge. One that
+   * was away may know only an earlier lineage, which another then knows to have ended.
+   */
   static boolean refuteFirst(List<RollCallAnswer> answers) {
     Lineage own = answers.getFirst().getLineage();
     Set<String> voters = MemberStatusPoll.forGate(answers.getFirst()).voters().all();
-    return answers.stream()
-        .skip(1)
-        .filter(answer -> voters.contains(answer.getName()))
-        .flatMap(answer -> answer.getOthersLineagesList().stream())
-        .anyMatch(each -> each.getMember().equals(own.getMember()) && each.getId() != own.getId());
+    List<Lineage> known =
+        answers.stream()
+            .filter(answer -> voters.contains(answer.getName()))
+            .flatMap(answer -> answer.getOthersLineagesList().stream())
+            .filter(each -> each.getMember().equals(own.getMember()))
+            .toList();
+    return known.stream()
+        .anyMatch(
+            each -> each.getId() == own.getId() ? each.getEnded() : !known.contains(ended(each)));
   }
 
   List<Lineage> all() {
@@ -45,14 +52,31 @@ final class Lineages {
   void onStated(Lineage stated) {
     if (!stated.getResumes()) {
       settled.add(stated.getMember());
-      kept.removeIf(each -> each.getMember().equals(stated.getMember()) && !each.equals(stated));
+      kept.remove(ended(stated));
+      for (Lineage each : all()) {
+        if (each.getMember().equals(stated.getMember())
+            && !each.getEnded()
+            && !each.equals(stated)) {
+          kept.remove(each);
+          keep(ended(each));
+        }
+      }
     }
     keep(stated.toBuilder().clearResumes().build());
   }
 
   /** For a member that may have forgotten what it was told. */
   void onHearsay(List<Lineage> told) {
-    told.stream().filter(each -> !settled.contains(each.getMember())).forEach(this::keep);
+    for (Lineage each : told) {
+      if (!settled.contains(each.getMember())
+          || (each.getEnded() && !kept.contains(each.toBuilder().clearEnded().build()))) {
+        keep(each);
+      }
+    }
+  }
+
+  private static Lineage ended(Lineage lineage) {
+    return lineage.toBuilder().setEnded(true).build();
   }
 
   private void keep(Lineage lineage) {
@@ -60,7 +84,11 @@ final class Lineages {
       kept.add(lineage);
     }
     if (kept.size() > MAX_KEPT) {
-      settled.remove(kept.removeFirst().getMember());
+      Lineage oldest = kept.stream().filter(Lineage::getEnded).findFirst().orElse(kept.getFirst());
+      kept.remove(oldest);
+      if (!oldest.getEnded()) {
+        settled.remove(oldest.getMember());
+      }
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.hitless.ledger.raft;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -23,6 +24,12 @@ record RemovedMembers(Map<String, Long> indexes) {
   /** Zero if none is noted. */
   long indexOf(String name) {
     return indexes.getOrDefault(name, 0L);
+  }
+
+  /** Likewise, but no earlier than a removal of it that may have been pushed out of the note. */
+  long latestPossibleOf(String name) {
+    return indexes.getOrDefault(
+        name, indexes.size() < MAX_NOTED ? 0L : Collections.min(indexes.values()));
   }
 
   RemovedMembers with(String name, long index) {

@@ -1,5 +1,6 @@
 package dev.hitless.ledger.raft;
 
+import com.google.protobuf.Empty;
 import dev.hitless.ledger.gate.MemberReport;
 import dev.hitless.ledger.gate.StartGate;
 import dev.hitless.ledger.gate.StartPhase;
@@ -19,6 +20,7 @@ final class StartGateDriver implements Runnable {
   private static final Duration GATED_PAUSE = Duration.ofMillis(40);
   private static final Duration OPEN_PAUSE = Duration.ofSeconds(1);
   private static final Duration COMPLAINT_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration EXERCISE_DEADLINE = Duration.ofSeconds(5);
 
   /** A voter that runs calls all the others in this time. */
   private static final Duration TIME_TO_BE_CALLED = OPEN_PAUSE.multipliedBy(3);
@@ -72,6 +74,7 @@ final class StartGateDriver implements Runnable {
       }
       // Followers don't otherwise talk to each other, and an election shouldn't have to connect.
       while (true) {
+        raft.voters().stream().map(Member::name).forEach(this::exerciseStreamsTo);
         rollCall.askAll(MemberList.names(raft.voters())).get();
         rollCall.storeAcquaintances();
         standing.setRoundTrip(rollCall.longestRoundTripToAVoter());
@@ -81,6 +84,15 @@ final class StartGateDriver implements Runnable {
       throw new IllegalStateException(e);
     } catch (InterruptedException _) {
       // The log is closing.
+    }
+  }
+
+  /** They have a connection of their own, which a firewall would forget if it were idle. */
+  private void exerciseStreamsTo(String voter) {
+    if (!voter.equals(raft.name())) {
+      var _ =
+          transport.callInOrder(
+              voter, RaftRpcs.INTRODUCE, Empty.getDefaultInstance(), EXERCISE_DEADLINE);
     }
   }
 

@@ -15,7 +15,7 @@ class LineagesTest {
     assertThat(known.all()).containsExactly(of("b", 2), of("b", 1));
 
     known.onStated(of("b", 1));
-    assertThat(known.all()).containsExactly(of("b", 1));
+    assertThat(known.all()).containsExactly(of("b", 1), ended("b", 2));
   }
 
   @Test
@@ -25,6 +25,10 @@ class LineagesTest {
     known.onHearsay(List.of(of("a", 1), of("b", 1), of("c", 1)));
 
     assertThat(known.all()).containsExactly(of("b", 2), of("c", 1));
+  }
+
+  private static Lineage ended(String member, long id) {
+    return of(member, id).toBuilder().setEnded(true).build();
   }
 
   private static Lineage of(String member, long id) {

@@ -351,6 +351,22 @@ class OutdatedMembersTest {
   }
 
   @Test
+  void aVoterThatMissedARebootVoidsNoLaterProof() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c", "d", "e").startAll()) {
+      cluster.nodes().forEach(Node::read);
+      cluster.crash("e");
+      cluster.crash("a");
+      cluster.reboot("a");
+      cluster.start("a").awaitCaughtUp().commit("after the reboot");
+      List.of("c", "d", "a").forEach(cluster::crash);
+
+      cluster.start("e");
+
+      assertThat(cluster.start("a").read()).contains("after the reboot");
+    }
+  }
+
+  @Test
   void aColdStartWaitsForNoRemovedMemberOnceTheListsAreUpToDate() throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c", "d").startAll()) {
       cluster.node("a").log.remove("c").join();

@@ -66,6 +66,17 @@ class SitesTest {
   }
 
   @Test
+  void followersUseTheConnectionThatTheirEntriesWouldTake() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      List<Node> followers = cluster.others(cluster.leader());
+      Transport transport = followers.getFirst().log.parts.transport;
+
+      eventually(
+          "it is used", () -> transport.keepsOrder(followers.getLast().name, RaftRpcs.INTRODUCE));
+    }
+  }
+
+  @Test
   void aMemberCatchesUpOverALinkThatTakesSecondsForOneBatch() throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
       cluster.crash("c");

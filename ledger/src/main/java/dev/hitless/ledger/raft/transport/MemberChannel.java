@@ -1,7 +1,6 @@
 package dev.hitless.ledger.raft.transport;
 
 import io.grpc.CallOptions;
-import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
@@ -113,12 +112,6 @@ final class MemberChannel {
     return streams.get(call) instanceof OutgoingStream<?, ?> stream
         && stream.isOpen()
         && stream.hasBeenAnswered();
-  }
-
-  void connect() {
-    if (channel.getState(true) == ConnectivityState.TRANSIENT_FAILURE) {
-      channel.resetConnectBackoff();
-    }
   }
 
   void endOverdueStreams() {

@@ -3,7 +3,6 @@ package dev.hitless.ledger.raft.transport;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
@@ -11,13 +10,6 @@ import java.util.stream.Stream;
  * behind megabytes of entries.
  */
 record MemberLink(MemberChannel calls, MemberChannel streams) {
-  <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> call, Q request, Duration deadline) {
-    CompletableFuture<R> reply = calls.call(call, request, deadline);
-    // A new leader shouldn't have to connect.
-    var _ = reply.thenRun(streams::connect);
-    return reply;
-  }
-
   Optional<Duration> sinceReply() {
     return Stream.of(calls, streams)
         .flatMap(each -> each.sinceReply().stream())

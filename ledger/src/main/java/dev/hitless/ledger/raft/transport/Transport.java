@@ -210,7 +210,7 @@ public final class Transport implements AutoCloseable {
   public <Q, R> CompletableFuture<R> call(
       String member, RpcMethod<Q, R> call, Q request, Duration deadline) {
     try {
-      return linkTo(member).call(call, request, deadline);
+      return linkTo(member).calls().call(call, request, deadline);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
