@@ -15,7 +15,7 @@ bundle that closes the link (`CarrierCounts`). An agent that finds a change of w
 
 **The tests.** `CarrierCountsTest`, `OpenVswitchCableTest.theNextAgentClosesALinkWhoseNumberAHostHasGotMeanwhile`, and `KnownCablingBugsIT.theNextAgentClosesALinkThatWasGivenToAHostWhileNoneRan`.
 
-**The cost.** A cable that was pulled and put back while no agent ran is closed for one round trip when the next starts. Each change of a link's carrier costs one more write, and each change of Open vSwitch's database one more read.
+**The cost.** A cable that was pulled and put back while no agent ran is closed for one round trip when the next starts: a second model lost some 40 ms of packets to that. To ask first would leak for as long as the answer is awaited, and a leak counts as worse. Each change of a link's carrier costs one more write, and each change of Open vSwitch's database one more read.
 
 ## What is left
 

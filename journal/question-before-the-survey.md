@@ -14,8 +14,8 @@ If the port had become an edge port, a question was sent out of it.
 
 **The cost.** With no controller in reach, a cable that was swapped while no agent ran leaks for up to 2.4 s longer.
 
-**What is left.** An agent that hears no controller for that long, restarted or not, still goes by the old fabric, as does one that starts with a link closed. With no controller no fix is possible:
-a cable that was moved with the fabric gives the same answer as one that was swapped, and the second must be closed. `LinkProofsTest` has a test of it that is expected to fail.
+**What is left.** An agent that hears no controller for that long, restarted or not, still goes by the old fabric, as does one that starts with a link closed. With no controller and today's frames,
+a cable that was moved with the fabric gives the same answer as one that was swapped, and the second must be closed. The far agent could pass on the controllers' signed word for the link. That was not built. `LinkProofsTest` has a test of it that is expected to fail.
 
 **A second reader** moved a link between two real Open vSwitches while one end's agent was killed, and the next agent closed nothing. One that had only been paused for the move did close it when it woke, with controllers in reach, and no alarm was left 7 s later.
 The edit was refused while a tenant used that port, so no tenant's packet could be sent over the moved link. Floods of false answers and questions closed no link.

@@ -20,5 +20,6 @@ The links can be removed first, which closes them. `RemovedSwitchTest` now passe
 It now keeps its hold, or begins it again if no controller answered in time, for as long as that is the last word, and remembers nothing for the next reboot (`RefillTest.aSwitchThatWasRemovedWhileItWasOffLetsNoPacketIn`).
 The cost: a switch that is newer than a restored backup, and reboots, stays dark until it is added again.
 
-**No fix is possible for a false word.** With its agent down and its links removed or cut, a switch that has power sends the controllers exactly what one without does: nothing. They must answer both alike, and refusing both keeps a dead switch's tenants waiting for good.
-An agent that is heard later could stop a switch that is still forwarding. But a ledger restored from an older backup says the same of a switch that it has never known, whose tenants must not be cut off.
+**No fix is possible for a false word while the switch is silent.** With its agent down and its links removed or cut, a switch that has power sends the controllers exactly what one without does: nothing. They must answer both alike, and refusing both keeps a dead switch's tenants waiting for good.
+An agent that is heard later could stop a switch that is still forwarding. **That was not built.** A ledger restored from an older backup says the same of a switch that it has never known, whose tenants must not be cut off, so the ledger would have to remember each removal.
+`RefillTest.norDoesOneThatWasNeverOff` is expected to fail.

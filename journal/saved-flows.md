@@ -86,4 +86,6 @@ Two ways were tried by hand, on a dummy bridge of version 3.1 with the real `ovs
 The second is safe for the agent's packets, but was not built. Every write would first need a transaction of the database and a token that was never used, and a bridge has some 240 spare tables, which belong to other programs.
 Voiding a token only when an agent starts would need the expiry too, and would still run out of tables.
 
+The token could also be a port whose liveness the closed latch tests. That too costs a transaction for each write, and was not built.
+
 So the switch stays dark. `OpenVswitchTest.savedFlowsThatAreRightForwardWhileTheAgentIsDown` shows it, and is expected to fail.

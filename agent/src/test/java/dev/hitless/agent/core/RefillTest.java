@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.Examples;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.policy.Slice;
@@ -132,6 +133,15 @@ class RefillTest {
     agent.settle();
 
     assertThat(passes(0)).isFalse();
+  }
+
+  @Test
+  void norDoesOneThatWasNeverOff() {
+    var removed = TurnAway.newBuilder().setReason(TurnAway.Reason.NOT_IN_FABRIC);
+    old.send(1, Order.newBuilder().setTurnAway(removed));
+    old.settle();
+
+    KnownBug.shows("K33", "old rules", () -> assertThat(passes(0)).as("old rules").isFalse());
   }
 
   private void turnAway() {

@@ -8,6 +8,7 @@ import dev.hitless.openflow.ovs.PrivateOvs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs hitless-restart-ovs on a bridge with no agent. The test does the work of ovs-ctl. */
 @Timeout(300)
 class RestartScriptTest {
+  private static final Path SCRIPT = Path.of("../packaging/bin/hitless-restart-ovs");
   private static final String OVS_CTL =
       """
       #!/bin/sh
@@ -35,7 +37,7 @@ class RestartScriptTest {
       await().atMost(Site.PATIENCE).until(() -> readyMembers(ovs) + readyMembers(far) == 4);
       List<String> known = partnersOf(far);
 
-      Process script = restart();
+      Process script = restart(SCRIPT);
       try (var said = script.inputReader(UTF_8);
           var answers = script.outputWriter(UTF_8)) {
         assertThat(said.readLine()).isEqualTo("stop");
@@ -45,6 +47,10 @@ class RestartScriptTest {
         ovs.powerOn();
         assertThat(ovs.appctl("lacp/show-stats")).doesNotContainPattern("TX PDUs: [1-9]");
         answers.append('\n').flush();
+        while (script.isAlive()) {
+          assertThat(partnersOf(far)).isEqualTo(known);
+          assertThat(readyMembers(far)).isEqualTo(2);
+        }
         assertThat(said.readAllAsString()).startsWith("Open vSwitch has restarted");
       }
 
@@ -53,7 +59,22 @@ class RestartScriptTest {
       assertThat(ovs.vsctl("get", "port", "pair", "lacp", "other_config"))
           .startsWith("active")
           .doesNotContain("before-restart");
-      await().atMost(Site.PATIENCE).until(() -> partnersOf(far).equals(known));
+      assertThat(partnersOf(far)).isEqualTo(known);
+    }
+  }
+
+  @Test
+  void nothingIsStoppedIfLacpCannotBeCarried() throws Exception {
+    Path copy = Files.copy(SCRIPT, folder.resolve("restart"), StandardCopyOption.COPY_ATTRIBUTES);
+    Files.createSymbolicLink(folder.resolve("hitless-answer-neighbours"), Path.of("/bin/true"));
+    Files.createSymbolicLink(folder.resolve("hitless-keep-lacp"), Path.of("/bin/false"));
+    try (PrivateOvs _ = PrivateOvs.start(folder)) {
+      Process script = restart(copy);
+      script.getOutputStream().close();
+
+      assertThat(script.inputReader(UTF_8).readAllAsString())
+          .startsWith("Nothing was restarted, since ports that run LACP");
+      assertThat(script.waitFor()).isOne();
     }
   }
 
@@ -83,14 +104,13 @@ class RestartScriptTest {
         .toList();
   }
 
-  private Process restart() throws IOException {
+  private Process restart(Path program) throws IOException {
     Path scripts = Files.createDirectory(folder.resolve("scripts"));
     Files.createSymbolicLink(scripts.resolve("ovs-save"), Path.of("/bin/true"));
     Files.setPosixFilePermissions(
         Files.writeString(scripts.resolve("ovs-ctl"), OVS_CTL),
         PosixFilePermissions.fromString("rwx------"));
-    var script =
-        new ProcessBuilder("../packaging/bin/hitless-restart-ovs").redirectErrorStream(true);
+    var script = new ProcessBuilder(program.toString()).redirectErrorStream(true);
     script.environment().put("OVS_RUNDIR", folder.toString());
     script.environment().put("OVS_PKGDATADIR", folder.toString());
     return script.start();
