@@ -12,7 +12,7 @@ Built-in switches, on three cores. "Held" means only that the check saw nothing.
 | A random walk of 34 changes of members and faults (4110003) | Held, over 800 commits |
 | Eleven partial cuts of 20 s | Commits went on. With nobody able to dial the leader's ledger port, most tenants waited 11 s |
 | Cases aimed at the start gate, members, clocks and quotas | Six bugs: 3-T11 to 3-T14, 3-T16 and 3-T17 |
-| The audit below | **Failed**, with 26 `needless-503`, 8 `no-outcome` and 5 `members`, and nothing against safety. The judge of members seems to expect three. The 503s were not traced |
+| The audit below | **Failed**, with 26 `needless-503`, 8 `no-outcome` and 5 `members`, and nothing against safety. The judge of members seems to expect three. The 503s were [looked into later](five-voters-and-the-long-upgrade.md) |
 
 ```sh
 python3 -m audit.load --seed 4110001 --seconds 120 --quick-compiler --rate 15 --probe-rate 400 --lab-option=--controllers=5 \
