@@ -23,9 +23,14 @@ final class Folders {
     }
   }
 
-  /** A checkpoint's files, without the digests that Ratis puts beside those that it received. */
+  /**
+   * A checkpoint's files, without the digests that Ratis puts beside those that it received. Nor
+   * drafts, which may be renamed at any moment.
+   */
   static List<Path> storeFiles(Path checkpoint) throws IOException {
-    return list(checkpoint).stream().filter(file -> !file.toString().endsWith(".md5")).toList();
+    return list(checkpoint).stream()
+        .filter(file -> !file.toString().endsWith(".md5") && !file.toString().endsWith(".tmp"))
+        .toList();
   }
 
   /** Table files never change, so within one data folder they are shared rather than copied. */

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +91,20 @@ class LostHistoryTest {
       }
       Files.move(copy, cluster.disk("c"));
       assertThat(cluster.startAll().node("a").read()).containsExactly("early", "lost");
+    }
+  }
+
+  /** A link to nothing is listed and can't be read, like a draft that has just been renamed. */
+  @Test
+  void aDraftThatVanishesDoesNotStopTheCopyOfAReplacedHistory() throws Exception {
+    try (var cluster = new Cluster(root, "a").startAll()) {
+      ReplacedHistory replaced = cluster.node("a").log.parts.replaced;
+      Path log = RatisSettings.logFolder(replaced.settings());
+      Files.createSymbolicLink(log.resolve("draft.tmp"), root.resolve("nothing"));
+
+      replaced.beforeInstalling(TermIndex.valueOf(Terms.firstOfNextEra(1), 100));
+
+      assertThat(cluster.disk("a")).isDirectoryContaining("glob:**/replaced-*");
     }
   }
 
