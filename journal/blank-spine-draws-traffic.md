@@ -27,4 +27,4 @@ agent (`ReturningNeighbours`) kept frames from such a link.
 **The cost.** Two entries for each link, and each BFD packet crosses its link three times. A rebooted spine carries traffic a second or two later. One that reboots while
 the fabric is split keeps BFD down until it reaches as far as its neighbours, and is meanwhile used only as a last resort.
 
-**What is left.** A session whose `bfd_local_dst_mac` somebody else has set keeps it, as beside the BFD of an adopted bridge. If both ends have that, the link is as before.
+**What is left.** A session whose `bfd_local_dst_mac` somebody else has set keeps it, as beside the BFD of an adopted bridge. If both ends have that, the link is as before, which `OpenVswitchCableTest.soDoesOneWhoseSessionsHaveAddressesOfTheirOwn` shows. Turning those addresses back too was not built.

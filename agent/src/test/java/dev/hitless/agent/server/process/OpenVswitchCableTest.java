@@ -207,6 +207,35 @@ class OpenVswitchCableTest {
     }
   }
 
+  @Test
+  void soDoesOneWhoseSessionsHaveAddressesOfTheirOwn(@TempDir Path folder) throws Exception {
+    try (var site = new Site(folder)) {
+      PrivateOvs ovs = site.own(PrivateOvs.start(folder));
+      cableWithBfd(ovs, folder);
+      String own = "_dst_mac=\"00:23:20:00:68:69\"";
+      for (String name : List.of("p49", "p50")) {
+        ovs.vsctl("set", "interface", name, "bfd:bfd_local" + own, "bfd:bfd_remote" + own);
+      }
+      Order.Builder survey = survey();
+      survey.getSurveyBuilder().setTurnsBfd(true);
+      site.startAgent(ovs.openflow());
+      Peer peer = site.nextHello();
+      peer.ask(survey).join();
+      await(peer, State.RIGHT);
+      peer.ask(routes(true)).join();
+
+      String session =
+          Awaitility.await()
+              .atMost(Site.PATIENCE)
+              .until(
+                  () -> ovs.appctl("bfd/show", "p49"),
+                  said -> said.contains("Local Session State: up"));
+
+      KnownBug.shows(
+          "3-J7", "Forwarding: true", () -> assertThat(session).contains("Forwarding: false"));
+    }
+  }
+
   private static Order.Builder routes(boolean moreFollow) {
     var runs = List.of(new RouteTable.Run(2, 9, List.of(49)));
     return Order.newBuilder().setEpoch(1).setSetRoutes(RouteOrders.write(1, runs, moreFollow));
