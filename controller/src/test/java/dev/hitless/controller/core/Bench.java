@@ -80,6 +80,7 @@ final class Bench {
 
   private boolean demandsCollection;
   long recordsHeldUntilMs;
+  long recordsLostUntilMs;
   long readsHeldUntilMs;
   final List<LedgerRecord> records = new ArrayList<>();
   private final Map<ControllerId, Store> stores = new HashMap<>();
@@ -418,7 +419,8 @@ final class Bench {
           inFlight.add(() -> carryOut(from, effect, sentMs));
       case Effect.ReadLedger _ when nowMs < readsHeldUntilMs ->
           inFlight.add(() -> carryOut(from, effect, sentMs));
-      case Effect.Append(LedgerRecord proposed) -> {
+      case Effect.Append _ when nowMs < recordsLostUntilMs -> {}
+      case Effect.Append(LedgerRecord proposed, _) -> {
         LedgerRecord record = atLevel(proposed);
         records.add(record);
         tellAll(new Event.Recorded(record.toByteString()));

@@ -1,5 +1,6 @@
 package dev.hitless.ledger.raft;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.hitless.wire.replication.Parcel;
 import dev.hitless.wire.replication.RecordPart;
@@ -26,11 +27,17 @@ final class EntryBatcher {
 
   private record Reads(long sequence, List<Runnable> callbacks) {}
 
+  private record Offered(byte[] bytes, Withdrawal withdrawal) {}
+
   private final String origin;
   private final long incarnation;
-  private final Deque<byte[]> records = new ArrayDeque<>();
+  private final Deque<Offered> records = new ArrayDeque<>();
   private final Deque<Reads> readsSent = new ArrayDeque<>();
   private List<Runnable> readsWaiting = new ArrayList<>();
+
+  /** Of the records that the latest parcel holds, or completes. */
+  private final List<Withdrawal> withdrawals = new ArrayList<>();
+
   private long waitingBytes;
   private int partsSent;
   private long sequence;
@@ -40,7 +47,7 @@ final class EntryBatcher {
     this.incarnation = incarnation;
   }
 
-  synchronized boolean offer(byte[] record) {
+  synchronized boolean offer(byte[] record, Withdrawal withdrawal) {
     if (record.length > LARGEST_RECORD_BYTES) {
       throw new IllegalArgumentException(
           "a record of " + record.length + " bytes is over the limit of " + LARGEST_RECORD_BYTES);
@@ -48,7 +55,7 @@ final class EntryBatcher {
     if (waitingBytes + cost(record) > CAPACITY_BYTES) {
       return false;
     }
-    records.add(record);
+    records.add(new Offered(record, withdrawal));
     waitingBytes += cost(record);
     notifyAll();
     return true;
@@ -64,19 +71,39 @@ final class EntryBatcher {
     while (records.isEmpty() && readsWaiting.isEmpty()) {
       wait();
     }
+    withdrawals.clear();
     var parcel =
         Parcel.newBuilder().setOrigin(origin).setIncarnation(incarnation).setSequence(++sequence);
     if (!readsWaiting.isEmpty()) {
       readsSent.add(new Reads(sequence, readsWaiting));
       readsWaiting = new ArrayList<>();
     }
-    if (!records.isEmpty() && cost(records.getFirst()) > PARCEL_BYTES) {
+    if (!records.isEmpty() && cost(records.getFirst().bytes()) > PARCEL_BYTES) {
       return parcel.setPart(nextPart()).build();
     }
     int room = PARCEL_BYTES;
-    while (!records.isEmpty() && cost(records.getFirst()) <= room) {
-      room -= cost(records.getFirst());
+    while (!records.isEmpty() && cost(records.getFirst().bytes()) <= room) {
+      room -= cost(records.getFirst().bytes());
       parcel.addRecords(UnsafeByteOperations.unsafeWrap(removeFirst()));
+    }
+    return parcel.build();
+  }
+
+  /**
+   * The latest parcel, as it may be sent now. An earlier copy may still land, and then the log
+   * drops this one as a repeat.
+   */
+  synchronized Parcel withoutWithdrawn(Parcel latest) {
+    Parcel.Builder parcel = latest.toBuilder();
+    for (int index = 0; index < withdrawals.size(); index++) {
+      if (withdrawals.get(index).substitute().orElse(null) instanceof byte[] substitute) {
+        ByteString bytes = UnsafeByteOperations.unsafeWrap(substitute);
+        if (latest.hasPart()) {
+          parcel.clearPart().addRecords(bytes);
+        } else {
+          parcel.setRecords(index, bytes);
+        }
+      }
     }
     return parcel.build();
   }
@@ -100,7 +127,7 @@ final class EntryBatcher {
   }
 
   private RecordPart nextPart() {
-    byte[] record = records.getFirst();
+    byte[] record = records.getFirst().bytes();
     int offset = partsSent * PARCEL_BYTES;
     int length = Math.min(PARCEL_BYTES, record.length - offset);
     var part =
@@ -117,9 +144,10 @@ final class EntryBatcher {
   }
 
   private byte[] removeFirst() {
-    byte[] record = records.removeFirst();
-    waitingBytes -= cost(record);
-    return record;
+    Offered first = records.removeFirst();
+    withdrawals.add(first.withdrawal());
+    waitingBytes -= cost(first.bytes());
+    return first.bytes();
   }
 
   private static int cost(byte[] record) {

@@ -50,7 +50,7 @@ final class Proposer implements Runnable {
       Optional<String> leader = raft.leader();
       if (leader.isEmpty() || standing.gate().phase() == StartPhase.SHUT) {
         standing.awaitChange(seen, DEADLINE);
-      } else if (sendTo(leader.get(), parcel)) {
+      } else if (sendTo(leader.get(), packer.withoutWithdrawn(parcel))) {
         return;
       }
     }

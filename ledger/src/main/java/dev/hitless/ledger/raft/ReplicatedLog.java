@@ -82,7 +82,12 @@ public final class ReplicatedLog implements AutoCloseable {
    * @return false if too much is waiting already, and the record was dropped
    */
   public boolean append(byte[] record) {
-    return parts.packer.offer(record);
+    return append(record, Withdrawal.NEVER);
+  }
+
+  /** The same, but exactly one of the record and its substitute is applied. */
+  public boolean append(byte[] record, Withdrawal withdrawal) {
+    return parts.packer.offer(record, withdrawal);
   }
 
   /**

@@ -47,4 +47,20 @@ public final class LedgerRecords {
       throw new IllegalStateException("the log holds a record that can't be read", damaged);
     }
   }
+
+  /**
+   * What is sent in place of a record whose time is up. A tenant's keeps its fence and no more, so
+   * that a copy of the original which lands after it is stale (rule 10).
+   */
+  public static LedgerRecord withdrawn(LedgerRecord record) {
+    LedgerRecord.Builder empty = record.toBuilder().clearKind();
+    if (record.hasTenant()) {
+      empty
+          .getTenantBuilder()
+          .setTenant(record.getTenant().getTenant())
+          .setEpoch(record.getTenant().getEpoch())
+          .setReadRevision(record.getTenant().getReadRevision());
+    }
+    return empty.build();
+  }
 }

@@ -1,5 +1,6 @@
 package dev.hitless.ledger.raft;
 
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,7 +29,7 @@ class ParcelTest {
   }
 
   private static Parcel parcelOf(EntryBatcher from, byte[] record) throws InterruptedException {
-    from.offer(record);
+    from.offer(record, Withdrawal.NEVER);
     return from.takeParcel();
   }
 
@@ -36,8 +37,8 @@ class ParcelTest {
   @ValueSource(ints = {0, (1 << 20) - 33, (1 << 20) - 31, 1 << 20, (1 << 20) + 1, 2 << 20})
   void recordsOfAnySizeComeOutAsTheyWentIn(int size) throws Exception {
     byte[] record = new byte[size];
-    packer.offer(record);
-    packer.offer(SMALL);
+    packer.offer(record, Withdrawal.NEVER);
+    packer.offer(SMALL, Withdrawal.NEVER);
 
     while (applied.size() < 2) {
       commit(packer.takeParcel());
@@ -91,9 +92,31 @@ class ParcelTest {
   void whatWaitsToBePackedIsBounded() {
     byte[] largest = new byte[EntryBatcher.LARGEST_RECORD_BYTES];
 
-    assertThat(List.of(1, 2, 3, 4).stream().map(_ -> packer.offer(largest)))
+    assertThat(List.of(1, 2, 3, 4).stream().map(_ -> packer.offer(largest, Withdrawal.NEVER)))
         .containsExactly(true, true, true, false);
-    assertThatThrownBy(() -> packer.offer(new byte[largest.length + 1]))
+    assertThatThrownBy(() -> packer.offer(new byte[largest.length + 1], Withdrawal.NEVER))
         .hasMessageContaining("over the limit");
+  }
+
+  @Test
+  void aWithdrawnRecordGivesItsPlaceToItsSubstituteForGood() throws Exception {
+    byte[] substitute = {1};
+    packer.offer(SMALL, Withdrawal.NEVER);
+    packer.offer(SMALL, () -> Optional.of(substitute));
+    Parcel asPacked = packer.takeParcel();
+
+    commit(packer.withoutWithdrawn(asPacked), asPacked);
+
+    assertThat(applied).containsExactly(SMALL, substitute);
+  }
+
+  @Test
+  void aLargeRecordCanBeWithdrawnUntilItsLastPartHasLeft() throws Exception {
+    packer.offer(THREE_PARTS, () -> Optional.of(SMALL));
+    commit(packer.takeParcel(), packer.takeParcel());
+
+    commit(packer.withoutWithdrawn(packer.takeParcel()));
+
+    assertThat(applied).containsExactly(SMALL);
   }
 }

@@ -41,11 +41,13 @@ public final class LedgerReplica {
   /** A record on its way, proposed again and again until it shows up in the log. */
   public final class Proposal {
     private final LedgerRecord record;
+    private final long deadlineMs;
     private final Consumer<Applied> then;
     private long sentMs;
     private int attempts;
 
-    private Proposal(LedgerRecord record, Consumer<Applied> then) {
+    private Proposal(LedgerRecord record, long deadlineMs, Consumer<Applied> then) {
+ this.deadlineMs = deadlineMs;
       this.record = record;
       this.then = then;
     }
@@ -58,7 +60,7 @@ public final class LedgerReplica {
     private void send() {
       sentMs = out.nowMs();
       attempts++;
-      out.emit(new Effect.Append(record));
+      out.emit(new Effect.Append(sentMs < deadlineMs ? record : LedgerRecords.withdrawn(record), deadlineMs));
     }
 
     /** While earlier records are still landing the log is only busy, and a copy would add to it. */
@@ -198,6 +200,11 @@ public final class LedgerReplica {
   }
 
   public Proposal propose(LedgerRecord.Builder record, Consumer<Applied> then) {
+    return propose(record, Long.MAX_VALUE, then);
+  }
+
+  /** From the deadline on, {@link LedgerRecords#withdrawn} is sent in its place. */
+  public Proposal propose(LedgerRecord.Builder record, long deadlineMs, Consumer<Applied> then) {
     record
         .setAuthor(self.value())
         .setIncarnation(incarnation)
@@ -208,7 +215,7 @@ public final class LedgerReplica {
     if (!retention.equals(Archive.USUAL_RETENTION)) {
       record.setRetention(retention);
     }
-    var proposal = new Proposal(LedgerRecords.withoutUnknownFields(record.build()), then);
+    var proposal = new Proposal(LedgerRecords.withoutUnknownFields(record.build()), deadlineMs, then);
     proposals.put(lastSequence, proposal);
     proposal.send();
     return proposal;

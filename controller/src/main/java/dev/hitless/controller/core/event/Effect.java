@@ -1,5 +1,6 @@
 package dev.hitless.controller.core.event;
 
+import dev.hitless.ledger.state.LedgerRecords;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.wire.agent.Order;
@@ -13,7 +14,12 @@ import java.util.function.Supplier;
 /** Something that the core wants done. None of it needs to succeed, and none may block the core. */
 public sealed interface Effect {
   /** Propose a record. The core learns of success from {@link Event.Recorded}, and else retries. */
-  record Append(LedgerRecord record) implements Effect {}
+  record Append(LedgerRecord record, long deadlineMs) implements Effect {
+    /** What must go in its place, if it is still with its author at that time. */
+    public Optional<LedgerRecord> substituteAt(long nowMs) {
+      return nowMs < deadlineMs ? Optional.empty() : Optional.of(LedgerRecords.withdrawn(record));
+    }
+  }
 
   /** Start a linearizable read, and report its end as {@link Event.LedgerRead}. */
   record ReadLedger(long id) implements Effect {}

@@ -313,6 +313,7 @@ final class Rollout {
     proposal =
         replica.propose(
             LedgerRecord.newBuilder().setTenant(record),
+            record.hasCommit() ? progress.commitByMs() : Long.MAX_VALUE,
             applied -> {
               proposal = null;
               proposed = Optional.empty();

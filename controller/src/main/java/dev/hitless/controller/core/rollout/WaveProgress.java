@@ -93,6 +93,17 @@ final class WaveProgress {
         && !mayOverrun(wave);
   }
 
+  /** The open wave's commit record must leave before then, unless it is an automatic rollback. */
+  long commitByMs() {
+    Wave wave = tenant.open().orElseThrow();
+    return ConfirmTimer.isRollingBack(tenant)
+        ? Long.MAX_VALUE
+        : wave.steps().stream()
+            .mapToLong(step -> deadlineOf(wave, step).orElse(out.nowMs()))
+            .min()
+            .orElseThrow();
+  }
+
   /** Whether it waits for a dead or declining switch, while others wait for it. */
   boolean isInTheWay(Wave wave, long begunMs) {
     return timer.reached(begunMs + YIELD_MS)

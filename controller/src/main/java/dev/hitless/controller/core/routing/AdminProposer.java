@@ -54,7 +54,12 @@ public final class AdminProposer {
   private static final int MAX_QUEUED = 100;
   private static final long RESURVEY_MS = 200;
 
-  private record Queued(CallId id, AdminRecord change, long deadlineMs) {}
+  private record Queued(CallId id, AdminRecord change, long deadlineMs) {
+    /** When it is answered as undecided. */
+    long endMs() {
+      return deadlineMs + 1;
+    }
+  }
 
   private final LedgerReplica replica;
   private final AgentSessions sessions;
@@ -156,7 +161,7 @@ public final class AdminProposer {
 
   public void flush() {
     Queued first = queue.peek();
-    if (first != null && out.nowMs() > first.deadlineMs()) {
+    if (first != null && out.nowMs() >= first.endMs()) {
       abandon();
       reply(queue.remove().id(), CallAnswers.undecided("the ledger did not answer in time"));
     } else if (proposal == null && startedByForce) {
@@ -210,10 +215,9 @@ public final class AdminProposer {
     switch (acceptance().decide(without, replica.incarnation())) {
       case RestorePlanner.Skip _ when token.isPresent() -> revokeFor(queued, token.get());
       case RestorePlanner.Skip(AcceptLedger record) ->
-          propose(
+          proposeFor(queued,
               queued.change().toBuilder()
-                  .setAcceptLedger(revokesFirst ? record : revoking(record, request)),
-              applied -> onApplied(queued, applied));
+                  .setAcceptLedger(revokesFirst ? record : revoking(record, request)));
       case RestorePlanner.UnderWay _ -> reply(queue.remove().id(), CallAnswers.DONE);
       case RestorePlanner.Refuse(String why) ->
           refuseFirst(
@@ -255,7 +259,7 @@ public final class AdminProposer {
     } else {
       AdminRecord.Builder change = queued.change().toBuilder();
       change.getSettingBuilder().clearMakerKey();
-      propose(change, applied -> onApplied(queued, applied));
+      proposeFor(queued, change);
     }
   }
 
@@ -266,7 +270,7 @@ public final class AdminProposer {
       part.getCallBuilder().clearState();
     }
     propose(
-        part,
+        part, queued.endMs(),
         applied -> {
           if (applied instanceof Applied.Noted) {
             onApplied(queued, applied);
@@ -319,7 +323,7 @@ public final class AdminProposer {
         .lastPathTakenBy(change.getPutFabric(), this::unusableLinks)
         .ifPresentOrElse(
             obstacle -> refuseFirst(obstacle.refusal().getMessage()),
-            () -> propose(change, applied -> onApplied(queued, applied)));
+            () -> proposeFor(queued, change));
   }
 
   /** Once without those that may only stall, since the last path may be one of them. */
@@ -338,11 +342,19 @@ public final class AdminProposer {
     return List.of(closed, all);
   }
 
+  private void proposeFor(Queued queued, AdminRecord.Builder change) {
+    propose(change, queued.endMs(), applied -> onApplied(queued, applied));
+  }
+
   private void propose(AdminRecord.Builder change, Consumer<Applied> then) {
+    propose(change, Long.MAX_VALUE, then);
+  }
+
+  private void propose(AdminRecord.Builder change, long deadlineMs, Consumer<Applied> then) {
     proposal =
         replica.propose(
             LedgerRecord.newBuilder()
-                .setAdmin(change.setReadRevision(replica.ledger().adminRevision())),
+                .setAdmin(change.setReadRevision(replica.ledger().adminRevision())), deadlineMs,
             applied -> {
               proposal = null;
               then.accept(applied);

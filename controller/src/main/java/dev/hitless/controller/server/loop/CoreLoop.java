@@ -182,7 +182,8 @@ public final class CoreLoop implements Executor, AutoCloseable {
     }
   }
 
-  private long nowMs() {
+  /** The core's stopwatch. Any thread may read it. */
+  public long nowMs() {
     return stopwatchMs(System.nanoTime());
   }
 

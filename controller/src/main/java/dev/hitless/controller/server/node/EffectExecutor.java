@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.node;
 
+import dev.hitless.ledger.raft.Withdrawal;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Event;
@@ -66,7 +67,7 @@ final class EffectExecutor implements CoreLoop.Outside {
   private void carryOut(Effect effect) {
     switch (effect) {
       // A record that the log has no room for is proposed again by the core.
-      case Effect.Append append -> append(append.record());
+      case Effect.Append append -> append(append);
       case Effect.ReadLedger(long id) ->
           parts.log().read(() -> decider.deliver(new Event.LedgerRead(id)));
       case Effect.TellAgent order -> parts.agents().tell(order);
@@ -94,8 +95,11 @@ final class EffectExecutor implements CoreLoop.Outside {
   }
 
   /** The core expects records to overtake each other, so a large one is encoded elsewhere. */
-  private void append(LedgerRecord record) {
-    Runnable append = () -> parts.log().append(record.toByteArray());
+  private void append(Effect.Append effect) {
+    LedgerRecord record = effect.record();
+    Withdrawal withdrawal =
+        () -> effect.substituteAt(decider.nowMs()).map(LedgerRecord::toByteArray);
+    Runnable append = () -> parts.log().append(record.toByteArray(), withdrawal);
     if (record.getSerializedSize() > MAX_INLINE_RECORD_BYTES) {
       workers.execute(append);
     } else {

@@ -224,7 +224,7 @@ public final class ControllerProcess {
 
   private void perform(Effect effect) {
     switch (effect) {
-      case Effect.Append(var record) -> propose(record);
+      case Effect.Append(var record, _) -> propose(record);
       case Effect.ReadLedger(long id) -> replica.read(id);
       case Effect.TellAgent(var id, var order) -> withStream(id, stream -> stream.order(order));
       case Effect.CloseStream(var id) -> withStream(id, AgentStream::closeAtController);
