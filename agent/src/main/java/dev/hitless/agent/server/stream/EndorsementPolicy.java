@@ -1,5 +1,6 @@
 package dev.hitless.agent.server.stream;
 
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.agent.server.disk.VoterCountFile;
 import dev.hitless.agent.server.disk.VoterCountFile.Voters;
 import dev.hitless.wire.agent.Hello;
@@ -21,8 +22,8 @@ final class EndorsementPolicy {
   private final int givenCount;
   private final Supplier<List<EndorsementGate>> streams;
 
-  /** Of the first hello. It shows format level 5 to an agent that has lost its disk. */
-  private Optional<Boolean> markIsSealed = Optional.empty();
+  /** By the first hello. Only a mark without a seal shows controllers that may be too old to vouch. */
+  private Optional<Boolean> controllersCanVouch = Optional.empty();
 
   EndorsementPolicy(
       ConnectionContext dialer, int givenCount, Supplier<List<EndorsementGate>> streams) {
@@ -33,7 +34,8 @@ final class EndorsementPolicy {
   }
 
   void onHello(Hello hello) {
-    markIsSealed = markIsSealed.or(() -> Optional.of(hello.getMark().getSeal() != 0));
+    Mark mark = hello.getMark();
+ controllersCanVouch = controllersCanVouch.or(() -> Optional.of(mark.getSeal() != 0 || mark.getPosition() == 0));
   }
 
   boolean obeys(EndorsementGate stream) {
@@ -58,12 +60,12 @@ final class EndorsementPolicy {
     return switch (note.get()) {
       case THREE_OR_MORE -> givenCount > 1;
       case ONE_OR_TWO -> false;
-      case UNKNOWN -> givenCount >= MIN_VOTERS && markIsSealed.orElse(true);
+      case UNKNOWN -> givenCount >= MIN_VOTERS && controllersCanVouch.orElse(true);
     };
   }
 
   private boolean awaitsHello() {
-    return note.get() == Voters.UNKNOWN && markIsSealed.isEmpty();
+    return note.get() == Voters.UNKNOWN && controllersCanVouch.isEmpty();
   }
 
   /** An agent that knows nothing may have to be admitted before it can read its switch's mark. */

@@ -66,7 +66,9 @@ class StolenControllerTest {
   private final Map<String, BlockingQueue<Peer>> greeted = new ConcurrentHashMap<>();
   private final BlockingQueue<Event.Received> received = new LinkedBlockingQueue<>();
   private final SerialNumber stolen;
-  private Mark mark = Mark.getDefaultInstance();
+
+  /** Without a seal, so that an agent with an empty disk takes one controller's word. */
+  private Mark mark = Mark.newBuilder().setPosition(1).build();
 
   StolenControllerTest(@TempDir Path folder) throws IOException {
     this.folder = folder;
@@ -227,15 +229,12 @@ class StolenControllerTest {
     KnownBug.shows("K12", "its order", () -> assertThat(obeyed).as("its order").isNotNull());
   }
 
-  /** It has nothing by which to tell the thief from a controller of the release before. */
   @Test
   void anAgentWithAnEmptyDiskAndABlankSwitchTakesNoOrderFromIt() throws Exception {
+    mark = Mark.getDefaultInstance();
     startAgent();
-    next("c3").send(Orders.newBuilder().addOrders(Order.getDefaultInstance()).build());
-    Event.Received obeyed = received.poll(2, TimeUnit.MINUTES);
 
-    KnownBug.shows(
-        "K12", "the thief's order", () -> assertThat(obeyed).as("the thief's order").isNull());
+    assertTheThiefIsNotObeyed();
   }
 
   @Test
