@@ -1,5 +1,7 @@
 package dev.hitless.agent.server.stream;
 
+import java.util.Comparator;
+import java.util.HashMap;
 import com.google.protobuf.ByteString;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.RelayChoice;
@@ -47,6 +49,9 @@ public final class ControllerConnections implements AutoCloseable {
 
   /** By controller. They outlast the links, which a list may close. */
   private final Map<String, Listed> lastLists = new LinkedHashMap<>();
+
+  /** Who answered at each address. Forgotten when a list changes, as the address may be reused. */
+  private final Map<ControllerAddress, String> reached = new HashMap<>();
 
   private final List<RelayedConnection> relays = new ArrayList<>();
   private final RelayChoice relayChoice = new RelayChoice(nowMs());
@@ -274,6 +279,10 @@ public final class ControllerConnections implements AutoCloseable {
     }
     String speaker = from.inUse().map(ControllerStream::controller).orElse("");
     Listed before = lastLists.put(speaker, new Listed(from.address(), from.named()));
+    if (before != null && !before.named().equals(from.named())) {
+      reached.clear();
+    }
+    reached.put(from.address(), speaker);
     boolean hasOtherLink =
         before != null && from.named().contains(before.via()) && links.containsKey(before.via());
     // It has moved, or spells its address otherwise. To follow it and the others would never end.
@@ -281,15 +290,15 @@ public final class ControllerConnections implements AutoCloseable {
         !from.named().contains(from.address())
             && !hasOtherLink
             && isNamedByAnother(from.address(), from.named());
+    List<ControllerAddress> left =
+        links.keySet().stream().filter(each -> hasLeft(each, from)).toList();
+    left.forEach(this::drop);
+    dropSecondAddresses(from, speaker);
     List<ControllerAddress> listed =
         from.named().stream()
             .filter(each -> !atOdds || isNamedByAnother(each, from.named()))
+            .filter(each -> !reached.containsKey(each) || addressesOf(reached.get(each)).isEmpty())
             .toList();
-    List<ControllerAddress> left =
-        links.keySet().stream().filter(each -> hasLeft(each, from, atOdds)).toList();
-    left.forEach(
-        address ->
-            Optional.ofNullable(links.remove(address)).ifPresent(ControllerConnection::close));
     controllers =
         new ControllerList(
             Stream.concat(links.keySet().stream(), listed.stream())
@@ -302,6 +311,24 @@ public final class ControllerConnections implements AutoCloseable {
     dialMissing();
   }
 
+  /** Two streams to one controller would replace each other. The address that it names stays. */
+  private void dropSecondAddresses(ControllerConnection from, String controller) {
+    addressesOf(controller).stream()
+        .sorted(
+            Comparator.comparing((ControllerAddress each) -> !from.named().contains(each))
+                .thenComparing(each -> !each.equals(from.address())))
+        .skip(1)
+        .forEach(this::drop);
+  }
+
+  private List<ControllerAddress> addressesOf(String controller) {
+    return links.keySet().stream().filter(each -> controller.equals(reached.get(each))).toList();
+  }
+
+  private void drop(ControllerAddress address) {
+    Optional.ofNullable(links.remove(address)).ifPresent(ControllerConnection::close);
+  }
+
   /** Only the lists of these members count, since that of a removed one is never renewed. */
   private boolean isNamedByAnother(ControllerAddress address, List<ControllerAddress> members) {
     return lastLists.values().stream()
@@ -309,10 +336,10 @@ public final class ControllerConnections implements AutoCloseable {
   }
 
   /**
-   * It takes two controllers' word, or that one's own if no other contradicts it. A stolen one
+   * It takes two controllers' word. A stolen one
    * could otherwise keep the agent from those that would tell it of the revocation.
    */
-  private boolean hasLeft(ControllerAddress address, ControllerConnection from, boolean atOdds) {
+  private boolean hasLeft(ControllerAddress address, ControllerConnection from) {
     long witnesses =
         links.values().stream()
             .filter(link -> !link.named().isEmpty() && !link.named().contains(address))
@@ -321,7 +348,7 @@ public final class ControllerConnections implements AutoCloseable {
             .distinct()
             .count();
     return !from.named().contains(address)
-        && ((address.equals(from.address()) && !atOdds) || witnesses > 1);
+        && witnesses > 1;
   }
 
   private void dialMissing() {

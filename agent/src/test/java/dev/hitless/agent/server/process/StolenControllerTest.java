@@ -389,6 +389,10 @@ class StolenControllerTest {
     tell(next("c2"), naming("c2", "c3").addControllers(alias));
     assertThat(links.controllers().addresses()).hasSize(4);
 
+    greetAsC1UntilThreeAreLeft(links);
+  }
+
+  private void greetAsC1UntilThreeAreLeft(ControllerConnections links) {
     await()
         .atMost(Duration.ofSeconds(60))
         .until(
@@ -411,7 +415,6 @@ class StolenControllerTest {
             () -> links.controllers().addresses().contains(ControllerAddress.parse("127.0.0.1:2")));
   }
 
-  /** To the agent that is just what the test above shows. */
   @Test
   void aControllerThatSpellsEveryAddressOtherwiseIsNotDropped() throws Exception {
     ControllerConnections links = startAgent();
@@ -422,13 +425,21 @@ class StolenControllerTest {
         .until(
             () -> links.controllers().addresses().contains(ControllerAddress.parse("127.0.0.1:2")));
 
-    KnownBug.shows(
-        "U12",
-        "the addresses",
-        () ->
-            assertThat(links.controllers().addresses())
-                .as("the addresses")
-                .contains(address("c1")));
+    assertThat(links.controllers().addresses()).contains(address("c1"));
+  }
+
+  @Test
+  void aSecondAddressThatWasDroppedIsNotDialledAgainForTheSameList() throws Exception {
+    ControllerConnections links = startAgent();
+    String alias = address("c1").toString().replaceFirst(".*:", "[::ffff:127.0.0.1]:");
+    Peer second = next("c2");
+    tell(next("c1"), naming("c1", "c2", "c3"));
+    tell(second, naming("c2", "c3").addControllers(alias));
+    greetAsC1UntilThreeAreLeft(links);
+
+    tell(second, naming("c2", "c3").addControllers(alias));
+
+    assertThat(links.controllers().addresses()).hasSize(3);
   }
 
   @Test
