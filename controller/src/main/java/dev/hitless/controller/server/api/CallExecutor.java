@@ -180,6 +180,9 @@ public final class CallExecutor {
       if (change) {
         begin(endpoint, caller, request, callId.orElseThrow(), audited);
       }
+      if (endpoint.isCommit()) {
+        rest = withCurrentToken(rest, caller, request, audited);
+      }
       answer = finish(endpoint, caller, request, rest);
       if (!change) {
         tokens.requireNotRevoked(caller);
@@ -206,11 +209,36 @@ public final class CallExecutor {
   }
 
   private void checkToken(ApiMethod<?, ?> endpoint, Caller caller, Message request) {
-    if (endpoint.needsCluster()) {
-      tokens.requireValid(caller, patienceFor(request));
+    if (endpoint.isCommit()) {
+      tokens.requireRecent(caller, patienceFor(request));
+    } else if (endpoint.needsCluster()) {
+      tokens.requireCurrent(caller, patienceFor(request));
     } else {
       tokens.requireNotRevoked(caller);
     }
+  }
+
+  /** No record has checked the token of a dry run or a repeat. */
+  private Supplier<Message> withCurrentToken(
+      Supplier<? extends Message> commit, Caller caller, Message request, AuditedCall audited) {
+    Runnable check =
+        () -> {
+          if (!audited.isOutcomeEntered() && !tokens.isCurrent(caller, patienceFor(request))) {
+            throw ProblemException.askElsewhere("the token has been revoked");
+          }
+        };
+    return () -> {
+      try {
+        Message answer = commit.get();
+        check.run();
+        return answer;
+      } catch (ProblemException e) {
+        if (e.problem().getReason() != Reason.UNKNOWN) {
+          check.run();
+        }
+        throw e;
+      }
+    };
   }
 
   /**

@@ -11,8 +11,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
- * Checks a token against a copy of the ledger that was current {@link Tokens#MAX_AGE} ago at most.
- * While calls keep coming the copy is confirmed in the background, so none waits for the ledger.
+ * Checks a token against the ledger, or for a commit against a copy that was current {@link Tokens#MAX_AGE} ago at most.
+ * While commits keep coming the copy is confirmed in the background, so none waits for the ledger.
  */
 final class TokenCheck {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(10);
@@ -72,8 +72,25 @@ final class TokenCheck {
     return catchingUp.next();
   }
 
-  /** May block. Throws unless the token can't have been answered as revoked by now. */
-  void requireValid(CallExecutor.Caller caller, Duration patience) {
+  /** Blocks for a read of the ledger, and so rests on no clock. */
+  void requireCurrent(CallExecutor.Caller caller, Duration patience) {
+    if (!isCurrent(caller, patience)) {
+      throw ProblemException.revoked();
+    }
+  }
+
+  boolean isCurrent(CallExecutor.Caller caller, Duration patience) {
+    if (caller.principal().isInLedger()) {
+      CoreQueries.await(catchUp(), patience);
+    }
+    return find(caller.secretHash()).isPresent();
+  }
+
+  /**
+   * May block. It is enough for a commit even if both clocks have stood still, since the ledger
+   * ignores one whose token it lacks.
+   */
+  void requireRecent(CallExecutor.Caller caller, Duration patience) {
     if (caller.principal().isInLedger()) {
       if (isOlder(currentAt, Tokens.MAX_AGE)) {
         CoreQueries.await(catchUp(), patience);

@@ -26,12 +26,12 @@ class TokenCheckTest {
     check.tryCatchUp();
     String hash = Secrets.hash("secret");
     var caller = new CallExecutor.Caller(check.find(hash).orElseThrow(), hash, "");
-    check.requireValid(caller, Duration.ofMinutes(1));
+    check.requireRecent(caller, Duration.ofMinutes(1));
 
     ledger.clear();
     clock.set(new ClockSample(0, 60_000));
 
-    assertThatThrownBy(() -> check.requireValid(caller, Duration.ofMinutes(1)))
+    assertThatThrownBy(() -> check.requireRecent(caller, Duration.ofMinutes(1)))
         .hasMessageContaining("revoked");
   }
 }

@@ -1,5 +1,12 @@
 package dev.hitless.controller.server.node;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.hitless.wire.api.Role;
+import dev.hitless.wire.api.TokenInfo;
+import com.google.protobuf.ByteString;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.SortedMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -65,6 +72,7 @@ class FrontDeadlineTest {
   private final CompletableFuture<Boolean> turnsEnd = new CompletableFuture<>();
   private volatile Runnable whileCommitting = () -> {};
   private volatile Runnable whilePinged = () -> {};
+  private final SortedMap<String, ByteString> settings = new ConcurrentSkipListMap<>();
   private InetSocketAddress address;
   private AuditLog audit;
   private ApiServer server;
@@ -81,7 +89,7 @@ class FrontDeadlineTest {
     audit = new AuditLog(folder.resolve("audit"), "c1");
     var gateway =
         new CallExecutor(
-            Optional::empty, tokens, () -> {}, audit, new AgreedTime(), new SimpleMeterRegistry());
+            Optional::empty, tokens, () -> tokens.follow(settings), audit, new AgreedTime(), new SimpleMeterRegistry());
     var commit =
         new ApiMethod<>(
             OperatorGrpc.getCommitMethod(),
@@ -244,6 +252,21 @@ class FrontDeadlineTest {
       assertThat(commitInJson(socket)).contains("HTTP/1.1 503", "stood still");
     }
     assertThat(begun).hasValue(0);
+  }
+
+  /** As on a host that was suspended with both its clocks: no time seems to have passed. */
+  @ParameterizedTest
+  @ValueSource(strings = {"/v1/cluster/hold", COMMITS})
+  void aTokenThatTheLedgerHasJustLostGetsNoAnswer(String path) {
+    var token = TokenInfo.newBuilder().setName("leaver").setRole(Role.ADMIN).build();
+    settings.put(Tokens.keyOf("secret"), token.toByteString());
+    Rest leaver = http.as("secret");
+    leaver.send("POST", path, "{}").ok();
+    leaver.send("POST", path, "{}").ok();
+
+    settings.clear();
+
+    assertThat(leaver.sendOnce("POST", path, "{}").status()).isIn(401, 503);
   }
 
   private Socket connect() throws IOException {
