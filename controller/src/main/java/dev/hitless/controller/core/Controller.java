@@ -324,6 +324,14 @@ public final class Controller {
     return switches.doubtsLedger();
   }
 
+  public boolean awaitsFirstWitness() {
+    return switches.witnesses().awaitsFirst();
+  }
+
+  public boolean ownsFirstShard() {
+    return replica.hasJoined() && replica.owns(0);
+  }
+
   public ClusterClock clocks() {
     return replica.clocks();
   }

@@ -38,6 +38,7 @@ public final class LedgerWitnesses {
   private final SortedSet<SwitchId> blank = new TreeSet<>();
 
   private boolean knowsFabric;
+  private boolean isAnyHeard;
 
   LedgerWitnesses(LedgerReplica replica) {
     this.replica = replica;
@@ -59,6 +60,7 @@ public final class LedgerWitnesses {
 
   /** The ledger has whatever that hello has shown. Returns whether that is news. */
   boolean onAgreed(SwitchId id, Hello hello) {
+    isAnyHeard = true;
     boolean news = knowsFabric ? unheard.remove(id) : heardEarly.add(id);
     if (news && hello.getMark().getPosition() == 0 && !replica.ledger().tenantsOn(id).isEmpty()) {
       blank.add(id);
@@ -74,6 +76,7 @@ public final class LedgerWitnesses {
     }
     Set<String> stillUnheard = Set.copyOf(told.getUnheardList());
     boolean news = unheard.removeIf(id -> !stillUnheard.contains(id.value()));
+    isAnyHeard |= news;
     told.getBlankList().forEach(id -> blank.add(new SwitchId(id)));
     tidy();
     return news;
@@ -122,11 +125,21 @@ public final class LedgerWitnesses {
    */
   private List<SwitchId> awaitedOfFabric(Tenant tenant) {
     Ledger ledger = replica.ledger();
-    List<SwitchId> awaited =
-        awaited().stream().filter(id -> ledger.bindings().of(id).instance() != 0).toList();
+    List<SwitchId> awaited = awaitedWithAgents();
     long heard =
         ledger.fabric().switches().stream().filter(on -> isWitness(on.id(), tenant)).count();
     return heard >= awaited.size() ? List.of() : awaited;
+  }
+
+  private List<SwitchId> awaitedWithAgents() {
+    return awaited().stream()
+        .filter(id -> replica.ledger().bindings().of(id).instance() != 0)
+        .toList();
+  }
+
+  /** Whether all agents are silent that could have the receipt of a lost revocation. */
+  public boolean awaitsFirst() {
+    return !isAnyHeard && !awaitedWithAgents().isEmpty();
   }
 
   public boolean isAwaited(SwitchId id) {

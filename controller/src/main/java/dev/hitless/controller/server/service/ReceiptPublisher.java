@@ -47,6 +47,10 @@ record ReceiptPublisher(ServiceContext parts) {
     return true;
   }
 
+  boolean isAnyAgentInReach() {
+    return !directLinks().isEmpty();
+  }
+
   private List<AgentConnection> directLinks() {
     return parts.agents().all().stream().filter(link -> !link.isRelayed()).toList();
   }

@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.service;
 
+import java.util.Set;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -32,13 +33,20 @@ public record RevocationRecovery(ServiceContext parts) implements Runnable {
   private static final Duration PERIOD = Duration.ofMillis(250);
   private static final int MIN_WITNESSES = 2;
 
+  /** Longer than a call takes, which hands out its own receipts. */
+  private static final int ROUNDS_PER_LOOK_AT_OWED = 40;
+
   /** Until its thread is interrupted. */
   @Override
   public void run() {
     try {
-      while (true) {
+      Set<String> owed = Set.of();
+      for (long round = 1; true; round++) {
         Thread.sleep(PERIOD);
         tryToRecord();
+        if (round % ROUNDS_PER_LOOK_AT_OWED == 0) {
+          owed = new TokenIssuer(parts).offerIfStillOwed(owed);
+        }
       }
     } catch (InterruptedException _) {
       // The controller is stopping.

@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.service;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Timestamps;
 import dev.hitless.controller.server.access.Principal;
@@ -156,6 +157,25 @@ final class TokenIssuer {
       }
     } catch (ProblemException _) {
       // The revocations hold all the same.
+    }
+  }
+
+  /**
+   * For revocations whose callers found no agent, and haven't come back. One controller does it.
+   * Returns the notes that it could offer now, for the next call.
+   */
+  Set<String> offerIfStillOwed(Set<String> owedBefore) {
+    try {
+      List<String> owed =
+          receipts.isAnyAgentInReach()
+              ? desk.peek(core -> core.ownsFirstShard() ? List.copyOf(core.ledger().settingKeysUnder(OWED)) : List.of())
+              : List.of();
+      if (owed.stream().anyMatch(owedBefore::contains)) {
+        offerOwedReceipts();
+      }
+      return Set.copyOf(owed);
+    } catch (ProblemException _) {
+      return owedBefore;
     }
   }
 

@@ -189,6 +189,20 @@ class LostRevocationTest {
     }
   }
 
+  @Test
+  void whatIsOwedGetsItsReceiptOnceAnAgentIsBack() throws Exception {
+    try (var node = start()) {
+      admin.send("POST", "/v1/cluster/hold", "{}").ok();
+      restore("'confirm': true, 'withoutUnreachable': true").ok();
+
+      try (var _ = keeper(node)) {
+        await().atMost(TestCluster.PATIENCE).until(() -> receipts.size() >= 2);
+      }
+    }
+
+    assertThat(namesKeptByARestore()).isEmpty();
+  }
+
   /** A restore must not depend on the agents. */
   @Test
   void soDoesWhatItHasRevokedWithNoAgentInReach() throws Exception {
@@ -407,16 +421,16 @@ class LostRevocationTest {
     }
   }
 
-  /** The disks and all that is heard are as they would be if it had never been revoked. */
   @Test
   void aLostRevocationHoldsWhileAllItsWitnessesAreSilent() throws Exception {
     loseTheRevocationsOfTheLeaverAndF1();
-    try (var _ = start()) {
-      int status = leaver.get("/v1/tokens").status();
-      KnownBug.shows(
-          "K11",
-          "the revoked token",
-          () -> assertThat(status).as("the revoked token's answer").isNotEqualTo(200));
+    try (var node = start()) {
+      assertThat(leaver.sendOnce("GET", "/v1/tokens", "").status()).isEqualTo(503);
+
+      try (var _ = keeper(node)) {
+        stayer.get("/v1/fabric").ok();
+        assertThat(leaver.get("/v1/tokens").status()).isEqualTo(401);
+      }
     }
   }
 
