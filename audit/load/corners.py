@@ -506,7 +506,9 @@ class Corners:
             self.expect(answer[0] == 409, "fabric-edit", f"{tenant} uses what {edit} names, and that got {outcome(answer)}")
         await self.clients.administer("change", "POST", "/v1/fabric/edits", {"drainSwitches": [FAR]})
         answer = await self.post(tenant, put=self.deny(FAR))
-        self.expect(answer[0] == 400 and await self.passes(vlan, seconds=3), "fabric-edit", f"a new rule on a draining switch got {outcome(answer)}, or the old ones carry nothing")
+        self.expect(answer[0] == 200, "fabric-edit", f"a deny on a draining switch got {outcome(answer)}")
+        answer = await self.post(self.newcomer("late")[0], put={"rules": [rule(FAR, OPEN, {"output": 49})]})
+        self.expect(answer[0] == 400 and "draining" in str(answer[1]) and await self.passes(vlan, seconds=3), "fabric-edit", f"a new tenant on a draining switch got {outcome(answer)}, or the old rules carry nothing")
         await self.clients.administer("change", "POST", "/v1/fabric/edits", {"undrainSwitches": [FAR]})
 
         switch, rivals = (await self.get(f"/v1/switches/{FAR}"))[1], [self.newcomer("rival")[0] for _ in range(4)]
