@@ -108,9 +108,9 @@ public final class Controller {
     rollouts = new Rollouts(replica, switches, post, workers, out, tuning);
     reconciler = new Reconciler(replica, switches, out, tuning, rollouts);
     doubtKeeper = new SuspectSliceRecorder(replica, switches, out);
-    restorer = new RestoreDriver(replica, switches, out, tuning);
     underlay = new Underlay(replica, switches, post, workers, out, tuning);
     guards = new GuardProgress(replica, switches);
+    restorer = new RestoreDriver(replica, switches, underlay, out, tuning);
     restoreMargin = tuning.restoreMargin();
   }
 

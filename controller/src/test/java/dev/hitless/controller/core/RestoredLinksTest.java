@@ -3,7 +3,6 @@ package dev.hitless.controller.core;
 import static dev.hitless.controller.core.RestoredUnderlayTest.LOST_SLICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
@@ -191,10 +190,8 @@ class RestoredLinksTest extends ThreeSwitches {
             west.slices.values().stream()
                 .noneMatch(slice -> slice.stamp().equals(LOST_SLICE.stamp())));
 
-    KnownBug.shows(
-        "3-O6",
-        "open links",
-        () -> assertThat(west.openLinks).as("west's open links").contains(49));
+    assertThat(west.openLinks).as("west's open links").contains(49);
+    assertThat(bench.agent(CORE).slices).containsEntry(number, acme().sliceOn(CORE));
   }
 
   @Test

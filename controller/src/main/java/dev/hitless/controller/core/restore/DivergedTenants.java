@@ -1,5 +1,9 @@
 package dev.hitless.controller.core.restore;
 
+import java.util.stream.IntStream;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.ListSlices;
+import dev.hitless.protocol.DigestKeys;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
@@ -26,6 +30,17 @@ final class DivergedTenants {
 
   DivergedTenants(Ledger ledger) {
     this.ledger = ledger;
+  }
+
+  /** Asks for all slices on that switch. */
+  static Order.Builder listing(Ledger ledger, SwitchId id) {
+    int shardCount = ledger.ownership().shardCount();
+    return Order.newBuilder()
+        .setListSlices(
+            ListSlices.newBuilder()
+                .setShardCount(shardCount)
+                .addAllShards(IntStream.range(0, shardCount).boxed().toList())
+                .setDigestKey(DigestKeys.write(ledger.digestKey(id))));
   }
 
   void add(SwitchId id, SliceList list) {

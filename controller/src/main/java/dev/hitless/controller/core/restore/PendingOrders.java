@@ -38,6 +38,10 @@ final class PendingOrders {
     queues.computeIfAbsent(id, _ -> new Queue()).waiting.add(new Pending(order, then));
   }
 
+  void dropUnsent(SwitchId id) {
+    queues.computeIfPresent(id, (_, queue) -> queue.unanswered == 0 ? null : queue);
+  }
+
   boolean areAllAnswered() {
     return queues.isEmpty();
   }

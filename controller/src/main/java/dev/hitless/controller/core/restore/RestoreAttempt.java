@@ -1,5 +1,6 @@
 package dev.hitless.controller.core.restore;
 
+import dev.hitless.controller.core.underlay.Underlay;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
@@ -14,11 +15,9 @@ import dev.hitless.policy.Footprint;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
-import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.agent.Declined;
 import dev.hitless.wire.agent.Echo;
-import dev.hitless.wire.agent.ListSlices;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Write;
 import dev.hitless.wire.ledger.LedgerRecord;
@@ -29,7 +28,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,10 +45,17 @@ final class RestoreAttempt {
   private static final int MAX_UNANSWERED_LISTINGS = 16;
   private static final long RETRY_MS = 100;
 
+  /** Links that keep changing must not hold the restore up for good. */
+  private static final long MAX_WAIT_FOR_ROUTES_MS = 15_000;
+
   /** What was done last. */
   private enum Step {
     /** Fence every trusted switch, and close its links to the others. */
     SURVEY,
+    /** Take the old rules off the spines that are shut out for them. */
+    EMPTY,
+    /** Record that those are trusted. The next survey opens their links. */
+    TRUST,
     LIST,
     /** Record the group's policies under the version that the ledger skipped to. */
     RENEW,
@@ -72,6 +77,8 @@ final class RestoreAttempt {
   }
 
   private final LedgerReplica replica;
+  private final Underlay underlay;
+  private final ShutOutSpines spines;
   private final Outbox out;
   private final CoreSettings tuning;
   private final PendingOrders orders;
@@ -91,17 +98,20 @@ final class RestoreAttempt {
   private OptionalLong stepEndedMs = OptionalLong.empty();
   private LedgerReplica.@Nullable Proposal proposal;
 
-  RestoreAttempt(LedgerReplica replica, AgentSessions sessions, Outbox out, CoreSettings tuning) {
+  RestoreAttempt(LedgerReplica replica, AgentSessions sessions, Underlay underlay, Outbox out, CoreSettings tuning) {
+ this.underlay = underlay;
     this.replica = replica;
     this.out = out;
     this.tuning = tuning;
     orders = new PendingOrders(sessions);
+    spines = new ShutOutSpines(replica, sessions, orders);
     drains = sessions.restoreDrains();
     differences = new DivergedTenants(replica.ledger());
     survey();
   }
 
   void flush() {
+    spines.giveUpSilent();
     if (orders.areAllAnswered() && proposal == null) {
       stepEndedMs = OptionalLong.of(stepEndedMs.orElse(out.nowMs()));
       if (out.nowMs() >= stepEndedMs.getAsLong() + pauseAfterStepMs()) {
@@ -113,6 +123,7 @@ final class RestoreAttempt {
   }
 
   void abandon() {
+    underlay.serveRestore(false);
     endDrain();
     if (proposal != null) {
       proposal.abandon();
@@ -122,20 +133,26 @@ final class RestoreAttempt {
   /** Packets of a version that no edge stamps any more get the grace period to arrive (rule 5). */
   private long pauseAfterStepMs() {
     return switch (step) {
-      case LIST -> tuning.graceMs();
+      case LIST -> Math.max(tuning.graceMs(), awaitsRoutes() ? MAX_WAIT_FOR_ROUTES_MS : 0);
       case DRAIN ->
           drain != null && drain.isOver()
               ? Math.ceilDiv(tuning.graceMs(), 2)
               : Math.max(tuning.graceMs(), PacketDrain.WITHOUT_EVIDENCE_MS);
       case ECHO -> Math.ceilDiv(tuning.graceMs(), 2);
       case SURVEY, WITHDRAW -> RETRY_MS;
-      case RENEW, PREPARE, FLIP, COLLECT, CONFIRM, CLEAR_ROUTES, FINISH -> 0;
+      case EMPTY, TRUST, RENEW, PREPARE, FLIP, COLLECT, CONFIRM, CLEAR_ROUTES, FINISH -> 0;
     };
+  }
+
+  private boolean awaitsRoutes() {
+    return !replica.ledger().fabric().labels().isEmpty() && !underlay.isSettled();
   }
 
   private Step takeNextStep() {
     return switch (step) {
-      case SURVEY -> anyUnanswered ? survey() : list();
+      case SURVEY -> anyUnanswered ? survey() : spines.beginEmptying() ? Step.EMPTY : list();
+      case EMPTY -> trust();
+      case TRUST -> survey();
       case LIST -> anyUnanswered ? survey() : begin();
       case RENEW -> write(Step.PREPARE);
       case PREPARE -> write(Step.FLIP);
@@ -169,17 +186,17 @@ final class RestoreAttempt {
     return Step.SURVEY;
   }
 
+  private Step trust() {
+    spines.admission().ifPresent(record -> proposal = replica.propose(record, _ -> proposal = null));
+    return Step.TRUST;
+  }
+
   private Step list() {
-    int shardCount = replica.ledger().ownership().shardCount();
+    underlay.serveRestore(true);
     for (SwitchId id : trustedSwitches()) {
-      var everyShard =
-          ListSlices.newBuilder()
-              .setShardCount(shardCount)
-              .addAllShards(IntStream.range(0, shardCount).boxed().toList())
-              .setDigestKey(DigestKeys.write(replica.ledger().digestKey(id)));
       orders.add(
           id,
-          () -> Order.newBuilder().setListSlices(everyShard),
+          () -> DivergedTenants.listing(replica.ledger(), id),
           report -> {
             anyUnanswered |= !report.hasSliceList();
             differences.add(id, report.getSliceList());

@@ -1,5 +1,6 @@
 package dev.hitless.controller.core.restore;
 
+import dev.hitless.controller.core.underlay.Underlay;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Outbox;
@@ -15,13 +16,15 @@ import org.jspecify.annotations.Nullable;
 public final class RestoreDriver {
   private final LedgerReplica replica;
   private final AgentSessions sessions;
+  private final Underlay underlay;
   private final Outbox out;
   private final CoreSettings tuning;
   private @Nullable RestoreAttempt restore;
   private Epoch ownedSince = Epoch.NONE;
 
   public RestoreDriver(
-      LedgerReplica replica, AgentSessions sessions, Outbox out, CoreSettings tuning) {
+      LedgerReplica replica, AgentSessions sessions, Underlay underlay, Outbox out, CoreSettings tuning) {
+ this.underlay = underlay;
     this.replica = replica;
     this.sessions = sessions;
     this.out = out;
@@ -38,7 +41,7 @@ public final class RestoreDriver {
     if (restore == null || !since.equals(ownedSince)) {
       stop();
       ownedSince = since;
-      restore = new RestoreAttempt(replica, sessions, out, tuning);
+      restore = new RestoreAttempt(replica, sessions, underlay, out, tuning);
     }
     restore.flush();
   }

@@ -1,5 +1,6 @@
 package dev.hitless.controller.core.underlay;
 
+import java.util.function.Predicate;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.switches.AgentSessions;
@@ -57,6 +58,8 @@ final class RouteWriter {
 
   private final AgentSessions sessions;
   private final Outbox out;
+  private final Predicate<SwitchId> isWritable;
+  private final boolean clears;
   private final Map<SwitchId, Target> targets = new HashMap<>();
 
   /** As {@link Topology} has them. */
@@ -79,8 +82,13 @@ final class RouteWriter {
   private long nextLookMs;
   private boolean mustBeginAgain;
 
-  /** A predecessor is taken to have told those switches their labels. */
-  RouteWriter(AgentSessions sessions, Outbox out, List<SwitchId> labelled) {
+  /** A predecessor is taken to have told those switches their labels.
+   *
+   * @param clears whether it removes the routes to labels that the plan lacks
+   */
+  RouteWriter(AgentSessions sessions, Outbox out, List<SwitchId> labelled, Predicate<SwitchId> isWritable, boolean clears) {
+    this.isWritable = isWritable;
+    this.clears = clears;
     this.sessions = sessions;
     this.out = out;
     labelled.forEach(id -> target(id).isLabelled = true);
@@ -216,6 +224,7 @@ final class RouteWriter {
     int next =
         behind.values().stream()
             .mapToInt(routes -> routes.nextRound(round + 1))
+            .filter(each -> clears || each < RoutePlan.CLEARING_ROUND)
             .min()
             .orElse(RoutePlan.END);
     begin(
@@ -238,7 +247,7 @@ final class RouteWriter {
   }
 
   private boolean isReady(SwitchId id) {
-    return !target(id).isWriting && out.nowMs() >= target(id).retryMs && sessions.reaches(id);
+    return !target(id).isWriting && out.nowMs() >= target(id).retryMs && isWritable.test(id);
   }
 
   private void sendRound(SwitchId id, int label) {

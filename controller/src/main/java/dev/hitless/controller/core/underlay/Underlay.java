@@ -67,6 +67,7 @@ public final class Underlay {
   private long plannedMs;
   private long gapMs = SHORTEST_GAP_MS;
   private boolean isPlanning;
+  private boolean servesRestore;
 
   /** No plan could be made at the last look, so there may be a change that none has yet. */
   private boolean isPlanOverdue;
@@ -118,6 +119,19 @@ public final class Underlay {
     return writer != null && (isPlanning || isPlanOverdue || !writer.isDone());
   }
 
+  /** If so it writes routes in spite of the hold, and removes none that lost versions may use. */
+  public void serveRestore(boolean serves) {
+    if (servesRestore != serves) {
+      servesRestore = serves;
+      writer = null;
+    }
+  }
+
+  /** Whether this controller has written all routes that it can. */
+  public boolean isSettled() {
+    return writer != null && planned != null && !isBusy();
+  }
+
   public void flush() {
     Ledger ledger = replica.ledger();
     followOwnership(ledger);
@@ -137,7 +151,7 @@ public final class Underlay {
       writer.flush();
     }
     sweeps.flush(
-        latest.filter(_ -> writer != null && planned != null && !isBusy()), this::stalledLinks);
+        latest.filter(_ -> isSettled() && !servesRestore), this::stalledLinks);
   }
 
   private Set<Port> stalledLinks() {
@@ -161,16 +175,22 @@ public final class Underlay {
   private void followOwnership(Ledger ledger) {
     if (!replica.hasJoined()
         || !replica.owns(0)
-        || sessions.quarantines().isHeld()
+        || (sessions.quarantines().isHeld() && !servesRestore)
         || sessions.awaitsAgents()) {
       writer = null;
     } else if (writer == null || !ownedSince.equals(ledger.ownership().since(0))) {
       ownedSince = ledger.ownership().since(0);
-      writer = new RouteWriter(sessions, out, ledger.fabric().labels().names());
+      writer = new RouteWriter(sessions, out, ledger.fabric().labels().names(), this::isWritable, !servesRestore);
       planned = null;
       sweeps.onUnknownRoutes();
       isPlanning = false;
     }
+  }
+
+  private boolean isWritable(SwitchId id) {
+    return servesRestore
+        ? sessions.isOpen(id) && !replica.ledger().distrusts(id)
+        : sessions.reaches(id);
   }
 
   private void recordWantedTargets(Ledger ledger) {
