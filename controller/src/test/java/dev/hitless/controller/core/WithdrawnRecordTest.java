@@ -33,5 +33,4 @@ class WithdrawnRecordTest extends ThreeSwitches {
     bench.recordsLostUntilMs = bench.nowMs() + forMs;
     return call;
   }
-
 }

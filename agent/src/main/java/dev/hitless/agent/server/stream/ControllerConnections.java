@@ -1,7 +1,5 @@
 package dev.hitless.agent.server.stream;
 
-import java.util.Comparator;
-import java.util.HashMap;
 import com.google.protobuf.ByteString;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.RelayChoice;
@@ -13,6 +11,8 @@ import dev.hitless.wire.agent.Reports;
 import dev.hitless.wire.agent.Revoked;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -336,8 +336,8 @@ public final class ControllerConnections implements AutoCloseable {
   }
 
   /**
-   * It takes two controllers' word. A stolen one
-   * could otherwise keep the agent from those that would tell it of the revocation.
+   * It takes two controllers' word. A stolen one could otherwise keep the agent from those that
+   * would tell it of the revocation.
    */
   private boolean hasLeft(ControllerAddress address, ControllerConnection from) {
     long witnesses =
@@ -347,8 +347,7 @@ public final class ControllerConnections implements AutoCloseable {
             .map(ControllerStream::controller)
             .distinct()
             .count();
-    return !from.named().contains(address)
-        && witnesses > 1;
+    return !from.named().contains(address) && witnesses > 1;
   }
 
   private void dialMissing() {

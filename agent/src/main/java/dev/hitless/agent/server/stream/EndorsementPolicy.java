@@ -1,9 +1,9 @@
 package dev.hitless.agent.server.stream;
 
-import dev.hitless.wire.agent.Mark;
 import dev.hitless.agent.server.disk.VoterCountFile;
 import dev.hitless.agent.server.disk.VoterCountFile.Voters;
 import dev.hitless.wire.agent.Hello;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Orders;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +22,9 @@ final class EndorsementPolicy {
   private final int givenCount;
   private final Supplier<List<EndorsementGate>> streams;
 
-  /** By the first hello. Only a mark without a seal shows controllers that may be too old to vouch. */
+  /**
+   * By the first hello. Only a mark without a seal shows controllers that may be too old to vouch.
+   */
   private Optional<Boolean> controllersCanVouch = Optional.empty();
 
   EndorsementPolicy(
@@ -35,7 +37,8 @@ final class EndorsementPolicy {
 
   void onHello(Hello hello) {
     Mark mark = hello.getMark();
- controllersCanVouch = controllersCanVouch.or(() -> Optional.of(mark.getSeal() != 0 || mark.getPosition() == 0));
+    controllersCanVouch =
+        controllersCanVouch.or(() -> Optional.of(mark.getSeal() != 0 || mark.getPosition() == 0));
   }
 
   boolean obeys(EndorsementGate stream) {

@@ -47,7 +47,7 @@ public final class LedgerReplica {
     private int attempts;
 
     private Proposal(LedgerRecord record, long deadlineMs, Consumer<Applied> then) {
- this.deadlineMs = deadlineMs;
+      this.deadlineMs = deadlineMs;
       this.record = record;
       this.then = then;
     }
@@ -60,7 +60,9 @@ public final class LedgerReplica {
     private void send() {
       sentMs = out.nowMs();
       attempts++;
-      out.emit(new Effect.Append(sentMs < deadlineMs ? record : LedgerRecords.withdrawn(record), deadlineMs));
+      out.emit(
+          new Effect.Append(
+              sentMs < deadlineMs ? record : LedgerRecords.withdrawn(record), deadlineMs));
     }
 
     /** While earlier records are still landing the log is only busy, and a copy would add to it. */
@@ -215,7 +217,8 @@ public final class LedgerReplica {
     if (!retention.equals(Archive.USUAL_RETENTION)) {
       record.setRetention(retention);
     }
-    var proposal = new Proposal(LedgerRecords.withoutUnknownFields(record.build()), deadlineMs, then);
+    var proposal =
+        new Proposal(LedgerRecords.withoutUnknownFields(record.build()), deadlineMs, then);
     proposals.put(lastSequence, proposal);
     proposal.send();
     return proposal;

@@ -1,7 +1,7 @@
 package dev.hitless.controller.core.event;
 
-import dev.hitless.ledger.state.LedgerRecords;
 import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.ledger.state.LedgerRecords;
 import dev.hitless.policy.TenantId;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.TurnAway;

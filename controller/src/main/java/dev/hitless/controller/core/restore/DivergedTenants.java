@@ -1,15 +1,14 @@
 package dev.hitless.controller.core.restore;
 
-import java.util.stream.IntStream;
-import dev.hitless.wire.agent.Order;
-import dev.hitless.wire.agent.ListSlices;
-import dev.hitless.protocol.DigestKeys;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.DigestKeys;
+import dev.hitless.wire.agent.ListSlices;
+import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.SliceList;
 import dev.hitless.wire.agent.StampName;
 import java.util.Collection;
@@ -21,6 +20,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** Which tenants the trusted switches hold otherwise than the ledger says, and what they stamp. */
 final class DivergedTenants {

@@ -1,6 +1,5 @@
 package dev.hitless.controller.core.restore;
 
-import dev.hitless.controller.core.underlay.Underlay;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
@@ -10,6 +9,7 @@ import dev.hitless.controller.core.switches.LinkDrains;
 import dev.hitless.controller.core.switches.PacketDrain;
 import dev.hitless.controller.core.switches.SurveyScheduler;
 import dev.hitless.controller.core.underlay.LostRoutes;
+import dev.hitless.controller.core.underlay.Underlay;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Footprint;
 import dev.hitless.policy.LiveSlice;
@@ -98,8 +98,13 @@ final class RestoreAttempt {
   private OptionalLong stepEndedMs = OptionalLong.empty();
   private LedgerReplica.@Nullable Proposal proposal;
 
-  RestoreAttempt(LedgerReplica replica, AgentSessions sessions, Underlay underlay, Outbox out, CoreSettings tuning) {
- this.underlay = underlay;
+  RestoreAttempt(
+      LedgerReplica replica,
+      AgentSessions sessions,
+      Underlay underlay,
+      Outbox out,
+      CoreSettings tuning) {
+    this.underlay = underlay;
     this.replica = replica;
     this.out = out;
     this.tuning = tuning;
@@ -187,7 +192,9 @@ final class RestoreAttempt {
   }
 
   private Step trust() {
-    spines.admission().ifPresent(record -> proposal = replica.propose(record, _ -> proposal = null));
+    spines
+        .admission()
+        .ifPresent(record -> proposal = replica.propose(record, _ -> proposal = null));
     return Step.TRUST;
   }
 

@@ -1,10 +1,10 @@
 package dev.hitless.controller.core.restore;
 
-import dev.hitless.controller.core.underlay.Underlay;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.switches.AgentSessions;
+import dev.hitless.controller.core.underlay.Underlay;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Epoch;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +23,12 @@ public final class RestoreDriver {
   private Epoch ownedSince = Epoch.NONE;
 
   public RestoreDriver(
-      LedgerReplica replica, AgentSessions sessions, Underlay underlay, Outbox out, CoreSettings tuning) {
- this.underlay = underlay;
+      LedgerReplica replica,
+      AgentSessions sessions,
+      Underlay underlay,
+      Outbox out,
+      CoreSettings tuning) {
+    this.underlay = underlay;
     this.replica = replica;
     this.sessions = sessions;
     this.out = out;

@@ -63,7 +63,8 @@ final class ShutOutSpines {
 
   private void empty(SwitchId id, Report listed) {
     if (!listed.hasSliceList()
-        || listed.getSliceList().getStampsList().stream().anyMatch(each -> each.getVersion() != 0)) {
+        || listed.getSliceList().getStampsList().stream()
+            .anyMatch(each -> each.getVersion() != 0)) {
       return;
     }
     var tenants = new HashSet<Integer>();

@@ -215,7 +215,8 @@ public final class AdminProposer {
     switch (acceptance().decide(without, replica.incarnation())) {
       case RestorePlanner.Skip _ when token.isPresent() -> revokeFor(queued, token.get());
       case RestorePlanner.Skip(AcceptLedger record) ->
-          proposeFor(queued,
+          proposeFor(
+              queued,
               queued.change().toBuilder()
                   .setAcceptLedger(revokesFirst ? record : revoking(record, request)));
       case RestorePlanner.UnderWay _ -> reply(queue.remove().id(), CallAnswers.DONE);
@@ -270,7 +271,8 @@ public final class AdminProposer {
       part.getCallBuilder().clearState();
     }
     propose(
-        part, queued.endMs(),
+        part,
+        queued.endMs(),
         applied -> {
           if (applied instanceof Applied.Noted) {
             onApplied(queued, applied);
@@ -354,7 +356,8 @@ public final class AdminProposer {
     proposal =
         replica.propose(
             LedgerRecord.newBuilder()
-                .setAdmin(change.setReadRevision(replica.ledger().adminRevision())), deadlineMs,
+                .setAdmin(change.setReadRevision(replica.ledger().adminRevision())),
+            deadlineMs,
             applied -> {
               proposal = null;
               then.accept(applied);

@@ -1,6 +1,5 @@
 package dev.hitless.controller.core.underlay;
 
-import java.util.function.Predicate;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.switches.AgentSessions;
@@ -23,6 +22,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -82,11 +82,17 @@ final class RouteWriter {
   private long nextLookMs;
   private boolean mustBeginAgain;
 
-  /** A predecessor is taken to have told those switches their labels.
+  /**
+   * A predecessor is taken to have told those switches their labels.
    *
    * @param clears whether it removes the routes to labels that the plan lacks
    */
-  RouteWriter(AgentSessions sessions, Outbox out, List<SwitchId> labelled, Predicate<SwitchId> isWritable, boolean clears) {
+  RouteWriter(
+      AgentSessions sessions,
+      Outbox out,
+      List<SwitchId> labelled,
+      Predicate<SwitchId> isWritable,
+      boolean clears) {
     this.isWritable = isWritable;
     this.clears = clears;
     this.sessions = sessions;

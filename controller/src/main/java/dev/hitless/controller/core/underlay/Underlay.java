@@ -150,8 +150,7 @@ public final class Underlay {
     if (writer != null) {
       writer.flush();
     }
-    sweeps.flush(
-        latest.filter(_ -> isSettled() && !servesRestore), this::stalledLinks);
+    sweeps.flush(latest.filter(_ -> isSettled() && !servesRestore), this::stalledLinks);
   }
 
   private Set<Port> stalledLinks() {
@@ -180,7 +179,9 @@ public final class Underlay {
       writer = null;
     } else if (writer == null || !ownedSince.equals(ledger.ownership().since(0))) {
       ownedSince = ledger.ownership().since(0);
-      writer = new RouteWriter(sessions, out, ledger.fabric().labels().names(), this::isWritable, !servesRestore);
+      writer =
+          new RouteWriter(
+              sessions, out, ledger.fabric().labels().names(), this::isWritable, !servesRestore);
       planned = null;
       sweeps.onUnknownRoutes();
       isPlanning = false;

@@ -11,8 +11,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
- * Checks a token against the ledger, or for a commit against a copy that was current {@link Tokens#MAX_AGE} ago at most.
- * While commits keep coming the copy is confirmed in the background, so none waits for the ledger.
+ * Checks a token against the ledger, or for a commit against a copy that was current {@link
+ * Tokens#MAX_AGE} ago at most. While commits keep coming the copy is confirmed in the background,
+ * so none waits for the ledger.
  */
 final class TokenCheck {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(10);

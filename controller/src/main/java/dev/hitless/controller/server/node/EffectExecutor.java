@@ -1,6 +1,5 @@
 package dev.hitless.controller.server.node;
 
-import dev.hitless.ledger.raft.Withdrawal;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Event;
@@ -9,6 +8,7 @@ import dev.hitless.controller.server.access.AuditLog;
 import dev.hitless.controller.server.loop.CoreLoop;
 import dev.hitless.controller.server.metrics.CommitTimes;
 import dev.hitless.controller.server.service.ServiceContext;
+import dev.hitless.ledger.raft.Withdrawal;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.TenantId;

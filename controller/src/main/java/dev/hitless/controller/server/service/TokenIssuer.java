@@ -1,6 +1,5 @@
 package dev.hitless.controller.server.service;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Timestamps;
 import dev.hitless.controller.server.access.Principal;
@@ -21,6 +20,7 @@ import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Setting;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -168,7 +168,11 @@ final class TokenIssuer {
     try {
       List<String> owed =
           receipts.isAnyAgentInReach()
-              ? desk.peek(core -> core.ownsFirstShard() ? List.copyOf(core.ledger().settingKeysUnder(OWED)) : List.of())
+              ? desk.peek(
+                  core ->
+                      core.ownsFirstShard()
+                          ? List.copyOf(core.ledger().settingKeysUnder(OWED))
+                          : List.of())
               : List.of();
       if (owed.stream().anyMatch(owedBefore::contains)) {
         offerOwedReceipts();

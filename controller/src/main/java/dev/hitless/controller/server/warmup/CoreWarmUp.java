@@ -183,7 +183,8 @@ public final class CoreWarmUp {
     tell(new Event.WallClockRead(nowMs));
     for (Effect effect : core.flush(nowMs)) {
       switch (effect) {
-        case Effect.Append(LedgerRecord record, _) -> tell(new Event.Recorded(record.toByteString()));
+        case Effect.Append(LedgerRecord record, _) ->
+            tell(new Event.Recorded(record.toByteString()));
         case Effect.ReadLedger(long id) -> tell(new Event.LedgerRead(id));
         case Effect.Compute job -> tell(job.run());
         case Effect.Reply reply -> answer = Optional.of(reply.answer());

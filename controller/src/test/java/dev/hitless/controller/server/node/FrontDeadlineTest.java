@@ -1,17 +1,11 @@
 package dev.hitless.controller.server.node;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.hitless.wire.api.Role;
-import dev.hitless.wire.api.TokenInfo;
-import com.google.protobuf.ByteString;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.SortedMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
 import dev.hitless.controller.server.access.AuditLog;
 import dev.hitless.controller.server.access.Permission;
 import dev.hitless.controller.server.access.Tokens;
@@ -35,6 +29,8 @@ import dev.hitless.wire.api.Notice;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.PingRequest;
 import dev.hitless.wire.api.Pong;
+import dev.hitless.wire.api.Role;
+import dev.hitless.wire.api.TokenInfo;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.netty.NettyChannelBuilder;
@@ -48,7 +44,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -58,6 +56,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a commit waits for outside the core, which here commits everything. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -89,7 +89,12 @@ class FrontDeadlineTest {
     audit = new AuditLog(folder.resolve("audit"), "c1");
     var gateway =
         new CallExecutor(
-            Optional::empty, tokens, () -> tokens.follow(settings), audit, new AgreedTime(), new SimpleMeterRegistry());
+            Optional::empty,
+            tokens,
+            () -> tokens.follow(settings),
+            audit,
+            new AgreedTime(),
+            new SimpleMeterRegistry());
     var commit =
         new ApiMethod<>(
             OperatorGrpc.getCommitMethod(),
