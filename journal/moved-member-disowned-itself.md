@@ -21,9 +21,18 @@ and one death left every switch unreachable, which the release before survived. 
 A third tester broke the first form of the agent's fix in two ways. The last list of a removed controller still counted, so that agents learned of no newcomer. And an agent kept two links to one controller, whose streams replaced each other.
 `theListOfARemovedControllerKeepsTheAgentFromNoNewcomer` and `aSecondAddressOfOneControllerIsDroppedOnItsWord` fail without their mends.
 
-## What is left
+## What was left
 
-A fourth tester let one of two founders spell both addresses otherwise, and 165 streams ended in 5 s, against 1,753 at the release before (U12). To the agent the other founder then looks removed. Telling them apart would take names in the list, which was not tried. `aControllerThatSpellsEveryAddressOtherwiseIsNotDropped` is expected to fail.
+A fourth tester let one of two founders spell both addresses otherwise, and 165 streams ended in 5 s, against 1,753 at the release before (U12). To the agent the other founder then looks removed.
 
 **A second reader** reran the cases of the move and of the spellings on the mended agent, and all passed. U12 also shows with three founders, once one of the two that agree is dead and the agents restart:
 143 streams ended in 5 s, and commits took up to 2.9 s. At the release before, those three made every switch unreachable with no fault. [The runs](runs/lab-runs.md#a-second-reading-of-the-last-four-fixes).
+
+## The fix of U12
+
+It took no names in the list, since each certificate says who answered. The agent notes that for each address. Of two addresses of one controller it keeps the one which that controller names, and dials the other again only once some list has changed.
+A controller's only address is dropped on two controllers' word, and never on its own.
+
+**Tests.** `aControllerThatSpellsEveryAddressOtherwiseIsNotDropped`, which has lost its mark, and `aSecondAddressThatWasDroppedIsNotDialledAgainForTheSameList`.
+
+**Cost.** None beyond the one above.

@@ -24,3 +24,14 @@ Agents show their receipts before each hello. A ledger that lacks the mark revok
 
 **A second reader** revoked with no agent up, and with one: its receipts alone revoked a token and a certificate again on old disks. Receipts did so after a restore from before the raise too, and left a reinstated certificate alone.
 With 303 agents in one process on four cores, 100 revocations took 0.6 s each and delayed no failover. That reader also found [two gaps](missing-receipts.md).
+
+## Tokens wait for a first witness
+
+A token needs no agent to speak for it, so refusing tokens leaves everybody to ask, and no commit can come into force while all agents are down. After a cold start, tokens of the ledger now get a 503
+until one switch is heard, unless all that ever had an agent are evicted or distrusted (`LedgerWitnesses.awaitsFirst`). The owner of shard 0 also hands out the receipts that have been owed for 10 to 20 s with an agent in reach.
+
+**Tests.** `LostRevocationTest.aLostRevocationHoldsWhileAllItsWitnessesAreSilent` and `whatIsOwedGetsItsReceiptOnceAnAgentIsBack`.
+
+**Cost.** Until then, only the first admin token can look at the cluster.
+
+**No fix is possible** for an agent's certificate, since the first agent to be heard must be let in on the ledger's word. Nor for a revocation that only silent agents hold, short of refusing all tokens after each power cut for as long as one switch is dead.

@@ -13,10 +13,18 @@
 
 **The cost.** None.
 
+## Routes, and spines with old rules
+
+**How it showed.** That fix left a spine that still held rules shut out. And `Underlay` wrote nothing during the hold, so `towards` lost its packets at a leaf that had rebooted or been removed.
+
+**The fix.** After its first survey the restore empties each distrusted switch that it hears and that stamps nothing, has the ledger trust it, and surveys again (`ShutOutSpines`). From then on `Underlay` writes routes, and removes none,
+since lost versions may use them. The first tenant waits for that, for 15 s at most. No record is new, so it needs no format level.
+
+**The tests.** `RestoredLinksTest.noTenantIsFlippedOntoAHeardSwitchWhileItsOldRulesKeepItShutOut` and `RestoredRoutesTest`.
+
+**The cost.** The wait for routes, which runs beside the grace period after the listing.
+
 ## What is left
 
-Each of these has a test that is expected to fail.
-
-- A heard switch that holds old rules still stays shut out until the restore ends, and tenants are flipped onto it before that. `RestoredLinksTest.noTenantIsFlippedOntoAHeardSwitchWhileItsOldRulesKeepItShutOut`.
-- `Underlay` writes no routes while the cluster is held, which it is until the restore ends. So `towards` loses its packets at a leaf that the lost history removed, or that rebooted during the outage.
-  `KnownUnderlayBugsTest.aRestoreGivesARebootedLeafItsRoutesWithItsRules`.
+An edge with old rules stays shut out until the restore ends. Emptying it would cut the traffic between its own ports, and opening its links would let its old stamps meet later rules.
+`RestoredLinksTest.norOntoAnEdge` is expected to fail.

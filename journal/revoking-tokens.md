@@ -37,3 +37,5 @@ which timed out behind an earlier one could be called `CANCELLED` with no read, 
 
 A commit that is being worked on gets a 503 when its token goes, and not a 401. It may already be recorded, and a 4xx would
 say that it was not.
+
+Only new commits [still go by the lease](suspended-host-took-a-token.md).

@@ -27,7 +27,7 @@ After 15 s without a majority, the last controller's orders wait until there is 
 ## What is left
 
 - An agent that is cut off from the true controllers obeys the thief for 15 s from when one last vouched. A true controller that is itself cut off from the ledger vouches by its old list.
-- An agent with an empty disk and a blank switch hears from the thief what it would from a lone controller of the release before, which it must obey. `StolenControllerTest` shows that. With an empty disk alone, the thief can still admit it.
+- The thief can admit an agent with an empty disk, though it can write nothing.
 - A cluster of two has no check, or it could not shrink to one. Two stolen controllers vouch for each other.
 
 ### An agent that missed a change of the cluster's size
@@ -45,3 +45,13 @@ To serve the honest controller is to obey the thief. `StolenControllerTest` has 
 
 **A second reader** ran a thief against an agent that had been down, and one that had lost its disk: it wrote nothing, though it could once the agent had only its address. An agent that heard one controller was served through failovers, the upgrade from `9aeba45` and a shrink to one.
 But after that shrink, an agent that loses its disk and still has three addresses obeys nobody, and its switch is unreachable until its flags are changed. The documents now say so.
+
+## An empty disk and a blank switch
+
+**The cause.** Such an agent took the lack of a sealed mark for a cluster of level 4, whose controllers can't vouch. It is the usual state of a diskless switch after a reboot.
+
+**The fix.** Only a mark that is there and has no seal says so. An agent with three addresses and no mark asks for a second controller's word.
+
+**The test.** `StolenControllerTest.anAgentWithAnEmptyDiskAndABlankSwitchTakesNoOrderFromIt`.
+
+**The cost.** With three addresses, such an agent obeys no lone controller, and none of 0.1.

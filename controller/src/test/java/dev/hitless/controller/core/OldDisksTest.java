@@ -1,5 +1,6 @@
 package dev.hitless.controller.core;
 
+import dev.hitless.knownbug.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
@@ -136,6 +137,22 @@ class OldDisksTest extends ThreeSwitches {
 
     assertThat(commitBasedOn(lost).getRefused().getReason()).isEqualTo(Refusal.Reason.CONFLICT);
     assertThat(commitBasedOn(again).hasCommitted()).isTrue();
+  }
+
+  @Test
+  void noVersionIsUsedAgainBesideAWitnessThatMissedIt() {
+    MemoryStore old = bench.copyLedger();
+    bench.disconnect(EAST);
+    Standing lost = bench.await(submit(callOf(ACME, WEST, Stage.COMMITTED))).getCommitted();
+    assertThat(lost.getVersion()).isEqualTo(2);
+    startFrom(old, EAST);
+
+    Standing next = bench.await(submit(callOf(ACME, EAST, Stage.COMMITTED))).getCommitted();
+
+    KnownBug.shows(
+        "K2",
+        "the next version",
+        () -> assertThat(next.getVersion()).as("the next version").isNotEqualTo(lost.getVersion()));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.hitless.controller.core;
 
+import dev.hitless.knownbug.KnownBug;
 import static dev.hitless.controller.core.RestoredUnderlayTest.LOST_SLICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -192,6 +193,24 @@ class RestoredLinksTest extends ThreeSwitches {
 
     assertThat(west.openLinks).as("west's open links").contains(49);
     assertThat(bench.agent(CORE).slices).containsEntry(number, acme().sliceOn(CORE));
+  }
+
+  @Test
+  void norOntoAnEdge() {
+    FakeAgent core = bench.agent(CORE);
+    core.openLinks = List.of(1);
+    returnAhead(WEST);
+    returnAhead(CORE);
+    connect(EAST);
+
+    confirm();
+    bench.runUntil(
+        () ->
+            bench.agent(WEST).slices.values().stream()
+                .allMatch(slice -> slice.stamp().version().value() > 1));
+
+    KnownBug.shows(
+        "3-O6", "open links", () -> assertThat(core.openLinks).as("core's open links").contains(2));
   }
 
   @Test

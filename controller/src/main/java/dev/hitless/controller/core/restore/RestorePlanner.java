@@ -168,7 +168,7 @@ public final class RestorePlanner {
     List<SwitchId> shutOut = shutOut(stillLinked(List.of()));
     if (!shutOut.isEmpty()) {
       warnings.add(
-          "The lost history has closed links to %s. They hold old rules, so all their links stay closed until the restore has ended, and the tenants that go back to them lose packets until then."
+          "The lost history has closed links to %s. They hold old rules. If one is an edge, all its links stay closed until the restore has ended, and the tenants that go back to it lose packets until then."
               .formatted(named(shutOut)));
     }
     return warnings;
