@@ -27,6 +27,7 @@ public final class Tokens {
 
   private final AdminToken firstAdmin;
   private volatile Map<String, TokenInfo> byKey = Map.of();
+  private volatile boolean isUnwitnessed;
 
   public Tokens(AdminToken firstAdmin) {
     this.firstAdmin = firstAdmin;
@@ -56,6 +57,15 @@ public final class Tokens {
 
   public void follow(SortedMap<String, ByteString> settings) {
     byKey = in(settings);
+  }
+
+  public void setUnwitnessed(boolean unwitnessed) {
+    isUnwitnessed = unwitnessed;
+  }
+
+  /** Whether no agent has yet had the chance to show that the ledger has lost a revocation. */
+  public boolean isUnwitnessed() {
+    return isUnwitnessed;
   }
 
   public Optional<Principal> find(String secretHash) {

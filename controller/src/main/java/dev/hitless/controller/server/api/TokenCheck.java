@@ -83,6 +83,7 @@ final class TokenCheck {
   boolean isCurrent(CallExecutor.Caller caller, Duration patience) {
     if (caller.principal().isInLedger()) {
       CoreQueries.await(catchUp(), patience);
+      requireWitnessed();
     }
     return find(caller.secretHash()).isPresent();
   }
@@ -93,13 +94,22 @@ final class TokenCheck {
    */
   void requireRecent(CallExecutor.Caller caller, Duration patience) {
     if (caller.principal().isInLedger()) {
-      if (isOlder(currentAt, Tokens.MAX_AGE)) {
+      if (isOlder(currentAt, Tokens.MAX_AGE) || tokens.isUnwitnessed()) {
         CoreQueries.await(catchUp(), patience);
+ requireWitnessed();
       } else if (isOlder(askedAt, Tokens.MAX_AGE.dividedBy(4))) {
         catchUp();
       }
     }
     requireNotRevoked(caller);
+  }
+
+  private void requireWitnessed() {
+    if (tokens.isUnwitnessed()) {
+      throw ProblemException.askElsewhere(
+          "no agent has been heard since all controllers started, and only an agent can show that"
+              + " their disks have lost a revocation. Only the first admin token works until one is");
+    }
   }
 
   void requireNotRevoked(CallExecutor.Caller caller) {

@@ -178,7 +178,7 @@ public final class ControllerServer implements AutoCloseable {
         new CallExecutor(
             health::whyNotServing,
             tokens,
-            this::catchUp,
+            () -> catchUp(tokens),
             audit,
             desk.agreedTime(),
             scrapes.meters());
@@ -240,7 +240,7 @@ public final class ControllerServer implements AutoCloseable {
     return gate.isEmpty() ? "it is loading the ledger" : "it is waiting for " + gate;
   }
 
-  private void catchUp() {
+  private void catchUp(Tokens tokens) {
     health
         .whyNotServing()
         .ifPresent(
@@ -249,7 +249,9 @@ public final class ControllerServer implements AutoCloseable {
             });
     parts.desk().catchUp();
     RestoreHandler.requireRevocationsKnown(parts.desk());
+    boolean isUnwitnessed = parts.desk().peek(Controller::awaitsFirstWitness);
     new RevocationRecovery(parts).honourReceipts();
+    tokens.setUnwitnessed(isUnwitnessed);
   }
 
   /** Once it has caught up with the log, it takes its place in the cluster. Returns at once. */

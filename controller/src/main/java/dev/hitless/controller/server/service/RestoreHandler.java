@@ -74,10 +74,6 @@ public final class RestoreHandler {
           "the cluster is held, and its ledger may have lost revocations. Only the first admin token"
               + " works until the hold is dealt with: hitless restore. If that token is gone, make one with"
               + " hitless certs --new-admin-token");
-    } else if (desk.peek(Controller::awaitsFirstWitness)) {
-      throw ProblemException.askElsewhere(
-          "no agent has been heard since all controllers started, and only an agent can show that"
-              + " their disks have lost a revocation. Only the first admin token works until one is");
     }
   }
 

@@ -228,7 +228,7 @@ class LostRevocationTest {
   /** That is the remedy for old disks whose switches are not heard. */
   @Test
   void aRestoreAfterAnOperatorsHoldRevokesTokensToo() throws Exception {
-    try (var _ = start()) {
+    try (var _ = startAndHearAnAgent()) {
       admin.send("POST", "/v1/cluster/hold", "{}").ok();
       String confirm = "'confirm': true, 'withoutUnreachable': true, ";
       leaver
@@ -245,7 +245,7 @@ class LostRevocationTest {
   /** A confirmation revokes only the tokens that were there when it began. */
   @Test
   void duringAHoldOnlyTheFirstAdminTokenMakesTokens() throws Exception {
-    try (var _ = start()) {
+    try (var _ = startAndHearAnAgent()) {
       admin.send("POST", "/v1/cluster/hold", "{}").ok();
 
       leaver.send("POST", "/v1/tokens", NEW_ADMIN).problem(403, "FORBIDDEN");
@@ -257,7 +257,7 @@ class LostRevocationTest {
   @Test
   void aTokenCannotEndAHoldToMakeOneThatOutlivesTheRestore() throws Exception {
     String confirm = "'confirm': true, 'withoutUnreachable': true";
-    try (var node = start()) {
+    try (var node = startAndHearAnAgent()) {
       admin.send("POST", "/v1/cluster/hold", "{}").ok();
       leaver.get("/v1/tokens").ok();
       var mute = new MuteAgent(settings, "leaf-1", Mark.getDefaultInstance());
@@ -482,6 +482,15 @@ class LostRevocationTest {
     var node = new ControllerServer(settings, _ -> {});
     node.joinWhenCaughtUp();
     await().atMost(TestCluster.PATIENCE).until(node::isReady);
+    return node;
+  }
+
+  private ControllerServer startAndHearAnAgent() throws Exception {
+    ControllerServer node = start();
+    try (var _ = keeper(node)) {
+      stayer.get("/v1/fabric").ok();
+    }
+    await().atMost(TestCluster.PATIENCE).until(() -> node.parts.agents().all().isEmpty());
     return node;
   }
 }
