@@ -17,8 +17,10 @@
 
 **How it showed.** That fix left a spine that still held rules shut out. And `Underlay` wrote nothing during the hold, so `towards` lost its packets at a leaf that had rebooted or been removed.
 
-**The fix.** After its first survey the restore empties each distrusted switch that it hears and that stamps nothing, has the ledger trust it, and surveys again (`ShutOutSpines`). From then on `Underlay` writes routes, and removes none,
-since lost versions may use them. The first tenant waits for that, for 15 s at most. No record is new, so it needs no format level.
+**The fix.** After its first survey the restore empties each switch that it has shut out and that stamps nothing, has the ledger trust it, and surveys again (`ShutOutSpines`). From then on `Underlay` writes routes, and removes none,
+since lost versions may use them. The first tenant waits for that, for 15 s at most. The spines need format level 8.
+
+**What failed.** At first it took back every distrusted spine that it heard. A repeated confirmation with `--without` then distrusted it again and began the restore anew, without end (seed 26). So the record now says which the operator didn't name.
 
 **The tests.** `RestoredLinksTest.noTenantIsFlippedOntoAHeardSwitchWhileItsOldRulesKeepItShutOut` and `RestoredRoutesTest`.
 

@@ -174,6 +174,11 @@ public enum Feature {
   /** BFD's packets pass the tables at both ends of a link, so no blank switch draws traffic. */
   TURNED_BFD(FormatLevel.FIFTH_RELEASE),
 
+  /**
+   * A restore takes back the spines to which the lost history has closed links, before it flips.
+   */
+  RESTORED_SPINES(FormatLevel.FIFTH_RELEASE),
+
   /** A token whose tenants take all their room on disk can still delete. */
   DELETES_AT_THE_BOUND(FormatLevel.FOURTH_RELEASE),
 

@@ -1,9 +1,9 @@
 package dev.hitless.controller.core;
 
-import dev.hitless.knownbug.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.SwitchId;

@@ -1,9 +1,9 @@
 package dev.hitless.controller.core;
 
-import dev.hitless.knownbug.KnownBug;
 import static dev.hitless.controller.core.RestoredUnderlayTest.LOST_SLICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;

@@ -353,7 +353,7 @@ final class AdminState {
     distrusted.removeAll(Tenant.idsOf(accept.getTrustedAgainList()));
     keepClosed(accept.getKeptClosedList());
     distrust(without);
-    quarantines.accept(new Epoch(accept.getEpoch()), distrusted, timeMs);
+    quarantines.accept(new Epoch(accept.getEpoch()), distrusted, accept.getShutOutList(), timeMs);
     skippedToVersion = new Version(accept.getVersion());
     skippedToNumber = new TenantNumber(accept.getTenantNumber());
     // Quarantines may have skipped further than the restore does.

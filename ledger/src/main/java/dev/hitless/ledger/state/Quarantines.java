@@ -217,9 +217,14 @@ public final class Quarantines {
    * just been heard, and that counts for more than a quarantine which the lost history may have
    * ended.
    */
-  void accept(Epoch epoch, Set<SwitchId> leftOut, long timeMs) {
+  void accept(Epoch epoch, Set<SwitchId> leftOut, List<String> shutOut, long timeMs) {
     var restoring = Hold.newBuilder().setCause(Hold.Cause.RESTORING).setTimeMs(timeMs);
-    save(state.toBuilder().setHold(restoring).setAcceptedEpoch(epoch.value()));
+    save(
+        state.toBuilder()
+            .setHold(restoring)
+            .setAcceptedEpoch(epoch.value())
+            .clearShutOut()
+            .addAllShutOut(shutOut));
     for (Quarantine each : List.copyOf(current.values())) {
       if (isGivenUp(each) || !leftOut.contains(new SwitchId(each.getSwitch()))) {
         forget(new SwitchId(each.getSwitch()));
@@ -229,8 +234,13 @@ public final class Quarantines {
     }
   }
 
+  /** The switches that this restore distrusts of its own accord. */
+  public Set<SwitchId> shutOut() {
+    return Tenant.idsOf(state.getShutOutList());
+  }
+
   void finishRestore() {
-    save(state.toBuilder().clearHold());
+    save(state.toBuilder().clearHold().clearShutOut());
   }
 
   void forget(SwitchId id) {

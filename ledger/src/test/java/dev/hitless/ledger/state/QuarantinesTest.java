@@ -72,7 +72,7 @@ class QuarantinesTest {
     add(1, Quarantine.Reason.EPOCH_AHEAD, Long.MIN_VALUE, fabric);
     add(2, Quarantine.Reason.OTHER_CLUSTER, 20, fabric);
     add(3, Quarantine.Reason.EPOCH_AHEAD, Long.MIN_VALUE, fabric);
-    quarantines.accept(new Epoch(10_020), Set.of(id(0), id(1), id(2)), 0);
+    quarantines.accept(new Epoch(10_020), Set.of(id(0), id(1), id(2)), List.of(), 0);
 
     assertThat(new Quarantines(store).current()).containsOnlyKeys(id(1), id(2));
   }

@@ -168,7 +168,7 @@ public final class RestorePlanner {
     List<SwitchId> shutOut = shutOut(stillLinked(List.of()));
     if (!shutOut.isEmpty()) {
       warnings.add(
-          "The lost history has closed links to %s. They hold old rules. If one is an edge, all its links stay closed until the restore has ended, and the tenants that go back to it lose packets until then."
+          "The lost history has closed links to %s. They hold old rules. If one is an edge, or the format level is below 8, all its links stay closed until the restore has ended, and the tenants that go back to it lose packets until then."
               .formatted(named(shutOut)));
     }
     return warnings;
@@ -318,10 +318,15 @@ public final class RestorePlanner {
                         .build())
             .toList();
     var guards = new LostGuards(hellos.values(), ledger);
+    List<String> shutOut = shutOut(stillLinked).stream().map(SwitchId::value).toList();
     return new Skip(
         AcceptLedger.newBuilder()
             .addAllWithout(without)
-            .addAllWithout(shutOut(stillLinked).stream().map(SwitchId::value).toList())
+            .addAllWithout(shutOut)
+            .addAllShutOut(
+                shutOut.stream()
+                    .filter(id -> ledger.has(Feature.RESTORED_SPINES) && !without.contains(id))
+                    .toList())
             .addAllTrustedAgain(stillLinked)
             .addAllKeptClosed(keptClosed)
             .addAllFoundGuards(guards.found())

@@ -3,7 +3,6 @@ package dev.hitless.controller.core.restore;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.ledger.state.Ledger;
-import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
@@ -19,9 +18,9 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * The distrusted switches that a restore hears, and where no packets enter. Behind closed links
- * their old rules serve nobody. Without those they can be trusted, and be restored with the others
- * before any tenant is flipped onto them.
+ * The switches that a restore has shut out of its own accord, and where no packets enter. Behind
+ * closed links their old rules serve nobody. Without those they can be trusted, and be restored
+ * with the others before any tenant is flipped onto them.
  */
 final class ShutOutSpines {
   private final LedgerReplica replica;
@@ -41,8 +40,7 @@ final class ShutOutSpines {
   /** Returns whether there are any that it hasn't tried before. */
   boolean beginEmptying() {
     List<SwitchId> heard =
-        replica.ledger().fabric().switches().stream()
-            .map(Fabric.Switch::id)
+        replica.ledger().quarantines().shutOut().stream()
             .filter(id -> isOnlyDistrusted(id) && !tried.contains(id))
             .toList();
     tried.addAll(heard);

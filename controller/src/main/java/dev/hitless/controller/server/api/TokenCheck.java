@@ -96,7 +96,7 @@ final class TokenCheck {
     if (caller.principal().isInLedger()) {
       if (isOlder(currentAt, Tokens.MAX_AGE) || tokens.isUnwitnessed()) {
         CoreQueries.await(catchUp(), patience);
- requireWitnessed();
+        requireWitnessed();
       } else if (isOlder(askedAt, Tokens.MAX_AGE.dividedBy(4))) {
         catchUp();
       }
