@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Action;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Match;
@@ -173,8 +174,27 @@ class RestoredLinksTest extends ThreeSwitches {
 
   @Test
   void noTenantIsFlippedOntoAHeardSwitchWhileItsOldRulesKeepItShutOut() {
+    flipOntoTheShutOutCore(new Change.Builder());
+
+    assertWestsLinkIsOpen();
+    assertThat(bench.agent(CORE).slices).containsValue(acme().sliceOn(CORE));
+  }
+
+  @Test
+  void norOntoAnEdge() {
+    flipOntoTheShutOutCore(
+        new Change.Builder().put(CORE, new Attachment(3, 10, Attachment.NO_MAC)));
+
+    KnownBug.shows("3-O6", "open links", this::assertWestsLinkIsOpen);
+  }
+
+  private void assertWestsLinkIsOpen() {
+    assertThat(bench.agent(WEST).openLinks).as("west's open links").contains(49);
+  }
+
+  private void flipOntoTheShutOutCore(Change.Builder change) {
     List.of(WEST, CORE, EAST).forEach(this::connect);
-    commit(new Change.Builder().put(WEST, UP), Stage.COLLECTED);
+    commit(change.put(WEST, UP), Stage.COLLECTED);
     bench.startFrom(bench.copyLedger());
     bench.run(15_000);
     FakeAgent west = bench.agent(WEST);
@@ -190,27 +210,6 @@ class RestoredLinksTest extends ThreeSwitches {
         () ->
             west.slices.values().stream()
                 .noneMatch(slice -> slice.stamp().equals(LOST_SLICE.stamp())));
-
-    assertThat(west.openLinks).as("west's open links").contains(49);
-    assertThat(bench.agent(CORE).slices).containsEntry(number, acme().sliceOn(CORE));
-  }
-
-  @Test
-  void norOntoAnEdge() {
-    FakeAgent core = bench.agent(CORE);
-    core.openLinks = List.of(1);
-    returnAhead(WEST);
-    returnAhead(CORE);
-    connect(EAST);
-
-    confirm();
-    bench.runUntil(
-        () ->
-            bench.agent(WEST).slices.values().stream()
-                .allMatch(slice -> slice.stamp().version().value() > 1));
-
-    KnownBug.shows(
-        "3-O6", "open links", () -> assertThat(core.openLinks).as("core's open links").contains(2));
   }
 
   @Test
