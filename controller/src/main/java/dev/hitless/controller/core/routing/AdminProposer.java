@@ -119,6 +119,10 @@ public final class AdminProposer {
     if (findings.revision() != ledger.surveyRevision() || !isAwaited(id)) {
       return;
     }
+    // Its rows may be the ledger's, and would yet serve the packets of a lost version.
+    if (ledger.distrusts(id) && ledger.quarantines().shutOut().contains(id)) {
+      return;
+    }
     if (heardAtRevision != findings.revision()) {
       heardAtRevision = findings.revision();
       heard.clear();
