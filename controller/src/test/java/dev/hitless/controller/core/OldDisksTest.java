@@ -156,6 +156,20 @@ class OldDisksTest extends ThreeSwitches {
   }
 
   @Test
+  void aQuarantinedSwitchIsAWitnessOfRevocations() {
+    MemoryStore old = bench.copyLedger();
+    commitTo(BANK, CORE);
+    startFrom(old);
+    assertThat(bench.controllers.values()).allMatch(Controller::awaitsFirstWitness);
+
+    bench.connect(CORE);
+    bench.run(1_000);
+
+    assertThat(bench.ledger().quarantines().current()).containsOnlyKeys(CORE);
+    assertThat(bench.controllers.values()).noneMatch(Controller::awaitsFirstWitness);
+  }
+
+  @Test
   void aTagOutlastsAStartFromCurrentDisks() {
     Standing made = commitTo(ACME, WEST).getCommitted();
     startFrom(bench.copyLedger(), WEST, CORE, EAST);

@@ -493,6 +493,11 @@ public final class AgentSessions {
     if (access == QuarantineRecorder.Access.ALL && line.hello.getMark().getPosition() != 0) {
       quarantines.onAgreed(line.switchId);
     }
+    if (replica.ledger().fabric().find(line.switchId).isPresent()
+        && line.finding.stream()
+            .noneMatch(found -> found.getReason() == Quarantine.Reason.OTHER_CLUSTER)) {
+      witnesses.onHeard();
+    }
     // An epoch that is ahead says nothing against the tables.
     if (access == QuarantineRecorder.Access.ALL
         || line.finding.stream()

@@ -58,9 +58,13 @@ public final class LedgerWitnesses {
     tidy();
   }
 
+  /** An agent of this cluster has shown its receipts, even if its switch is then quarantined. */
+  void onHeard() {
+    isAnyHeard = true;
+  }
+
   /** The ledger has whatever that hello has shown. Returns whether that is news. */
   boolean onAgreed(SwitchId id, Hello hello) {
-    isAnyHeard = true;
     boolean news = knowsFabric ? unheard.remove(id) : heardEarly.add(id);
     if (news && hello.getMark().getPosition() == 0 && !replica.ledger().tenantsOn(id).isEmpty()) {
       blank.add(id);
