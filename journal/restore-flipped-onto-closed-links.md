@@ -21,6 +21,7 @@
 since lost versions may use them. The first tenant waits for that, for 15 s at most. The spines need format level 8.
 
 **What failed.** At first it took back every distrusted spine that it heard. A repeated confirmation with `--without` then distrusted it again and began the restore anew, without end (seed 26). So the record now says which the operator didn't name.
+And the listing brought a survey with it, by which a switch whose old rows were the ledger's passed for reconciled. `AdminProposer` now leaves those switches to the restore.
 
 **The tests.** `RestoredLinksTest.noTenantIsFlippedOntoAHeardSwitchWhileItsOldRulesKeepItShutOut` and `RestoredRoutesTest`.
 
@@ -29,4 +30,4 @@ since lost versions may use them. The first tenant waits for that, for 15 s at m
 ## What is left
 
 An edge with old rules stays shut out until the restore ends. Emptying it would cut the traffic between its own ports, and opening its links would let its old stamps meet later rules.
-`RestoredLinksTest.norOntoAnEdge` is expected to fail.
+`RestoredLinksTest.norOntoAnEdge` is expected to fail. After a lost restore, spines stay out too.

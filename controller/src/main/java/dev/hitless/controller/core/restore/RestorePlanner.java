@@ -168,8 +168,8 @@ public final class RestorePlanner {
     List<SwitchId> shutOut = shutOut(stillLinked(List.of()));
     if (!shutOut.isEmpty()) {
       warnings.add(
-          "The lost history has closed links to %s. They hold old rules. If one is an edge, or the format level is below 8, all its links stay closed until the restore has ended, and the tenants that go back to it lose packets until then."
-              .formatted(named(shutOut)));
+          "The lost history has closed links to %s. They hold old rules. All links of each %s stay closed until the restore has ended, and the tenants that go back to it lose packets until then."
+              .formatted(named(shutOut), restoresSpines() ? "edge among them" : "of them"));
     }
     return warnings;
   }
@@ -324,9 +324,7 @@ public final class RestorePlanner {
             .addAllWithout(without)
             .addAllWithout(shutOut)
             .addAllShutOut(
-                shutOut.stream()
-                    .filter(id -> ledger.has(Feature.RESTORED_SPINES) && !without.contains(id))
-                    .toList())
+                shutOut.stream().filter(id -> restoresSpines() && !without.contains(id)).toList())
             .addAllTrustedAgain(stillLinked)
             .addAllKeptClosed(keptClosed)
             .addAllFoundGuards(guards.found())
@@ -346,6 +344,11 @@ public final class RestorePlanner {
             .map(each -> new Seen(unsigned(each.getEpoch()), 0, 0, 0))
             .filter(this::isBelieved);
     return Stream.concat(heard.values().stream(), remembered).reduce(recorded, Seen::max);
+  }
+
+  /** What an earlier restore has left out stays out. */
+  private boolean restoresSpines() {
+    return ledger.has(Feature.RESTORED_SPINES) && lostRestores() == 0;
   }
 
   private long lostRestores() {
