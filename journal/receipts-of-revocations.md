@@ -34,4 +34,5 @@ until one switch is heard, unless all that ever had an agent are evicted or dist
 
 **Cost.** Until then, only the first admin token can look at the cluster.
 
-**No fix is possible** for an agent's certificate, since the first agent to be heard must be let in on the ledger's word. Nor for a revocation that only silent agents hold, short of refusing all tokens after each power cut for as long as one switch is dead.
+**No fix is possible** for an agent's certificate, since the first agent to be heard must be let in on the ledger's word.
+**Declined for its cost:** waiting for every agent. It would refuse all tokens after each power cut, for as long as one switch is dead.

@@ -30,3 +30,8 @@ The drill `old-disks` with seed 45013, which had failed, passes: 254 versions an
 
 **A changed check.** Seed 196 then failed the trial `FAILED_COMMITS`: a tenant with no edge had its only switch silent, all controllers restarted, and the trial demanded a commit. That is the very run in which the former known bug's test demands none,
 since nothing tells the two apart. A false answer is worse than a refusal, so the trial gives way, as it had for edges. It accepts `SWITCH_UNREACHABLE` when its own model says that the tenant has no edge and all its switches are silent. Its faults, timing and seeds are as they were.
+
+## What is left
+
+A repeated number has no fix. The mixing of packets has one, which is declined for its cost and was not built: after every cold start, each tenant could wait until all switches are heard or evicted.
+`OldDisksTest.noVersionIsUsedAgainBesideAWitnessThatMissedIt` is expected to fail.
