@@ -12,6 +12,8 @@
 **The test.** `AuditTrailTest.aDenialThatTheDiskRefusesIsKeptByAnotherAndCountedHere`.
 
 **What is left, and why no fix is possible.** A call has been made once it is sent, whatever its answer. Strangers can send more than any disks can take, and to hold their calls back would only keep operators out too.
-A commit whose controller dies before the ledger hears of it has changed nothing. Syncing its entry first would cost every commit a sync, and would still miss one that dies in the socket's buffer, which its caller can't tell from the other.
+
+**What is left, and was not mended.** A commit whose controller dies before the ledger hears of it has changed nothing, and may have no entry. Syncing that first would mend it, [as it once did](audit-in-the-records.md), at one more sync for every commit.
+`AuditTrailTest.aCommitThatIsBegunIsOnADisk` is expected to fail.
 
 **The cost.** None on a sound disk.

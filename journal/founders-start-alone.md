@@ -22,7 +22,7 @@ A model testing this found that a removed voter said so too after a restore, whi
 **What is left, and why no fix is possible.** Let the first voters have old disks, old lists and fresh memory, and let every newer voter be silent. They then hold and hear exactly what they would
 after a loss of power in a cluster that never changed, and that one must start unaided. Agents know the newer controllers, but can be as silent as those, and a cluster must start without agents too.
 An agent that is heard already shows the loss by its switch's mark, and no tenant commits before [one of its edges is heard](edges-as-witnesses.md). Waiting for agents in the gate would only move that earlier, and let one stolen key stop every cold start.
-To refuse `cluster add` until all lists name the newcomer would not help where a machine is put back whole, with its settings. Those two were weighed on paper.
+To refuse `cluster add` until all lists name the newcomer would help where only disks go back, and was not built. It would not help where a machine is put back whole, with its settings. Those two were weighed on paper.
 
 **The tests.** In `OutdatedMembersTest`: `oldDisksWithOldListsLoseNoCommit`, `oldListsLoseNoCommitOfAVotersSuccessor`, `twoOldDisksWaitForASuccessorThatTheyKnowAsAListenerOrAsRemoved` and
 `aSuccessorThatNobodyRemembersIsHeardIfItRuns`. Two more are expected to fail in what is left, and one of those follows the advice and gets the commit back.

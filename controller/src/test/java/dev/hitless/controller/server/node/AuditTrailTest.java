@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.hitless.controller.server.access.AuditLog;
 import dev.hitless.controller.server.warmup.InProcessCluster;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.raft.MemberStatus;
 import dev.hitless.wire.api.AuditEntry;
 import dev.hitless.wire.peer.AuditCopy.Trail;
@@ -370,6 +371,34 @@ class AuditTrailTest {
     admin.send("POST", "/v1/tenants/stuck/commits/unanswered/cancel", "{}").ok();
     reply.join().problem(422, "CANCELLED");
     assertThat(outcomesOfCommit("stuck unanswered")).contains("CANCELLED").doesNotContain("BEGUN");
+  }
+
+  /** The log writes under its own lock, so holding that is the time before a crash. */
+  @Test
+  void aCommitThatIsBegunIsOnADisk(@TempDir Path folder) throws Exception {
+    List<ControllerSettings> settings = InProcessCluster.in(folder, List.of("c1"));
+    String commit =
+        """
+        {'requestId': 'traceless', 'timeoutMs': 600000,
+         'put': {'rules': [{'switch': 'dead', 'priority': 1, 'action': {'drop': true}}]}}""";
+    try (var lone = new TestCluster(settings, _ -> {})) {
+      Rest api = lone.api(0);
+      CompletableFuture<Rest.Reply> reply;
+      String written;
+      synchronized (lone.node(0).audit) {
+        reply =
+            CompletableFuture.supplyAsync(
+                () -> api.commit("stuck", commit), Thread::startVirtualThread);
+        await()
+            .atMost(TestCluster.PATIENCE)
+            .until(() -> api.get("/v1/queue").text().contains("traceless"));
+        written = linesOf(settings.getFirst(), "begun", "BEGUN").toString();
+      }
+      api.send("POST", "/v1/tenants/stuck/commits/traceless/cancel", "{}").ok();
+      reply.join().problem(422, "CANCELLED");
+
+      KnownBug.shows("K28", "traceless", () -> assertThat(written).contains("traceless"));
+    }
   }
 
   private List<String> outcomesOfCommit(String subject) {
