@@ -1,22 +1,28 @@
 """Faults of several steps, each aimed at a window in which a bug was found."""
 
 import asyncio
+import json
+import random
 import signal
 import struct
 import subprocess
 from asyncio import sleep
+from collections.abc import Awaitable, Callable
 from pathlib import Path
+from typing import Any
 
 from . import model
 from .faults import alive, until
+from .security_groups import Files
 
 FAULTS = {"long-stall": 5, "stalled-refill": 2, "stalled-repair": 1, "stale-agent": 2, "wrong-clock": 2}
 OF_COMMITS = {"dies-in-force": 2, "fails-on-silent": 2, "cancels-in-handover": 1}
+OF_THE_UNDERLAY = {"evicts-after-refusals": 1}  # It needs --network-files.
 
 
 class Compound:
     def __init__(self, faults):
-        self.faults, self.clock = faults, asyncio.Lock()
+        self.faults, self.clock, self.eviction = faults, asyncio.Lock(), asyncio.Lock()
 
     async def act(self, do, rng):
         await getattr(self, do.replace("-", "_"))(do, rng, rng.choice(self.faults.switches + list(model.SPINES)))
@@ -139,6 +145,46 @@ class Compound:
             await asyncio.gather(sleep(4), self.commit(tenant, {"put": {"rules": changes.last_hop(tenant, leaf, to)}}, 10_000, "COMMITTED", seconds=0))
         with self.faults.span(do, [spine], "mute"):
             await self.faults.freeze([self.faults.agent[spine]], meanwhile)
+
+    async def evicts_after_refusals(self, do: str, rng: random.Random, _: str) -> None:
+        """A leaf that rules send `towards` falls silent during a commit that is refused, and is evicted. The tenant commits again, at times while a spine is silent too."""
+        faults, tenant = self.faults, rng.choice(model.FILED)
+        endpoints = json.loads(Files(tenant, rng, False).next(0))["endpoints"]
+        first, victim, sender = (endpoints[name]["switch"] for name in ("office", "gateway", "web-1"))
+
+        async def commit(timeout: int, *changed: str) -> None:
+            """Gives those endpoints a rule each, and new Ethernet addresses, by which a packet shows whose rules delivered it."""
+            file = {"tenant": tenant, "endpoints": endpoints | {name: endpoints[name] | {"mac": "0a:" + rng.randbytes(5).hex(":")} for name in changed},
+                    "groups": {}, "rules": [*({"deny": {"from": [name], "to": ["any"], "protocol": "udp", "ports": [rng.randint(2, 999)]}} for name in changed),
+                                            {"allow": {"from": ["any"], "to": ["any"], "replies": False}}]}
+            await self.commit(tenant, {"network": json.dumps(file, indent=1)}, timeout, seconds=0 if changed else 15)
+
+        async def silence(switches: list[str], meanwhile: Callable[[], Awaitable[Any]]) -> None:
+            with faults.span(do, switches, "mute"):
+                await faults.freeze([faults.agent[switch] for switch in switches], meanwhile)
+
+        async def fail_twice() -> None:
+            await commit(3000, "office")
+            doomed = asyncio.ensure_future(silence([sender], lambda: commit(4000, "gateway", "web-1")))
+            await sleep(.7)
+            await silence([victim], lambda: evict_after(doomed))
+
+        async def evict_after(doomed: Awaitable[None]) -> None:
+            await asyncio.gather(doomed, sleep(5))
+            await silence(rng.sample(model.SPINES, rng.choice((0, 1, 1))), evict)
+
+        async def evict() -> None:
+            with faults.span(do, [victim], "evicted"), faults.span(do, [victim], "shut") as shut:
+                _, answer = await faults.clients.call("evict", "POST", f"/v1/switches/{victim}/evict", {})
+                faults.note({"k": "count", "what": "evictions of a switch in the way" if answer.get("distrusted") else "evictions that found no switch in the way"})
+                if answer.get("distrusted") is False:
+                    shut["who"] = []
+                await asyncio.gather(commit(4000, "web-1"), sleep(6))
+        async with self.eviction:
+            faults.clients.open[tenant] += 100  # Its own operator waits.
+            await commit(10_000)
+            await silence([first], fail_twice)
+            faults.clients.open[tenant] -= 100
 
     async def cancels_in_handover(self, do, rng, _):
         """Commits wait for a leaf, and are cancelled by id while a controller hands over."""

@@ -11,7 +11,7 @@ if TYPE_CHECKING:
     from .judge import Judge
 
 Event = dict[str, Any]
-REROUTE = 2  # Seconds from the call that cuts a link until the underlay must have gone around it.
+REROUTE = 2  # Seconds from the call that cuts a link or stops a spine until the underlay must have gone around it.
 
 
 class ConnectionJudge:
@@ -87,12 +87,23 @@ class ConnectionJudge:
     def rebooted(self, switches: set[str], t0: float, t1: float) -> bool:
         return any(off <= t1 and t0 <= due + 8 * self.is_ovs for switch in switches for off, due, _ in self.j.rebuilds[switch])
 
+    def is_gone_around(self, spine: str, edges: set[str], t: float, end: float) -> bool:
+        """Whether the underlay has had time to leave that spine, and the way over the other is whole."""
+        j, (other,) = self.j, set(model.SPINES) - {spine}
+        links = {f"{leaf} {other}" for leaf in edges}
+        return not (any(off <= end and t < off + REROUTE for off, _, _ in j.rebuilds[spine]) or self.rebooted({other}, t, end)
+                    or j.during("link frozen", t - 10, end, links | edges | set(model.SPINES)) or any(j.unanswered(link, t, end) for link in links))
+
     def is_excused(self, entry: str, edges: set[str], takes_underlay: bool, t: float, end: float) -> bool:
-        """As for any probe, but either spine may be on its way, and on the underlay a cut link excuses little unless something else fails too."""
+        """As for any probe, but either spine may be on its way, and on the underlay a cut link or a spine's reboot excuses little unless something else fails too."""
         j = self.j
         switches = edges if takes_underlay and len(edges) == 1 else edges | set(model.SPINES)
         links = {f"{leaf} {spine}" for leaf in edges for spine in switches - edges}
-        if self.rebooted(switches, t, end) or j.mending("evicted", t, end, [entry]) or self.is_ovs and j.during("frozen", t - 1, end, switches):
+        if self.rebooted(edges, t, end) or j.mending("evicted", t, end, [entry]) or self.is_ovs and j.during("frozen", t - 1, end, switches):
+            return True
+        if links and j.mending("shut", t, end, edges):
+            return True
+        if any(self.rebooted({spine}, t, end) and not (takes_underlay and self.is_gone_around(spine, edges, t, end)) for spine in switches - edges):
             return True
         if links and any((all if takes_underlay else any)(j.unanswered(f"{leaf} {spine}", t, end) for spine in model.SPINES) for leaf in edges):
             return True

@@ -10,6 +10,7 @@ whole policy, and drill_judge.py needs no order of versions. A drill records spa
 import asyncio
 import base64
 import contextlib
+import errno
 import itertools
 import os
 import shutil
@@ -420,7 +421,12 @@ class Drills(corners.Corners):
         """A backup that fits on no disk stops nobody. Then the leader's disk fills: it stops, the others go on, and it starts once there is room."""
         def fill(name, free):
             with open(self.faults.disk(name) / "filler", "ab") as file:
-                os.posix_fallocate(file.fileno(), file.tell(), max(1, shutil.disk_usage(self.faults.disk(name)).free - free))
+                while (excess := shutil.disk_usage(self.faults.disk(name)).free - free) > 0:
+                    try:
+                        os.posix_fallocate(file.fileno(), file.seek(0, os.SEEK_END), min(excess, 16 << 20))
+                    except OSError as error:  # The controller may have taken some of that room meanwhile.
+                        if error.errno != errno.ENOSPC:
+                            raise
         await self.pad(60)
         for name in self.everyone:
             with self.away("full-disk", name):

@@ -5,7 +5,7 @@
   off         the switch is off, until it is started            boot    from then until its agent serves
   link        that link carries nothing                         damage  rules were deleted behind the agent's back
   overload    the controllers are flooded or starved            evicted what enters at that switch may be dropped
-  clock       that controller's wall clock is wrong
+  clock       that controller's wall clock is wrong             shut    its neighbours may have closed their links to it
   detour      one controller is cut from those switches         upgrade the agent is being replaced, which excuses nothing
 
 Processes get real signals. Cuts, slow disks and losses of power go to the lab's fault server, as `hitless lab fault` sends them.
@@ -352,7 +352,7 @@ class Faults:
 
     async def delete_rules(self, switch):
         target = next(s["openflow"] for s in self.lab["switches"] if s["id"] == switch)
-        await asyncio.to_thread(observe.ofctl, target, "del-flows", f"table=5,ip,nw_dst={model.dst(switch if switch.startswith('leaf') else 'leaf-1')}")
+        await asyncio.to_thread(observe.ofctl, target, "del-flows", f"table=5,ip,nw_dst={model.dst(model.tampered_entry(switch))}")
 
     async def of_switches(self, do, rng, switch=None):
         switch, length = switch or rng.choice(self.switches + list(model.SPINES) * (len(self.switches) // 6)), rng.uniform(.3, 7)
@@ -396,9 +396,9 @@ class Faults:
             await self.server("link", [f"{leaf} {spine}"], length / 2, do="cutLink", switch=leaf, port=48 + model.number(spine))
         elif do == "evict":  # It forwards on, and stamps versions that are collected elsewhere.
             leaf = rng.choice(model.leaves(4))
+            cut = asyncio.ensure_future(self.server("mute", [leaf], 9, do="cutControl", switches=[leaf]))
+            await sleep(4)
             with self.span(do, [leaf], "evicted"):
-                cut = asyncio.ensure_future(self.server("mute", [leaf], 9, do="cutControl", switches=[leaf]))
-                await sleep(4)
                 await asyncio.gather(cut, self.clients.call("evict", "POST", f"/v1/switches/{leaf}/evict", {}))
         elif do == "tamper":  # The agent sleeps for a moment, so that probes and dumps meet the damage.
             with self.span(do, [switch], "damage", "mute"):

@@ -8,6 +8,7 @@ import itertools
 import json
 import re
 import traceback
+from collections.abc import Iterable
 
 from . import model, unanswered
 from .alarms import Alarm
@@ -456,17 +457,22 @@ class Judge:
                 any_, request = [v for v in range(len(self.policy[tenant])) if forward(v)[1] == out], self.requests.get(int(out[3][6:].replace(":", ""), 16))
                 name = ("refused-took-effect" if request and self.won.get((tenant, request["id"]), (0, 0))[1] != request["n"] else "mix" if not any_ else
                         "packet-order" if any(floor <= v < low for v in any_) else "stale-packet" if any_[0] < floor else "early-packet")
-                if self.mending("damage", t, at, forward(min(max(low, floor), top))[0]):
-                    self.counts["probes excused"] += 1
+                if self.tampered(entry[0], t, at, forward(min(max(low, floor), top))[0]):
+                    self.counts["probes excused by tampering"] += 1
                 else:
                     self.find(name, t, f"{tenant}'s probe into {entry} came out as {out}, as in versions {any_[-5:]}; {floor} was in force, and {low} had been seen there")
                 continue
+            has_one_path = lost and all(forward(v)[0] == forward(low)[0] for v in range(low, fits[-1] + 1))
             low = fits[0]
             for before, least, since in lost:
-                self.loss(tenant, entry, before, since, least, fits[-1], forward)
+                self.loss(tenant, entry, before, since, least, fits[-1], forward, at if has_one_path else NEVER)
             lost = []
         for before, least, since in lost:
-            self.loss(tenant, entry, before, since, least, NEVER, forward)
+            self.loss(tenant, entry, before, since, least, NEVER, forward, NEVER)
+
+    def tampered(self, leaf: str, t0: float, t1: float, switches: Iterable[str]) -> bool:
+        """Whether one of those switches may lack the rules for what enters at that leaf."""
+        return self.mending("damage", t0, t1, [switch for switch in switches if model.tampered_entry(switch) == leaf])
 
     def held_until(self, switches, t, end):
         """Until when frozen switches, of those or of all, may have held a packet that was sent at `t`."""
@@ -474,23 +480,29 @@ class Judge:
             end = max(later)
         return end
 
-    def loss(self, tenant, entry, t, since, least, most, forward):
-        """The last probe of this stream that had arrived was sent at `since`."""
+    def loss(self, tenant, entry, t, since, least, most, forward, overtaken):
+        """The last probe of this stream that had arrived was sent at `since`. A later one on its very path arrived at `overtaken`."""
         if least >= len(self.policy[tenant]) or not forward(least)[1]:
             return
         ways = [forward(v) for v in range(least, max(least, min(most, self.newest(tenant, self.held_until([entry[0]], t, t + 1)))) + 1)]
         if not all(out for _, out in ways):
             return  # A version that it may have had drops it.
         switches, links = {s for path, _ in ways for s in path}, {" ".join(sorted(pair)) for path, _ in ways for pair in itertools.pairwise(path)}
-        end, ovs = self.held_until(switches, t, t + 1), self.run["dataplane"] == "ovs"
+        end, ovs = min(overtaken, self.held_until(switches, t, t + 1)), self.run["dataplane"] == "ovs"
         reboots = [(switch, *r) for switch in switches for r in self.rebuilds[switch] if r[0] <= end and t <= r[2]]
         stalls = self.during("frozen", t, end, switches)
-        damage = self.mending("damage", t, end, switches) or self.mending("evicted", t, end, [entry[0]])
         # Open vSwitch's dummy ports overflow while it is frozen, and its links take up to 8 s to be dialled again.
-        if any(t <= r[2] + 8 * ovs and (ovs or not self.served([r], t - .5)) for r in reboots) or damage \
-                or links and any(since < off and t <= due and self.cut_off(switch, off) for switch, off, due, _ in reboots) \
-                or self.during("link", t - 8 * ovs, end, links) or ovs and self.during("frozen", t - 1, end, switches):
-            self.counts["probes excused"] += 1
+        if any(t <= r[2] + 8 * ovs and (ovs or not self.served([r], t - .5)) for r in reboots) \
+                or links and any(since < off and t <= due and self.cut_off(switch, off) for switch, off, due, _ in reboots):
+            self.counts["probes excused by a reboot"] += 1
+        elif self.during("link", t - 8 * ovs, end, links):
+            self.counts["probes excused by a cut link"] += 1
+        elif ovs and self.during("frozen", t - 1, end, switches):
+            self.counts["probes excused by a frozen Open vSwitch"] += 1
+        elif self.tampered(entry[0], t, end, switches):
+            self.counts["probes excused by tampering"] += 1
+        elif self.mending("evicted", t, end, [entry[0]]) or links and self.mending("shut", t, end, switches):
+            self.counts["probes excused by an eviction"] += 1
         elif any(self.unanswered(link, t, end) for link in links):
             self.counts["probes excused by a link that could not answer"] += 1
         elif stalls and (not reboots or self.served(reboots, t)):

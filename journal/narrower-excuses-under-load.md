@@ -1,0 +1,32 @@
+# The load excuses less, and evicts beside the underlay
+<!-- topic: Testing -->
+
+`audit.load` excused a fifth of its probes, and evicted no switch after a failed commit of a tenant with `towards`.
+
+| excuse | was | is |
+|---|---|---|
+| Tampering | Every loss or mix on that switch | Only of the streams whose rules were deleted |
+| An eviction | From 4 s before the call | From the call |
+| A fault that begins within a second of a loss | Always | Not if a later probe on the same path arrived before it |
+| A spine's reboot, on the underlay | Until 5 s after its start | 2 s, unless something else fails too |
+
+The report now counts each excuse. Open vSwitch's extra 8 s are as they were, since no run was made on it.
+
+The fault `evicts-after-refusals` has two commits fail, evicts a leaf, and commits again. It aims at a switch that is in the way, but **in no run was the evicted leaf distrusted**, so it doesn't yet reach the case of 3-J1. The report counts both kinds.
+
+The drill `full-disk` asked for all free room in one call, and stopped with ENOSPC if the leader wrote meanwhile. It now fills until none is left.
+
+## Runs
+
+All were on the built-in switch and three cores of a machine with a load over 100, with `--quick-compiler`. The new fault was still being changed. The last run has it as it is.
+
+| seed and options | result |
+|---|---|
+| 4440103 `--rate 8 --probe-rate 300 --drills full-disk` | Passed |
+| 6660101 `--seconds 90 --gap .8 --rate 10 --probe-rate 500 --network-files`, the new fault and `evict,reboot,cut-link,tamper` | **Failed**, with the same eight kinds of finding by the judge before. The lab failed to cut three links after reboots, and two stayed down. Of 54,599 probes, reboots excused 11,132, evictions 3,150 and tampering 1,392 |
+| 6660101 `--seconds 56 --rate 3 --probe-rate 300 --network-files`, the new fault | **Failed**: a mistake in the fault's file, since mended, and 6 `needless-503` before any fault |
+| The same with `--seconds 50 --gap 2 --rate 1 --probe-rate 200` | Passed |
+| The same with `--seconds 30 --rate 1 --probe-rate 200` | **Failed**: 4 `needless-503` before any fault |
+| 6661039 `--seconds 28 --gap 3 --rate 1 --probe-rate 200 --network-files`, the new fault and `reboot-switch`. The seed was picked to reboot a spine | **Failed**: 5 `needless-503` before any fault, and 15 probes dropped from 5.0 s after the spine's start. No host's packet was lost without an excuse |
+
+Those failures were not traced. In the second run a plain `evict` made a leaf distrusted. The manual then lets its links close, and the judge excuses that only after a reboot.
