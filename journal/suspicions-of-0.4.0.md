@@ -1,0 +1,82 @@
+# What became of the suspected losses, leaks and wrong answers
+<!-- topic: Testing -->
+
+They come from earlier entries of this journal, and from models that tested 0.3.0 and 0.4.0. Not every such lead has a row yet.
+
+| suspicion | outcome |
+|---|---|
+| Ratis begins an election under another lock than it answers votes | mended: [3-T22](two-writers-of-one-term.md). Shown in a test with real members, not on real processes |
+| A controller that runs on another machine and returns within ten minutes is vouched for on its old disk | mended: [the lineages](proof-outlived-a-move.md). Shown in a test with real members |
+| Founders on old disks with old lists start without the newer voters | mended but for a case with no possible fix: [L10, 3-L1](founders-start-alone.md) |
+| A follower that stalls between its reply and reading its commit index vouches to a deposed leader for another leader's entry | not reproduced: only read. The reply now names no commit index once the term has moved on. It has no test |
+| An append that takes a follower over 2 s to sync is never acknowledged | not reproduced in the ledger: with syncs of 2.5 s at the one follower left, records were committed. But the API gave only 503s for the 70 s of the trial, since the leader counts itself out of touch with a majority |
+| With syncs of 600 ms, the first commit after a leader's crash takes half a minute | seen again, with 22 s on busy cores. Nothing was lost or refused, and it was not traced |
+| Two crashes of all controllers in a row look like two histories, and nobody starts | not reproduced: four kills of all three under commits, three of them 0.3 to 1.2 s into the cold start. All 62 commits were there |
+| A second process on a running controller's folder mends its files before it takes the lock | not reproduced: with the same settings it stops at the port that is in use. Not tried with other ports |
+| `AuditRecovery` copies nothing beside a dead controller, or no cancellations | mended: [3-D1](audit-on-one-disk.md) |
+| `ClusterHandler.member` answers 404 from a list that lags | not reproduced: by the code it catches up first |
+| `force-start --accept-risk` without a majority stays armed | not reached on real processes. By the code it does, and its answer says so |
+| The store relies on something that RocksDB doesn't promise | not reached: `RocksStore` and `SnapshotStore` were read, but not RocksDB's source. Of Ratis 3.3.0 only elections, votes and the storing of terms were read |
+| A kill between the cutting of a log and the next note voids a true proof | not reached |
+| A controller is kept down by a full disk whose `live-N` it would itself delete | not reached. By the code it is, with a true message |
+| After a restore, an empty founder with `--join` left in its settings blocks a cold start | not reached. By the code it does, and the log says what to do |
+| Empty voters whose lists lack the listener with the only copy found an empty cluster | not reached |
+| One disk of a wrong start erases newer ones after 32 terms or a purge; terms repeat when a clock is behind | not reached |
+| A lone voter with a zeroed sector and a damaged note serves without commits; stale bytes make a torn write look like damage | not reached |
+| A failure between the two steps of a promotion leaves the newcomer no member | not reached |
+| A restart behind a one-way cut shuts the leader out | not reached |
+| A data folder has no cluster label for about a second; an early commit meets an unsynced name or a change of members | not reached |
+| After an automatic rollback, `status TENANT ID` calls the undone version in force | mended, [journal](replaced-version-in-force.md) |
+| A commit's record that is delayed lands after `cluster hold` was answered | shown in a core only, and mended from level 8, [journal](commit-landed-under-a-hold.md) |
+| A rollback that brings back a `towards` rule is declined while its dead target has no route | shown in the agent's core only, and mended, [journal](rollback-waited-for-a-route.md) |
+| A drain looks only at shortest routes, and overlooks a leaf that sends by a detour | mended (3-T27), [journal](drain-overlooked-detours.md) |
+| A spine with a dead agent that restarts blank draws traffic | mended, [journal](blank-spine-draws-traffic.md) |
+| The automatic rollback of a deleted tenant's re-creation leaves it listed | mended, with the rollback to a deleted version; `RollbackTest.aDeletedTenantThatComesBackUnconfirmedIsDeletedAgain` |
+| The automatic rollback of an empty tenant's deletion leaves it deleted | not reached; by reading it is so, since that rollback is an empty commit |
+| A commit that was sent before one with a confirm window, and waited for a switch, confirms it | not reached; by reading it is so, since any later version confirms |
+| A rollback never gives up for a silent switch, though the manual says five minutes | only read: the manual now says that it waits however long that takes |
+| A switch that reboots in the middle of a change of routes keeps only the later rounds | only read: a new plan begins the rounds again within 50 ms of giving the switch up, and its return is looked for every 100 ms |
+| Removing a tenant's last working path is accepted, and a commit towards a switch whose links never worked holds up its tenant | only read: `obstacleOfWorkingPaths` and `stopForClosedEnds` have mended them |
+| A sweep drains only the shortest routes, so a frame on a detour can outlast its version | not reached |
+| An owner that dies just after finding a switch wrong lets the next say `IN_FORCE` | not reached |
+| A commit is in force though old rules lead to a silent switch's closed port | not reached |
+| An eviction that is meant only to give up pins closes the switch's links for all tenants | not reached; the manual says so |
+| A commit that is already waiting races the closing of an evicted switch's links | not reached |
+| A change of 56 to 64 MiB with a window, made by an old owner, has a rollback that a new one calls invalid | not reached |
+| `hitless queue` lacks a commit that is between two owners | not reached |
+| An ICMP error about a connection whose rule is gone passes while another tracked rule joins the same endpoints | reproduced, and open: [3-T24](icmp-error-outlives-its-rule.md) |
+| A move within one switch, or the later fragments of denied datagrams, leave lone fragments and get the tenant banned | mended: [3-T26](own-leftovers-banned-a-tenant.md). Those of denied datagrams can still fill the receiving host's own store |
+| A TCP fragment at offset 1 overwrites the flags, so that an opening passes `replies: stateless` | not reproduced: ten forged pairs of fragments, overlapping or with a first one of 8 bytes, brought a Linux host no segment in user space, while an honest pair did. Linux discards overlaps itself, and no other system was tried |
+| While Open vSwitch has lost the fragment mode `nx-match`, a first fragment of ICMP gets the verdict of an echo reply | reproduced, and open as a case of K9: after a foreign `set-frags`, 4 of 50 denied pings arrived before the agent had set the mode again. No entry can tell them from an echo reply's |
+| Tracked datagrams of IPv6, or of over 32 fragments, are lost across a link | mended: [3-N7](tracker-loses-fragments.md). 20 of 20 echoes of 65,000 bytes passed in each version, on one switch and across a spine |
+| 3-N1 to 3-N4 show on the kernel datapath | not reached |
+| A client with a second place on its server's switch loses all UDP replies when tracking is turned on | not reached |
+| The kernel's tracker takes up no SCTP from a DATA chunk, and no TCP with `nf_conntrack_tcp_loose=0` | not reached |
+| Eight tenants at their limit of connections fill Linux's default table | not reached |
+| A write of thousands of attachments' addresses is one bundle, and stops user-space forwarding | not reached |
+| A refill sets the opener's bit in a series from before the raise | not reached |
+| The purge of an old user-space datapath aborts a daemon that also has kernel bridges | not reached |
+| A port can't be closed to a stranger when table 6 has reached its `flow_limit` | mended, [3-T39](full-table-kept-a-port-open.md) |
+| A port's next machine stays dark if the agent restarts between adding its attachment and removing the old one | mended, [3-T40](restart-forgot-a-newcomer.md) |
+| Only its number identifies a link's interface, so a host that gets that number while the agent is down is served as the link | mended from the next agent's start on, [3-E1](cable-moved-unseen.md); open until then |
+| A cable that is moved to a host while its agent is down stays open for good | mended from the next agent's start on, [3-E1](cable-moved-unseen.md); open until then |
+| A switch that was truly off at its removal is refilled by its running agent when it is powered on | mended, [K33](removed-switch-forwards.md#a-switch-that-comes-back) |
+| A rollback by hand gets the interface of a tenant that has used the port since | mended, [3-T23](restore-served-a-stranger.md) |
+| After Open vSwitch's database is lost, an agent that has heard no controller binds ports by number | not reproduced: a real Open vSwitch was restarted with its bindings erased under such an agent, and the port stayed closed (`BoundPortsTest`). Not tried with saved flows |
+| An interface that asks for a number which a serving one has left is served while the agent is down | reproduced on a real Open vSwitch, and open as [3-T21](numbers-in-service-are-pinned.md) |
+| Deleting a serving interface and adding another in one transaction leaks a few packets through cached flows | not reached; seen earlier with no agent, and named under 3-T21 |
+| A rollback binds to a last interface that is gone, so a replacement with `ofport_request` stays dark | not reached; by the code it is so, as the manual says, and the port is reported missing |
+| An agent that dies during the wait for guards leaves a rebooted switch closed until the next agent | not reached on real processes; `RefillTest` shows the next agent opening it |
+| A paused agent writes older rules over saved flows after a successor with another data folder | not reached |
+| A successor looks only once for a dead predecessor | not reached |
+| Hidden in-band flows, or a mirror with an `output_port`, carry packets past the rules | not reached |
+| A neighbour with a silent agent keeps its link to a removed switch open | not reached |
+| A survey's cables, `Neighbour`, `Drain` and `Admit` are taken before the fence | not reached |
+| A file whose dry run ends in a conflict may be invalid too, and its folder is applied | mended, [3-T34](invalid-file-behind-a-conflict.md). Not reached for one that is too large and invalid |
+| A tenant whose first commit is aborted stays charged to its token | mended, [3-T37](refused-tenant-kept-its-place.md) |
+| `plan --exit-code` gives 3 and not 8 for a change in JSON beside the file | only read: it does, since applying would be refused. The manual now says so |
+| An outdated fabric file changes a `datapathId` or a capacity without `--yes` | only read: it does. The manual asks for `--yes` only to remove something or end a drain |
+| The Java client loses or misreports outcomes under overload | not reproduced: about 31,000 commits in two runs, one with nine kills, stops and pauses |
+| Explicit paths move back at the next `apply` after an undrain or a repair; `rollback` returns to a dead link with no warning | not reached |
+| An upgrade's restart erases the alarm that a tenant could not be rolled back | not reached |
+| A restore compares guards' revisions across histories; with one controller it gives a lost guard its whole length again | not reached |
