@@ -1,14 +1,18 @@
-"""The network that both sides of the guest's wall agree on: two leaves, a spine, three tenants."""
+"""The network that both sides of the guest's wall agree on: two leaves, two spines, three tenants."""
 
+import os
 from typing import Any, NamedTuple
 
 Json = dict[str, Any]
 
 LEAVES = ("leaf-1", "leaf-2")
-SPINE = "spine"
-SWITCHES = (*LEAVES, SPINE)
-# A leaf's ports to the spine, and straight to the other leaf.
-UPLINK, CROSSLINK = 49, 50
+SPINES = ("spine-1", "spine-2")
+SWITCHES = LEAVES + SPINES
+FIRST_UPLINK = 49
+
+# With this variable set, hosts send up to four times as much, and the third tenant takes the underlay.
+FULL_LOAD_VARIABLE = "HITLESS_GUEST_AT_FULL_LOAD"
+AT_FULL_LOAD = bool(os.environ.get(FULL_LOAD_VARIABLE))
 
 GUEST_NAME = "hitless-guest"
 # Where QEMU shows the guest this machine's loopback.
@@ -26,9 +30,9 @@ class End(NamedTuple):
 
 
 LINKS = [
-    (End(LEAVES[0], UPLINK), End(SPINE, 1)),
-    (End(LEAVES[1], UPLINK), End(SPINE, 2)),
-    (End(LEAVES[0], CROSSLINK), End(LEAVES[1], CROSSLINK)),
+    (End(leaf, FIRST_UPLINK + s), End(spine, 1 + n))
+    for n, leaf in enumerate(LEAVES)
+    for s, spine in enumerate(SPINES)
 ]
 
 
@@ -68,23 +72,22 @@ def fabric() -> Json:
 
 
 def policy(tenant: Tenant, number: int, serves_hosts: bool = False) -> Json:
-    """Each policy has another mark than the one before, and takes the other path.
+    """Each policy has another mark than the one before, and crosses the other spine.
 
     One that serves hosts answers their DHCP and ARP, and lets the second send only tracked replies.
     """
-    mark, way_out = number % MARKS, (UPLINK, CROSSLINK)[number % 2]
+    mark, spine = number % MARKS, number % len(SPINES)
     deliver = {"output": tenant.port, "vlan": tenant.vlan}
     rules = []
     for leaf, name in enumerate(LEAVES):
         towards = {"ipDst": address(leaf)}
         only_replies = {"reply": True} if serves_hosts and leaf == 0 else {}
         rules += [
-            _rule(LEAVES[1 - leaf], 2, towards | only_replies, {"output": way_out, "setDscp": mark}),
+            _rule(LEAVES[1 - leaf], 2, towards | only_replies, {"output": FIRST_UPLINK + spine, "setDscp": mark}),
+            _rule(SPINES[spine], 2, towards, {"output": 1 + leaf}),
             _rule(name, 2, {**towards, "dscp": mark}, deliver),
             _rule(name, 1, towards, {**deliver, "setDscp": MIXED}),
         ]
-        if way_out == UPLINK:
-            rules.append(_rule(SPINE, 2, towards, {"output": 1 + leaf}))
     attachments = [
         {"switch": name, "port": tenant.port, "vlan": tenant.vlan, "mac": mac(leaf)}
         for leaf, name in enumerate(LEAVES)
@@ -104,8 +107,7 @@ def network_file(number: int) -> str:
     lines = [
         f"tenant: {GROUPED.name}",
         "subnets: {six: {prefix: 2001:db8::/64, dhcp: true}}",
-        # The underlay's BFD would take all of an emulated guest's time.
-        "paths: {explicit: true}",
+        *([] if AT_FULL_LOAD else ["paths: {explicit: true}"]),
         "endpoints:",
         *endpoints,
         "rules:",

@@ -2,7 +2,7 @@
 
 from . import plan
 from .plan import Json
-from .scenario import Record
+from .scenario import RESTART, Record
 
 COLUMNS = ("sent", "lost", "mixed", "stale", "reordered")
 
@@ -28,6 +28,16 @@ def faults(record: Record) -> list[str]:
     return found
 
 
+def is_unsafe(record: Record) -> bool:
+    """Whether anything worse has happened than that packets were lost or passed each other."""
+    counts = (seen["datagrams"][column] for seen in record.by_tenant.values() for column in ("mixed", "stale"))
+    return bool(record.aborts) or any(any(by_step.values()) for by_step in counts)
+
+
+def only_the_restart_lost_packets(record: Record) -> bool:
+    return all(fault.startswith(RESTART) or " packets, and received " in fault for fault in faults(record))
+
+
 def table(record: Record) -> str:
     lines = []
     for tenant, seen in record.by_tenant.items():
@@ -40,6 +50,8 @@ def table(record: Record) -> str:
             f"  {sent} packets in all, of which {sent - received} were lost;"
             f" {seen['pings']} pings; {intact} bytes over TCP"
         )
+        if seen["lost_at"]:
+            lines.append("  The lost datagrams left at " + ", ".join(seen["lost_at"]))
     return "\n".join(lines)
 
 

@@ -28,6 +28,9 @@ class Machine:
     def __init__(self) -> None:
         run(OVS_CTL, "start", "--system-id=random")
         self._hosts = wire("system", (*plan.TENANTS, plan.GROUPED))
+        # At the agents' own pace, the underlay's BFD would take all of an emulated guest's time.
+        for end in (end for ends in plan.LINKS for end in ends if plan.AT_FULL_LOAD):
+            run("ovs-vsctl", "set", "interface", f"{end.switch}p{end.port}", "bfd:enable=true", "bfd:mult=10")
         self._neighbour = Neighbour()
         self._traffic: dict[str, Traffic] = {}
         self._agents: list[subprocess.Popen[bytes]] = []
@@ -95,6 +98,8 @@ class Machine:
         self._traffic[plan.COMMITTER.name].datagrams.mark_in_force = number % plan.MARKS
 
     def stop_traffic(self) -> Json:
+        # Its count of lost packets is of those that the daemon was too slow to be asked about.
+        print(run("ovs-dpctl", "show", "--statistics"), flush=True)
         return {name: traffic.stop() for name, traffic in self._traffic.items()}
 
     def fragments_are_isolated(self) -> bool:

@@ -8,6 +8,7 @@ import socket
 import struct
 import subprocess
 import threading
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
@@ -43,14 +44,16 @@ class Datagrams:
         else:
             self._receiver.setsockopt(socket.SOL_IP, socket.IP_RECVTOS, 1)
         self._receiver.bind(self._target)
+        self.on_their_way: dict[int, float] = {}
 
-    def send(self, stop: threading.Event, period_s: float = 0.02) -> None:
+    def send(self, stop: threading.Event, period_s: float = 0.005 if plan.AT_FULL_LOAD else 0.02) -> None:
         # Each processor has its own queue of packets, so changing between them would reorder.
         os.sched_setaffinity(0, {0})
         number = 0
         while not stop.wait(period_s):
             step = self.step
             datagram = self.LAYOUT.pack(number, step, self.mark_in_force)
+            self.on_their_way[number] = time.time()
             self._senders[number % self.FLOWS].sendto(datagram, self._target)
             self.counts["sent"][step] += 1
             number += 1
@@ -60,6 +63,7 @@ class Datagrams:
         while True:
             datagram, options, _, _ = self._receiver.recvmsg(self.LAYOUT.size, 64)
             number, step, in_force = self.LAYOUT.unpack(datagram)
+            self.on_their_way.pop(number, None)
             mark = options[0][2][0] >> 2
             is_older = (mark - in_force) % plan.MARKS > plan.MARKS // 2
             self.counts["mixed"][step] += mark == plan.MIXED
@@ -72,7 +76,7 @@ class Datagrams:
 class Stream:
     """One connection, which carries numbered blocks."""
 
-    PERIOD_S = 0.1
+    PERIOD_S = 0.03 if plan.AT_FULL_LOAD else 0.1
 
     def __init__(self, source: Host, target: Host) -> None:
         self._target = (target.address, PORT)
@@ -115,7 +119,8 @@ class Traffic:
         self._threads = ThreadPoolExecutor(3)
 
     def start(self) -> None:
-        ping = self._source.command("ping", "-q", "-n", "-i", "0.1", self._target.address)
+        period = "0.05" if plan.AT_FULL_LOAD else "0.1"
+        ping = self._source.command("ping", "-q", "-n", "-i", period, self._target.address)
         self._ping = subprocess.Popen(ping, stdout=subprocess.PIPE, text=True)
         threading.Thread(target=self.datagrams.receive, daemon=True).start()
         self._sending = self._threads.submit(self.datagrams.send, self._stop)
@@ -137,7 +142,8 @@ class Traffic:
             )
         # Ping doesn't wait for its last answers when it is stopped. The hosts count those.
         pings = int(re.findall(r"(\d+) received", summary)[0])
-        return {"packets": self._packets(), "pings": pings, "bytes": stream, "datagrams": counts}
+        lost_at = sorted({time.strftime("%T", time.gmtime(at)) for at in self.datagrams.on_their_way.copy().values()})
+        return {"packets": self._packets(), "pings": pings, "bytes": stream, "datagrams": counts, "lost_at": lost_at}
 
     def _packets(self) -> list[int]:
         """Sent and received, by both hosts."""
