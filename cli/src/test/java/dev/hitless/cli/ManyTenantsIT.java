@@ -304,7 +304,8 @@ class ManyTenantsIT {
     String unsent = new UUID(0, 0) + madeUp.substring(36);
     apply(lab.write("fix.yaml", network("idle", 281).replace("80", "443"))).succeeded();
 
-    assertThat(apply(folder, "--request-id=" + madeUp).succeeded()).contains("fresh: version 1");
+    assertThat(apply(folder, "--request-id=" + madeUp).exitedWith(PARTLY_DONE))
+        .contains("fresh: version 1", "may have been unchanged");
 
     browse("idle").exitedWith(DROPPED);
     apply(folder, "--request-id=" + unsent).exitedWith(REFUSED);

@@ -15,12 +15,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 
 /** Checks or commits the files of many tenants side by side, and keeps a result for each. */
 final class Batch {
@@ -107,16 +105,6 @@ final class Batch {
       tasks.forEach(CompletableFuture::join);
     }
     progress.show("");
-  }
-
-  void settleAllBut(Set<String> tenants, Consumer<TenantResult.Builder> settle) {
-    forEachThatDiffers(
-        "checked",
-        (item, result) -> {
-          if (!tenants.contains(item.tenant())) {
-            settle.accept(result);
-          }
-        });
   }
 
   BatchReport report() {

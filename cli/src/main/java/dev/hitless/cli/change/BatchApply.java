@@ -96,18 +96,17 @@ final class BatchApply {
             sent.add(item.tenant());
           }
         });
-    if (PartialRunId.isFor(requestId, sent)) {
-      batch.settleAllBut(sent, result -> result.setResult(Result.UNCHANGED));
-    }
     checkEach(wanted -> sent.contains(wanted.getTenant()));
     if (!PartialRunId.isFor(requestId, allButUnchanged())) {
-      batch.settleAllBut(
-          sent,
-          _ -> {
-            throw new CommandFailure(
-                Exit.REFUSED,
-                "refused: it has no commit under this request id, and may have been unchanged then."
-                    + " To leave no doubt, apply its file without --request-id");
+      batch.forEachThatDiffers(
+          "checked",
+          (item, _) -> {
+            if (!sent.contains(item.tenant())) {
+              throw new CommandFailure(
+                  Exit.REFUSED,
+                  "refused: it has no commit under this request id, and may have been unchanged then."
+                      + " To leave no doubt, apply its file without --request-id");
+            }
           });
     }
   }
