@@ -186,6 +186,7 @@ public final class Agent {
       }
       case Event.PortsListed listed -> proofs.onPortsListed(listed.numbers());
       case Event.CarriersCounted counted -> proofs.onCounted(counted);
+      case Event.FramesWithheld(boolean withheld) -> proofs.onFramesWithheld(withheld);
       case Event.KeptForwarding _ -> keptForwarding = true;
       case Event.BfdChanged(int port, boolean isDown) -> proofs.onBfd(port, isDown);
       case Event.InterfacesChanged _ -> upkeep.ports().onInterfacesChanged();

@@ -140,10 +140,10 @@ final class CablingCheck {
   }
 
   /** Returns whether the link has just closed. */
-  boolean onCheck() {
+  boolean onCheck(boolean couldHear) {
     prompts = 0;
     checksToWait = Math.max(0, checksToWait - 1);
-    boolean closes = checksLeft > 0 && --checksLeft == 0 && closedFor == 0;
+    boolean closes = couldHear && checksLeft > 0 && --checksLeft == 0 && closedFor == 0;
     closedFor = closes ? LinkEntries.UNPROVEN : closedFor;
     return closes;
   }

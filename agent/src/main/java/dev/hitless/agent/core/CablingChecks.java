@@ -70,6 +70,7 @@ final class CablingChecks {
   private boolean blank;
 
   private boolean surveyed;
+  private boolean framesAreWithheld;
   private int checksSinceSurvey;
   private boolean entriesAreStale;
   private boolean hasNews;
@@ -306,8 +307,12 @@ final class CablingChecks {
     hasNews |= isDown ? withBfdDown.add(port) : withBfdDown.remove(port);
   }
 
+  void onFramesWithheld(boolean withheld) {
+    framesAreWithheld = withheld;
+  }
+
   void onCheck() {
-    byPort.values().forEach(link -> entriesAreStale |= link.onCheck());
+    byPort.values().forEach(link -> entriesAreStale |= link.onCheck(!framesAreWithheld));
     returning.onCheck();
     bfd.onCheck(byPort.keySet().stream().anyMatch(withBfdDown::contains));
     checksSinceSurvey += surveyed && checksSinceSurvey < EARLY_CHECKS ? 1 : 0;

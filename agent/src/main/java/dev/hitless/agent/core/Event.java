@@ -102,6 +102,9 @@ public sealed interface Event {
    */
   record KeptForwarding() implements Event {}
 
+  /** Until its restart has ended, Open vSwitch hands no frame to its agent. */
+  record FramesWithheld(boolean withheld) implements Event {}
+
   /** Packets see a bundle only some time after it. If so, this comes before {@link Agent#start}. */
   record CachesFlows() implements Event {}
 

@@ -145,6 +145,23 @@ class UnprovenLinksTest extends CablingChecksTest {
   }
 
   @Test
+  void silenceCountsOnlyOnceTheRestartHasEnded() {
+    rig.tables.apply(List.of(FlowMod.add(SavedFlowsGuard.CLOSED)));
+    agent = passingFrames(agent.reconnected());
+    agent.tell(new Event.KeptForwarding());
+    agent.tell(new Event.FramesWithheld(true));
+    agent.settle();
+
+    pass(40);
+    agent.tell(new Event.FramesWithheld(false));
+
+    pass(14);
+    assertOpen();
+    pass(2);
+    assertClosed();
+  }
+
+  @Test
   void aLinkMustAnswerOnceAfterTheAgentWasCutOffFromItsSwitch() {
     agent = passingFrames(agent.reconnected());
     agent.settle();

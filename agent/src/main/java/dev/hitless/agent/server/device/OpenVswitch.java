@@ -41,6 +41,7 @@ final class OpenVswitch implements Vendor {
   private final BridgeWatch watch;
   private final BfdSessions bfd;
   private final LinkResets resets;
+  private final CompletableFuture<Void> restartEnded;
 
   /** By table, the limit that the log last asked for. */
   private final Map<Integer, Integer> askedFor = new ConcurrentHashMap<>();
@@ -52,8 +53,10 @@ final class OpenVswitch implements Vendor {
       BridgeKeeper keeper,
       BridgeWatch watch,
       LinkResets resets,
+      CompletableFuture<Void> restartEnded,
       ZoneLimits zoneLimits) {
     this.resets = resets;
+    this.restartEnded = restartEnded;
     this.zoneLimits = zoneLimits;
     fragments = new FragmentStore(id, zoneLimits.controlSocket(), zoneLimits.datapath());
     claims = new ZoneClaims(bridge);
@@ -95,12 +98,15 @@ final class OpenVswitch implements Vendor {
       new JsonRpc(control).close();
       var revalidators = new Revalidators(control, bridge, client);
       var resets = new LinkResets(new BridgeInterfaces(bridge.database(), name, address.id()));
+      var restartEnded = new CompletableFuture<Void>();
       var watch =
           new BridgeWatch(
               bridge,
               now -> {
                 if (now.restoring()) {
                   giveUp.accept(RESTORING);
+                } else if (!now.awaitsAgents()) {
+                  restartEnded.complete(null);
                 }
                 keeper.keep(now);
                 resets.read();
@@ -112,6 +118,7 @@ final class OpenVswitch implements Vendor {
           keeper,
           watch,
           resets,
+          restartEnded,
           new ZoneLimits(control, bridge.datapath()));
     } catch (IOException e) {
       throw new UnfitSwitchException(
@@ -124,6 +131,10 @@ final class OpenVswitch implements Vendor {
 
   @Override
   public void watch(Consumer<Event> listener) {
+    if (bridge.awaitsAgents()) {
+      listener.accept(new Event.FramesWithheld(true));
+      var _ = restartEnded.thenRun(() -> listener.accept(new Event.FramesWithheld(false)));
+    }
     keeper.setListener(listener);
     fragments.setListener(listener);
     claims.setListener(listener);
