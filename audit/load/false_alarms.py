@@ -39,7 +39,7 @@ def made(version, change, t0, state):
 
 def record(alarm, raised, silent, more):
     shown = time.strftime("%Y-%m-%dT%H:%M:%SZ: ", time.gmtime(START + raised)) + alarm
-    return [{"k": "run", "t0": START, "leaves": 4, "seed": 0, "dataplane": "builtin"}, *made(1, put(SPINE, 1), 0, "COLLECTED"),
+    return [{"k": "run", "t0": START, "leaves": 4, "seed": 0, "dataplane": "builtin", "founders": []}, *made(1, put(SPINE, 1), 0, "COLLECTED"),
             *(span("mute", SPINE, *times) for times in silent), *more,
             call("cluster", 300, 300, {"epoch": 1, "alarms": [shown], "controllers": []}, final=True)]
 
