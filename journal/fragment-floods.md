@@ -35,7 +35,7 @@ hundred of the last 6,000. The flooding tenant's whole packets must pass, and it
 
 ## What is left
 
-From level 8 a full store or a ban [costs only replies](tracker-loses-fragments.md), fixtures carry out the bans, and [a single sender](own-leftovers-banned-a-tenant.md) is banned before its tenant.
+From level 8 a ban [costs only replies](tracker-loses-fragments.md), fixtures carry out the bans, and [a single sender](own-leftovers-banned-a-tenant.md) is banned before its tenant.
 
 - A flood of over 14,000 a second fills the remaining 1,400 places between two looks. Others then lose fragmented replies for about two periods, each time that the ban ends. This is worked out, and was not timed.
 - Three such floods at once, or five of 70 a second, reach the largest limit, and keep the store full for 15 s.

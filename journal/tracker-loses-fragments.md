@@ -10,14 +10,13 @@ What was left in the store then made the agent [ban the tenant's fragments](frag
 
 **The fix** needs level 8, and is for this datapath only (`FragmentFlows`).
 
-- A fragment is first judged without the tracker, and sent on if that allows it. The tracker gets it all the same, marked as sent, since its datagram's first fragment may be a reply, and a request must be committed. A rule in JSON may drop a reply that would pass as a request, so this is done only for a stamped slice that has the shape of a compiled file.
 - Each fragment that comes back first has a copy looked up in a spare zone, which brings the rest out.
-- A ban keeps fragments from the tracker, and no longer drops requests.
+- A ban keeps fragments from the tracker, and no longer drops requests: they are judged without it. A rule in JSON may drop a reply that would pass as a request, so this is done only for a stamped slice that has the shape of a compiled file.
 
-**What failed.** With the copy's `ct` behind a `resubmit`, Open vSwitch 3.1 left the `clone` out, and the following commit took in a denied datagram. A commit's own copies came back as if new, until they were marked. We didn't try it on the kernel datapath, which reassembles, and so would send a reply's later fragments twice.
+**What failed.** Judging every fragment before the tracker let requests with a short middle fragment pass. It was undone, since [they no longer turned a connection](fragmented-requests-turned-nothing.md) and [replies got their server banned](fragmented-replies-banned-their-server.md). With the copy's `ct` behind a `resubmit`, Open vSwitch 3.1 left the `clone` out, and the following commit took in a denied datagram. A commit's own copies came back as if new, until they were marked. We didn't try it on the kernel datapath, which reassembles, and so would send a reply's later fragments twice.
 
-**What is left.** A datagram with a short middle fragment is never whole in the tracker, which looks nothing up for a fragment, and no action can change a fragment's length or flags. So it is no reply, and opens no connection. A reply of 90 fragments lost 14, which queued behind spent copies. An MTU of 1,100 gives no datagram over 64.
+**What is left.** A datagram with a short middle fragment is never whole in the tracker, which looks nothing up for a fragment, and no action can change a fragment's length or flags. So it is lost. A reply of 90 fragments lost 14, which queued behind spent copies. An MTU of 1,100 gives no datagram over 64.
 
-**The test.** `TrackedFragmentsTest`. Its `soDoesAReply` is expected to fail, and so is `ConnectionTrackingTest.anAllowedDatagramPassesThoughAFragmentInItsMiddleIsShort`, for rules in JSON.
+**The test.** `TrackedFragmentsTest`. Its tests of a short middle fragment are expected to fail, and so is `ConnectionTrackingTest.anAllowedDatagramPassesThoughAFragmentInItsMiddleIsShort`, for rules in JSON.
 
-**The cost.** Each fragment passes the tracker once more. Table 7 has 14 more fixtures, and two entries for each tracked tenant.
+**The cost.** Each fragment passes the tracker once more. Table 7 has 10 more fixtures, and two entries for each tracked tenant.

@@ -150,7 +150,7 @@ public enum Feature {
   /** Open vSwitch has an entry that drops a host's frames with two VLAN tags. */
   NO_SECOND_TAGS(FormatLevel.FOURTH_RELEASE),
 
-  /** In user space, a fragment that the rules allow by itself doesn't wait in the tracker. */
+  /** In user space, a fragment that the rules allow by itself passes a ban of the tracker's. */
   FRAGMENTS_BEFORE_TRACKING(FormatLevel.FIFTH_RELEASE),
 
   /** The tracker learns the connections of a port whose interface is yet to come. */

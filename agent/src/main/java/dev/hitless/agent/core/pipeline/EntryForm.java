@@ -16,7 +16,7 @@ public enum EntryForm {
    */
   NAMING_OPENERS,
 
-  /** Its fragments are also judged before the tracker has them, by {@link FragmentFlows}. */
+  /** Its banned fragments are judged without the tracker, by {@link FragmentFlows}. */
   PASSING_FRAGMENTS;
 
   public boolean namesOpeners() {

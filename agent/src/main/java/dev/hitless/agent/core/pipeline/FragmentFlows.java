@@ -6,8 +6,6 @@ import static dev.hitless.agent.core.pipeline.TrackerFlags.LOOKED_UP;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowAction;
-import dev.hitless.openflow.flow.FlowAction.CommitConnection;
-import dev.hitless.openflow.flow.FlowAction.Load;
 import dev.hitless.openflow.flow.FlowAction.SetField;
 import dev.hitless.openflow.flow.FlowAction.Track;
 import dev.hitless.openflow.flow.FlowMatch;
@@ -17,14 +15,13 @@ import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantNumber;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Spares IP fragments the flaws of the store in which the user-space tracker holds them. One that
- * the rules allow by itself is sent on at once, and the tracker gets it only afterwards, since the
- * rest of its datagram may need it. See journal/tracker-loses-fragments.md.
+ * Spares IP fragments some flaws of the store in which the user-space tracker holds them. It is
+ * drained in full, and a fragment that is banned from it still passes if the rules allow it by
+ * itself. See journal/tracker-loses-fragments.md.
  */
 public final class FragmentFlows {
   // Above the tracker's other entries.
@@ -35,11 +32,11 @@ public final class FragmentFlows {
   private static final int BANNING_THE_REST = 71;
 
   // No stage has such a number.
-  private static final int TRIED = 0x112;
+  private static final int NEEDS_TRACKER = 0x112;
   private static final int TO_DRAIN = 0x113;
+  private static final int MAY_PASS_UNTRACKED = 0x114;
 
-  // Beside TrackerFlows.ADMITTED, the sources of fragments that the tracker holds.
-  private static final long SENT = 2L << 32;
+  /** In place of {@link TrackerFlows#ADMITTED}, the source of a copy that goes nowhere. */
   private static final long SPENT = 3L << 32;
 
   /** The first after the tenants'. Nothing is committed there. */
@@ -48,7 +45,8 @@ public final class FragmentFlows {
   private static final FlowMatch FRAGMENT =
       fragments(FlowMatch.ANY.with(Field.ETH_TYPE, Field.ETH_TYPE_IPV4));
   private static final FlowMatch ADMITTED = from(TrackerFlows.ADMITTED, 0);
-  private static final FlowMatch AFTER_TRY = FRAGMENT.with(Field.REG2, TRIED);
+  private static final FlowMatch DEPENDENT = FRAGMENT.with(Field.REG2, NEEDS_TRACKER);
+  private static final FlowMatch INDEPENDENT = FRAGMENT.with(Field.REG2, MAY_PASS_UNTRACKED);
   private static final FlowMatch DELIVERED = FRAGMENT.with(Field.REG2, TrackerFlows.TO_COMMIT);
   private static final FlowAction DRAIN =
       new FlowAction.ResubmitCopy(TO_DRAIN, PipelineLayout.EGRESS);
@@ -79,13 +77,10 @@ public final class FragmentFlows {
 
   /** A tenant's own, in {@link EntryForm#PASSING_FRAGMENTS}. */
   static List<Flow> trying(TenantNumber tenant, boolean mayPassUntracked) {
-    var actions = new ArrayList<FlowAction>();
-    if (mayPassUntracked) {
-      actions.add(NOT_TO_COMMIT);
-      actions.add(new FlowAction.VisitUntagged(PipelineLayout.STAMPS));
-    }
-    actions.add(new SetField(Field.REG2, TRIED));
-    actions.add(new FlowAction.Resubmit(PipelineLayout.EGRESS));
+    List<FlowAction> actions =
+        List.of(
+            new SetField(Field.REG2, mayPassUntracked ? MAY_PASS_UNTRACKED : NEEDS_TRACKER),
+            new FlowAction.Resubmit(PipelineLayout.EGRESS));
     FlowMatch match = ADMITTED.with(Field.ETH_DST, PipelineLayout.tag(tenant.value()));
     var flow =
         new Flow(PipelineLayout.EGRESS, TRYING, PipelineLayout.cookie(tenant), match, actions);
@@ -100,13 +95,19 @@ public final class FragmentFlows {
   public static List<Flow> fixtures(Collection<FragmentBan> bans, Ipv6Fixtures ipv6) {
     var flows = new ArrayList<>(returning());
     flows.add(entry(TRACKING, DELIVERED.with(TrackerFlags.FIELD, LOOKED_UP, LOOKED_UP)));
-    flows.add(tracking(TRACKING, AFTER_TRY, new SetField(Field.ETH_SRC, SENT)));
-    flows.add(tracking(TRACKING + 1, AFTER_TRY.with(Field.METADATA, 0, PipelineLayout.PORT_MASK)));
+    flows.add(tracking(DEPENDENT));
+    flows.add(tracking(INDEPENDENT));
     List<Flow> banning =
         ipv6.withTwins(
             List.of(
                 entry(BANNING_ALL, ADMITTED),
-                entry(BANNING_THE_REST, AFTER_TRY),
+                entry(BANNING_THE_REST, DEPENDENT),
+                entry(
+                    BANNING_THE_REST,
+                    INDEPENDENT,
+                    new SetField(Field.REG2, 0),
+                    NOT_TO_COMMIT,
+                    new FlowAction.VisitUntagged(PipelineLayout.STAMPS)),
                 entry(BANNING_THE_REST, DELIVERED)));
     return Stream.concat(
             ipv6.withTwins(flows).stream(), bans.stream().flatMap(ban -> ban.narrow(banning)))
@@ -127,14 +128,10 @@ public final class FragmentFlows {
         .toList();
   }
 
-  /** What comes back gets the registers of this fragment, so no trace of its rules may stay. */
-  private static Flow tracking(int priority, FlowMatch match, FlowAction... first) {
-    var actions = new ArrayList<>(List.of(first));
-    actions.add(new Load(Field.METADATA, 0, Integer.SIZE, 0));
-    actions.add(new Load(Field.METADATA, Integer.SIZE, Integer.SIZE, 0));
-    EnumSet.range(Field.REG2, Field.REG10).forEach(each -> actions.add(new SetField(each, 0)));
+  private static Flow tracking(FlowMatch match) {
+    var actions = new ArrayList<FlowAction>(List.of(new SetField(Field.REG2, 0)));
     actions.addAll(TrackerFixtures.LOOKING_UP.actions());
-    return entry(priority, match).withActions(actions);
+    return entry(TRACKING, match).withActions(actions);
   }
 
   /**
@@ -142,19 +139,11 @@ public final class FragmentFlows {
    * a commit, whose copy ends there, so each fragment's copy is first looked up for no other end.
    */
   private static List<Flow> returning() {
-    FlowMatch sent = valid(from(SENT, LOOKED_UP));
     return List.of(
         entry(RETURNING, valid(from(TrackerFlows.ADMITTED, LOOKED_UP)))
             .withActions(
                 Stream.concat(Stream.of(DRAIN), TrackerFixtures.ADMITTING_AGAIN.actions().stream())
                     .toList()),
-        entry(RETURNING, sent, DRAIN),
-        entry(
-            RETURNING + 1,
-            sent.with(Field.CT_STATE, Field.CT_NEW, Field.CT_NEW),
-            DRAIN,
-            new SetField(Field.ETH_SRC, SPENT),
-            new CommitConnection(CommitConnection.SAME_ZONE)),
         entry(
             TRACKING,
             FRAGMENT.with(Field.REG2, TO_DRAIN),
