@@ -191,9 +191,13 @@ class TrackedFragmentsTest {
     int[] sizes = IntStream.generate(() -> FULL).limit(51).toArray();
 
     for (int id = 1; id <= 30; id++) {
-      for (byte[] later : Arrays.copyOfRange(Edge.fragments(9, 2, id, sizes), 1, sizes.length)) {
-        edge.send(LINK, overTheLink(later, false));
-      }
+      // Sent one by one on a busy machine, the first would expire before the store is filling.
+      edge.send(
+          LINK,
+          Arrays.stream(Edge.fragments(9, 2, id, sizes))
+              .skip(1)
+              .map(later -> overTheLink(later, false))
+              .toArray(byte[][]::new));
       if (id == 15) {
         await().atMost(Site.PATIENCE).until(() -> flows().contains("nw_src=10.0.0.9"));
         edge.commit(allowing(1, 2));
