@@ -13,7 +13,7 @@
 
 **What we rejected.** Letting a deny outrank replies: `deny` from the internet to port 123 would stop the answers to a machine's own NTP, which the manual promises. Judging by the tracker's original direction: a reply's header is that already, and the leak was that the direction changed. Never committing a delivered reply: the tag has no bit left to tell a reply from a guess.
 
-**What is left.** If a tracker has lost a connection and the server speaks first, its packet is an allowed request like any other, and nothing in later packets says otherwise. Only TCP to a named port is [put right](moved-connection-went-with-another-rule.md), by the client's next segment while the rule stands. The exception for moves also lets a connection outlive a rule that goes during one. Between peers with fixed ports whose remaining rule is open, the two bugs are the same packets under the same rules. There we now cut the exchange, and requests get replies again once it has been silent for a minute.
+**What is left.** If a tracker has lost a connection and the server speaks first, its packet is an allowed request like any other, and nothing in later packets says otherwise. Only TCP to a named port is [put right](moved-connection-went-with-another-rule.md), by the client's next segment while the rule stands. The exception for moves also lets a connection outlive a rule that goes during one. Between peers with fixed ports whose remaining rule is open, the two bugs are the same packets under the same rules. There we now cut the exchange, and requests get replies again once it has been silent for a minute. TCP under two open rules on one switch, picked up from its server, is likewise cut with the server's rule, and stays cut.
 
 **The test.** `ConnectionOpenersTest.aConnectionIsCutWithItsRuleThoughItsServerMayOpenOthers`, beside `aConnectionThatWasPickedUpInMidStreamCanStillBeTurned`. `TurningTest` has the second fix, and `aConnectionThatWasPickedUpFromItsServerIsCutWithItsRuleToo` is expected to fail.
 

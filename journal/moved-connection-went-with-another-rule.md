@@ -7,7 +7,7 @@
 
 **The cause.** The client's second place sees only the server's packets, and takes the server for the opener. The client's packets then passed as replies of the server's own rule, so none came to the stage that turns a connection. Removing the first rule would not have cut it.
 
-**The fix.** What passes as the reply of [an open rule](connection-outlived-its-rule.md) is judged once more. If the first rule that covers it names its port, it turns the connection. That holds for TCP, which the mark protects if its opening was seen. It holds for UDP only while a client of that rule moves here, since a server may really open an exchange from its own port.
+**The fix.** What passes as the reply of [an open rule](connection-outlived-its-rule.md) is judged once more. If the first rule that covers it names its port, it turns the connection. That holds for TCP, which the mark protects if its opening was seen. It holds for UDP, and for [ports that clients pick](reply-turned-a-right-guess.md), only while a client of that rule moves here, since a server may really open an exchange from its own port.
 
 **What is left.** Two open rules give no hint, and neither does a file with more groups than one run holds.
 

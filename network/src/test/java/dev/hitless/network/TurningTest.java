@@ -61,17 +61,30 @@ class TurningTest {
   /** Here app is the client, whose new switch first met the connection by the peer's packet. */
   @Test
   void aRuleThatNamesThePortOutweighsAnOpenOnesReply() {
-    String back = ", ports: 51820}\n- allow: {from: peer, to: app";
+    String back = ", ports: 5432}\n- allow: {from: peer, to: app";
     String denied = ", protocol: 47}\n- deny: {from: app, to: peer}\n- allow: {from: app, to: peer";
 
-    assertThat(turns(BESIDE, ", protocol: tcp" + back, Match.TCP, false)).containsOnly(true);
-    assertThat(turns(BESIDE, denied + ", protocol: tcp" + back, Match.TCP, false))
+    assertThat(turns(BESIDE, ", protocol: tcp" + back, Match.TCP, false, 5432)).containsOnly(true);
+    assertThat(turns(BESIDE, denied + ", protocol: tcp" + back, Match.TCP, false, 5432))
         .containsOnly(false);
-    assertThat(turns(BESIDE, ", protocol: udp" + back, Match.UDP, false)).containsOnly(false);
+    assertThat(turns(BESIDE, ", protocol: udp" + back, Match.UDP, false, 5432)).containsOnly(false);
+  }
+
+  /** Here app is the server, and the peer picked its port by chance. */
+  @Test
+  void aRuleForPortsThatClientsPickTurnsNoReply() {
+    String rules = ", protocol: tcp, ports: 51000-52000}\n- allow: {from: peer, to: app";
+
+    assertThat(turns(BESIDE, rules, Match.TCP, false)).containsOnly(false);
+  }
+
+  private static List<Boolean> turns(String peer, String service, int protocol, boolean opens) {
+    return turns(peer, service, protocol, opens, 51_820);
   }
 
   /** In IPv4 and in IPv6. */
-  private static List<Boolean> turns(String peer, String service, int protocol, boolean opens) {
+  private static List<Boolean> turns(
+      String peer, String service, int protocol, boolean opens, int port) {
     var policy = Clos.compile(FILE.formatted(peer, service), Clos.WHOLE);
     return List.of("10.0.0.", "2001:db8::").stream()
         .map(
@@ -81,7 +94,7 @@ class TurningTest {
                     Prefix.parse(net + 2),
                     protocol,
                     1194,
-                    51_820,
+                    port,
                     0,
                     Packet.Part.WHOLE,
                     opens,

@@ -160,13 +160,16 @@ final class TurningRules {
   }
 
   /**
-   * A switch that saw TCP open ignores this. Nothing protects UDP so, which only a move excuses.
+   * A switch that saw TCP open ignores this. Nothing protects UDP so, or a right guess about a
+   * client that picked the named port, and only a move excuses those.
    */
   private boolean overrulesTracker(Step step) {
     int protocol = step.clause().service().protocol();
     BitSet clients = regions.of(step.clause().from());
-    return step.namesServer()
-        && (protocol == Match.TCP || (protocol == Match.UDP && clients.intersects(moving)));
+    boolean isSafe = protocol == Match.TCP && !step.clause().service().sharesPortsWithClients();
+    boolean isExcused =
+        (protocol == Match.TCP || protocol == Match.UDP) && clients.intersects(moving);
+    return step.namesServer() && (isSafe || isExcused);
   }
 
   private Stream<Prefix> movingHere() {
