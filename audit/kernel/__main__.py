@@ -12,11 +12,9 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-from . import plan, verdict
+from . import verdict
 from .processes import CHECKOUT, run
 from .scenario import Scenario
-
-SKIPPED = 77
 
 
 def main() -> int:
@@ -43,19 +41,9 @@ def main() -> int:
     print(f"The logs are in {folder}, and are kept if the run fails.", flush=True)
     with ExitStack() as cleanup:
         scenario = Scenario(folder, (options.old or new).resolve(), new, options.commits, cleanup)
-        try:
-            record = scenario.run()
-        except (TimeoutError, RuntimeError) as failure:
-            if not plan.AT_FULL_LOAD:
-                raise
-            print("The run at full load has no verdict, as when its guest is starved:", failure)
-            return SKIPPED
+        record = scenario.run()
     print(verdict.table(record))
     faults = verdict.faults(record)
-    if plan.AT_FULL_LOAD and faults and not verdict.is_unsafe(record):
-        is_known = verdict.only_the_restart_lost_packets(record)
-        print("Known bug 3-T49 showed:" if is_known else "The guest may have been starved:", "; ".join(faults))
-        return 0 if is_known else SKIPPED
     for fault in faults:
         print("FAILED:", fault)
     if not faults:

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from . import image
-from .plan import AT_FULL_LOAD, FULL_LOAD_VARIABLE, GUEST_NAME, HOST_ADDRESS
+from .plan import GUEST_NAME, HOST_ADDRESS
 from .processes import CHECKOUT, PATIENCE_S, start
 
 # On a busy machine, a kernel that booted on several emulated processors has locked up. So the others
@@ -23,7 +23,7 @@ class Guest:
     """It boots in the background. Each call is a method of `inside.machine.Machine`."""
 
     def __init__(self, folder: Path, cleanup: ExitStack) -> None:
-        kernel, initrd = image.prepare(CHECKOUT / "target" / ("guest-at-full-load" if AT_FULL_LOAD else "guest"))
+        kernel, initrd = image.prepare(CHECKOUT / "target/guest")
         self._listener = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
         self._lock = threading.Lock()
         script = folder / "start"
@@ -74,7 +74,6 @@ def _start_script(port: int) -> str:
     return f"""set -e
 export PATH=/usr/local/bin:/usr/bin:/usr/sbin:/bin:/sbin
 export JAVA_HOME={shlex.quote(os.environ.get("JAVA_HOME", ""))}
-export {FULL_LOAD_VARIABLE}={"1" if AT_FULL_LOAD else ""}
 echo {GUEST_NAME} > /proc/sys/kernel/hostname
 for switch in /sys/devices/system/cpu/cpu[1-9]/online; do echo 1 > "$switch"; done
 ip link set lo up

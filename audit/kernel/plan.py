@@ -1,6 +1,5 @@
 """The network that both sides of the guest's wall agree on: two leaves, two spines, three tenants."""
 
-import os
 from typing import Any, NamedTuple
 
 Json = dict[str, Any]
@@ -9,10 +8,6 @@ LEAVES = ("leaf-1", "leaf-2")
 SPINES = ("spine-1", "spine-2")
 SWITCHES = LEAVES + SPINES
 FIRST_UPLINK = 49
-
-# With this variable set, hosts send up to four times as much, and the third tenant takes the underlay.
-FULL_LOAD_VARIABLE = "HITLESS_GUEST_AT_FULL_LOAD"
-AT_FULL_LOAD = bool(os.environ.get(FULL_LOAD_VARIABLE))
 
 GUEST_NAME = "hitless-guest"
 # Where QEMU shows the guest this machine's loopback.
@@ -107,7 +102,6 @@ def network_file(number: int) -> str:
     lines = [
         f"tenant: {GROUPED.name}",
         "subnets: {six: {prefix: 2001:db8::/64, dhcp: true}}",
-        *([] if AT_FULL_LOAD else ["paths: {explicit: true}"]),
         "endpoints:",
         *endpoints,
         "rules:",

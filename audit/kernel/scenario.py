@@ -15,9 +15,8 @@ from .guest import Guest
 from .plan import Json
 from .processes import wait_until
 
-PAUSE_BETWEEN_COMMITS_S = 0.1 if plan.AT_FULL_LOAD else 0.3
+PAUSE_BETWEEN_COMMITS_S = 0.1
 COMMITS_PER_FILE = 5
-RESTART = "Open vSwitch restarted"
 
 
 class Step(NamedTuple):
@@ -53,7 +52,7 @@ class Scenario:
         self._step("leader killed", self._kill_leader)
         self._step("controllers upgraded", self._upgrade_controllers)
         # With no daemon to ask, the kernel drops the first packets of a new version.
-        self._step(RESTART, self._restart, committing=False, refills_cache=True)
+        self._step("Open vSwitch restarted", self._restart, committing=False, refills_cache=True)
         self._step("commits again", lambda: None)
         by_tenant = self._guest.call("stop_traffic")
         if self._serves_hosts:

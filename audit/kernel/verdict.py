@@ -2,7 +2,7 @@
 
 from . import plan
 from .plan import Json
-from .scenario import RESTART, Record
+from .scenario import Record
 
 COLUMNS = ("sent", "lost", "mixed", "stale", "reordered")
 
@@ -26,16 +26,6 @@ def faults(record: Record) -> list[str]:
             if counts["sent"] == 0:
                 found.append(f"{step.name}: {tenant} sent no datagram")
     return found
-
-
-def is_unsafe(record: Record) -> bool:
-    """Whether anything worse has happened than that packets were lost or passed each other."""
-    counts = (seen["datagrams"][column] for seen in record.by_tenant.values() for column in ("mixed", "stale"))
-    return bool(record.aborts) or any(any(by_step.values()) for by_step in counts)
-
-
-def only_the_restart_lost_packets(record: Record) -> bool:
-    return all(fault.startswith(RESTART) or " packets, and received " in fault for fault in faults(record))
 
 
 def table(record: Record) -> str:

@@ -104,7 +104,6 @@ def whole() -> list[Job]:
         *(job for test in others for job in _alone_in_a_jvm(test)),
         _lab("audit", "python3 -m audit run"),
         _lab("kernel", "python3 -m audit.kernel"),
-        _lab("kernel-at-full-load", "env HITLESS_GUEST_AT_FULL_LOAD=1 python3 -m audit.kernel"),
         replace(_lab("strict-chaos", "scripts/strict-chaos --for-check"), runs_alone=True),
     ]
 

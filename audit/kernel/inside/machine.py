@@ -29,7 +29,7 @@ class Machine:
         run(OVS_CTL, "start", "--system-id=random")
         self._hosts = wire("system", (*plan.TENANTS, plan.GROUPED))
         # At the agents' own pace, the underlay's BFD would take all of an emulated guest's time.
-        for end in (end for ends in plan.LINKS for end in ends if plan.AT_FULL_LOAD):
+        for end in (end for ends in plan.LINKS for end in ends):
             run("ovs-vsctl", "set", "interface", f"{end.switch}p{end.port}", "bfd:enable=true", "bfd:mult=10")
         self._neighbour = Neighbour()
         self._traffic: dict[str, Traffic] = {}

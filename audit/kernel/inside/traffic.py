@@ -46,7 +46,7 @@ class Datagrams:
         self._receiver.bind(self._target)
         self.on_their_way: dict[int, float] = {}
 
-    def send(self, stop: threading.Event, period_s: float = 0.005 if plan.AT_FULL_LOAD else 0.02) -> None:
+    def send(self, stop: threading.Event, period_s: float = 0.005) -> None:
         # Each processor has its own queue of packets, so changing between them would reorder.
         os.sched_setaffinity(0, {0})
         number = 0
@@ -76,7 +76,7 @@ class Datagrams:
 class Stream:
     """One connection, which carries numbered blocks."""
 
-    PERIOD_S = 0.03 if plan.AT_FULL_LOAD else 0.1
+    PERIOD_S = 0.03
 
     def __init__(self, source: Host, target: Host) -> None:
         self._target = (target.address, PORT)
@@ -119,8 +119,7 @@ class Traffic:
         self._threads = ThreadPoolExecutor(3)
 
     def start(self) -> None:
-        period = "0.05" if plan.AT_FULL_LOAD else "0.1"
-        ping = self._source.command("ping", "-q", "-n", "-i", period, self._target.address)
+        ping = self._source.command("ping", "-q", "-n", "-i", "0.05", self._target.address)
         self._ping = subprocess.Popen(ping, stdout=subprocess.PIPE, text=True)
         threading.Thread(target=self.datagrams.receive, daemon=True).start()
         self._sending = self._threads.submit(self.datagrams.send, self._stop)
