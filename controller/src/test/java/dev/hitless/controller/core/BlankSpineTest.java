@@ -46,6 +46,17 @@ class BlankSpineTest extends TwoSpines {
   }
 
   @Test
+  void theyComeIntoItsRoutesOnceTheyAreProven() {
+    say(SPINE, withholding().addUnproven(1).addUnproven(2));
+    bench.run(5_000);
+
+    say(SPINE, withholding());
+    bench.run(5_000);
+
+    assertThat(bench.agent(SPINE).routes).isEqualTo(before);
+  }
+
+  @Test
   void aNewOwnerEndsTheWaitOfOneThatHasAllItsRoutes() {
     say(SPINE, withholding());
     bench.run(5_000);

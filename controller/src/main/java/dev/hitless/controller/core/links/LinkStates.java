@@ -66,6 +66,7 @@ public final class LinkStates {
             replica.ledger().fabric().find(id).map(on -> on.links().keySet()).orElse(Set.of()));
     var onlyBfd = new HashSet<>(now.keySet());
     onlyBfd.removeAll(LinkFaults.in(cabling.toBuilder().clearBfdDown().build()).keySet());
+    changes += onlyBfd.equals(downOnlyByBfd.getOrDefault(id, Set.of())) ? 0 : 1;
     downOnlyByBfd.compute(id, (_, _) -> onlyBfd.isEmpty() ? null : onlyBfd);
     SortedMap<Integer, State> before = now.isEmpty() ? faults.remove(id) : faults.put(id, now);
     alarming.compute(id, (_, _) -> Collections.disjoint(now.values(), DEAD) ? null : now);
