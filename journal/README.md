@@ -167,18 +167,22 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [One lost disk took the audit entries of administrators' changes (3-D1)](audit-on-one-disk.md)
 - [A commit waited for its audit entry long after its deadline](audit-outlasted-the-deadline.md)
 - [An operator could erase the audit trail, and it had gaps (A10, K28)](audit-trail-erased.md)
+- [`adopt back` cut a tenant's IPv6 (3-T44)](back-cut-ipv6.md)
 - [`adopt back` gave a tenant to flows that dropped its ARP (3-F10)](back-ignored-arp.md)
 - [A backlog of orders ended a stream that was making progress](backlog-ended-a-stream.md)
 - [One backup stopped a majority of the controllers (L4)](backup-fills-the-disk.md)
 - [Two runs of `backup --keep 1` left no backup (3-D3)](backups-delete-each-other.md)
 - [A slow clock made `backup --keep` delete the newest backups (3-D8)](backups-under-a-slow-clock.md)
 - [The links' BFD took tenants' packets, and obeyed them (3-F3, 3-X2, 3-X3)](bfd-took-tenants-packets.md)
-- [A port stayed bound after its tenant was deleted (3-E3)](binding-outlived-its-tenant.md)
+- [A port stayed bound after its tenant was deleted (3-E3, 3-T3)](binding-outlived-its-tenant.md)
 - [Sound switches were blamed while nobody could vouch for their controller](blamed-for-want-of-a-witness.md)
-- [A blank spine draws traffic while a neighbour's agent is down (3-J7, open)](blank-spine-draws-traffic.md)
+- [A blank spine drew traffic while its own agent or a neighbour's was down (3-J7, 3-F2)](blank-spine-draws-traffic.md)
+- [With a block on its waypoint, a tenant on the underlay could apply no file (3-T42)](block-on-a-waypoint.md)
+- [A blocked machine that returned on another switch passed its block (3-T47)](blocked-machine-returned-elsewhere.md)
 - [An owner that lagged behind the raise let a token past its bounds (K6)](bounds-at-the-raise.md)
 - [Bridges of one Open vSwitch shared the tracker's zones (3-N16, 3-E6)](bridges-shared-zones.md)
 - [A burst of one tenant's commits timed out with no fault (U10)](burst-timed-out.md)
+- [A cable that was moved with no agent watching stayed open for good (3-E1)](cable-moved-unseen.md)
 - [A crash lost refusals and unanswered calls from the audit trail (K28)](calls-entered-first.md)
 - [The Java client's calls stayed with a stuck controller](calls-stayed-with-a-stuck-controller.md)
 - [Cancelling missed commits (K27)](cancel-missed-commits.md)
@@ -187,12 +191,15 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [The lab's checker ignored `towards` (3-Q3, 3-Q4)](checker-ignored-towards.md)
 - [A commit was in force across a silent switch's closed port](closed-port-at-a-silent-switch.md)
 - [A commit with its id in the header was made twice (3-D7)](commit-id-in-the-header.md)
+- [A commit could land after `cluster hold` had been answered](commit-landed-under-a-hold.md)
 - [A crash lost the last commits from the audit trail (K28)](commits-missing-from-the-audit-trail.md)
 - [Commits that failed undid a rollback or a patient commit, and a bound stopped a confirmation](commits-that-undid-others.md)
 - [A starved leader compared its disk with stale heartbeats](compared-with-stale-heartbeats.md)
 - [A confirmation waited behind a blocked replacement](confirmation-behind-a-replacement.md)
+- [After `confirm`, the next edit of the same copy was refused (3-T32)](confirmation-disowned-a-copy.md)
 - [A connection outlived its rule if its server could open others (3-N2)](connection-outlived-its-rule.md)
 - [The server's switch never corrected who opened a connection (3-N4)](connection-the-wrong-way-round.md)
+- [Seventeen places where the manual contradicted itself](contradictions-in-the-manual.md)
 - [After the controllers had moved, new agents found none](controllers-that-moved.md)
 - [One dead link cut off a moving machine's second place (3-N11)](copies-off-the-underlay.md)
 - [An outdated copy was accepted after a deletion (3-T4)](copy-after-deletion.md)
@@ -210,10 +217,14 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A rollback that a switch declined was given up](declined-rollback-given-up.md)
 - [Deleted tenants that came back passed a token's bound (3-A10)](deleted-tenants-passed-the-bound.md)
 - [An unconfirmed deletion was never rolled back (3-D2)](deletion-with-no-way-back.md)
+- [A sick disk or a flood lost the audit entries of denials without a trace (K28)](denials-on-a-sick-disk.md)
 - [A deposed leader ended the wait for newer voters (3-T16)](deposed-leader-ends-the-doubt.md)
+- [A draft that vanished during a copy stopped a controller (3-T50)](draft-vanished-during-a-copy.md)
 - [A drain moved working tenants onto a link that was down (3-F4, 3-J3)](drain-onto-dead-link.md)
 - [A drain overlooked a pending rollback (3-F6, 3-J4)](drain-overlooked-a-rollback.md)
+- [`fabric drain --wait` overlooked the detours in use (3-T27)](drain-overlooked-detours.md)
 - [A stall made a drain call the only path safe (3-F5)](drain-safe-during-a-stall.md)
+- [A drain stopped a deny of a tenant that had a block on its path (3-T33)](drain-stopped-a-deny-beside-a-block.md)
 - [One tenant's draining waypoint stopped a whole folder (3-A7)](drain-stops-a-folder.md)
 - [`fabric drain --wait` said "nothing has changed" of a drain that it had made](drain-wait-exit-3.md)
 - [A tenant on a draining switch was refused a new direction (3-J5)](draining-waypoint-refused-changes.md)
@@ -246,10 +257,15 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A forced start erased the last copy of commits (3-D5)](forced-start-erases-last-copy.md)
 - [A host went on sending from its former IPv6 prefix (3-X8)](former-prefix-stayed-preferred.md)
 - [A refilled founder elected itself, and a name that returned exited (L2, L9)](founder-elects-itself.md)
+- [Voters from before a change of members started without the newer ones (L10, 3-L1)](founders-start-alone.md)
+- [Whole replies in fragments got their server banned (3-T52)](fragmented-replies-banned-their-server.md)
+- [Requests in fragments turned no connection round (3-T51)](fragmented-requests-turned-nothing.md)
+- [A full table kept a port open to a stranger (3-T39)](full-table-kept-a-port-open.md)
 - [A group's mistyped pattern got no warning (3-N15)](group-pattern-unwarned.md)
 - [A late `guard remove` lifted a later guard (3-A2)](guard-calls-without-an-id.md)
 - [A restored guard no longer covered a tenant that was made again (3-O2)](guard-lost-its-tenant.md)
 - [`guard add` said that nothing had changed, for a guard that it had added (3-T7)](guard-refused-after-it-was-added.md)
+- [A slow restart of Open vSwitch closed whole links (3-T49)](guest-at-full-load.md)
 - [A half-moved tenant with tracked replies could open no connection (3-F9)](half-moved-tracked-tenant.md)
 - [A planted bug was only half planted](half-planted-bug.md)
 - [Shards stayed with a dead controller while the others had handed over](handed-over-and-needed.md)
@@ -259,12 +275,14 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [`cluster hold` and a restore revoked no token](hold-and-restore-kept-tokens.md)
 - [`cluster hold` during a restore said that it had worked, and held nothing](hold-in-a-restore.md)
 - [A refusal named another tenant (K6)](holder-named.md)
+- [An ICMP error about a denied connection still passes (3-T24)](icmp-error-outlives-its-rule.md)
 - [A guard for ICMP with an IPv6 address stopped no ping (3-N13, 3-F12)](icmp-guard-missed-ipv6.md)
 - [Cancelling nothing erased the audit trail, and long entries hid others](idle-cancellations.md)
 - [With an OVSDB manager, any host reached any tenant](in-band-flows.md)
 - [During a restore's hold, `apply` called a deny in force (3-D6)](in-force-during-a-hold.md)
 - [`IN_FORCE` was taken back after a takeover (K13)](in-force-recorded-first.md)
 - [A silent switch stopped commits that didn't change it, and `evict` didn't help (K14, U4)](in-the-way-of-other-commits.md)
+- [A folder with an invalid file was applied (3-T34)](invalid-file-behind-a-conflict.md)
 - [On the kernel datapath, one tenant's lone fragments stop another's fragmented datagrams (3-X5)](kernel-shares-its-fragment-store.md)
 - [A large write stopped Open vSwitch's forwarding (S3)](large-bundles.md)
 - [Reading a large slice stopped Open vSwitch's forwarding (S3)](large-dumps.md)
@@ -296,6 +314,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A modified steering flow went unseen (3-F7)](modified-steering-went-unseen.md)
 - [A moved machine's replies were dropped though its client had sent (3-X7)](move-forgot-connections.md)
 - [A move stalled the machine's TCP connections (3-N3, 3-X6)](move-stalled-connections.md)
+- [After two moves, a connection was cut with another rule (3-T25)](moved-connection-went-with-another-rule.md)
 - [Agents dropped a member that had been moved](moved-member-disowned-itself.md)
 - [Network files let through what they seemed to deny (K8)](network-file-holes.md)
 - [A new link at a silent switch stopped commits over its old links](new-link-at-a-silent-switch.md)
@@ -311,6 +330,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [One switch's key froze every controller, or filled its heap (A3, A6)](one-agent-froze-the-controllers.md)
 - [One connection used up its tenant's 32,768 (3-N8)](one-connection-filled-the-zone.md)
 - [Builds that shared level 6 read it differently](one-level-several-meanings.md)
+- [The kernel's guest once lost one datagram in the restart of Open vSwitch](one-lost-datagram.md)
 - [One controller that was filled from a backup overruled two intact disks](one-restored-overruled-two.md)
 - [Two releases had one version](one-version-for-two-releases.md)
 - [A busy server without a `mac` got no answers to its ARP (3-N9)](openings-starved-arp.md)
@@ -319,36 +339,46 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A controller that outlived a forced start gave out versions twice (K3)](outliving-a-forced-start.md)
 - [A command exited with 0 though its output was cut off](output-that-was-lost.md)
 - [A large write could no longer free an overfull table](overfull-table.md)
+- [Plain use left fragments in the tracker, and got their tenant banned (3-T26)](own-leftovers-banned-a-tenant.md)
 - [A partial backup was restored as an earlier state (K18)](partial-backup.md)
 - [Eight silent edges, or one that declined its writes, stopped a tenant (C1)](pins-stopped-a-tenant.md)
 - [A neighbour's old answer placed a switch on a wrong cable](placed-by-an-old-answer.md)
 - [The plan of a restore showed no loss, though a switch's removal was lost](plan-hid-a-lost-removal.md)
-- [A tag's 802.1p priority is not carried, and the manual didn't say so](priority-of-a-tag.md)
+- [A tag's 802.1p priority is not carried, and the manual didn't say so (3-T41)](priority-of-a-tag.md)
 - [A rebooted switch waited for ever for a proof that it had given](proof-lost-behind-a-hello.md)
+- [A proof vouched for an old disk after its member had run on another machine](proof-outlived-a-move.md)
 - [Two dead listeners made a proof void (3-T13)](proof-void-beside-dead-listeners.md)
 - [A packet of IP protocol 0 kept its DSCP, and looped for ever (S2)](protocol-zero.md)
 - [Wrong cables, swapped agents and blank clones went unnoticed (K4, K5, K17)](proving-links.md)
 - [A restarted agent closed a link that the fabric had moved](question-before-the-survey.md)
+- [A quiet link anywhere held up every old version with `towards` (K37)](quiet-link-held-all-versions.md)
 - [At its bound on disk space, a token could delete nothing (3-T17)](quota-refused-deletes.md)
+- [A reboot beside a dead voter stops commits (K38)](reboot-beside-a-dead-voter.md)
 - [After a reboot, an endpoint without a `mac` got nothing of its open connections (3-N10)](reboot-forgot-learnt-macs.md)
+- [A rebooted switch got no routes, and its links were shown as up (3-T54)](rebooted-switch-got-no-routes.md)
 - [An acknowledged revocation was lost with old disks, and no hold began (K11)](receipts-of-revocations.md)
 - [One deletion stopped controller after controller (3-L2)](record-over-the-limit.md)
 - [A switch that was off forwarded what a new guard denies (3-E7)](refill-before-the-guards.md)
 - [An invalid commit got a 503 in place of its refusal (U13)](refusal-behind-a-silent-switch.md)
+- [A refused first commit used up one of its token's tenants (3-T37)](refused-tenant-kept-its-place.md)
 - [A reinstated certificate was revoked again](reinstated-and-revoked-again.md)
 - [The lab's relays stopped passing connections, for good](relays-wedge.md)
 - [Giving up lost commits skipped no versions (K23)](release-skipped-no-versions.md)
 - [`cluster remove` counted on a hung disk (3-L4)](removal-beside-a-hung-disk.md)
 - [A removed switch forwards between its own ports under `IN_FORCE` (K33)](removed-switch-forwards.md)
 - [A removed voter completed a cold start without its successor (3-L1)](removed-voter-completes-the-roll.md)
+- [systemd started a removed voter again (3-T29)](removed-voter-was-restarted.md)
 - [A renewal dropped a controller's host names (K29)](renewal-dropped-host-names.md)
 - [A host with DHCP never learnt of its new address (3-X4)](renewal-needed-arp.md)
 - [A stall of the ledger cancelled all repairs (S1)](repairs-forgotten.md)
 - [A revocation was collected beside an edge that had been replaced](replaced-edge.md)
 - [Hardware that had been replaced got its deleted flows back (3-T19)](replaced-hardware-refilled-itself.md)
+- [`status` called a version in force after its rollback](replaced-version-in-force.md)
 - [A reply could open a TCP connection (K8)](replies-opened-connections.md)
 - [`replies: true` was stateless in files that 0.2.0 would not accept (3-N6)](replies-true-stateless.md)
+- [A reply turned a connection that the tracker had guessed right (3-T53)](reply-turned-a-right-guess.md)
 - [An upgrade of Open vSwitch cut a bond with LACP for 30 s (3-T18)](restart-cut-lacp.md)
+- [An agent's restart left a port's next machine dark (3-T40)](restart-forgot-a-newcomer.md)
 - [An upgrade of Open vSwitch lost the underlay's traffic (3-X1)](restart-took-bfd-down.md)
 - [A restore closed links that were open (U9)](restore-closed-open-links.md)
 - [A restore collected a version whose packets a spine still held (3-O5)](restore-drained-too-little.md)
@@ -362,6 +392,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A restore that was refused had revoked tokens, and didn't say so](restore-refused-half-way.md)
 - [A restore reopened a link that was gone](restore-reopened-a-link.md)
 - [A restore brought a revoked token back, and it made another (K11)](restore-revived-tokens.md)
+- [A restore put another tenant's machine into a network (3-T23)](restore-served-a-stranger.md)
 - [After a restore a guard ended early or late (3-T10)](restore-shifted-a-guards-end.md)
 - [A revoked certificate was let in at every start (A1)](revoked-certificate-at-a-start.md)
 - [A revoked controller took a switch over (K12)](revoked-controller-took-a-switch.md)
@@ -370,11 +401,16 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [After a drain, `rollback` undid nothing (3-A8, 3-F8)](rollback-after-drain.md)
 - [A large rollback was undone because its agent was busy with it](rollback-and-a-busy-agent.md)
 - [A rollback gave a port to a stranger (3-E2)](rollback-bound-a-port-by-number.md)
+- [During a drain, a rollback made a stateless version tracked (3-T43)](rollback-in-a-drain-changed-verdicts.md)
+- [A rollback to another version passed for a repeat (3-T31)](rollback-passed-for-a-repeat.md)
 - [A rollback, repeated after a drain, was refused though it was done (3-T5)](rollback-repeat-after-drain.md)
 - [`apply --confirm-within` named a later time than that of the rollback](rollback-time-named-late.md)
+- [An automatic rollback waited for a route to a dead leaf](rollback-waited-for-a-route.md)
+- [A deleted tenant whose return was rolled back stayed listed (3-T36)](rolled-back-return.md)
 - [Sound switches were blamed when room came at the last moment](room-at-the-last-moment.md)
 - [A restore left the lost history's routes on the switches (3-O3)](routes-of-a-lost-history.md)
-- [A running agent puts nothing back after Open vSwitch's restart (3-T15)](running-agent-leaves-switch-dark.md)
+- [A deny that named a second place denied nothing (3-T30)](rule-for-a-second-place.md)
+- [A running agent put nothing back after Open vSwitch's restart (3-T15)](running-agent-leaves-switch-dark.md)
 - [After `ovs-ctl restart`, DHCP had no limit (3-T2)](saved-flows-lost-the-dhcp-meter.md)
 - [Saved flows mixed versions after `ovs-ctl restart` (K7)](saved-flows.md)
 - [An agent that had missed a controller's revocation obeyed it (K12)](second-controller-vouches.md)
@@ -406,6 +442,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [`status` did not find a tenant that exists](status-of-a-forgotten-request.md)
 - [A new agent put back a stranger's entry (U11)](stray-put-back.md)
 - [Four commands exited with 0 though they had not done what was meant](success-for-a-mistyped-name.md)
+- [A suspended host accepted a revoked token](suspended-host-took-a-token.md)
 - [`IN_FORCE` was said while a switch was in doubt (K9)](switches-in-doubt.md)
 - [A voter kept another history, because a term was used twice (L8)](terms-used-twice.md)
 - [A commit was begun long after its `timeoutMs` (U2, K24)](time-out-starts-late.md)
@@ -413,18 +450,23 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A 503 came seconds after `timeoutMs` (U8)](token-check-outlasts-the-call.md)
 - [A token ended the hold, and made one that outlived the restore (T2)](token-outlived-a-restore.md)
 - [`trace -6` said the opposite of what a ping does (3-N12)](trace-6-type-8.md)
+- [`trace` called the packets of a moved machine lost (3-T35)](trace-lost-during-a-move.md)
 - [`trace` and `probe` followed another endpoint (A11)](trace-other-endpoint.md)
 - [`trace` said "Delivered", and `switch show` "active", over a dead link (K17)](trace-over-dead-link.md)
 - [Collecting a switch's last tracked version dropped packets (3-R5)](tracker-fixtures-went-early.md)
 - [The user-space tracker loses some allowed datagrams in fragments (3-N7)](tracker-loses-fragments.md)
 - [Another tenant took the room of a rollback's IPv6 twins (3-R8)](twins-took-the-way-back.md)
+- [Two threads could store a term at once (3-T22)](two-writers-of-one-term.md)
 - [A mistyped name was refused only after the command had changed something](typo-changed-something.md)
 - [`adopt complete --undo` cut off new attachments (3-Q2)](undo-forgot-new-attachments.md)
+- [After `adopt complete --undo`, no host without a `mac` was found (3-T45)](undo-hid-arp-replies.md)
 - [`adopt prepare --undo` removed spines under tenants (3-Q1)](undo-removed-spines-in-use.md)
+- [Going back to 0.3.0 after `adopt complete --undo` cut every tenant off (3-T46)](undo-stored-a-new-stage.md)
 - [A folder had no label for a second, and two time limits missed a suspend (K20)](unlabelled-and-suspended.md)
 - [A voter that missed a change of members refused the only candidate (L6, L7)](unlisted-candidate.md)
 - [A bridge's settings are kept like its flows](unsafe-bridges-are-repaired.md)
 - [A refused edit of the fabric named ports that nobody used](unused-ports-named.md)
+- [`cluster upgrade` went on past a new alarm (3-T38)](upgrade-missed-an-alarm.md)
 - [`cluster upgrade --all` skipped a paused controller, and reported success (3-O9)](upgrade-skipped-a-paused-controller.md)
 - [`cluster upgrade` stopped for an alarm that had only got smaller (3-O11)](upgrade-stopped-for-an-old-alarm.md)
 - [A second `cluster upgrade` took the majority down (3-O8)](upgrade-wrote-off-its-own-victim.md)
@@ -461,13 +503,16 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [Early runs of the audit, the simulation, the fuzzers and the overload workloads](runs/early-runs.md)
 - [The first `peak` at full size](runs/first-full-size-peak.md)
 - [Testing 0.3.0 again, and the first fixes of 0.4.0](runs/first-tests-for-0.4.0.md)
+- [The audit with five voters, and `RollingUpgradeIT` with 240 s](runs/five-voters-and-the-long-upgrade.md)
 - [Recorded runs](runs/lab-runs.md)
 - [The release of 0.3.0 and its last changes, checked from outside](runs/last-check-of-0.3.0.md)
 - [On many machines](runs/many-machines.md)
 - [Eleven promises that no run had checked, and four scripts that had stopped working](runs/promises-never-checked.md)
+- [Clients' requests against the promises, at `6a131e5b`](runs/promises-of-0.4.0.md)
 - [The promises, and what holds them](runs/promises.md)
 - [The release day after the fixes of 0.3.0](runs/release-after-the-fixes-of-0.3.0.md)
 - [The release day of 0.3.0, against 0.2.0](runs/release-day-of-0.3.0.md)
+- [A second reading of the changed tests, and of the arguments that no fix is possible](runs/second-reading-for-0.5.0.md)
 - [The promises, one by one](runs/verdicts.md)
 
 ## Testing
@@ -478,6 +523,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [Fuzzing, and how long the fault tests let a commit take](fuzzing.md)
 - [Linux hosts on the kernel datapath, and restarting Open vSwitch under them](kernel-guest.md)
 - [How the lab injects faults and starts processes](lab.md)
+- [The load excuses less, and evicts beside the underlay](narrower-excuses-under-load.md)
 - [The lab must not blame the system for its own faults](observing-many-hosts.md)
 - [A wait that overtook another misdated an answer](overtaken-waits.md)
 - [Partial faults, `lab fault`, and the workloads `peak` and `gray`](partial-faults-in-the-lab.md)
@@ -488,5 +534,6 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [Runs of the workload `paths`](runs/paths.md)
 - [The simulation judges every bundle, and aims its faults](simulation.md)
 - [Undoing what made the fault tests softer](strict-fault-tests.md)
+- [What became of the suspected losses, leaks and wrong answers](suspicions-of-0.4.0.md)
 - [A torn last entry stopped a controller from starting](torn-log.md)
 - [Trials for moments that a storm seldom hits](trials-for-rare-moments.md)

@@ -26,6 +26,18 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | A failure between the two steps of a promotion leaves the newcomer no member | not reached |
 | A restart behind a one-way cut shuts the leader out | not reached |
 | A data folder has no cluster label for about a second; an early commit meets an unsynced name or a change of members | not reached |
+| An administrator's change that got a 503 for want of a majority takes effect when the majority returns | mended: [withdrawal](decided-in-time-lands-late.md) |
+| A token whose revocation found no agent, and was never repeated, gets no receipt and comes back with a restore | mended: [receipts](receipts-of-revocations.md) |
+| Under an operator's hold on old disks, an admin token whose revocation was lost can end the hold | mended while no agent is heard: [receipts](receipts-of-revocations.md). Otherwise it is K11 |
+| A controller that is loading, or is cut off from the ledger, vouches for a revoked one | not reached |
+| Two lagging controllers make an agent forget a certificate's second revocation | not reached |
+| Releasing switches after a start from old disks lets the cluster run below their format level | not reached |
+| A renamed partial snapshot is restored as an earlier state | not reached |
+| An administrator's late call is carried out again after 64 MiB of other calls | not reached |
+| `cluster upgrade` misses an alarm of the controller that it has just upgraded | not reached |
+| `backup --to` stays with a controller that lacks room or dies | not reached |
+| `apply --request-id`, repeated across the raise, is sent as another change | not reached |
+| Hosts that an undo of `adopt` has cut off leak into another tenant by the old flows | not reached |
 | After an automatic rollback, `status TENANT ID` calls the undone version in force | mended, [journal](replaced-version-in-force.md) |
 | A commit's record that is delayed lands after `cluster hold` was answered | shown in a core only, and mended from level 8, [journal](commit-landed-under-a-hold.md) |
 | A rollback that brings back a `towards` rule is declined while its dead target has no route | shown in the agent's core only, and mended, [journal](rollback-waited-for-a-route.md) |
@@ -72,6 +84,8 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | Hidden in-band flows, or a mirror with an `output_port`, carry packets past the rules | not reached |
 | A neighbour with a silent agent keeps its link to a removed switch open | not reached |
 | A survey's cables, `Neighbour`, `Drain` and `Admit` are taken before the fence | not reached |
+| During an adoption, the agent's router advertisements reach tenants that are still on the old flows | mended, shown by a trace on Open vSwitch: [journal](../back-cut-ipv6.md) |
+| `adopt back` leaves steering on an edge that the tenant has left | not reached. By reading, `adopt status` names the edge and `back --switch` clears it |
 | A file whose dry run ends in a conflict may be invalid too, and its folder is applied | mended, [3-T34](invalid-file-behind-a-conflict.md). Not reached for one that is too large and invalid |
 | A tenant whose first commit is aborted stays charged to its token | mended, [3-T37](refused-tenant-kept-its-place.md) |
 | `plan --exit-code` gives 3 and not 8 for a change in JSON beside the file | only read: it does, since applying would be refused. The manual now says so |

@@ -42,7 +42,9 @@ class FrozenFlowsTest {
     "6, ADVERTISING, 960791199",
     "6, SOLICITING, 3444163197",
     "7, ADVERTISING, 3617381194",
-    "7, SOLICITING, 3351692820"
+    "7, SOLICITING, 3351692820",
+    "8, ADVERTISING, 3617381194",
+    "8, SOLICITING, 3351692820"
   })
   void aReleasedLevelKeepsItsFlowEntries(int level, Ipv6Fixtures ipv6, long expected)
       throws IOException {
