@@ -84,7 +84,7 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | Hidden in-band flows, or a mirror with an `output_port`, carry packets past the rules | not reached |
 | A neighbour with a silent agent keeps its link to a removed switch open | not reached |
 | A survey's cables, `Neighbour`, `Drain` and `Admit` are taken before the fence | not reached |
-| During an adoption, the agent's router advertisements reach tenants that are still on the old flows | mended, shown by a trace on Open vSwitch: [journal](../back-cut-ipv6.md) |
+| During an adoption, the agent's router advertisements reach tenants that are still on the old flows | mended, shown by a trace on Open vSwitch: [journal](back-cut-ipv6.md) |
 | `adopt back` leaves steering on an edge that the tenant has left | not reached. By reading, `adopt status` names the edge and `back --switch` clears it |
 | A file whose dry run ends in a conflict may be invalid too, and its folder is applied | mended, [3-T34](invalid-file-behind-a-conflict.md). Not reached for one that is too large and invalid |
 | A tenant whose first commit is aborted stays charged to its token | mended, [3-T37](refused-tenant-kept-its-place.md) |

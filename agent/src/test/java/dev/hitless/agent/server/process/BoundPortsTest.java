@@ -467,6 +467,23 @@ class BoundPortsTest {
   }
 
   @Test
+  void norOneThatSeventeenTenantsShare() throws Exception {
+    passThePortToTenant8();
+    for (int tenant = 9; tenant <= 24; tenant++) {
+      LiveSlice joining = settled(1, Slice.of(attachment(2, 100 + tenant)));
+      writeAfter(tenant, 0, joining, KnownPorts.newBuilder().addUsed(1).addUsed(2));
+    }
+    surveyAt(FormatLevel.THIRD_RELEASE);
+
+    Order.Builder restore = write(1, 7, settled(2, SLICE));
+    restore.getWriteBuilder().clearStamp().setKeepStamp(true);
+    assertThat(peer.ask(restore).join().hasWritten()).isTrue();
+
+    List<String> served = exits("till", 2);
+    KnownBug.shows("3-T23", "lodger", () -> assertThat(served).isEmpty());
+  }
+
+  @Test
   void norDoesARollbackOnceThatTenantHasLeft() throws Exception {
     passThePortToTenant8();
     writeAfter(8, 2, settled(2, Slice.of(attachment(1, 30))), KnownPorts.newBuilder());
