@@ -105,11 +105,11 @@ final class AgentWarmUp {
         case Effect.Send send ->
             Reports.newBuilder().addAllReports(send.reports()).build().toByteArray();
         case Effect.Fact fact -> witness.record(0, ID, fact);
+        case Effect.RunBfd _ -> {}
         case Effect.AwaitFlowCache _,
             Effect.Stalled _,
             Effect.EndStream _,
             Effect.SendFrames _,
-            Effect.RunBfd _,
             Effect.TellSuccessor _,
             Effect.Unfit _ ->
             throw new IllegalStateException("" + effect);
