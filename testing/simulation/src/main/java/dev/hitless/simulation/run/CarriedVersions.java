@@ -5,6 +5,7 @@ import static dev.hitless.simulation.engine.Engine.SECOND;
 
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Rule;
@@ -52,6 +53,32 @@ record CarriedVersions(Finale finale, Cluster cluster) {
     if (path.size() > 1) {
       stallOnTheWay(tenant, path.getLast().switchId());
     }
+  }
+
+  /** The change meets the source's packets, so it is not in force until the source has flipped. */
+  void changeOnlyTheTarget() {
+    Fabric fabric = finale.referee().ledger().fabric();
+    List<SwitchId> ids =
+        fabric.switches().stream()
+            .filter(each -> !each.draining() && fabric.labels().isTarget(each.id()))
+            .map(Fabric.Switch::id)
+            .toList();
+    if (ids.size() < 2 || cluster.scenario().tuning().fewEdges() > 0) {
+      return;
+    }
+    finale.emptyEveryTenant();
+    TenantHistory tenant = finale.referee().histories().getFirst();
+    SwitchId from = ids.getFirst();
+    send(tenant, from, ids.getLast());
+    cluster
+        .controllers()
+        .forEach(
+            each ->
+                cluster.network().cut(each.host(), cluster.site(from).host()).lastFor(2 * SECOND));
+    var drop = new Item(ids.getLast(), new Rule(2, Match.ALL, Action.DROP));
+    finale.operators().submit(tenant, Amendment.putting(List.of(drop)), Stage.IN_FORCE);
+    cluster.engine().runFor(2 * SECOND);
+    finale.settling().await("after " + from + " missed a flip");
   }
 
   private void send(TenantHistory tenant, SwitchId from, SwitchId to) {

@@ -197,6 +197,7 @@ public final class Simulation {
               engine.dice().oneOf(List.of(Finale.Kind.OLD_DISKS, Finale.Kind.FORCED_START))));
     } else {
       trial.playChanges(finale);
+      new CarriedVersions(finale, cluster).changeOnlyTheTarget();
     }
     cluster.controllers().forEach(ControllerNode::crash);
   }
