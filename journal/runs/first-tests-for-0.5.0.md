@@ -29,3 +29,20 @@ Its first complete run had two failures.
 
 - The agent's warm-up failed on an effect for BFD, which the fix of 3-J7 now gives for any fabric. It passes over that.
 - The planted bug `carried-packets-affect-no-edge` was no longer caught in its 100 seeds. `CarriedVersions.changeOnlyTheTarget` is aimed at it.
+
+## What the fixes cost together
+
+`9af0c8e3` and `e81dfa0d` ran alternately on 32 AMD EPYC cores of a shared host. Every run kept every promise, and made all 4,000 commits.
+
+```sh
+./hitless lab generate release --scale 0.25 --seed 7811 --seconds 200 --out w && ./hitless lab run --workload w --report r.json
+```
+
+| three runs each | 0.3.0 | 0.5.0 |
+|---|---|---|
+| Until in force, p50 in ms | 24.3, 25.9, 25.3 | 25.5, 25.2, 26.3 |
+| p99 | 193, 222, 190 | 202, 191, 222 |
+| Slowest | 564, 1,160, 573 | 694, 564, 622 |
+| CPU, s | 5,179, 5,113, 5,146 | 5,275, 5,242, 5,449 |
+| The agents' upgrade, s | 76, 68, 68 | 77, 73, 78 |
+| Elections. The extra ones were not traced | 3, 3, 3 | 4, 5, 4 |
