@@ -46,3 +46,13 @@ Its first complete run had two failures.
 | CPU, s | 5,179, 5,113, 5,146 | 5,275, 5,242, 5,449 |
 | The agents' upgrade, s | 76, 68, 68 | 77, 73, 78 |
 | Elections. The extra ones were not traced | 3, 3, 3 | 4, 5, 4 |
+
+## `paths` with 2,400 switches, at `be990b5a`
+
+```sh
+./hitless lab generate paths --scale 1 --seconds 60 --seed 49352 --tenant-share 0.0111 --out w
+./hitless lab run --workload w --report r.json --probe-rate 20000
+```
+
+**It has no verdict,** in one run on 32 cores with nothing else running: a switch process was silent for 5.0 s, with no fault to explain it. All 300 commits were made, and of 1,502,438 probes none was mixed or dropped, and 6 were excused.
+The report also counts 161,532 leftover rules. Neither they nor the silence have been traced.
