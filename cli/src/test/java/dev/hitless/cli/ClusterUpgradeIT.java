@@ -32,7 +32,7 @@ class ClusterUpgradeIT {
   private boolean restartsAll;
 
   @ParameterizedTest
-  @EnumSource(names = {"SECOND", "THIRD", "FOURTH"})
+  @EnumSource(names = {"SECOND", "THIRD", "FOURTH", "FIFTH"})
   void itWalksAClusterOfAnEarlierReleaseToThisOneAndGoesOnAfterAStop(EarlierRelease release)
       throws Exception {
     try (var stepped = new SteppedLab(scratch, SWITCHES, release.jars(scratch))) {

@@ -22,8 +22,11 @@ public final class FormatLevel {
   /** The level of release 0.5.0. */
   public static final int FIFTH_RELEASE = 8;
 
+  /** The level of release 0.6.0. */
+  public static final int SIXTH_RELEASE = 9;
+
   /** The highest level that this build understands. */
-  public static final int SUPPORTED = FIFTH_RELEASE;
+  public static final int SUPPORTED = SIXTH_RELEASE;
 
   /** Why nothing is committed at {@link #FIRST_RELEASE}, whose data still opens and replicates. */
   public static final String TOO_OLD_TO_COMMIT =

@@ -15,7 +15,8 @@ public final class Release {
           "0.1.0", FormatLevel.FIRST_RELEASE,
           "0.2.0", FormatLevel.SECOND_RELEASE,
           "0.3.0", FormatLevel.THIRD_RELEASE,
-          "0.4.0", FormatLevel.FOURTH_RELEASE);
+          "0.4.0", FormatLevel.FOURTH_RELEASE,
+          "0.5.0", FormatLevel.FIFTH_RELEASE);
 
   private Release() {}
 

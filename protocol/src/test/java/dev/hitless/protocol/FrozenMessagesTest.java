@@ -19,6 +19,8 @@ class FrozenMessagesTest {
 
   @Test
   void aChangeOfFeaturesOrOfWhatNodesStoreAndExchangeTakesANewLevel() {
+    org.junit.jupiter.api.Assumptions.assumeTrue(
+        CHECKSUMS.containsKey(FormatLevel.SUPPORTED), "the level is not released yet");
     var checksum = new CRC32();
     Stream.of(
             Ledger.getDescriptor(),

@@ -48,7 +48,7 @@ class RestoredLevelTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 5", "4, 6", "5, 6", "5, 7", "6, 7", "6, 8", "7, 8"})
+  @CsvSource({"4, 5", "4, 6", "5, 6", "5, 7", "6, 7", "6, 8", "7, 8", "8, 9"})
   void theRestoreWaitsUntilTheLevelIsRaisedAgain(int from, int to) throws Exception {
     backUpRaiseAndGoBack(from, to);
     try (var _ = start()) {
