@@ -3,7 +3,6 @@ package dev.hitless.network;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.network.apply.CopyMark;
 import dev.hitless.network.apply.Drains;
 import dev.hitless.network.apply.FileCommit;
@@ -236,9 +235,26 @@ class FileCommitTest {
   void norDoesOneWhoseBlockAlsoNamesAMachineOfAnotherSwitch() {
     edit(new Change.Builder().put(LEAF, blockOf("10.0.0.0/24")));
     apply(WITHOUT_A);
+    assertRefused(A_ELSEWHERE, "a is added on leaf-5");
 
-    KnownBug.shows(
-        "3-T47", "raise a throwable", () -> assertRefused(A_ELSEWHERE, "a is added on leaf-5"));
+    assertChangesNothing(WITHOUT_A);
+    apply(A_ELSEWHERE.replace("10.0.0.1", "10.0.0.9").replace("  a:", "  d:"));
+    assertRefused(A_ELSEWHERE, "a is added on leaf-5");
+  }
+
+  @Test
+  void anAbsentMachineIsForgottenWhenItReturnsOrItsBlockGoes() {
+    Rule block = blockOf("10.0.0.0/24");
+    edit(new Change.Builder().put(LEAF, block));
+    Policy before = tenant.policy();
+    List.of(WITHOUT_A, FILE).forEach(this::apply);
+    assertThat(before.differenceTo(tenant.policy()).edits()).isEmpty();
+
+    apply(WITHOUT_A);
+    edit(new Change.Builder().delete(LEAF, block));
+
+    assertThat(apply(A_ELSEWHERE)).isEmpty();
+    assertThat(tenant.policy().sliceOn(LEAF).rules()).noneMatch(Compiler::isBlock);
   }
 
   private static Rule blockOf(String source) {

@@ -17,11 +17,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The rules of a policy that drop, above all that a file compiles to. They outlast its files. */
-record Blocks(Policy policy, List<Block> all) {
+record Blocks(Policy policy, List<Block> all, List<Absence> absences) {
   private static final long STEPS_PER_COMPARISON = 5;
 
   record Block(SwitchId on, Rule rule) {
@@ -32,21 +33,51 @@ record Blocks(Policy policy, List<Block> all) {
   }
 
   static Blocks of(Policy policy) {
+    var all = new ArrayList<Block>();
+    var absences = new ArrayList<Absence>();
+    for (SwitchId id : policy.switches()) {
+      for (Rule rule : policy.sliceOn(id).rules()) {
+        if (Absence.isNotedBy(rule)) {
+          absences.add(new Absence(id, rule.match().ipSrc()));
+        } else if (Compiler.isBlock(rule)) {
+          all.add(new Block(id, rule));
+        }
+      }
+    }
+    return new Blocks(policy, all, absences);
+  }
+
+  /** The same blocks, with the machines of theirs that are absent from the next file. */
+  Blocks notingAbsences(List<Endpoint> before, List<Endpoint> after, Effort effort) {
+    Set<Prefix> present = after.stream().map(Endpoint::address).collect(Collectors.toSet());
     return new Blocks(
         policy,
-        policy.switches().stream()
-            .flatMap(
-                id ->
-                    policy.sliceOn(id).rules().stream()
-                        .filter(Compiler::isBlock)
-                        .map(rule -> new Block(id, rule)))
+        all,
+        Stream.concat(
+                absences.stream(),
+                before.stream().map(old -> new Absence(old.switchId(), old.address())))
+            .filter(each -> !present.contains(each.address()) && isInABlockedPrefix(each, effort))
+            .distinct()
             .toList());
+  }
+
+  private boolean isInABlockedPrefix(Absence machine, Effort effort) {
+    effort.spend(STEPS_PER_COMPARISON * all.size());
+    return all.stream()
+        .filter(block -> block.on().equals(machine.on()))
+        .flatMap(block -> Stream.of(block.rule().match().ipSrc(), block.rule().match().ipDst()))
+        .anyMatch(
+            named ->
+                named.length() > 0
+                    && named.contains(machine.address())
+                    && !named.equals(machine.address()));
   }
 
   /** The policy without them. */
   Policy rest() {
     var removal = new Change.Builder();
     all.forEach(block -> removal.delete(block.on(), block.rule()));
+    absences.forEach(absence -> removal.delete(absence.on(), absence.rule()));
     return policy.after(removal.build(false), policy.version());
   }
 
@@ -61,6 +92,7 @@ record Blocks(Policy policy, List<Block> all) {
         moved.stream().collect(Collectors.groupingBy(move -> move.old().switchId()));
     var whole = new Change.Builder();
     compiled.edits().forEach((id, edit) -> edit.put().forEach(entry -> whole.put(id, entry)));
+    absences.forEach(absence -> whole.put(absence.on(), absence.rule()));
     for (Block block : all) {
       whole.put(block.on(), block.rule());
       for (Move move : moves.getOrDefault(block.on(), List.of())) {
@@ -131,19 +163,20 @@ record Blocks(Policy policy, List<Block> all) {
       effort.spend(2L * (before.size() + after.size()));
       for (Prefix named : List.of(match.ipSrc(), match.ipDst())) {
         List<Endpoint> earlier = before.stream().filter(old -> has(old, named)).toList();
-        // It then follows a move from the default route, or was never meant for the whole prefix.
+        // It then follows a move from the default route.
         if (before.stream()
-                .anyMatch(
-                    old ->
-                        old.address().length() == 0
-                            && old.switchId().equals(block.on())
-                            && old.address().contains(named))
-            || !earlier.stream().allMatch(old -> isStopped(old, match, effort))) {
+            .anyMatch(
+                old ->
+                    old.address().length() == 0
+                        && old.switchId().equals(block.on())
+                        && old.address().contains(named))) {
           continue;
         }
+        boolean stoppedAll = earlier.stream().allMatch(old -> isStopped(old, match, effort));
         for (Endpoint now : after.stream().filter(each -> has(each, named)).toList()) {
           effort.spend(earlier.size());
           if (earlier.stream().noneMatch(old -> has(old, now.address()))
+              && (stoppedAll || hasLeft(block.on(), now, effort))
               && !isStopped(now, match, effort)) {
             throw new OverwriteException(
                 "%s is added on %s, where it may get around a block of its address: %s. Put that block there too, or write a deny for it in the file and delete the block"
@@ -152,6 +185,11 @@ record Blocks(Policy policy, List<Block> all) {
         }
       }
     }
+  }
+
+  private boolean hasLeft(SwitchId on, Endpoint machine, Effort effort) {
+    effort.spend(absences.size());
+    return absences.stream().anyMatch(each -> each.on().equals(on) && has(machine, each.address()));
   }
 
   private static boolean has(Endpoint endpoint, Prefix addresses) {

@@ -63,7 +63,9 @@ public record FileCommit(Change policy, Version base, String source, List<String
         "%s keeps what blocks it has beside its file, %d in all, such as %s"
             .formatted(network.tenant(), blocks.all().size(), blocks.all().getFirst()));
     return new FileCommit(
-        blocks.addTo(plain.policy(), moves, network.endpoints(), effort),
+        blocks
+            .notingAbsences(before, network.endpoints(), effort)
+            .addTo(plain.policy(), moves, network.endpoints(), effort),
         plain.base(),
         plain.source(),
         warnings);

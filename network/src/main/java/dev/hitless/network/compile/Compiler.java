@@ -18,6 +18,8 @@ import java.util.Set;
  * forwarded, to the waypoint if there is one and then by its destination.
  */
 public final class Compiler {
+  public static final int LOWEST_PRIORITY_OF_BLOCKS = Priorities.FORGED_SOURCE + 1;
+
   private Compiler() {}
 
   /**
@@ -44,7 +46,7 @@ public final class Compiler {
 
   /** A rule that drops, and outranks all that a network compiles to. */
   public static boolean isBlock(Rule rule) {
-    return rule.priority() > Priorities.FORGED_SOURCE && rule.action().equals(Action.DROP);
+    return rule.priority() >= LOWEST_PRIORITY_OF_BLOCKS && rule.action().equals(Action.DROP);
   }
 
   /** Whether the compiled rules there pass on packets that entered at another switch. */
