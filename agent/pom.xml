@@ -41,6 +41,11 @@
     </dependency>
     <dependency>
       <groupId>dev.hitless</groupId>
+      <artifactId>hitless-network</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.hitless</groupId>
       <artifactId>hitless-softswitch</artifactId>
       <scope>test</scope>
     </dependency>

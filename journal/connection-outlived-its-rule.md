@@ -13,8 +13,27 @@
 
 **What we rejected.** Letting a deny outrank replies: `deny` from the internet to port 123 would stop the answers to a machine's own NTP, which the manual promises. Judging by the tracker's original direction: a reply's header is that already, and the leak was that the direction changed. Never committing a delivered reply: the tag has no bit left to tell a reply from a guess.
 
-**What is left.** If a tracker has lost a connection and the server speaks first, its packet is an allowed request like any other, and nothing in later packets says otherwise. Only TCP to a named port is [put right](moved-connection-went-with-another-rule.md), by the client's next segment while the rule stands. The exception for moves also lets a connection outlive a rule that goes during one. Between peers with fixed ports whose remaining rule is open, the two bugs are the same packets under the same rules. There we now cut the exchange, and requests get replies again once it has been silent for a minute. TCP under two open rules on one switch, picked up from its server, is likewise cut with the server's rule, and stays cut.
+**The third fix** is for TCP that a tracker first meets by its server, where an open rule gave no hint. The packet's own ports give one: clients pick theirs from 32,768 on.
 
-**The test.** `ConnectionOpenersTest.aConnectionIsCutWithItsRuleThoughItsServerMayOpenOthers`, beside `aConnectionThatWasPickedUpInMidStreamCanStillBeTurned`. `TurningTest` has the second fix, and `aConnectionThatWasPickedUpFromItsServerIsCutWithItsRuleToo` is expected to fail.
+- A segment from such a port to a lower one turns an unmarked connection, whether it passes as an open rule's reply or as its request. So the connection is cut with its own rule, and outlasts its server's.
+- A rule that names a port from 32,768 on [overrules the tracker](reply-turned-a-right-guess.md) again, for a segment that also comes from one.
+- The exception for moves turns nothing that goes from a lower port to such a one.
+- From level 9, an edge learns nothing from such a segment that leaves by a link. If both switches had lost a connection and the server spoke first, the server's switch kept its wrong guess for good, and cut the connection with the server's rule.
 
-**The cost.** A cached flow that delivers TCP may also be keyed by SYN and ACK. A switch with open rules takes up to three more entries, and up to one for each endpoint that they reach, if any of those is its own.
+**What we didn't do.** Marking every guess, and cutting it when either rule goes, would end all leaks of TCP whose rule goes after the pickup. But it would cut ordinary allowed connections too, which the ports now save, and do nothing where the rule went first.
+
+**The tests.** `ConnectionOpenersTest.aConnectionIsCutWithItsRuleThoughItsServerMayOpenOthers` and `aServersSwitchLearnsAConnectionFromTheClientThoughTheServerSpokeFirst`, `TurningTest`, and `GuessedConnectionsTest`, which puts compiled files on a real tracker.
+
+**The cost.** A cached flow of TCP may also be keyed by SYN and ACK, and by its ports' highest bits. A switch with open rules takes up to six more entries, three more during a move, and up to one for each endpoint that they reach, if any of those is its own.
+The third fix cuts one kind of connection that used to go on: from a port below 32,768 to one above, under an open rule, once its server's switch has only a guess. We took that for rarer and milder than the leak.
+
+## What is left
+
+After a loss, a client on port 20 that sends to port 50,051 under an open rule is the same packets under the same rules as a server on port 20 whose client has lost its rule. No switch can pass the one and cut the other.
+
+- Where both ports are on one side of 32,768 and no rule names one, and for UDP, whoever speaks first counts as the client.
+- If the rule went before the client had sent again, its first segment passes, and turns the connection. Rules can't see the mark, so they can't drop just that one.
+- UDP between fixed ports whose remaining rule is open is cut, until it has been silent for a minute.
+- In a file with more groups than one run holds, some open rules' replies turn nothing.
+
+Three cases of `GuessedConnectionsTest`, and `ConnectionOpenersTest.aConnectionThatWasPickedUpFromItsServerIsCutWithItsRuleToo`, are expected to fail.

@@ -9,7 +9,7 @@
 
 **The fix.** What passes as the reply of [an open rule](connection-outlived-its-rule.md) is judged once more. If the first rule that covers it names its port, it turns the connection. That holds for TCP, which the mark protects if its opening was seen. It holds for UDP, and for [ports that clients pick](reply-turned-a-right-guess.md), only while a client of that rule moves here, since a server may really open an exchange from its own port.
 
-**What is left.** Two open rules give no hint, and neither does a file with more groups than one run holds.
+**What is left.** Under two open rules, only [the packet's ports](connection-outlived-its-rule.md) give a hint. A file with more groups than one run holds may get none.
 
 **The test.** `TurningTest.aRuleThatNamesThePortOutweighsAnOpenOnesReply`.
 

@@ -29,6 +29,7 @@ class TurningTest {
       "  %s: {switch: %s, port: 2, mac: '02:00:00:00:00:02', addresses: [10.0.0.2, '2001:db8::2']}\n";
   private static final String BESIDE = PLACE.formatted("peer", "leaf-0");
   private static final String ELSEWHERE = PLACE.formatted("peer", "leaf-9");
+  private static final String MOVING = ELSEWHERE + PLACE.formatted("peer-next", "leaf-0");
 
   @ParameterizedTest
   @ValueSource(strings = {"", ", protocol: udp", ", protocol: udp, ports: 1024-65535"})
@@ -47,15 +48,21 @@ class TurningTest {
   @Test
   void tcpInMidStreamIsNotTurnedWhereThePeerIsJudged() {
     assertThat(turns(BESIDE, "", Match.TCP, false)).containsOnly(false);
+    assertThat(turns(BESIDE, "", Match.TCP, false, 5432)).containsOnly(false);
     assertThat(turns(BESIDE, "", Match.TCP, true)).containsOnly(true);
+    assertThat(turns(MOVING, "", Match.TCP, true)).containsOnly(true);
     assertThat(turns(ELSEWHERE, "", Match.TCP, false)).containsOnly(true);
   }
 
   @Test
   void aSwitchThatThePeerMovesToCorrectsItsGuess() {
-    String moving = ELSEWHERE + PLACE.formatted("peer-next", "leaf-0");
+    assertThat(turns(MOVING, "", Match.UDP, false, 5432)).containsOnly(true);
+  }
 
-    assertThat(turns(moving, "", Match.UDP, false)).containsOnly(true);
+  @ParameterizedTest
+  @ValueSource(ints = {Match.TCP, Match.UDP})
+  void butNotForWhatAServerSendsToAClientsPort(int protocol) {
+    assertThat(turns(MOVING, "", protocol, false)).containsOnly(false);
   }
 
   /** Here app is the client, whose new switch first met the connection by the peer's packet. */

@@ -45,6 +45,10 @@ public record Match(
   public static final int NOT_LATER = 0;
   public static final int LATER = 1;
   public static final int ICMP = 1;
+
+  /** Clients pick their ports from here on, and few servers have one of them. */
+  public static final int FIRST_PORT_OF_CLIENTS = 32_768;
+
   public static final int TCP = 6;
   public static final int UDP = 17;
   public static final int ICMPV6 = 58;

@@ -147,6 +147,9 @@ public enum Feature {
    */
   MARKED_CONNECTIONS(FormatLevel.FOURTH_RELEASE),
 
+  /** An edge learns no TCP connection from a segment that leaves it with the ports of a reply. */
+  CLIENTS_GUESSED_BY_PORTS(FormatLevel.SIXTH_RELEASE),
+
   /** Open vSwitch has an entry that drops a host's frames with two VLAN tags. */
   NO_SECOND_TAGS(FormatLevel.FOURTH_RELEASE),
 

@@ -34,6 +34,7 @@ final class EntryForms {
   /** Likewise, for the {@link FragmentFlows}. */
   private boolean isRaisedForFragments;
 
+  private boolean guessesByPorts;
   private boolean isInUserSpace;
 
   /** The last agent's bans stay until the store has been looked at. */
@@ -58,7 +59,10 @@ final class EntryForms {
     isRaised |= Feature.MARKED_CONNECTIONS.isOnAt(level);
     boolean beforeForFragments = isRaisedForFragments;
     isRaisedForFragments |= Feature.FRAGMENTS_BEFORE_TRACKING.isOnAt(level);
+    boolean guessedByPorts = guessesByPorts;
+    guessesByPorts |= Feature.CLIENTS_GUESSED_BY_PORTS.isOnAt(level);
     return () -> {
+      guessesByPorts = guessedByPorts;
       isRaised = before;
       isRaisedForFragments = beforeForFragments;
     };
@@ -71,6 +75,7 @@ final class EntryForms {
             || fixtures.stream().anyMatch(OpenerBit::isReading);
     isRaisedForFragments |=
         FragmentFlows.fixtures(List.of(), Ipv6Fixtures.NONE).stream().anyMatch(fixtures::contains);
+    guessesByPorts |= TrackerFixtures.PICKING_UP_BY_PORTS.stream().anyMatch(fixtures::contains);
     banned = new LinkedHashSet<>(FragmentFlows.bannedBy(fixtures));
   }
 
@@ -111,7 +116,8 @@ final class EntryForms {
   /** Those of the earlier form come and go with the zones, as the release before expects. */
   List<Flow> trackerFixtures(Ipv6Fixtures ipv6) {
     if (isCurrent()) {
-      return ipv6.withTwins(TrackerFixtures.current(ignoresSctpPorts, fromLink));
+      List<Flow> current = TrackerFixtures.current(ignoresSctpPorts, fromLink);
+      return ipv6.withTwins(guessesByPorts ? TrackerFixtures.guessingByPorts(current) : current);
     }
     return zones.anyInUse() ? ipv6.withTwins(TrackerFixtures.earlier(ignoresSctpPorts)) : List.of();
   }

@@ -24,11 +24,17 @@ import java.util.stream.Stream;
  *
  * <p>A server's packet looks the same once its client's rule is gone, and turning that would make
  * replies of the client's. So a rule that names its server's port is believed, and an {@link
- * Step#isOpen open} one hardly ever. See journal/connection-outlived-its-rule.md.
+ * Step#isOpen open} one only as far as the packet's own ports bear it out. See
+ * journal/connection-outlived-its-rule.md.
  */
 final class TurningRules {
   private static final Match MISTAKEN =
       Match.of(List.of(Condition.of(MatchField.REPLY, 1), Condition.of(MatchField.RELATED, 0)));
+  private static final Match TCP = mistaken(Match.TCP);
+  private static final Match TCP_REQUEST =
+      TCP.and(List.of(ofClient(MatchField.SRC_PORT), ofServer(MatchField.DST_PORT)));
+  private static final List<Condition> PORTS_OF_A_REPLY =
+      List.of(ofServer(MatchField.SRC_PORT), ofClient(MatchField.DST_PORT));
   private static final Action TURN = new NextStage(StagePlan.LAST_STAGE, KEEP, KEEP, true);
   private static final Action PASS = new NextStage(StagePlan.LAST_STAGE, KEEP, KEEP);
 
@@ -44,6 +50,8 @@ final class TurningRules {
 
   /** It is the same unless the switch has both kinds. */
   private final int stageOfOpenRequests;
+
+  private final boolean hasOpenReplies;
 
   /** The part that judges the replies of open rules again, as requests. */
   private final Optional<Part> doubting;
@@ -63,6 +71,9 @@ final class TurningRules {
             .toList();
     requests = asking.stream().flatMap(part -> part.steps().stream()).toList();
     stageOfOpenRequests = stageOfRequests - (requests.stream().anyMatch(Step::namesServer) ? 1 : 0);
+    hasOpenReplies =
+        stageOfRequests != StagePlan.LAST_STAGE
+            && parts.stream().anyMatch(TurningRules::hasOpenReplies);
     doubting =
         asking.stream()
             .findFirst()
@@ -72,9 +83,11 @@ final class TurningRules {
 
   /** Only within one set of groups can a packet be judged again without another lookup. */
   private static boolean hasOpenRepliesFor(Part part, Part requests) {
-    return part.kind() == Kind.TRACKED_REPLIES
-        && part.sources() == requests.sources()
-        && part.steps().stream().anyMatch(Step::isOpen);
+    return part.sources() == requests.sources() && hasOpenReplies(part);
+  }
+
+  private static boolean hasOpenReplies(Part part) {
+    return part.kind() == Kind.TRACKED_REPLIES && part.steps().stream().anyMatch(Step::isOpen);
   }
 
   /** Where the packets go that the step allows. */
@@ -84,8 +97,9 @@ final class TurningRules {
     } else if (part.kind() == Kind.REQUESTS) {
       return onTo(stageOfOpenRequests);
     }
-    boolean isDoubted = doubting.filter(first -> first.sources() == part.sources()).isPresent();
-    return isDoubted ? onTo(stageOfOpenReplies()) : PASS;
+    boolean hasOtherGroups =
+        doubting.filter(first -> first.sources() != part.sources()).isPresent();
+    return hasOpenReplies && !hasOtherGroups ? onTo(stageOfOpenReplies()) : PASS;
   }
 
   /** Likewise for ICMP errors, which turn nothing. */
@@ -94,6 +108,11 @@ final class TurningRules {
   }
 
   void add() {
+    if (hasOpenReplies) {
+      put(Priorities.UNDECIDED, stageOfOpenReplies(), Match.ALL, PASS);
+      put(Priorities.NO_REPLY, stageOfOpenReplies(), TCP_REQUEST, TURN);
+      doubting.ifPresent(this::addOpenReplies);
+    }
     if (requests.isEmpty()) {
       return;
     }
@@ -106,28 +125,37 @@ final class TurningRules {
     if (!open.isEmpty()) {
       addOpenRequests(regions.holdersOf(open));
     }
-    doubting.ifPresent(this::addOpenReplies);
   }
 
   /**
-   * They turn TCP whose other end is judged on another switch, which never hears of a guess, and
-   * whatever is for a machine that moves here.
+   * Where the ports tell nothing, they turn TCP whose other end is judged on another switch, which
+   * never hears of a guess, and whatever is for a machine that moves here.
    */
   private void addOpenRequests(BitSet targets) {
     int stage = stageOfOpenRequests;
-    Match tcp = MISTAKEN.and(List.of(Condition.of(MatchField.IP_PROTO, Match.TCP)));
     put(Priorities.DESTINATION_GROUPS - 2, stage, Match.ALL, PASS);
-    put(Priorities.DESTINATION_GROUPS - 1, stage, tcp, TURN);
-    movingHere()
-        .filter(address -> targets.get(regions.of(address)))
-        .forEach(
-            address -> put(Priorities.UNDECIDED - 1, stage, boundFor(address, MISTAKEN), TURN));
-    if (senders.stream().map(Endpoint::name).distinct().count() == 1
-        || targets.stream().mapToObj(regions::holderOf).noneMatch(this::isHere)) {
+    put(Priorities.DESTINATION_GROUPS - 1, stage, TCP, TURN);
+    boolean awaitsTarget = moving.intersects(targets);
+    boolean hasTarget =
+        senders.stream().map(Endpoint::name).distinct().count() > 1
+            && targets.stream().mapToObj(regions::holderOf).anyMatch(this::isHere);
+    if (awaitsTarget || hasTarget) {
+      Match opening = TCP.and(List.of(Condition.of(MatchField.OPENS_CONNECTION, 1)));
+      put(Priorities.UNDECIDED + 1, stage, opening, TURN);
+    }
+    if (awaitsTarget) {
+      for (int protocol : List.of(Match.TCP, Match.UDP, Match.SCTP)) {
+        put(Priorities.UNDECIDED, stage, mistaken(protocol).and(PORTS_OF_A_REPLY), PASS);
+      }
+      movingHere()
+          .filter(address -> targets.get(regions.of(address)))
+          .forEach(
+              address -> put(Priorities.UNDECIDED - 1, stage, boundFor(address, MISTAKEN), TURN));
+    }
+    if (!hasTarget) {
       return;
     }
-    Match opening = tcp.and(List.of(Condition.of(MatchField.OPENS_CONNECTION, 1)));
-    put(Priorities.UNDECIDED, stage, opening, TURN);
+    put(Priorities.UNDECIDED, stage, TCP_REQUEST, TURN);
     var table = new PrefixTable<Action>();
     targets.stream()
         .mapToObj(regions::holderOf)
@@ -138,7 +166,7 @@ final class TurningRules {
             action -> action,
             TURN,
             (to, action) ->
-                put(Priorities.DESTINATION_GROUPS + to.length(), stage, boundFor(to, tcp), action));
+                put(Priorities.DESTINATION_GROUPS + to.length(), stage, boundFor(to, TCP), action));
   }
 
   /** Such a reply passes either way. It turns if the first rule that covers it names its port. */
@@ -155,21 +183,29 @@ final class TurningRules {
       below = action;
       Match covered =
           part.sidesOf(step.clause(), regions.version()).and(step.clause().service().conditions());
+      if (action.equals(TURN) && mayHaveBeenPicked(step)) {
+        covered = covered.and(List.of(ofClient(MatchField.SRC_PORT)));
+      }
       put(priority, stageOfOpenReplies(), covered.and(MISTAKEN.wide()), action);
     }
   }
 
   /**
-   * A switch that saw TCP open ignores this. Nothing protects UDP so, or a right guess about a
-   * client that picked the named port, and only a move excuses those.
+   * A switch that saw TCP open ignores this. Nothing protects UDP so, and only a move excuses it.
    */
   private boolean overrulesTracker(Step step) {
     int protocol = step.clause().service().protocol();
-    BitSet clients = regions.of(step.clause().from());
-    boolean isSafe = protocol == Match.TCP && !step.clause().service().sharesPortsWithClients();
-    boolean isExcused =
-        (protocol == Match.TCP || protocol == Match.UDP) && clients.intersects(moving);
-    return step.namesServer() && (isSafe || isExcused);
+    return step.namesServer()
+        && (protocol == Match.TCP || (protocol == Match.UDP && hasMovingClient(step)));
+  }
+
+  /** Whether a server's reply may fit the step, since its client has picked that port. */
+  private boolean mayHaveBeenPicked(Step step) {
+    return step.clause().service().sharesPortsWithClients() && !hasMovingClient(step);
+  }
+
+  private boolean hasMovingClient(Step step) {
+    return regions.of(step.clause().from()).intersects(moving);
   }
 
   private Stream<Prefix> movingHere() {
@@ -182,6 +218,18 @@ final class TurningRules {
 
   private int stageOfOpenReplies() {
     return stageOfRequests - 2;
+  }
+
+  private static Match mistaken(int protocol) {
+    return MISTAKEN.and(List.of(Condition.of(MatchField.IP_PROTO, protocol)));
+  }
+
+  private static Condition ofClient(MatchField port) {
+    return new Condition(port, Match.FIRST_PORT_OF_CLIENTS, port.highest());
+  }
+
+  private static Condition ofServer(MatchField port) {
+    return new Condition(port, 0, Match.FIRST_PORT_OF_CLIENTS - 1);
   }
 
   private static Action onTo(int stage) {

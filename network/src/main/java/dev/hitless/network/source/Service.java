@@ -44,8 +44,6 @@ public record Service(int protocol, int srcPort, int dstPort, int morePorts) {
   /** Clients pick from 16,384 ports or more. */
   private static final int MOST_PORTS_OF_A_SERVER = 4_096;
 
-  private static final int FIRST_PORT_OF_CLIENTS = 32_768;
-
   /** Echoes and time stamps. */
   private static final Map<Integer, Integer> ICMP_REPLIES = Map.of(8, 0, 13, 14, 128, 129);
 
@@ -127,7 +125,7 @@ public record Service(int protocol, int srcPort, int dstPort, int morePorts) {
 
   /** Whether a client may pick one of its ports for itself. */
   public boolean sharesPortsWithClients() {
-    return dstPort + morePorts >= FIRST_PORT_OF_CLIENTS;
+    return dstPort + morePorts >= Match.FIRST_PORT_OF_CLIENTS;
   }
 
   public List<Condition> conditions() {

@@ -16,6 +16,7 @@ import dev.hitless.openflow.flow.FlowAction.CommitCopy;
 import dev.hitless.openflow.flow.FlowAction.CommitCopy.Turning;
 import dev.hitless.openflow.flow.FlowAction.Resubmit;
 import dev.hitless.openflow.flow.FlowMatch;
+import dev.hitless.policy.Match;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -60,7 +61,38 @@ public final class TrackerFixtures {
           new FlowAction.StackDestination(true),
           new Resubmit(PipelineLayout.ATTACHMENTS));
 
+  private static final FlowMatch SENT_ON =
+      IP.with(TrackerFlags.FIELD, ENTERED, LOOKED_UP | ENTERED);
+
+  private static final Flow PICKING_UP =
+      entry(
+          LEAVING + 2,
+          tcp(inState(SENT_ON, CT_NEW, 0)),
+          new CommitCopy(Turning.NEVER, false),
+          TrackerFlags.clearing(ENTERED),
+          AGAIN);
+
+  /** They pass over a segment from a server's port to a client's, and so await the client's. */
+  public static final List<Flow> PICKING_UP_BY_PORTS =
+      List.of(pickingUp(true, true), pickingUp(true, false), pickingUp(false, false));
+
   private TrackerFixtures() {}
+
+  /** Those of {@link #current}, with {@link #PICKING_UP_BY_PORTS}. */
+  public static List<Flow> guessingByPorts(List<Flow> current) {
+    return Stream.concat(
+            current.stream().filter(flow -> !flow.equals(PICKING_UP)), PICKING_UP_BY_PORTS.stream())
+        .toList();
+  }
+
+  private static Flow pickingUp(boolean fromClientsPort, boolean toClientsPort) {
+    int bit = Match.FIRST_PORT_OF_CLIENTS;
+    return PICKING_UP.withMatch(
+        PICKING_UP
+            .match()
+            .with(Field.SRC_PORT, fromClientsPort ? bit : 0, bit)
+            .with(Field.DST_PORT, toClientsPort ? bit : 0, bit));
+  }
 
   /**
    * Those of {@link EntryForm#EARLIER}.
@@ -148,9 +180,8 @@ public final class TrackerFixtures {
 
   /** For what a rule has sent on from the switch where it entered. */
   private static List<Flow> leaving() {
-    FlowMatch entered = IP.with(TrackerFlags.FIELD, ENTERED, LOOKED_UP | ENTERED);
-    FlowMatch fresh = inState(entered, CT_NEW, 0);
-    FlowMatch onward = inState(entered, CT_ESTABLISHED, CT_NEW | CT_REPLY | CT_RELATED);
+    FlowMatch fresh = inState(SENT_ON, CT_NEW, 0);
+    FlowMatch onward = inState(SENT_ON, CT_ESTABLISHED, CT_NEW | CT_REPLY | CT_RELATED);
     var commit = new CommitCopy(Turning.NEVER, false);
     FlowAction done = TrackerFlags.clearing(ENTERED);
     FlowAction known = TrackerFlags.setting(OPENER);
@@ -158,8 +189,8 @@ public final class TrackerFixtures {
     return List.of(
         entry(LEAVING + 3, opening(fresh), new CommitCopy(Turning.NEVER, true), known, done, AGAIN),
         entry(LEAVING + 2, tcp(onward).with(Field.CT_MARK, 1), known, done, AGAIN),
-        entry(LEAVING + 2, tcp(fresh), commit, done, AGAIN),
-        entry(LEAVING + 1, tcp(entered), guessed, done, AGAIN),
+        PICKING_UP,
+        entry(LEAVING + 1, tcp(SENT_ON), guessed, done, AGAIN),
         entry(LEAVING, fresh, commit, known, done, AGAIN),
         entry(LEAVING, onward, known, done, AGAIN));
   }

@@ -106,6 +106,21 @@ class ConnectionOpenersTest {
     KnownBug.shows("3-N2", "the client's", () -> assertThat(arrived).as("the client's").isEmpty());
   }
 
+  /** The client's switch has lost it too, and so doesn't say who opened it. */
+  @Test
+  void aServersSwitchLearnsAConnectionFromTheClientThoughTheServerSpokeFirst() throws Exception {
+    byte[] reply = Edge.segmentOf(2, 443, 9, 45_000, ACK);
+    edge.raise();
+    edge.hold(live(1, allowing(2, 9)));
+    edge.replaceAgent();
+    assertThat(edge.carried(2, LINK, reply)).hasSize(1);
+    edge.send(LINK, overTheLink(Edge.segmentOf(9, 45_000, 2, 443, ACK), false));
+
+    edge.hold(live(2, allowing(2, 9), allowing(9, 2)));
+
+    assertThat(edge.carried(2, LINK, reply)).hasSize(1);
+  }
+
   @Test
   void aSwitchThatTracksNothingPassesTheOpenerOnToLinksAndNotToHosts() throws IOException {
     var learning = new Addressing(List.of(Prefix.parse("10.0.0.2")), List.of(), List.of(), true);

@@ -186,13 +186,22 @@ final class Edge implements AutoCloseable {
     return new Probe(1, 0, VLAN, address(from), address(to), Match.UDP, from, to).toFrame();
   }
 
+  static byte[] segmentOf(int from, int srcPort, int to, int dstPort, int flags) {
+    return segment(from, to, srcPort << 16 | dstPort, flags, (flags & SYN) == 0 ? 2 : 1, 0);
+  }
+
   static byte[] segment(int from, int to, int flags) {
-    return segment(from, to, flags, (flags & SYN) == 0 ? 2 : 1, 0);
+    return segmentOf(from, from, to, to, flags);
   }
 
   static byte[] segment(int from, int to, int flags, int sequence, int dataBytes) {
+    return segment(from, to, from << 16 | to, flags, sequence, dataBytes);
+  }
+
+  private static byte[] segment(
+      int from, int to, int ports, int flags, int sequence, int dataBytes) {
     var tcp = ByteBuffer.allocate(20 + dataBytes);
-    tcp.putChar((char) from).putChar((char) to).putInt(sequence).putInt(flags == SYN ? 0 : 2);
+    tcp.putInt(ports).putInt(sequence).putInt(flags == SYN ? 0 : 2);
     tcp.putChar((char) (0x5000 | flags)).putChar((char) 1_000);
     long pseudoHeader = (long) address(from) + address(to) + Match.TCP + tcp.capacity();
     return packet(from, to, Match.TCP, 0, tcp.putChar(16, checksum(tcp.clear(), pseudoHeader)));
