@@ -15,7 +15,17 @@ bundle that closes the link (`CarrierCounts`). An agent that finds a change of w
 
 **The tests.** `CarrierCountsTest`, `OpenVswitchCableTest.theNextAgentClosesALinkWhoseNumberAHostHasGotMeanwhile`, and `KnownCablingBugsIT.theNextAgentClosesALinkThatWasGivenToAHostWhileNoneRan`.
 
-**The cost.** A cable that was pulled and put back while no agent ran is closed for one round trip when the next starts: a second model lost some 40 ms of packets to that. To ask first would leak for as long as the answer is awaited, and a leak counts as worse. Each change of a link's carrier costs one more write, and each change of Open vSwitch's database one more read.
+**The cost.** Each change of a link's carrier costs one more write, and each change of Open vSwitch's database one more read.
+
+## A cable that was put back
+
+That fix closed a cable that was pulled and put back too, and a model testing it lost some 40 ms of packets to an agent's start (3-T59).
+
+The agent now reads the counts before its takeover, and asks over such a link while it stores its generation (`TakeoverQuestions`). If the right port has answered when it begins to serve, and the count is still the same, the link stays open.
+The tests are `CarrierCountsTest.oneThatAnswersDuringTheTakeoverIsNeverClosed` and the one after it. It costs one more reading of the counts at each start.
+
+A slower answer still finds the link closed. Until it comes, that link looks just like one to a silent host, so any wait for it is a leak, and a leak counts as worse.
+`CarrierCountsTest.aWholeLinkThatAnswersOnlyAfterTheTakeoverLosesNothing` is expected to fail.
 
 ## What is left
 

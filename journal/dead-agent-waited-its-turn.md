@@ -17,7 +17,9 @@ So does one whose switch has rebooted or reconnected. An agent of the release be
 
 **What failed.** The first try compared the disk's generation with the switch's signed one, so it never took effect. The test waited in vain, as it does without the fix.
 
-**What is left.** It looks once, when it connects: if the predecessor dies later, the successor waits on. The takeover that is under way is waited for. A lone agent's look waits for its rehearsal, which has its only disk thread.
+**A predecessor that dies later.** The successor looked only once, and then waited on. It now looks every second until its turn, with no sync (`AgentServerTest.norDoesOneWhosePredecessorDiesWhileItWaits`).
+
+**What is left.** The takeover that is under way is waited for. A lone agent's look waits for its rehearsal, which has its only disk thread.
 
 **A second reader** replaced a real agent eight times while its controller was paused, so that the wait showed. The successor still waited for a predecessor that ran, was paused or was of `9aeba45` (2.7 to 3.0 s), and not for one that was killed (0.6 to 0.7 s).
 It also did not wait for a live one whose lock file had been deleted by hand, which then exited as usual. No commits or probes ran in that trial. The new `HostTest` failed with either half of the fix taken out, and the three tests passed 45 times of 45 beside a lab that was starting.

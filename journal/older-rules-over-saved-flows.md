@@ -16,6 +16,6 @@ A line in the fence file was not used. It would be lost with the folder, and the
 **Tests.** `SuccessorTest.itPutsNothingBackOverOlderSavedFlows...`, of which two fail without the fix, and `FenceFileTest`. In the tester's script the denied port stays closed.
 
 **Cost.** One more call to the file system in an upgrade's gap, with no sync. An agent that was once ousted leaves saved flows to the controllers whenever the disk shows another agent's generation, as a new agent does.
-A successor that is given another data folder leaves no word, so [give it the same](../docs/agent.md#upgrading).
+A successor that is given another data folder leaves word [only on Open vSwitch](running-agent-leaves-switch-dark.md#a-successor-that-left-no-trace), so [give it the same](../docs/agent.md#upgrading).
 
 **A second reader** ran that script again on Open vSwitch, and once more with the data folder deleted before the first agent woke. The denied port stayed closed both times. A successor of `9aeba45` in that window was only read.

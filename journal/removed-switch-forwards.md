@@ -21,5 +21,17 @@ It now keeps its hold, or begins it again if no controller answered in time, for
 The cost: a switch that is newer than a restored backup, and reboots, stays dark until it is added again.
 
 **No fix is possible for a false word while the switch is silent.** With its agent down and its links removed or cut, a switch that has power sends the controllers exactly what one without does: nothing. They must answer both alike, and refusing both keeps a dead switch's tenants waiting for good.
-An agent that is heard later could stop a switch that is still forwarding. **That was not built.** A ledger restored from an older backup says the same of a switch that it has never known, whose tenants must not be cut off, so the ledger would have to remember each removal.
-`RefillTest.norDoesOneThatWasNeverOff` is expected to fail.
+`RemovedSwitchTest.oneThatStaysSilentHoldsNoOldRulesUnderInForce` is expected to fail.
+
+## Once its agent is heard
+
+**The cause.** `NOT_IN_FABRIC` could stop no forwarding switch, since a ledger from an older backup says the same of one that it has never known.
+
+**The fix.** From format level 9 the ledger remembers the last 4,096 switches that were removed as powered off (`PoweredOffSwitches`). Their agents are told to delete every slice, also if other hardware has got the id since.
+One with an empty disk is admitted just for that. The word passes no fence, so it names the controller's newest record, and a switch that has been written since ignores it. Tables of another switch or cluster are left alone.
+
+**What we didn't do.** Holding packets at the edge would end with the agent's next restart, needs room, and would bring the old rules back when the switch is added again.
+
+**The tests.** `RefillTest.norDoesOneThatWasNeverOffEvenUnderTheNextAgent` with the two after it, and `RemovedSwitchTest`.
+
+**The cost.** A switch that was removed so before a backup, and added again after it, is emptied once that backup is restored.

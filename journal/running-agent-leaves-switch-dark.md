@@ -17,5 +17,15 @@ And blank tables are judged as saved flows were: the memory stands if the switch
 
 **The tests.** Five in `RestoreLatchTest`, from `anAgentThatWasUpgradedWithNoControllerKeepsSavedFlowsThatAreRight` on. Four fail without the fix, and the other shows that saved flows never become memory.
 
-**The cost.** By reasoning, a memory can be stale after all this: the agent is cut off from its switch, its folder is emptied, a successor serves and dies, the folder is emptied again, and the switch reboots.
-The controllers then find the older rules at their first survey. A successor with another folder could always do that.
+## A successor that left no trace
+
+**Found by** reading that fix. The agent is cut off from its switch, its folder is emptied, a successor serves and dies, the folder is emptied again, and the switch reboots.
+The first agent then put its older rules back. A successor with another folder could always do that.
+
+**The fix.** Each new master of an Open vSwitch bridge writes its name to `external_ids:hitless-agent`, before any slice (`MasterNote`). An agent that finds another's there has been ousted, whatever its disk says. No level is needed, since earlier releases ignore the key.
+`OpenVswitchTest.anAgentThatWasCutOffPutsNothingBackAfterASuccessorWithAnotherFolder` shows it.
+
+**The cost.** A takeover reads the database once more, and writes it while it reads its disk.
+
+**What is left.** A successor of an earlier release leaves no name. Nor does the built-in switch keep anything across a reboot, so there this looks just like one lost disk, after which the memory is needed.
+`SuccessorTest.norIfTheSwitchKeepsNoNoteAndTheDiskWasEmptiedBeforeAndAfter` is expected to fail.

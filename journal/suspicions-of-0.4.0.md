@@ -79,8 +79,8 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | Deleting a serving interface and adding another in one transaction leaks a few packets through cached flows | not reached; seen earlier with no agent, and named under 3-T21 |
 | A rollback binds to a last interface that is gone, so a replacement with `ofport_request` stays dark | not reached; by the code it is so, as the manual says, and the port is reported missing |
 | An agent that dies during the wait for guards leaves a rebooted switch closed until the next agent | not reached on real processes; `RefillTest` shows the next agent opening it |
-| A paused agent writes older rules over saved flows after a successor with another data folder | not reached |
-| A successor looks only once for a dead predecessor | not reached |
+| A paused agent writes older rules over saved flows after a successor with another data folder | reproduced on a real Open vSwitch with blank tables, and mended there: [3-T15](running-agent-leaves-switch-dark.md#a-successor-that-left-no-trace). Open on the built-in switch |
+| A successor looks only once for a dead predecessor | mended: [it looks every second](dead-agent-waited-its-turn.md). Shown with real agents in one process |
 | Hidden in-band flows, or a mirror with an `output_port`, carry packets past the rules | not reached |
 | A neighbour with a silent agent keeps its link to a removed switch open | not reached |
 | A survey's cables, `Neighbour`, `Drain` and `Admit` are taken before the fence | not reached |

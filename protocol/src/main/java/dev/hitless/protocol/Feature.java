@@ -185,6 +185,9 @@ public enum Feature {
   /** A token whose tenants take all their room on disk can still delete. */
   DELETES_AT_THE_BOUND(FormatLevel.FOURTH_RELEASE),
 
+  /** The ledger remembers the switches that were removed as powered off, to have them emptied. */
+  REMEMBERED_REMOVALS(FormatLevel.SIXTH_RELEASE),
+
   /** A link's entries note how often its carrier has changed, so the next agent misses no loss. */
   CARRIER_COUNTS(FormatLevel.FIFTH_RELEASE),
 

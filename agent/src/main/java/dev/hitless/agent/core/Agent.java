@@ -199,6 +199,9 @@ public final class Agent {
       case Event.Demoted _ -> outbox.stopAsReplaced();
       case Event.Reply reply -> outbox.resume(reply);
     }
+    if (fence == null && !outbox.isStopped()) {
+      proofs.askAhead(takeover.fixtures());
+    }
     if (fence != null && !outbox.isStopped()) {
       cache.beginWait(outbox);
       streams.sendWhatIsTrue();
@@ -244,6 +247,7 @@ public final class Agent {
 
   /** From when it learns of a foreign write until that is mended, the agent serves no order. */
   private void takeTurn(Fence fence) {
+    identification.takeRemoval().ifPresent(upkeep::emptyAsOf);
     if (upkeep.ports().takeTurn(upkeep) || bridge.takeTurn()) {
       return;
     }

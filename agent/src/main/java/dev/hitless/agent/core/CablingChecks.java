@@ -51,6 +51,7 @@ final class CablingChecks {
   private final LinkDrainer drainer;
   private final ReturningNeighbours returning;
   private final TurnedBfd bfd;
+  private final TakeoverQuestions ahead;
   private final SortedMap<Integer, CablingCheck> byPort = new TreeMap<>();
   private final Map<Integer, Bound> instances = new HashMap<>();
   private final CarrierCounts counts = new CarrierCounts();
@@ -84,6 +85,7 @@ final class CablingChecks {
     drainer = new LinkDrainer(outbox, streams);
     returning = new ReturningNeighbours(outbox);
     bfd = new TurnedBfd(outbox);
+    ahead = new TakeoverQuestions(outbox);
   }
 
   TurnedBfd bfd() {
@@ -116,6 +118,13 @@ final class CablingChecks {
 
   static boolean isBlank(List<Flow> fixtures) {
     return fixtures.stream().noneMatch(flow -> flow.table() == PipelineLayout.PORTS);
+  }
+
+  /** For an agent that has found those fixtures, and doesn't serve yet. */
+  void askAhead(List<Flow> fixtures) {
+    if (nonces != null) {
+      ahead.ask(fixtures, counts.last(), nonces);
+    }
   }
 
   /** Goes on from where those fixtures' author was. */
@@ -294,7 +303,8 @@ final class CablingChecks {
   void onCounted(Event.CarriersCounted counted) {
     for (CablingCheck link : byPort.values()) {
       long before = counts.noted(link.port);
-      if (counts.showsUntoldChange(link.port, counted.of(link.port))) {
+      long count = counted.of(link.port);
+      if (counts.showsUntoldChange(link.port, count) && !ahead.proves(link.port, count)) {
         link.onCarrierReturned();
         hasNews = true;
       }
@@ -324,6 +334,9 @@ final class CablingChecks {
     bfd.onFrame(frame);
     CablingCheck link = byPort.get(frame.port());
     LinkFrames.Answer answer = LinkFrames.answerIn(frame.bytes()).orElse(null);
+    if (answer != null) {
+      ahead.onAnswer(frame.port(), answer);
+    }
     if (link == null || answer == null || nonces == null) {
       return;
     }

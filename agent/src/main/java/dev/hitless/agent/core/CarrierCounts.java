@@ -44,6 +44,10 @@ final class CarrierCounts {
     return noted.getOrDefault(port, 0L);
   }
 
+  Event.CarriersCounted last() {
+    return last;
+  }
+
   void onChange(int port) {
     told.merge(port, 1L, Long::sum);
   }

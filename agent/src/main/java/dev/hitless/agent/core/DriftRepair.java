@@ -27,6 +27,7 @@ import dev.hitless.policy.RouteTable;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.agent.Mark;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -234,6 +235,13 @@ final class DriftRepair {
     return !vouches || identification.isReplaced()
         ? Optional.empty()
         : Optional.of(new LastKnownTables(generation, epoch, tables, fixtures(), capacity, least));
+  }
+
+  /** That word passes no fence, and may come after the switch was added and filled again. */
+  void emptyAsOf(Mark removal) {
+    if (!InstalledTables.isNewer(tables.mark(), removal)) {
+      tables.forget(_ -> true).forEach(suspicion::add);
+    }
   }
 
   /** Whatever the takeover found to be otherwise is drift. */

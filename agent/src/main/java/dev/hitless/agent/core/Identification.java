@@ -53,6 +53,7 @@ final class Identification {
   private @Nullable Runnable waiting;
   private boolean lookDue;
   private boolean isReplaced;
+  private Optional<Mark> removal = Optional.empty();
   private Effect.@Nullable HideCluster hidden;
   private String lastComplaint = "";
 
@@ -220,6 +221,9 @@ final class Identification {
       } else if (order.hasTurnAway()) {
         TurnAway.Reason why = order.getTurnAway().getReason();
         isReplaced = why == TurnAway.Reason.WRONG_DATAPATH || why == TurnAway.Reason.NOT_IN_FABRIC;
+        if (order.getTurnAway().hasEmptyAsOf()) {
+          removal = Optional.of(order.getTurnAway().getEmptyAsOf());
+        }
         complain(order.getTurnAway().getMessage());
         lookAgain();
       } else {
@@ -233,6 +237,13 @@ final class Identification {
   /** Whether a controller has last said that other hardware has this switch's place, or none. */
   boolean isReplaced() {
     return isReplaced;
+  }
+
+  /** The record as of which a controller has just said that the switch is to be emptied. */
+  Optional<Mark> takeRemoval() {
+    Optional<Mark> said = removal;
+    removal = Optional.empty();
+    return said;
   }
 
   private void complain(String why) {

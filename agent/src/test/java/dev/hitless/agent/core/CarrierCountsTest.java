@@ -3,7 +3,9 @@ package dev.hitless.agent.core;
 import static dev.hitless.agent.Examples.LINK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.agent.Examples;
 import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.protocol.FormatLevel;
 import java.util.List;
@@ -43,6 +45,46 @@ class CarrierCountsTest extends UnprovenLinksTest {
 
     answerFrom(RIGHT, INSTANCE);
     assertOpen();
+  }
+
+  @Test
+  void oneThatAnswersDuringTheTakeoverIsNeverClosed() {
+    startWithCount(6);
+    answerFrom(RIGHT, INSTANCE);
+
+    count("eth0", 6);
+    assertOpen();
+
+    count("eth0", 8);
+    assertClosed();
+  }
+
+  @Test
+  void anotherPortsAnswerDuringTheTakeoverProvesNothing() {
+    startWithCount(6);
+    answerFrom(WRONG, INSTANCE);
+
+    count("eth0", 6);
+
+    assertClosed();
+  }
+
+  @Test
+  void aWholeLinkThatAnswersOnlyAfterTheTakeoverLosesNothing() {
+    startWithCount(6);
+    agent.settle();
+    count("eth0", 6);
+
+    List<Integer> ports = departures(1, Examples.frame(20, 1));
+
+    KnownBug.shows("3-T59", "slow link", () -> assertThat(ports).as("slow link").contains(LINK));
+  }
+
+  private void startWithCount(long changes) {
+    agent.die();
+    agent = passingFrames(rig.starting());
+    agent.tell(counted("eth0", changes));
+    agent.runUntil(Effect.StoreGeneration.class::isInstance);
   }
 
   @Test
@@ -104,8 +146,11 @@ class CarrierCountsTest extends UnprovenLinksTest {
   }
 
   private void count(String id, long changes) {
-    agent.tell(
-        new Event.CarriersCounted(Map.of(LINK, Event.CarriersCounted.count(id, changes)), 0));
+    agent.tell(counted(id, changes));
     agent.settle();
+  }
+
+  private static Event counted(String id, long changes) {
+    return new Event.CarriersCounted(Map.of(LINK, Event.CarriersCounted.count(id, changes)), 0);
   }
 }

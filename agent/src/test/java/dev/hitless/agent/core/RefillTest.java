@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.Examples;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.policy.Slice;
 import dev.hitless.softswitch.pipeline.Pipeline;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.TurnAway;
 import java.util.List;
@@ -136,12 +136,47 @@ class RefillTest {
   }
 
   @Test
-  void norDoesOneThatWasNeverOff() {
-    var removed = TurnAway.newBuilder().setReason(TurnAway.Reason.NOT_IN_FABRIC);
-    old.send(1, Order.newBuilder().setTurnAway(removed));
+  void norDoesOneThatWasNeverOffEvenUnderTheNextAgent() {
+    old.send(1, removalAsOf(5));
+    old.settle();
+    assertThat(passes(0)).isFalse();
+
+    old.die();
+    rig.monitoring.clear();
+    Rig.Running next = rig.starting();
+    next.settle();
+    next.missControllers();
+    next.settle();
+
+    assertThat(rig.flowsIn(PipelineLayout.RULES)).isEmpty();
+  }
+
+  @Test
+  void oneThatARestoredLedgerHasNeverKnownForwardsOn() {
+    var unknown = TurnAway.newBuilder().setReason(TurnAway.Reason.NOT_IN_FABRIC);
+    old.send(1, Order.newBuilder().setTurnAway(unknown));
     old.settle();
 
-    KnownBug.shows("K33", "old rules", () -> assertThat(passes(0)).as("old rules").isFalse());
+    assertThat(passes(0)).isTrue();
+  }
+
+  @Test
+  void soDoesOneThatHearsOfItsRemovalAfterItWasAddedAgain() {
+    Slice slice = Slice.of(Examples.attachment(1, 10), Examples.forward(0));
+    old.ask(Examples.write(1, 7, Examples.settled(2, slice)).setMark(markAt(6)));
+
+    old.send(1, removalAsOf(5));
+    old.settle();
+
+    assertThat(passes(0)).isTrue();
+  }
+
+  private static Order.Builder removalAsOf(int position) {
+    return Order.newBuilder().setTurnAway(TurnAway.newBuilder().setEmptyAsOf(markAt(position)));
+  }
+
+  private static Mark markAt(int position) {
+    return Mark.newBuilder().setEpoch(1).setPosition(position).build();
   }
 
   private void turnAway() {

@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.Examples;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -212,6 +214,19 @@ class SuccessorTest {
     comeBack();
 
     assertThat(rig.flowsIn(PipelineLayout.RULES)).isEmpty();
+  }
+
+  @Test
+  void norIfTheSwitchKeepsNoNoteAndTheDiskWasEmptiedBeforeAndAfter() {
+    rig.emptyDisk();
+    succeed().die();
+    rig.emptyDisk();
+    rig.reboot();
+    comeBack();
+
+    List<Flow> rules = rig.flowsIn(PipelineLayout.RULES);
+
+    KnownBug.shows("3-T15", "older rules", () -> assertThat(rules).as("older rules").isEmpty());
   }
 
   private void abortAnUpgrade() {

@@ -2,9 +2,14 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.SwitchIdentity;
 import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.peer.Answer;
@@ -34,5 +39,51 @@ class RemovedSwitchTest extends ThreeSwitches {
     assertThat(
             bench.await(submit(leave.setWait(Stage.IN_FORCE))).getCommitted().getInForceVersion())
         .isEqualTo(2);
+  }
+
+  @Test
+  void itsAgentIsToldToEmptyItOnceItIsHeardEvenWithAnEmptyDisk() {
+    removeEastAsPoweredOff();
+    FakeAgent east = withOwnTables(EAST);
+
+    bench.connect(EAST, Report.newBuilder().setClaim(east.claim).build());
+    bench.run(1_000);
+    bench.connect(EAST);
+    bench.run(1_000);
+
+    assertThat(east.verdicts).anyMatch(Order::hasAdmit);
+    assertThat(east.verdicts.getLast().getTurnAway().getEmptyAsOf().getPosition()).isPositive();
+  }
+
+  @Test
+  void butNotIfItsTablesHaveBecomeAnotherClusters() {
+    removeEastAsPoweredOff();
+    FakeAgent east = withOwnTables(EAST);
+    east.claim.setClusterId(east.claim.getClusterId() + 1);
+
+    bench.connect(EAST);
+    bench.run(1_000);
+
+    assertThat(east.verdicts).isNotEmpty().noneMatch(order -> order.getTurnAway().hasEmptyAsOf());
+  }
+
+  @Test
+  void oneThatStaysSilentHoldsNoOldRulesUnderInForce() {
+    removeEastAsPoweredOff();
+
+    KnownBug.shows(
+        "K33", "old rules", () -> assertThat(bench.agent(EAST).slices).as("old rules").isEmpty());
+  }
+
+  private FakeAgent withOwnTables(SwitchId id) {
+    FakeAgent agent = bench.agent(id);
+    agent.claim.setClusterId(bench.ledger().clusterId().value());
+    agent.claim.setNameHash(SwitchIdentity.hashOf(id));
+    agent.verdicts.clear();
+    return agent;
+  }
+
+  private void removeEastAsPoweredOff() {
+    anEdgeWithTheOldVersionIsRemovedOnlyOnceItIsSaidToBePoweredOff();
   }
 }

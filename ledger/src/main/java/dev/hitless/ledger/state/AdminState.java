@@ -64,6 +64,7 @@ final class AdminState {
   private final Store store;
   private final Quarantines quarantines;
   private final SwitchBindings bindings;
+  private final PoweredOffSwitches poweredOff = new PoweredOffSwitches();
   private final Guards guards;
   private final IsolatedSwitches cutOffs;
   private final WrongSwitches wrongSwitches;
@@ -95,6 +96,7 @@ final class AdminState {
     unready = new UnreadySwitches(stored);
     distrusted = Tenant.idsOf(stored.getDistrustedList());
     keepClosed(stored.getKeptClosedList());
+    poweredOff.load(stored.getPoweredOffList());
     cutOffs = new IsolatedSwitches(stored);
     reinstatements = new ArrayList<>(stored.getReinstatementsList());
     surveyRevision = stored.getSurveyRevision();
@@ -122,6 +124,10 @@ final class AdminState {
     if (!quarantines.isHeld() && guards.expire(ageMs)) {
       save();
     }
+  }
+
+  PoweredOffSwitches poweredOff() {
+    return poweredOff;
   }
 
   SwitchBindings bindings() {
@@ -296,6 +302,7 @@ final class AdminState {
     }
     cutOffs.addTo(stored);
     stored.addAllReinstatements(reinstatements);
+    stored.addAllPoweredOff(poweredOff.stored());
     stored.setSurveyRevision(surveyRevision);
     stored.setSkippedToVersion(skippedToVersion.value());
     stored.setSkippedToTenantNumber(skippedToNumber.value());
@@ -447,6 +454,9 @@ final class AdminState {
                     tenants.save(
                         tenant.forgetting(
                             removed, cutOffs.closing(), mayCarryFrom(removed, tenant, level))));
+      }
+      if (put.getPoweredOff() && Feature.REMEMBERED_REMOVALS.isOnAt(level)) {
+        poweredOff.add(removed, bindings);
       }
       evicted.removeAll(removed);
       evictedAtRaise.removeAll(removed);

@@ -767,6 +767,10 @@ public final class Ledger {
     return administration.bindings();
   }
 
+  public PoweredOffSwitches poweredOff() {
+    return administration.poweredOff();
+  }
+
   /** The same object for as long as they don't change. */
   public GuardSet guards() {
     return administration.guards();

@@ -214,6 +214,19 @@ public final class Device implements AutoCloseable {
     }
   }
 
+  /** Before {@link #watchCarriers}, and with no role. */
+  public void countCarriers(Consumer<Event> listener) {
+    vendor.countCarriers(listener);
+  }
+
+  public CompletableFuture<Boolean> hadOtherMasterThan(long agent) {
+    return vendor.hadOtherMasterThan(agent);
+  }
+
+  public CompletableFuture<?> noteMaster(long agent) {
+    return vendor.noteMaster(agent);
+  }
+
   public void runBfd(Effect.RunBfd plan) {
     vendor.runBfd(plan);
   }

@@ -41,6 +41,7 @@ final class OpenVswitch implements Vendor {
   private final BridgeWatch watch;
   private final BfdSessions bfd;
   private final LinkResets resets;
+  private final MasterNote master;
   private final CompletableFuture<Void> restartEnded;
 
   /** By table, the limit that the log last asked for. */
@@ -60,6 +61,7 @@ final class OpenVswitch implements Vendor {
     this.zoneLimits = zoneLimits;
     fragments = new FragmentStore(id, zoneLimits.controlSocket(), zoneLimits.datapath());
     claims = new ZoneClaims(bridge);
+    master = new MasterNote(bridge);
     this.keeper = keeper;
     this.id = id;
     this.bridge = bridge;
@@ -143,6 +145,16 @@ final class OpenVswitch implements Vendor {
   @Override
   public void countCarriers(Consumer<Event> listener) {
     resets.setListener(listener);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> hadOtherMasterThan(long agent) {
+    return master.namesOtherThan(agent);
+  }
+
+  @Override
+  public CompletableFuture<?> noteMaster(long agent) {
+    return master.name(agent);
   }
 
   boolean hasKeptForwarding() {

@@ -57,6 +57,17 @@ interface Vendor extends AutoCloseable {
   /** The listener hears the {@link Event.CarriersCounted} from now on, on any thread. */
   void countCarriers(Consumer<Event> listener);
 
+  /**
+   * Whether the last agent to {@link #noteMaster} was another. False if the switch keeps no note.
+   */
+  default CompletableFuture<Boolean> hadOtherMasterThan(long agent) {
+    return CompletableFuture.completedFuture(false);
+  }
+
+  default CompletableFuture<?> noteMaster(long agent) {
+    return CompletableFuture.completedFuture(null);
+  }
+
   /** OpenFlow has told of one. Returns at once. */
   default void onPortChanged() {}
 

@@ -72,6 +72,11 @@ public final class FenceFile {
     return new FenceFile(folder);
   }
 
+  /** No other agent has it. */
+  public long agentName() {
+    return presence.name();
+  }
+
   /** From now on, the others take this agent for dead. Doesn't block. */
   public void leave() {
     presence.end();
@@ -178,19 +183,27 @@ public final class FenceFile {
   /** Whether that is the last generation that was stored here, and no other agent may still run. */
   public boolean isAbandonedAt(long generation) throws IOException {
     var claimants = new ArrayList<Long>();
-    return readValues(claimants).generation() == generation
+    return valuesIn(lines(), claimants).generation() == generation
         && !claimants.isEmpty()
         && runningAmong(claimants).isEmpty();
   }
 
   private Event.DiskRead readValues(List<Long> claimants) throws IOException {
+    List<String> lines = lines();
+    if (!lines.isEmpty()) {
+      force(file); // A predecessor may have appended a line and not yet synced it.
+    }
+    return valuesIn(lines, claimants);
+  }
+
+  private Event.DiskRead valuesIn(List<String> lines, List<Long> claimants) throws IOException {
     long epoch = 0;
     long seal = 0;
     long generation = 0;
     long level = 0;
     var cluster = ClusterId.NONE;
     String clusterLine = "";
-    for (String line : durableLines()) {
+    for (String line : lines) {
       Matcher parts = LINE.matcher(line);
       if (!parts.matches() || !parts.group(5).equals(checksum(parts.group(1)))) {
         log.warn("{} has a damaged line, which is ignored", file);
@@ -241,7 +254,7 @@ public final class FenceFile {
     return new BigInteger(digits).longValue();
   }
 
-  private List<String> durableLines() throws IOException {
+  private List<String> lines() throws IOException {
     if (Files.notExists(file)) {
       return List.of();
     }
@@ -249,8 +262,6 @@ public final class FenceFile {
       throw new IOException(file + " is not a regular file");
     }
     String text = Files.readString(file, StandardCharsets.ISO_8859_1);
-    // A predecessor may have appended a line and not yet synced it.
-    force(file);
     return text.lines().filter(line -> !line.isEmpty()).toList();
   }
 

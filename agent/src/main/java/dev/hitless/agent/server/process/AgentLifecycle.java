@@ -32,6 +32,7 @@ final class AgentLifecycle {
 
   private static final int EAGER_RECONNECTS = 5_000;
   private static final long RETRY_MS = 2_000;
+  private static final long LOOK_AGAIN_MS = 1_000;
 
   enum State {
     STARTING,
@@ -128,6 +129,7 @@ final class AgentLifecycle {
                   takeOverAtOnce(fresh);
                 } else {
                   succeedWhenReady(fresh);
+                  lookAgainSoon(fresh, device);
                 }
               },
               loop);
@@ -165,11 +167,33 @@ final class AgentLifecycle {
             (_, _) -> turnstile.enter(() -> takeOver(fresh), fresh::replyCount), loop);
   }
 
+  private void watchPredecessor(SwitchSession fresh, Device device) {
+    if (fresh.awaitsItsTurn()) {
+      isUntended(device)
+          .thenAcceptAsync(
+              untended -> {
+                if (untended) {
+                  takeOverAtOnce(fresh);
+                } else {
+                  lookAgainSoon(fresh, device);
+                }
+              },
+              loop);
+    }
+  }
+
+  private void lookAgainSoon(SwitchSession fresh, Device device) {
+    loop.schedule(() -> watchPredecessor(fresh, device), LOOK_AGAIN_MS, TimeUnit.MILLISECONDS);
+  }
+
   private void takeOverAtOnce(SwitchSession fresh) {
     turnstile.enterAhead(() -> takeOver(fresh), fresh::replyCount);
   }
 
   private CompletableFuture<Void> takeOver(SwitchSession fresh) {
+    if (!fresh.awaitsItsTurn()) {
+      return CompletableFuture.completedFuture(null);
+    }
     fresh.whenWaiting(
         () -> {
           state = State.WAITING;

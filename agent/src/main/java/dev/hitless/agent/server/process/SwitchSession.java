@@ -3,6 +3,7 @@ package dev.hitless.agent.server.process;
 import dev.hitless.agent.core.Agent;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
+import dev.hitless.agent.core.Successor;
 import dev.hitless.agent.core.pipeline.LinkFrames;
 import dev.hitless.agent.core.tables.TableCopy;
 import dev.hitless.agent.core.tables.TablePartition;
@@ -91,6 +92,7 @@ final class SwitchSession {
   private long replyCount;
   private boolean mayLookAtPorts = true;
   private boolean foundPortsShut;
+  private boolean hasBegun;
   private volatile boolean closed;
 
   SwitchSession(
@@ -195,8 +197,13 @@ final class SwitchSession {
     return copy;
   }
 
+  boolean awaitsItsTurn() {
+    return !hasBegun && !closed;
+  }
+
   /** Completes when the agent serves, has to wait for a controller, or never will serve. */
   CompletableFuture<Void> takeOver() {
+    hasBegun = true;
     lookAtPorts();
     device.watchSettings(event -> loop.execute(() -> handle(event)));
     handle(device.tracker());
@@ -214,6 +221,7 @@ final class SwitchSession {
     if (device.passesFrames()) {
       handle(new Event.PassesFrames(RANDOM.nextLong()));
       device.onFrame(this::onFrame);
+      device.countCarriers(event -> loop.execute(() -> handle(event)));
     }
     decide(false, () -> agent.start(device.datapath(), RANDOM.nextLong()));
     return CompletableFuture.anyOf(serving, waiting).thenAccept(_ -> {});
@@ -333,8 +341,13 @@ final class SwitchSession {
       case Effect.OpenPorts _ -> device.openPorts();
       case Effect.SetLimits(int capacity, var zones) -> device.setLimits(capacity, zones);
       case Effect.SyncInterfaces sync -> device.sync(sync);
-      case Effect.ReadDisk _ -> onDisk(fence::read);
-      case Effect.TakeOverDisk _ -> onDisk(fence::takeOver);
+      case Effect.ReadDisk _ ->
+          onDisk(fence::read)
+              .thenCombine(
+                  device.hadOtherMasterThan(fence.agentName()), SwitchSession::withSwitchsWord);
+      case Effect.TakeOverDisk _ ->
+          onDisk(fence::takeOver)
+              .thenCombine(device.noteMaster(fence.agentName()), (disk, _) -> disk);
       case Effect.StoreGeneration(long generation) ->
           onDisk(() -> fence.storeGeneration(generation));
       case Effect.ReplaceEpoch(Epoch stray, Epoch next) ->
@@ -344,6 +357,13 @@ final class SwitchSession {
           onDisk(() -> fence.hideCluster(cluster, level));
       case Effect.StoreEpoch(Epoch epoch, long seal) -> onDisk(() -> fence.storeEpoch(epoch, seal));
     };
+  }
+
+  /** A successor whose data folder was another, or has been emptied, shows only on the switch. */
+  private static Event.Reply withSwitchsWord(Event.Reply read, boolean hadOtherMaster) {
+    return hadOtherMaster && read instanceof Event.DiskRead disk
+        ? disk.with(disk.successor() == Successor.NONE ? Successor.UNKNOWN : disk.successor(), true)
+        : read;
   }
 
   /** An agent that can't keep its fence must not go on, so a failure here is never answered. */

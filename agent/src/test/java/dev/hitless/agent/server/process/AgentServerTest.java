@@ -194,6 +194,24 @@ class AgentServerTest {
   }
 
   @Test
+  void norDoesOneWhosePredecessorDiesWhileItWaits() throws Exception {
+    AgentServer old = site.startAgent(openflow);
+    site.surveyed(4, CAPACITY);
+    EventLoopGroup loops = Endpoint.newLoops(1, "agent");
+    site.own(loops::shutdownGracefully);
+    site.startUnrehearsed(openflow, new TakeoverQueue(loops.next()));
+    await()
+        .during(Duration.ofSeconds(1))
+        .until(
+            () ->
+                site.witnessed().stream().filter(line -> line.startsWith("serving")).count() == 1);
+
+    old.stop(Site.ID);
+
+    assertThat(site.nextHello().hello.getEpoch()).isEqualTo(4);
+  }
+
+  @Test
   void theSwitchsLimitFollowsTheCapacity() throws Exception {
     site.startAgent(openflow);
     Peer peer = site.surveyed(1, 2 * CAPACITY);

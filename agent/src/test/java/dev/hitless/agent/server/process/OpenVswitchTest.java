@@ -804,6 +804,28 @@ class OpenVswitchTest {
   }
 
   @Test
+  void anAgentThatWasCutOffPutsNothingBackAfterASuccessorWithAnotherFolder() throws Exception {
+    Path socket = folder.resolve(PrivateOvs.BRIDGE + ".mgmt");
+    Path way = Files.createSymbolicLink(folder.resolve("way"), socket);
+    site.startAgent(new Endpoint.Unix(way));
+    site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
+    Files.delete(way);
+    ovs.powerOff();
+    ovs.powerOn();
+    try (var other = new Site(Files.createDirectory(folder.resolve("other")))) {
+      other.startAgent(ovs.openflow());
+      other.surveyed(1, CAPACITY).ask(write(1, 7, settled(2, forwarding(1, 2)))).join();
+    }
+    ovs.powerOff();
+    ovs.powerOn();
+
+    Files.createSymbolicLink(way, socket);
+    site.surveyed(1, CAPACITY);
+
+    assertThat(ofctl("dump-aggregate", "table=5")).contains("flow_count=0");
+  }
+
+  @Test
   void ovsSavePutsAnotherProgramsFlowBackBesideAnAttachmentWithAddresses() throws Exception {
     AgentServer agent = site.startAgent(ovs.openflow());
     Slice hosts = Slice.of(List.of(new Attachment(1, 7, Attachment.NO_MAC, leasing(1))));

@@ -272,7 +272,14 @@ public final class AgentIdentityCheck {
     } else if (!refusal.get().getMessage().equals(claimant.lastRefusal)) {
       claimant.lastRefusal = refusal.get().getMessage();
       out.emit(new Effect.AgentTurnedAway(claimant.stream, refusal.get()));
-      tell(claimant, Order.newBuilder().setTurnAway(refusal.get()));
+      TurnAway.Builder word = refusal.get().toBuilder();
+      if (ClaimRefusals.wasSaidToBeOff(claimant, replica.ledger())) {
+        word.setEmptyAsOf(replica.ledger().markForSwitches());
+      }
+      tell(claimant, Order.newBuilder().setTurnAway(word));
+      if (word.hasEmptyAsOf() && !claimant.isMaster()) {
+        admit(claimant); // Only a master can empty it. Its hello is turned away in turn.
+      }
     }
   }
 

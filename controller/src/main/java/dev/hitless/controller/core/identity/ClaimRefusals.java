@@ -58,6 +58,18 @@ final class ClaimRefusals {
     return asClone(claimant, binding).or(() -> asTooOld(claimant, ledger.ownership().level()));
   }
 
+  /** Whether its tables may still forward by rules that the ledger has taken for gone. */
+  static boolean wasSaidToBeOff(AgentClaim claimant, Ledger ledger) {
+    SwitchId id = claimant.switchId;
+    if (claimant.hasAnothersTables || !claimant.cluster().equals(ledger.clusterId())) {
+      return false;
+    }
+    return ledger.fabric().find(id).isEmpty()
+        ? ledger.poweredOff().includes(id)
+        : ledger.poweredOff().includes(id, claimant.datapath())
+            && !ledger.bindings().of(id).allows(claimant.datapath());
+  }
+
   private static Optional<TurnAway> asTooOld(AgentClaim claimant, int level) {
     if (claimant.level() == 0 || Integer.compareUnsigned(claimant.level(), level) >= 0) {
       return Optional.empty();

@@ -1,0 +1,58 @@
+package dev.hitless.agent.server.device;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Names a bridge's last agent in Open vSwitch's database. Unlike the master's role, that outlasts a
+ * restart, and unlike a data folder, all agents of the bridge share it.
+ */
+final class MasterNote {
+  private static final String IDS = "external_ids";
+  private static final String KEY = "hitless-agent";
+
+  private final BridgeSettings bridge;
+  private volatile String found = "";
+
+  MasterNote(BridgeSettings bridge) {
+    this.bridge = bridge;
+  }
+
+  CompletableFuture<Boolean> namesOtherThan(long agent) {
+    return transact(Ovsdb.select("Bridge", "name", IDS))
+        .thenApply(
+            rows -> {
+              found =
+                  rows.stream()
+                      .filter(row -> row.text("name").equals(bridge.name()))
+                      .findAny()
+                      .map(row -> row.map(IDS).get(KEY))
+                      .orElse("");
+              return !found.isEmpty() && !found.equals(Long.toString(agent));
+            });
+  }
+
+  /** An agent that has found its name writes nothing, so no pause lets it hide a successor's. */
+  CompletableFuture<?> name(long agent) {
+    String name = Long.toString(agent);
+    List<List<?>> naming = List.of(Ovsdb.delete(IDS, KEY), Ovsdb.insert(IDS, KEY, name));
+    return found.equals(name)
+        ? CompletableFuture.completedFuture(null)
+        : transact(Ovsdb.mutate("Bridge", Ovsdb.named(bridge.name()), naming));
+  }
+
+  private CompletableFuture<List<Ovsdb.Row>> transact(Map<String, ?> operation) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return bridge.database().transact(List.of(operation)).getFirst();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        Thread::startVirtualThread);
+  }
+}

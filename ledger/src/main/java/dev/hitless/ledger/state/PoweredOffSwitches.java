@@ -1,0 +1,48 @@
+package dev.hitless.ledger.state;
+
+import dev.hitless.policy.DatapathId;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.ledger.RemovedHardware;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.TreeSet;
+
+/** The hardware that left the fabric on an operator's word that it forwards nothing. */
+public final class PoweredOffSwitches {
+  private static final int MAX_REMEMBERED = 4_096;
+
+  private final SequencedSet<RemovedHardware> oldestFirst = new LinkedHashSet<>();
+
+  public boolean includes(SwitchId id) {
+    return oldestFirst.stream().anyMatch(each -> each.getSwitch().equals(id.value()));
+  }
+
+  public boolean includes(SwitchId id, DatapathId datapath) {
+    return oldestFirst.contains(hardware(id, datapath));
+  }
+
+  void add(Collection<SwitchId> removed, SwitchBindings bindings) {
+    new TreeSet<>(removed)
+        .forEach(id -> oldestFirst.addLast(hardware(id, bindings.of(id).datapath())));
+    while (oldestFirst.size() > MAX_REMEMBERED) {
+      oldestFirst.removeFirst();
+    }
+  }
+
+  void load(List<RemovedHardware> stored) {
+    oldestFirst.addAll(stored);
+  }
+
+  List<RemovedHardware> stored() {
+    return List.copyOf(oldestFirst);
+  }
+
+  private static RemovedHardware hardware(SwitchId id, DatapathId datapath) {
+    return RemovedHardware.newBuilder()
+        .setSwitch(id.value())
+        .setDatapathId(datapath.value())
+        .build();
+  }
+}
