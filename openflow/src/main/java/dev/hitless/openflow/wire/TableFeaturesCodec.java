@@ -3,6 +3,8 @@ package dev.hitless.openflow.wire;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.OpenFlowError;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -23,6 +25,9 @@ public final class TableFeaturesCodec {
   private static final int WILDCARDS = 10;
   private static final int WRITE_SET_FIELD = 12;
   private static final int APPLY_SET_FIELD = 14;
+
+  /** A switch forwards nothing while it describes its tables, as after each edit of the fabric. */
+  private static final byte[] FIELD_PROPERTIES = fieldProperties();
 
   private TableFeaturesCodec() {}
 
@@ -88,11 +93,17 @@ public final class TableFeaturesCodec {
         ActionCodec.POP_VLAN,
         ActionCodec.DECREMENT_TTL,
         ActionCodec.SET_FIELD);
+    out.writeBytes(FIELD_PROPERTIES);
+    end(out, start);
+  }
+
+  private static byte[] fieldProperties() {
+    ByteBuf out = Unpooled.buffer();
     fields(out, MATCH, _ -> true);
     fields(out, WILDCARDS, _ -> true);
     fields(out, WRITE_SET_FIELD, _ -> false);
     fields(out, APPLY_SET_FIELD, Field::settable);
-    end(out, start);
+    return ByteBufUtil.getBytes(out);
   }
 
   private static int begin(ByteBuf out, int table, int limit) {

@@ -8,6 +8,7 @@ import dev.hitless.checker.model.Match;
 import dev.hitless.checker.model.Prefix;
 import dev.hitless.checker.model.Rule;
 import dev.hitless.checker.model.Stage;
+import dev.hitless.openflow.flow.BfdAddresses;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowAction;
@@ -28,6 +29,7 @@ import java.util.function.ToLongFunction;
  * pipeline's description and shares nothing with the agent, whose mistakes it must show.
  */
 public final class Flows {
+  static final int PORTS = 0;
   static final int ATTACHMENTS = 1;
   static final int STAMPS = 2;
   static final int VERSIONS = 3;
@@ -51,6 +53,8 @@ public final class Flows {
   public static int tenant(Flow flow) {
     if (flow.match().value(Field.ETH_DST) == Attachment.BROADCAST) {
       return NOBODY; // It has an address that was learnt.
+    } else if (turnsBfdBack(flow)) {
+      return NOBODY;
     } else if (flow.match().has(Field.ETH_DST)) {
       // The bit above a tenant's number is a label's.
       return (int) flow.match().value(Field.ETH_DST) & Integer.MAX_VALUE;
@@ -58,6 +62,13 @@ public final class Flows {
     return isMark(flow)
         ? (int) flow.cookie()
         : (int) written(flow, Field.ETH_DST).orElse(flow.cookie()).longValue();
+  }
+
+  private static boolean turnsBfdBack(Flow flow) {
+    long address = flow.match().value(Field.ETH_DST);
+    return flow.table() == PORTS
+        && (address == BfdAddresses.SENT || address == BfdAddresses.TURNED)
+        && flow.actions().contains(new Output(Output.IN_PORT));
   }
 
   /** The ledger's mark is kept in the actions of an entry for packets to port 0, which none is. */

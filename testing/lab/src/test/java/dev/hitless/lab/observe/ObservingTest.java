@@ -9,6 +9,7 @@ import dev.hitless.checker.model.Attachment;
 import dev.hitless.checker.model.Fabric;
 import dev.hitless.checker.model.Packet;
 import dev.hitless.lab.workload.ProbeLine;
+import dev.hitless.openflow.flow.BfdAddresses;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowAction;
@@ -117,6 +118,24 @@ class ObservingTest {
     assertThat(slice.tenant()).isEqualTo("t7");
     assertThat(slice.entries()).hasSize(2);
     assertThat(slice.strayFlows()).isEqualTo(3);
+  }
+
+  @Test
+  void entriesThatTurnBfdBackAreNoLeftoversAndOthersForItsAddressesAre() {
+    var tables = new FinalTables("leaf", List.of());
+    List<FlowAction> back = List.of(new FlowAction.Output(FlowAction.Output.IN_PORT));
+    FlowMatch sent = FlowMatch.ANY.with(Field.IN_PORT, 49).with(Field.ETH_DST, BfdAddresses.SENT);
+    FlowMatch turned =
+        FlowMatch.ANY.with(Field.IN_PORT, 49).with(Field.ETH_DST, BfdAddresses.TURNED);
+    tables.accept(new Flow(Flows.PORTS, 4, 0, sent, back), 0);
+    tables.accept(new Flow(Flows.PORTS, 4, 0, turned, back), 0);
+
+    assertThat(tables.events(number -> "t" + number)).containsExactly(new Event.TablesRead("leaf"));
+
+    tables.accept(new Flow(Flows.PORTS, 5, 0, sent, List.of(new FlowAction.Output(1))), 0);
+    tables.accept(new Flow(Flows.EGRESS, 4, 0, sent, back), 0);
+    var slice = (Event.FinalTable) tables.events(number -> "t" + number).getFirst();
+    assertThat(slice.strayFlows()).isEqualTo(2);
   }
 
   @Test
