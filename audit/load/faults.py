@@ -24,6 +24,7 @@ import subprocess
 import time
 from asyncio import sleep
 from pathlib import Path
+from typing import Any
 
 from . import model, observe
 
@@ -165,12 +166,18 @@ class Faults:
             for kind in kinds:
                 self.note(span | {"kind": kind, "t1": time.time()})
 
+    async def ask_server(self, seconds: float, fault: dict[str, Any]) -> dict[str, Any]:
+        reader, writer = await asyncio.open_unix_connection(self.dir / "fault-server.control")
+        writer.write(json.dumps(fault | {"forMs": int(seconds * 1000)}).encode() + b"\n")
+        answer: dict[str, Any] = json.loads(await reader.readline())
+        writer.close()
+        return answer
+
     async def server(self, kind, who, seconds, **fault):
         with self.span(fault["do"], who, *kind.split()) as span:
-            reader, writer = await asyncio.open_unix_connection(self.dir / "fault-server.control")
-            writer.write(json.dumps(fault | {"forMs": int(seconds * 1000)}).encode() + b"\n")
-            answer = json.loads(await reader.readline())
-            writer.close()
+            answer = await self.ask_server(seconds, fault)
+            if "is not one of this lab's controllers" in answer["message"]:  # The fourth voter leads.
+                answer = await self.ask_server(seconds, fault | {"target": "follower"})
             if fault["do"] == "cutBetween" and "switches" in fault:
                 self.note(span | {"kind": "detour", "who": fault["switches"], "t1": time.time()})
             if not answer["done"]:

@@ -166,6 +166,8 @@ class Meaning:
         return max(holders, default=(0, ""))[1]
 
     def _allowed_by(self, packet: Packet) -> dict[str, Any]:
+        if not all(self.owners[address] for address in packet[:2]):
+            return {}
         for rule in self.file.get("rules", []):
             if self._covers(rule.get("allow") or rule["deny"], packet):
                 return rule.get("allow", {})

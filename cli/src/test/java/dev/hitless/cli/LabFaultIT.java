@@ -8,6 +8,7 @@ import dev.hitless.client.HitlessClient;
 import dev.hitless.client.Outcome;
 import dev.hitless.lab.layout.LabFile;
 import dev.hitless.lab.process.Pid;
+import dev.hitless.lab.process.Supervisor;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.GetClusterRequest;
 import dev.hitless.wire.api.GetSwitchRequest;
@@ -42,6 +43,7 @@ class LabFaultIT {
         slowTheDisks(lab, client);
       }
       restartProcesses(lab);
+      cutALinkOfSwitchesThatAnotherProgramRestarted(lab);
     }
   }
 
@@ -97,6 +99,16 @@ class LabFaultIT {
         .doesNotContainAnyElementsOf(before.switches())
         .allMatch(one -> Pid.of(requireNonNull(one.agentPid())).isAlive());
     assertThat(Files.readAllLines(scratch.resolve("lab/logs/faults.jsonl"))).hasSize(7);
+  }
+
+  private void cutALinkOfSwitchesThatAnotherProgramRestarted(TestLab lab) {
+    var supervisor = new Supervisor(scratch.resolve("lab"), Supervisor.Lifetime.DETACHED);
+    for (String name : List.of("switches-1", "switches-2")) {
+      supervisor.kill(name);
+      supervisor.restart(name);
+    }
+
+    lab.lab(fault("{'do':'cutLink','switch':'leaf-1','port':49,'forMs':1}")).succeeded();
   }
 
   private static String fault(String json) {

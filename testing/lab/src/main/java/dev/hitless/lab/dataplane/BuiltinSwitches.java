@@ -17,6 +17,7 @@ import dev.hitless.openflow.plane.Command.PortVerb;
 import dev.hitless.openflow.plane.Command.SwitchVerb;
 import dev.hitless.openflow.plane.PlaneClient;
 import dev.hitless.openflow.plane.PlaneListener;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
@@ -139,17 +141,37 @@ final class BuiltinSwitches implements Switches {
         });
   }
 
-  // A dead process learns of the cut when it is launched, and a frozen one when it wakes.
   private void tellEnds(PortVerb verb, String switchId, int port) {
     for (Fabric.Port end : ends(switchId, port)) {
-      Pid process = pid(end.switchId()).orElseThrow();
-      if (process.isAlive()) {
-        var done = tell(end.switchId(), new Command.OnPort(verb, end.switchId(), end.number()));
-        if (!process.isPaused()) {
-          Waiting.result(verb + " " + end, done);
-        }
-      }
+      var command = new Command.OnPort(verb, end.switchId(), end.number());
+      Waiting.require(START_LIMIT, () -> tryToTell(command), () -> "can't " + verb + " " + end);
     }
+  }
+
+  /**
+   * A dead process learns of a cut when it is launched, and a frozen one when it wakes. Another
+   * program may have restarted it, so that it doesn't listen yet or the connection is stale.
+   */
+  private boolean tryToTell(Command.OnPort command) {
+    String name = processName(group(command.id()));
+    Pid process = pid(command.id()).orElseThrow();
+    if (!process.isAlive()) {
+      return true;
+    } else if (!admins.containsKey(name) && !connect(name, frames(command.id()))) {
+      return false;
+    }
+    CompletableFuture<Boolean> told =
+        tell(command.id(), command)
+            .handle(
+                (_, failure) -> {
+                  if (failure instanceof IOException) {
+                    Optional.ofNullable(admins.remove(name)).ifPresent(PlaneClient::close);
+                  } else if (failure != null) {
+                    throw new CompletionException(failure);
+                  }
+                  return failure == null;
+                });
+    return process.isPaused() || Waiting.result(command.toString(), told);
   }
 
   private CompletableFuture<Void> tell(String switchId, Command command) {

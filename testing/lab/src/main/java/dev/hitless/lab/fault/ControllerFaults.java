@@ -143,11 +143,11 @@ final class ControllerFaults {
   Occurrence cutBetween(Fault.CutBetween fault, Cancellation early) {
     String leading = leader.get();
     List<String> other =
-        fault.other() == Fault.Target.LEADER ? List.of(leading) : follower(List.of(leading));
+        fault.other() == Fault.Target.LEADER ? own(leading) : follower(List.of(leading));
     List<String> targets =
         switch (fault.target()) {
           case ALL -> allBut(other);
-          case LEADER -> List.of(leading);
+          case LEADER -> own(leading);
           case LEADER_SITE, FOLLOWER_SITE -> throw new IllegalStateException(fault.toString());
           case FOLLOWER -> follower(Stream.concat(Stream.of(leading), other.stream()).toList());
         };
@@ -261,7 +261,7 @@ final class ControllerFaults {
   private List<String> choose(Fault.Target target) {
     return switch (target) {
       case ALL -> controllers.names();
-      case LEADER -> List.of(leader.get());
+      case LEADER -> own(leader.get());
       case FOLLOWER -> follower(List.of(leader.get()));
       case LEADER_SITE -> atSiteOf(leader.get());
       case FOLLOWER_SITE ->
@@ -269,10 +269,19 @@ final class ControllerFaults {
     };
   }
 
+  /** A member that was added from outside may lead, and has none of the lab's relays or disks. */
+  private List<String> own(String leading) {
+    if (!controllers.names().contains(leading)) {
+      throw new LabException(
+          "the leader, %s, is not one of this lab's controllers. Aim at a follower"
+              .formatted(leading));
+    }
+    return List.of(leading);
+  }
+
   private List<String> atSiteOf(String controller) {
-    return controllers.names().stream()
-        .filter(name -> layout.siteOf(name) == layout.siteOf(controller))
-        .toList();
+    int site = layout.siteOf(own(controller).getFirst());
+    return controllers.names().stream().filter(name -> layout.siteOf(name) == site).toList();
   }
 
   private List<String> allBut(List<String> excluded) {
