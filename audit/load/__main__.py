@@ -28,7 +28,7 @@ from .faults import LANES, ROOT, Faults, until
 from .intruders import Intruders
 
 # Later faults have lanes of their own, so that a seed still gives the first two lanes the schedule that it always did.
-LANES = [*LANES, compound.FAULTS, commands.FAULTS, members.FAULTS, compound.OF_COMMITS, compound.OF_THE_UNDERLAY]
+LANES = [*LANES, compound.FAULTS, commands.FAULTS, members.FAULTS, compound.OF_COMMITS, compound.OF_THE_UNDERLAY, compound.OF_ROUTES]
 
 
 async def drive(options, folder, note):
@@ -90,7 +90,7 @@ async def break_things(options, faults, intruders, sending, run):
         await asyncio.gather(asyncio.sleep(began + options.seconds - time.time()), *under_way)
     await asyncio.gather(lane(0, faults.of_controllers, 10), lane(1, faults.of_switches, 5), lane(2, compound.Compound(faults).act, 25),
                          lane(3, operator.act, 20), lane(4, members.Members(faults).act, 50), lane(5, compound.Compound(faults).act, 30),
-                         lane(6, compound.Compound(faults).act, 40),
+                         lane(6, compound.Compound(faults).act, 40), lane(7, compound.Compound(faults).act, 50),
                          *([upgrade.there_and_back(faults, options.upgrade_from)] if options.upgrade_from else []))
     await asyncio.sleep(8)
     clients.running = False
@@ -185,9 +185,10 @@ def main():
         parser.error(f"no such drill: {unknown}")
     options.network_files |= options.ipv6
     if not options.network_files:
-        if named := set(words) & set(compound.OF_THE_UNDERLAY):
+        need_files = {*compound.OF_THE_UNDERLAY, *compound.OF_ROUTES}
+        if named := set(words) & need_files:
             parser.error(f"{named} needs --network-files")
-        options.faults = [name for name in options.faults if name not in compound.OF_THE_UNDERLAY]
+        options.faults = [name for name in options.faults if name not in need_files]
     if options.network_files and options.drills:
         parser.error("the drills have no tenants with network files")
     if "retention" in options.drills and len(options.drills) > 1:

@@ -1,13 +1,14 @@
 """Faults of several steps, each aimed at a window in which a bug was found."""
 
 import asyncio
+import contextlib
 import json
 import random
 import signal
 import struct
 import subprocess
 from asyncio import sleep
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import Any
 
@@ -17,12 +18,13 @@ from .security_groups import Files
 
 FAULTS = {"long-stall": 5, "stalled-refill": 2, "stalled-repair": 1, "stale-agent": 2, "wrong-clock": 2}
 OF_COMMITS = {"dies-in-force": 2, "fails-on-silent": 2, "cancels-in-handover": 1}
-OF_THE_UNDERLAY = {"evicts-after-refusals": 1}  # It needs --network-files.
+OF_THE_UNDERLAY = {"evicts-after-refusals": 1}  # It needs --network-files, as do the next.
+OF_ROUTES = {"drains-beside-cut": 1, "agentless-spine": 1, "blank-spine": 1}
 
 
 class Compound:
     def __init__(self, faults):
-        self.faults, self.clock, self.eviction = faults, asyncio.Lock(), asyncio.Lock()
+        self.faults, self.clock, self.eviction, self.routes = faults, asyncio.Lock(), asyncio.Lock(), asyncio.Lock()
 
     async def act(self, do, rng):
         await getattr(self, do.replace("-", "_"))(do, rng, rng.choice(self.faults.switches + list(model.SPINES)))
@@ -185,6 +187,49 @@ class Compound:
             await commit(10_000)
             await silence([first], fail_twice)
             faults.clients.open[tenant] -= 100
+
+    @contextlib.asynccontextmanager
+    async def turn_at_routes(self) -> AsyncIterator[None]:
+        """The judge excuses the underlay beside two failures within 10 s."""
+        async with self.routes:
+            yield
+            await sleep(10)
+
+    async def drains_beside_cut(self, do: str, rng: random.Random, _: str) -> None:
+        """A spine drains while it is one leaf's only way, which must stay open."""
+        faults, (spine, other) = self.faults, rng.sample(model.SPINES, 2)
+
+        async def drain() -> None:
+            await sleep(1)
+            with faults.span(do, [spine], "drain"):
+                for edit, seconds in ("drainSwitches", 5), ("undrainSwitches", 0):
+                    await faults.clients.administer("change", "POST", "/v1/fabric/edits", {edit: [spine]}, seconds=150)
+                    await sleep(seconds)
+        async with self.turn_at_routes():
+            await asyncio.gather(faults.cut_link(rng.choice(model.leaves(4)), other, 7), drain())
+
+    async def agentless_spine(self, do: str, rng: random.Random, _: str) -> None:
+        """Every controller restarts while a spine has no agent, so that none has seen its routes. Then a leaf needs that spine."""
+        faults, (spine, other) = self.faults, rng.sample(model.SPINES, 2)
+
+        async def meanwhile() -> None:
+            await faults.of_controllers("upgrade", rng)
+            await sleep(5)
+            await faults.cut_link(rng.choice(model.leaves(4)), other, 5)
+        async with self.turn_at_routes():
+            await faults.kill_agent(do, spine, meanwhile())
+
+    async def blank_spine(self, do: str, rng: random.Random, _: str) -> None:
+        """A spine comes back blank while its agent and a leaf's are down, and must draw no traffic."""
+        faults, spine = self.faults, rng.choice(model.SPINES)
+
+        async def reboot() -> None:
+            with faults.span(do, [spine], "off"):
+                await faults.end(faults.switch[spine])
+                faults.start(faults.switch[spine])
+            await sleep(7)
+        async with self.turn_at_routes():
+            await faults.kill_agent(do, rng.choice(model.leaves(4)), faults.kill_agent(do, spine, reboot()))
 
     async def cancels_in_handover(self, do, rng, _):
         """Commits wait for a leaf, and are cancelled by id while a controller hands over."""

@@ -7,6 +7,7 @@
   overload    the controllers are flooded or starved            evicted what enters at that switch may be dropped
   clock       that controller's wall clock is wrong             shut    its neighbours may have closed their links to it
   detour      one controller is cut from those switches         upgrade the agent is being replaced, which excuses nothing
+  drain       that switch may refuse what is new on it
 
 Processes get real signals. Cuts, slow disks and losses of power go to the lab's fault server, as `hitless lab fault` sends them.
 """
@@ -357,6 +358,9 @@ class Faults:
                 await self.end(name)
             await self.serving(switch, 0)
 
+    async def cut_link(self, leaf: str, spine: str, seconds: float) -> None:
+        await self.server("link", [f"{leaf} {spine}"], seconds, do="cutLink", switch=leaf, port=48 + model.number(spine))
+
     async def delete_rules(self, switch):
         target = next(s["openflow"] for s in self.lab["switches"] if s["id"] == switch)
         await asyncio.to_thread(observe.ofctl, target, "del-flows", f"table=5,ip,nw_dst={model.dst(model.tampered_entry(switch))}")
@@ -399,8 +403,7 @@ class Faults:
         elif do == "reboot-all":
             await asyncio.gather(*(self.of_switches("reboot", rng, one) for one in self.switches))
         elif do == "cut-link":
-            leaf, spine = rng.choice(model.leaves(4)), rng.choice(model.SPINES)
-            await self.server("link", [f"{leaf} {spine}"], length / 2, do="cutLink", switch=leaf, port=48 + model.number(spine))
+            await self.cut_link(rng.choice(model.leaves(4)), rng.choice(model.SPINES), length / 2)
         elif do == "evict":  # It forwards on, and stamps versions that are collected elsewhere.
             leaf = rng.choice(model.leaves(4))
             cut = asyncio.ensure_future(self.server("mute", [leaf], 9, do="cutControl", switches=[leaf]))

@@ -373,6 +373,8 @@ class Judge:
                 most = sum(flow[0] == "r" for flows in use.values() for flow in flows) + self.room_for_files(named[0])
                 self.counts["TABLE_FULL judged"] += 1
                 most <= model.CAPACITY and self.find("wrong-reason", c["t1"], f"{most} rules at most were wanted there: {self.describe(c)}")
+            elif reason == "INVALID" and "drain" in message and self.during("drain", sent, c["t1"], named):
+                self.counts["refusals for a drain"] += 1
             elif (reason == "INVALID" and not request["bad"] or reason == "QUOTA" or reason == "CONFLICT" and f"vlan {model.SHARED_VLAN}" not in message
                   or reason == "CANCELLED" and "key" not in attempts[0] and tenant != "p1" and not any(a["what"] == "cancel" for a in self.by_id[tenant, id])):
                 self.find("wrong-reason", c["t1"], self.describe(c))
