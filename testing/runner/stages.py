@@ -27,8 +27,9 @@ SIMULATIONS = {
 }
 SIMULATION_CORES = 12
 
-# A rebooted switch must be refilled in 5 s, even while all controllers start. Beside other labs it isn't.
-ALONE = {"ChaosIT"}
+# A rebooted switch must be refilled in 5 s, even while all controllers start. Beside other labs it may not be.
+# So the class runs alone, but for the test that is marked with that bug.
+ALONE = {"ChaosIT": "everyPromiseIsKeptBesideOtherLabs"}
 
 LAB_CORES = 5
 LAB_GIB = 10
@@ -90,6 +91,10 @@ def _alone_in_a_jvm(test: junit.TestClass) -> list[Job]:
     if test.name == "SimulateCommandTest":
         others = _simulation(test, test.name, junit.all_but(list(SIMULATIONS)), [])
         return [others, *(_simulation(test, name, junit.only([name]), flags) for name, flags in SIMULATIONS.items())]
+    if test.name in ALONE:
+        marked = [ALONE[test.name]]
+        beside = replace(of_class(test, junit.only(marked), "-beside"), runs_alone=False)
+        return [of_class(test, junit.all_but(marked)), beside]
     if test.name in DIVIDED:
         divided = junit.parts(test, DIVIDED[test.name])
         return [of_class(test, filters, f"-{n + 1}") for n, filters in enumerate(divided)]
