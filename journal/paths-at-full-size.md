@@ -5,7 +5,7 @@
 
 ## 161,532 leftover rules
 
-**The cause.** That is four for each of the 40,383 links: the two entries at each end that [turn BFD back](blank-spine-drew-traffic.md). The lab took the Ethernet address that they match for a tenant's number.
+**The cause.** That is four for each of the 40,383 links: the two entries at each end that [turn BFD back](blank-spine-draws-traffic.md). The lab took the Ethernet address that they match for a tenant's number.
 Every run with an underlay failed so, at any size.
 
 **The fix.** The lab's reader knows them: in table 0, for one of the two addresses, and sending the packet back. Any other entry for those addresses is still a leftover.

@@ -1,0 +1,18 @@
+# The failed runs, made again
+
+A model made each on six cores of a shared host, with its seed and options unchanged. Where the first record lacks an option, it has its default. *Idle* is those cores' share over the whole run.
+
+- `LOAD n` is `python3 -m audit.load --seed n --quick-compiler`.
+- `PATHS` is `./hitless lab generate paths --scale 0.3 --seconds 30 --seed 49352 --tenant-share 0.0111 --out w && ./hitless lab run --workload w --report r.json --probe-rate 4000 --switches-per-process 240`.
+
+| command | build | idle | result |
+|---|---|---|---|
+| `LOAD 910104 --drills fine-print` | `a963ec6e` | 62% | Passed |
+| `LOAD 52004 --rate 20 --faults reboot --seconds 70 --gap 2` | `a963ec6e` | 42% | Passed. The slowest refill took at least 0.9 s |
+| `LOAD 52004 --rate 20` | `a963ec6e` | 40% | **Failed** [in the lab](../lab-failed-beside-the-load.md), which left one of 89 faults out. Nothing else was found. 2.3 s |
+| `LOAD 4440102 --dataplane ovs --seconds 80 --rate 12 --probe-rate 250 --network-files --faults power,cut,isolate,kill,zombie,empty-disk,old-disk,evict,reboot,agent-kill,agent-upgrade,cut-switches,name-returns,fourth-voter,fails-on-silent` | `a963ec6e` | 30% | Passed |
+| `LOAD 53007 --rate 20 --network-files --ipv6` | `a963ec6e` | 25% | **Failed** in the lab, which left one of 115 faults out, and in the judge. The mended judge finds nothing else in that record. 2.8 s |
+| `LOAD 53008 --rate 20 --network-files --ipv6 --dataplane ovs` | `a963ec6e` | 10% | **Failed** in the judge, and with two refusals for a silent leaf that they didn't change. Their message is K14's, but the failed commit was not found. 3.1 s |
+| `PATHS`, with logs of the collector | `a963ec6e` | 10% | **Failed**: 26,356 leftover rules, 17 dropped, one refusal. 508 probes were excused. See [the causes](../paths-at-full-size.md) |
+| `PATHS` with `--seconds 20 --tenant-share 0.002` and `--probe-rate 2000 --warm-up-s 3`, and the switches profiled | `a963ec6e` | 7% | **No verdict**: 61 silences |
+| `PATHS` | Both causes mended | 8% | Passed. 4 of 207,886 probes were excused |
