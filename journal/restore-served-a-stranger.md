@@ -12,11 +12,16 @@ a port that is free again, the same bundle closes the port. `hitless switch show
 
 **What we didn't do.** Keeping each tenant's own last interface would reopen the port by itself, and would take a key for each attachment that ever was.
 
-**A second model broke the first version four times.** A rollback still leaked while the other tenant was there. The agent now declines it, since closing the port would let one tenant cut another off. An automatic one is declined too.
+**A second model broke the first version four times.** A rollback still leaked while the other tenant was there. The agent now declines it, since closing the port would let one tenant cut another off. [An automatic one closes it](rollback-declined-for-a-port.md).
 A port that an operator had bound ahead got no note. The refill of an old attachment that only awaited collection closed the port to its rightful tenant. And an agent that died between the bundle and the database let the next reopen the port.
 
-**The tests.** Six in `BoundPortsTest`, from `aRestoreServesNoInterfaceThatAnotherTenantHasBroughtToThePort` on.
+**A third model found three more ways,** at `a963ec6e`: the port was bound by hand after its new tenant's commit, that tenant had once shared the interface before, or the switch's database had been made anew.
+In each the agent guessed that the interface was the same. Now every new binding begins a note, and so does a port that is refilled with none stored. Only the tenants that are attached follow to the new interface.
+The tables may be half refilled just then, so the others stay in the note with a `?`, which lets a refill bring them back, but no restore or rollback.
+So a shared port that was bound anew is closed by a restore that brings back a tenant which had left before that.
+
+**The tests.** Those of `BoundPortsTest`, from `aRestoreServesNoInterfaceThatAnotherTenantHasBroughtToThePort` on.
 
 **The cost.** A third key for each port that has changed hands, and a transaction when a tenant joins such a port. If the host loses power just before that, the port may have to be bound by hand.
 
-**Its limits.** An interface with over 16 tenants counts as a trunk, and has no note. Nor has a port that changed hands under an earlier release. Two machines with one name and no `iface-id` are one interface, as ever.
+**Its limits.** An interface with over 16 tenants counts as a trunk, and has no note. Nor has a port that changed hands under an earlier release. A switch that a restore has left out, or that is released, gets its rules by a refill, which the `?` lets through. Two machines with one name and no `iface-id` are one interface, as ever.

@@ -56,7 +56,7 @@ final class EdgePorts {
   private final Set<Integer> disputed = new HashSet<>();
 
   /** Ports that have got a first attachment since the bindings were last stored. */
-  private final Set<Integer> reused = new HashSet<>();
+  private final Map<Integer, PortUse.Arrival> arrivals = new HashMap<>();
 
   private Set<Integer> foundClosed = Set.of();
   private Event.@Nullable InterfacesRead bridge;
@@ -118,6 +118,7 @@ final class EdgePorts {
   void onRefill(Set<Integer> ports) {
     if (Feature.BOUND_PORTS.isOnAt(level)) {
       ports.forEach(this::doubt);
+      ports.forEach(port -> arrivals.put(port, PortUse.Arrival.REFILLED));
     }
   }
 
@@ -127,21 +128,24 @@ final class EdgePorts {
 
   /**
    * A port in use, to which that write rolls back an attachment that was made for another
-   * interface. To close it would let one tenant cut another off.
+   * interface. To close it would let one tenant cut another off. An automatic rollback closes it
+   * all the same, since its tenant still had the port when the window began.
    */
   Optional<Integer> takenFrom(InstalledSlice held, InstalledSlice next, Write write) {
     return enteredAsStranger(held, next, write).stream()
         .filter(write.getKnownPorts().getRolledBackList()::contains)
-        .filter(tables.edgePorts()::contains)
+        .filter(port -> !write.getRollsBack() && tables.edgePorts().contains(port))
         .findFirst();
   }
 
   /** A write is about to be made. Returns the ports that it must {@link #dispute}. */
   Set<Integer> onAttaching(InstalledSlice held, InstalledSlice next, Write write) {
     Set<Integer> ports = enteredAsStranger(held, next, write);
-    if (!ports.isEmpty()) {
+    if (bridge != null && !ports.isEmpty()) {
       decidedFor = null;
       var use = new PortUse(write, next.live());
+      StoredBindings stored = bridge.bindings();
+      ports.removeIf(port -> use.isRefilled(port) && stored.awaitsRefill(port, write.getTenant()));
       ports.removeIf(
           port ->
               !use.isPutBack(port) && !write.getKnownPorts().getRolledBackList().contains(port));
@@ -186,9 +190,7 @@ final class EdgePorts {
     notNew.keySet().removeAll(added);
     PortBindings others = resolve(bridge, before);
     for (int port : added) {
-      if (!use.isPutBack(port) && !use.isUsed(port)) {
-        reused.add(port);
-      }
+      arrivals.put(port, use.arrivalAt(port));
       if (use.comesBack(port) && others.isTaken(stored.lastOf(port))) {
         doubt(port);
       } else if (use.comesBack(port)) {
@@ -323,7 +325,7 @@ final class EdgePorts {
           StoredBindings next = wantedBindings.after(releases);
           ended.clear();
           disputed.clear();
-          reused.clear();
+          arrivals.clear();
           var pins = new LinkedHashMap<>(pinChanges);
           if (pins.containsValue(0) && !before.equals(Set.copyOf(upkeep.fixtures()))) {
             pins.values().removeIf(pin -> pin == 0);
@@ -393,7 +395,7 @@ final class EdgePorts {
       stored = stored.withFirstNotes(known.interfaces());
     }
     wantedBindings =
-        stored.with(wanted, withoutLinks(decidedFor), bindings, reused, tables::tenantsAt);
+        stored.with(wanted, withoutLinks(decidedFor), bindings, arrivals, tables::tenantsAt);
     pinChanges = bindings.pinChanges();
     missing = withoutLinks(decidedFor);
     missing.removeIf(port -> !bindings.serving(port).isEmpty());

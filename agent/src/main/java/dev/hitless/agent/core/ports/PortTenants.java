@@ -2,11 +2,13 @@ package dev.hitless.agent.core.ports;
 
 import static java.util.stream.Collectors.joining;
 
-import java.util.Collections;
+import dev.hitless.agent.core.ports.PortUse.Arrival;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tenants that a port has had since it passed to another interface. Any other tenant's
@@ -19,6 +21,12 @@ record PortTenants(String binding, Set<String> tenants) {
   /** An interface with more is a trunk, and anybody's. */
   private static final int MAX_TENANTS = 16;
 
+  /** Before a tenant that only a refill may bring back. Alone, it stands for any. */
+  private static final String AWAITED = "?";
+
+  /** Of a port whose tenants nobody has noted. No interface has such a name. */
+  static final PortTenants UNKNOWN = new PortTenants("/", Set.of(AWAITED));
+
   static PortTenants parse(String note) {
     int at = note.indexOf('@');
     return new PortTenants(
@@ -26,18 +34,36 @@ record PortTenants(String binding, Set<String> tenants) {
         at < 1 ? Set.of() : Set.copyOf(List.of(note.substring(0, at).split(",", -1))));
   }
 
-  /** While some tenant stays, a new binding is an operator's, or another name for the same. */
-  Optional<String> noteAfter(String next, Set<Integer> attached) {
+  /**
+   * Only those that are attached follow the port to another interface. But while some tenant stays,
+   * the tables may be half refilled.
+   */
+  Optional<String> noteAfter(String next, Set<Integer> attached, @Nullable Arrival arrival) {
     var all = new TreeSet<String>();
     if (!next.equals(PortBindings.IN_DOUBT)) {
       attached.forEach(tenant -> all.add(tenant.toString()));
     }
-    if (next.equals(binding) || !Collections.disjoint(all, tenants)) {
+    boolean someStays =
+        arrival != Arrival.REUSED
+            && !all.isEmpty()
+            && attached.stream().anyMatch(this::awaitsRefill);
+    if (next.equals(binding) || (someStays && arrival == Arrival.RESTORED)) {
+      if (equals(UNKNOWN)) {
+        return Optional.empty();
+      }
       all.addAll(tenants);
+    } else if (someStays) {
+      tenants.forEach(each -> all.add(each.startsWith(AWAITED) ? each : AWAITED + each));
     }
+    attached.forEach(tenant -> all.remove(AWAITED + tenant));
     return all.size() > MAX_TENANTS
         ? Optional.empty()
         : Optional.of(all.stream().collect(joining(",", "", "@" + next)));
+  }
+
+  boolean awaitsRefill(int tenant) {
+    return Stream.of(Integer.toString(tenant), AWAITED + tenant, AWAITED)
+        .anyMatch(tenants::contains);
   }
 
   boolean excludes(int tenant, String present) {

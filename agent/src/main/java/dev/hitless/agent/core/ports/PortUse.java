@@ -10,6 +10,17 @@ import java.util.Set;
 
 /** What a write says of its attachments: which are new, and which come back. */
 public final class PortUse {
+  /** How a port that the tables lack gets an attachment. */
+  public enum Arrival {
+    /** It was free. */
+    REUSED,
+    /** More of its tenants may follow. */
+    REFILLED,
+    /** Likewise, by the writes of a restore. */
+    RESTORED
+  }
+
+  private final boolean isRestore;
   private final boolean isCommit;
   private final boolean listsAll;
   private final Slice committed;
@@ -18,7 +29,8 @@ public final class PortUse {
   private final Set<Integer> refilled = new HashSet<>();
 
   public PortUse(Write write, LiveSlice result) {
-    isCommit = !write.getBackground() && !write.getKeepStamp() && write.getKeptStampsCount() == 0;
+    isRestore = write.getKeepStamp() || write.getKeptStampsCount() > 0;
+    isCommit = !write.getBackground() && !isRestore;
     listsAll = write.hasKnownPorts();
     used = Set.copyOf(write.getKnownPorts().getUsedList());
     returning = Set.copyOf(write.getKnownPorts().getReturningList());
@@ -37,6 +49,17 @@ public final class PortUse {
   /** Whether it comes back by a refill or a restore, for which nobody has chosen the port anew. */
   public boolean isPutBack(int port) {
     return !isCommit || refilled.contains(port);
+  }
+
+  public boolean isRefilled(int port) {
+    return !isRestore && isPutBack(port);
+  }
+
+  public Arrival arrivalAt(int port) {
+    if (isRestore) {
+      return Arrival.RESTORED;
+    }
+    return isPutBack(port) || isUsed(port) ? Arrival.REFILLED : Arrival.REUSED;
   }
 
   /** Whether attachments other than this write's new ones are known to name that port. */

@@ -1,11 +1,14 @@
 package dev.hitless.agent.core.ports;
 
+import dev.hitless.agent.core.ports.PortUse.Arrival;
 import dev.hitless.policy.Port;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a switch keeps of its ports' bindings, each as {@link PortBindings} names it.
@@ -33,13 +36,13 @@ public record StoredBindings(
   /**
    * With those bindings, and a note of each that is in use.
    *
-   * @param reused the ports that were free until now, though they have a present binding
+   * @param arrivals of the ports that had no attachment until now
    */
   public StoredBindings with(
       Map<Integer, String> next,
       Set<Integer> inUse,
       PortBindings ports,
-      Set<Integer> reused,
+      Map<Integer, Arrival> arrivals,
       IntFunction<Set<Integer>> tenantsAt) {
     var notes = new TreeMap<>(last);
     if (notes.size() > next.size() + MAX_FREE_PORTS) {
@@ -59,19 +62,27 @@ public record StoredBindings(
     served.keySet().retainAll(notes.keySet());
     for (int port : inUse) {
       String binding = next.getOrDefault(port, PortBindings.AWAITS);
-      boolean changesHands =
-          last.containsKey(port)
-              && !binding.equals(lastOf(port))
-              && (!present.containsKey(port)
-                  || reused.contains(port)
-                  || binding.equals(PortBindings.AWAITS)
-                  || tenantsAt.apply(port).isEmpty());
-      if (served.containsKey(port) || changesHands) {
-        served.compute(
-            port, (_, _) -> tenantsOf(port).noteAfter(binding, tenantsAt.apply(port)).orElse(null));
-      }
+      served.compute(
+          port, (_, _) -> noteAfter(port, binding, arrivals.get(port), tenantsAt).orElse(null));
     }
     return new StoredBindings(next, notes, served, newcomers);
+  }
+
+  private Optional<String> noteAfter(
+      int port, String binding, @Nullable Arrival arrival, IntFunction<Set<Integer>> tenantsAt) {
+    boolean isRebound =
+        last.containsKey(port) ? !binding.equals(lastOf(port)) : arrival == Arrival.REFILLED;
+    if (!isRebound && !tenants.containsKey(port)) {
+      return Optional.empty();
+    }
+    Set<Integer> attached = tenantsAt.apply(port);
+    boolean changesHands =
+        last.containsKey(port)
+            && (!present.containsKey(port)
+                || binding.equals(PortBindings.AWAITS)
+                || attached.isEmpty());
+    return (tenants.containsKey(port) || changesHands ? tenantsOf(port) : PortTenants.UNKNOWN)
+        .noteAfter(binding, attached, arrival);
   }
 
   /** With those releases made. */
@@ -84,6 +95,11 @@ public record StoredBindings(
   public boolean isAnothers(int port, int tenant) {
     return tenants.containsKey(port)
         && tenantsOf(port).excludes(tenant, present.getOrDefault(port, lastOf(port)));
+  }
+
+  /** Whether that tenant may only have been missing from the tables when the port was bound. */
+  public boolean awaitsRefill(int port, int tenant) {
+    return tenantsOf(port).awaitsRefill(tenant);
   }
 
   private PortTenants tenantsOf(int port) {

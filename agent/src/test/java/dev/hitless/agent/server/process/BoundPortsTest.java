@@ -536,6 +536,111 @@ class BoundPortsTest {
     assertThat(vsctl("get Open_vSwitch . external_ids:hitless-leaf-1-port-2")).isEqualTo("lodger");
   }
 
+  @Test
+  void anAutomaticRollbackIsMadeAllTheSameAndClosesThePort() throws Exception {
+    passThePortToTenant8();
+    Order.Builder rollback = write(1, 7, settled(3, SLICE));
+    rollback.getWriteBuilder().setKnownPorts(rollingBack().addUsed(2)).setRollsBack(true);
+
+    assertThat(peer.ask(rollback).join().hasWritten()).isTrue();
+
+    assertShutOut("lodger");
+  }
+
+  @Test
+  void aRestoreServesNoInterfaceThatWasBoundByHandAfterItsTenantsCommit() throws Exception {
+    plug("vault");
+    commit(1, SLICE);
+    awaitState(State.UP);
+    commit(2, Slice.of(attachment(1, 20)));
+    surveyAt(FormatLevel.THIRD_RELEASE);
+    attachTenant8(1);
+    bindLodgerByHand();
+
+    restoreTenant7();
+
+    assertShutOut("lodger");
+  }
+
+  @Test
+  void norOneWhoseTenantOnceSharedThePortsInterfaceBefore() throws Exception {
+    passThePortToTenant8();
+    commit(3, SLICE);
+    surveyAt(FormatLevel.THIRD_RELEASE);
+    commit(4, Slice.of(attachment(1, 20)));
+    writeAfter(8, 2, settled(2, Slice.of(attachment(1, 30))), KnownPorts.newBuilder());
+    surveyAt(FormatLevel.THIRD_RELEASE);
+    vsctl("del-port lodger");
+    plug("teller", "ofport_request=2");
+    attachTenant8(3);
+
+    restoreTenant7();
+
+    assertShutOut("teller");
+  }
+
+  @Test
+  void norOneThatHasAskedForThePortSinceTheDatabaseWasLost() throws Exception {
+    plug("lodger", "ofport_request=2");
+    refill(8, Slice.of(attachment(2, 30)));
+
+    restoreTenant7();
+
+    assertShutOut("lodger");
+  }
+
+  @Test
+  void refillsBringAllOfAPortsTenantsBackAcrossALostDatabaseAndANewBinding() throws Exception {
+    plug("vault", "ofport_request=2");
+    refill(8, Slice.of(attachment(2, 30)));
+    refill(9, Slice.of(attachment(2, 40)));
+    bindLodgerByHand();
+
+    refill(7, SLICE);
+
+    assertThat(exits("till", 2)).containsExactly("lodger");
+  }
+
+  @Test
+  void soDoesARestoreOfASwitchThatHasLostItsDatabase() throws Exception {
+    plug("vault", "ofport_request=2");
+    restore(8, Slice.of(attachment(2, 30)));
+
+    restoreTenant7();
+
+    assertThat(exits("till", 2)).containsExactly("vault");
+  }
+
+  private void attachTenant8(int version) {
+    LiveSlice slice = settled(version, Slice.of(attachment(2, 30)));
+    writeAfter(8, version - 1, slice, KnownPorts.newBuilder().addUsed(1));
+    surveyAt(FormatLevel.THIRD_RELEASE);
+  }
+
+  private void bindLodgerByHand() throws IOException {
+    plug("lodger", "ofport_request=9");
+    vsctl("set Open_vSwitch . external_ids:hitless-leaf-1-port-2=lodger");
+    await().atMost(Site.PATIENCE).until(() -> port().getInterface().equals("lodger"));
+    surveyAt(FormatLevel.THIRD_RELEASE);
+  }
+
+  private void refill(int tenant, Slice slice) {
+    writeAfter(tenant, 1, settled(1, slice), KnownPorts.newBuilder());
+    surveyAt(FormatLevel.THIRD_RELEASE);
+  }
+
+  private void restoreTenant7() {
+    restore(7, SLICE);
+  }
+
+  private void restore(int tenant, Slice slice) {
+    Order.Builder rows = write(1, tenant, settled(9, slice));
+    rows.getWriteBuilder().clearStamp().setKeepStamp(true);
+    assertThat(peer.ask(rows).join().hasWritten()).isTrue();
+    writeAfter(tenant, 9, settled(9, slice), KnownPorts.newBuilder());
+    surveyAt(FormatLevel.THIRD_RELEASE);
+  }
+
   private static KnownPorts.Builder rollingBack() {
     return KnownPorts.newBuilder().addReturning(2).addRolledBack(2);
   }
