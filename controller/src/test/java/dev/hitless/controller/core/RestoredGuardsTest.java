@@ -9,6 +9,9 @@ import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.GuardSpecs;
 import dev.hitless.wire.agent.Guard;
 import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Hold;
+import dev.hitless.wire.ledger.ReleaseSwitches;
+import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Stage;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -96,6 +99,30 @@ class RestoredGuardsTest extends ThreeSwitches {
     bench.run(40_000);
 
     assertThat(names()).containsExactly("brief");
+  }
+
+  @Test
+  void releasingTheOnlySwitchThatShowsALostGuardDoesNotLiftIt() {
+    MemoryStore old = bench.copyLedger();
+    List.of(WEST, EAST).forEach(bench::disconnect);
+    add(guard("smb", 1));
+    bench.agent(CORE).mark = bench.ledger().markForSwitches();
+    bench.startFrom(old);
+    List.of(WEST, CORE, EAST).forEach(bench::connect);
+    bench.run(5_000);
+    assertThat(bench.ledger().quarantines().current()).containsOnlyKeys(CORE);
+    var release = ReleaseSwitches.newBuilder().addSwitches(CORE.value()).setOverwrite(true);
+
+    Answer answer = bench.await(bench.administer(AdminRecord.newBuilder().setRelease(release)));
+    bench.disconnect(CORE);
+    bench.connect(CORE);
+    bench.run(5_000);
+
+    assertThat(bench.agent(CORE).guards).hasSize(1);
+    assertThat(answer.getRefused().getMessage()).contains("smb", "restore --confirm");
+    administer(AdminRecord.newBuilder().setHold(Hold.Cause.OPERATOR));
+    assertThat(accept().hasDone()).isTrue();
+    bench.runUntil(() -> names().contains("smb"));
   }
 
   private int makeFresh() {

@@ -51,7 +51,7 @@ public final class RestorePlanner {
 
   /** Why a ledger with a {@link #lostLevel} is not accepted. */
   public static String whyLevelIsLost(int level) {
-    return "This ledger is from before the format level was raised, and the switches are not. Raise it again before you confirm: hitless cluster raise-level --to "
+    return "This ledger is from before the format level was raised, and the switches are not. Raise it again first: hitless cluster raise-level --to "
         + level;
   }
 
@@ -213,11 +213,22 @@ public final class RestorePlanner {
             .filter(each -> each.getReason() == Quarantine.Reason.UNKNOWN_MARK)
             .anyMatch(each -> release.getSwitchesList().contains(each.getSwitch()));
     List<SwitchId> missing = unheard().stream().filter(id -> !ledger.distrusts(id)).toList();
-    return givesUpCommits && !missing.isEmpty()
-        ? Optional.of(
-            "nothing is heard from %s. Their packets may be of the lost commits too, and would reach other tenants. Bring their agents back, or close their links: hitless cluster hold, then hitless restore --confirm --without-unreachable"
-                .formatted(named(missing)))
-        : Optional.empty();
+    if (!givesUpCommits) {
+      return Optional.empty();
+    } else if (lostLevel().isPresent()) {
+      return Optional.of(whyLevelIsLost(lostLevel().getAsInt()));
+    } else if (!missing.isEmpty()) {
+      return Optional.of(
+          "nothing is heard from %s. Their packets may be of the lost commits too, and would reach other tenants. Bring their agents back, or close their links: hitless cluster hold, then hitless restore --confirm --without-unreachable"
+              .formatted(named(missing)));
+    }
+    return new LostGuards(hellos.values(), ledger)
+        .found().stream()
+            .findFirst()
+            .map(
+                guard ->
+                    "that would lift the guard %s, which the ledger has lost. A restore keeps it: hitless cluster hold, then hitless restore --confirm"
+                        .formatted(guard.getName()));
   }
 
   private static String named(List<SwitchId> switches) {

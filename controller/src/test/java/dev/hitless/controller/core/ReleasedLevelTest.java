@@ -1,0 +1,53 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.ledger.store.MemoryStore;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.ReleaseSwitches;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Stage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The controllers start on disks from before the format level was raised. */
+class ReleasedLevelTest extends ThreeSwitches {
+  @Override
+  int level() {
+    return FormatLevel.THIRD_RELEASE;
+  }
+
+  @Test
+  void noSwitchIsReleasedUntilTheLevelIsRaisedAgain() {
+    MemoryStore old = bench.copyLedger();
+    raiseLevel();
+    Change change = new Change.Builder().put(CORE, rule(1)).build(false);
+    bench.await(submit(Bench.commitOf(new TenantId("bank"), "lost", change, Stage.IN_FORCE)));
+    bench.level = level();
+    bench.startFrom(old);
+    List.of(WEST, CORE, EAST).forEach(bench::connect);
+    bench.run(5_000);
+    assertThat(bench.ledger().quarantines().current()).containsKey(CORE);
+
+    assertThat(release().getRefused().getMessage())
+        .contains("raise-level --to " + FormatLevel.SUPPORTED);
+
+    raiseLevel();
+    assertThat(release().hasDone()).isTrue();
+  }
+
+  private void raiseLevel() {
+    bench.raiseLevel();
+    bench.restartAll(0);
+    bench.runUntil(() -> bench.ledger().ownership().level() == FormatLevel.SUPPORTED);
+    bench.run(5_000);
+  }
+
+  private Answer release() {
+    var release = ReleaseSwitches.newBuilder().addSwitches(CORE.value()).setOverwrite(true);
+    return bench.await(bench.administer(AdminRecord.newBuilder().setRelease(release)));
+  }
+}
