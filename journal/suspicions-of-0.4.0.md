@@ -31,11 +31,11 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | Under an operator's hold on old disks, an admin token whose revocation was lost can end the hold | mended while no agent is heard: [receipts](receipts-of-revocations.md). Otherwise it is K11 |
 | A controller that is loading, or is cut off from the ledger, vouches for a revoked one | not reached |
 | Two lagging controllers make an agent forget a certificate's second revocation | not reached |
-| Releasing switches after a start from old disks lets the cluster run below their format level | not reached |
+| Releasing switches after a start from old disks lets the cluster run below their format level | shown in the cores, and mended with the guards that it lifted: [3-T55](release-lifted-a-guard.md) |
 | A renamed partial snapshot is restored as an earlier state | not reached |
 | An administrator's late call is carried out again after 64 MiB of other calls | not reached |
-| `cluster upgrade` misses an alarm of the controller that it has just upgraded | not reached |
-| `backup --to` stays with a controller that lacks room or dies | not reached |
+| `cluster upgrade` misses an alarm of the controller that it has just upgraded | mended: [journal](upgrade-missed-an-alarm.md) |
+| `backup --to` stays with a controller that lacks room or dies | mended: [3-T56](backup-stayed-with-one-controller.md) |
 | `apply --request-id`, repeated across the raise, is sent as another change | not reached |
 | Hosts that an undo of `adopt` has cut off leak into another tenant by the old flows | not reached |
 | After an automatic rollback, `status TENANT ID` calls the undone version in force | mended, [journal](replaced-version-in-force.md) |
@@ -94,3 +94,4 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | Explicit paths move back at the next `apply` after an undrain or a repair; `rollback` returns to a dead link with no warning | not reached |
 | An upgrade's restart erases the alarm that a tenant could not be rolled back | not reached |
 | A restore compares guards' revisions across histories; with one controller it gives a lost guard its whole length again | not reached |
+| `cluster upgrade --all --resume` leaves out an agent whose switch has restarted | shown against a stand-in, and mended: [3-T57](resume-skipped-an-agent.md) |

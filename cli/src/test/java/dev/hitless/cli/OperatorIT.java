@@ -366,6 +366,28 @@ class OperatorIT {
     assertThat(lab.run("apply -f " + printed).exitedWith(NOT_SENT)).contains("odd line break");
   }
 
+  @Test
+  void aBackupThatOneControllerCannotMakeIsFetchedFromAnother(@TempDir Path safe)
+      throws IOException {
+    String first = lab.json("backup --to " + safe).get("controller").asText();
+    var made = lab.json("backup");
+    Path backups =
+        Path.of(made.get("directory").asText())
+            .resolve("../../../" + first + "/backups")
+            .normalize();
+    Path aside = Files.move(backups, backups.resolveSibling("aside"));
+    Files.createFile(backups);
+    try {
+      var fetched = lab.json("backup --to " + safe);
+
+      assertThat(fetched.get("controller").asText()).isNotEqualTo(first);
+      lab.run("backup --verify " + fetched.get("file").asText()).succeeded();
+    } finally {
+      Files.delete(backups);
+      Files.move(aside, backups);
+    }
+  }
+
   private static int shardsOf(String controller) {
     return (int)
         lab.json("cluster status")

@@ -2,6 +2,7 @@ package dev.hitless.cli.admin;
 
 import dev.hitless.cli.output.ProgressLine;
 import dev.hitless.cli.session.AdminCommand;
+import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.client.HitlessClient;
 import dev.hitless.ledger.raft.BackupFile;
@@ -97,21 +98,28 @@ public final class BackupCommand extends AdminCommand implements Runnable {
       throw CommandFailure.notSent(folder + " is no folder that you can write to");
     }
     var earlier = isFolder ? EarlierBackups.in(folder) : new EarlierBackups(folder, List.of());
-    try (HitlessClient controller = session().connectToOne()) {
-      var request = BackUpRequest.newBuilder().setForFetching(true).build();
-      Backup backup = controller.call(OperatorGrpc.getBackUpMethod(), request, PATIENCE).join();
-      String name = String.valueOf(Path.of(backup.getDirectory()).getFileName());
-      String time = name.substring(0, name.indexOf('Z') + 1);
-      Path file =
-          new BackupFetch(controller, name, new ProgressLine(err()))
-              .saveIn(folder, history -> isFolder ? earlier.placeForNext(time, history) : to);
-      if (keep != null) {
-        deleteOlder(controller, earlier, file, keep);
-      }
-      print(
-          backup.toBuilder().clearDirectory().setFile(file.toString()),
-          () -> "Backed up from %s to %s, and verified.".formatted(backup.getController(), file));
+    session().atOneController(controller -> fetchFrom(controller, to, earlier));
+  }
+
+  private void fetchFrom(HitlessClient controller, Path to, EarlierBackups earlier)
+      throws IOException {
+    var request = BackUpRequest.newBuilder().setForFetching(true).build();
+    Backup backup =
+        ClusterSession.whileAnswering(
+            controller, controller.call(OperatorGrpc.getBackUpMethod(), request, PATIENCE));
+    String name = String.valueOf(Path.of(backup.getDirectory()).getFileName());
+    String time = name.substring(0, name.indexOf('Z') + 1);
+    Path file =
+        new BackupFetch(controller, name, new ProgressLine(err()))
+            .saveIn(
+                earlier.folder(),
+                history -> Files.isDirectory(to) ? earlier.placeForNext(time, history) : to);
+    if (keep != null) {
+      deleteOlder(controller, earlier, file, keep);
     }
+    print(
+        backup.toBuilder().clearDirectory().setFile(file.toString()),
+        () -> "Backed up from %s to %s, and verified.".formatted(backup.getController(), file));
   }
 
   private void deleteOlder(HitlessClient controller, EarlierBackups earlier, Path newest, int kept)

@@ -75,7 +75,7 @@ final class RollingUpgrade {
             due.add(node.name());
             notes.addDue(node);
           } else if (!command.isBlank() && restartsAll()) {
-            notes.addUnheard(node);
+            notes.addDueByName(node);
           }
         }
       }
@@ -143,6 +143,10 @@ final class RollingUpgrade {
     }
     controllers = new Group(ClusterSnapshot::controllers, options.controllerCommand);
     agents = new Group(ClusterSnapshot::agents, options.agentCommand);
+    // An agent's start id also changes when its switch restarts.
+    start.agents().stream()
+        .filter(node -> node.release().equals(options.release) && agents.due.contains(node.name()))
+        .forEach(notes::addDueByName);
     options.without.forEach(notes::endRestart);
   }
 
@@ -267,6 +271,9 @@ final class RollingUpgrade {
                 group.due.size(),
                 Phrases.some(names)));
     stopFor(outside.run(group.command, names));
+    group.atStart.values().stream()
+        .filter(node -> names.contains(node.name()))
+        .forEach(notes::addDue);
     ClusterSnapshot well = awaitWell();
     outside.say(
         String.format(Locale.ROOT, "  at work after %.1f s", (outside.nowMs() - beganMs) / 1e3));

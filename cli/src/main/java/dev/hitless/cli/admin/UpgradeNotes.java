@@ -29,7 +29,8 @@ final class UpgradeNotes {
   }
 
   /** It is due, whatever its start id turns out to be. */
-  void addUnheard(Node node) {
+  void addDueByName(Node node) {
+    numbers.remove(node.startId());
     numbers.add(unheard(node.name()));
   }
 

@@ -28,6 +28,7 @@ import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.SwitchList;
 import dev.hitless.wire.api.TenantPolicy;
 import io.grpc.MethodDescriptor;
+import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Supplier;
@@ -43,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Blocking calls to a cluster, for the length of one command. */
 public final class ClusterSession {
+  private static final Duration PING_PERIOD = Duration.ofSeconds(5);
   private final ClientSettings settings;
   private final HitlessClient client;
   private final Map<URI, HitlessClient> ofEach = new HashMap<>();
@@ -67,20 +70,46 @@ public final class ClusterSession {
     }
   }
 
-  /** A further client, of one controller that is ready, for calls that must all reach the same. */
-  public HitlessClient connectToOne() {
+  /**
+   * For calls that must all reach the same controller. If one of them fails, the work begins again
+   * at the next that is ready.
+   */
+  public void atOneController(AtOne work) throws IOException {
+    RuntimeException failure =
+        CommandFailure.notSent("no controller is ready. See: hitless cluster status")
+            .because(Problem.Reason.UNKNOWN);
     for (URI address : settings.controllers()) {
-      var one = connectTo(address);
-      if (one.call(
-              OperatorGrpc.getPingMethod(), PingRequest.getDefaultInstance(), Duration.ofSeconds(5))
-          .handle((pong, failure) -> failure == null && pong.getReady())
-          .join()) {
-        return one;
+      try (var one = connectTo(address)) {
+        if (isReady(one)) {
+          work.run(one);
+          return;
+        }
+      } catch (CompletionException e) {
+        failure = e;
       }
-      one.close();
     }
-    throw CommandFailure.notSent("no controller is ready. See: hitless cluster status")
-        .because(Problem.Reason.UNKNOWN);
+    throw failure;
+  }
+
+  /** Work with a client of a single controller. */
+  public interface AtOne {
+    void run(HitlessClient controller) throws IOException;
+  }
+
+  /** Waits for a long call only while its controller answers. */
+  public static <R> R whileAnswering(HitlessClient controller, CompletableFuture<R> call) {
+    while (call.copy().completeOnTimeout(null, PING_PERIOD.toMillis(), MILLISECONDS).join()
+        == null) {
+      controller.call(OperatorGrpc.getPingMethod(), PingRequest.getDefaultInstance()).join();
+    }
+    return call.join();
+  }
+
+  private static boolean isReady(HitlessClient controller) {
+    return controller
+        .call(OperatorGrpc.getPingMethod(), PingRequest.getDefaultInstance(), PING_PERIOD)
+        .handle((pong, failure) -> failure == null && pong.getReady())
+        .join();
   }
 
   private HitlessClient connectTo(URI address) {

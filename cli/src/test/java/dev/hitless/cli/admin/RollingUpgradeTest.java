@@ -289,6 +289,24 @@ class RollingUpgradeTest implements RollingUpgrade.Outside {
         .containsExactly("the command for a did not end in time");
   }
 
+  @Test
+  void anAgentWhoseSwitchHasRestartedSinceTheStopIsStillDue() throws InterruptedException {
+    upgrade();
+    batches.clear();
+    options.all = true;
+    failingCommand = "s4";
+    assertStops(Exit.PARTLY_DONE, "s4 failed", "c2", "c3", "c1", "s1", "s2 s3");
+    agent("s4").setStartId(-4);
+    agent("s7").setStartId(-7);
+
+    batches.clear();
+    failingCommand = "";
+    options.resume = true;
+    upgrade();
+
+    assertThat(batches).containsExactly("s4", "s5 s6", "s7 s8");
+  }
+
   private void upgrade() throws InterruptedException {
     RollingUpgrade.run(options, this, look(true).orElseThrow());
   }

@@ -11,6 +11,7 @@ import dev.hitless.wire.api.DiscardBackupRequest;
 import dev.hitless.wire.api.Notice;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.ReadBackupRequest;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,10 +72,11 @@ final class BackupHandler {
   }
 
   private Backup write(boolean forFetching) {
-    Path directory = folder.placeForNext(forFetching);
+    Path directory;
     try {
+      directory = folder.placeForNext(forFetching);
       CoreQueries.await(parts.log().backUp(directory), PATIENCE);
-    } catch (BackupRefused e) {
+    } catch (BackupRefused | UncheckedIOException e) {
       throw new ProblemException(
           Problem.Reason.QUOTA, "on " + parts.self() + ", " + e.getMessage());
     }
