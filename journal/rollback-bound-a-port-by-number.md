@@ -23,7 +23,7 @@ And a port that 0.3.0 had freed had no note, so its rollback left it dark. An ag
 A missing interface or a bond once counted as that too, and needlessly left the port dark (`BoundPortsTest.aMissingInterfaceElsewhere...`).
 
 **The cost.** A second key in Open vSwitch's database for each port. Another tenant that attaches a port while a rollback may need it gets that port's last interface, and stays closed
-if that is gone, until the binding is set by hand.
+if that is gone, [unless an interface has asked for the number](window-bound-the-next-tenant.md).
 
 **What is left.** If another tenant is using the port, a rollback by hand gets that tenant's interface, like any commit. If it has left, [the port is closed](restore-served-a-stranger.md).
 A port that 0.3.0 freed still waits, and says so, if its switch had a moved port or no attachment at the upgrade. No fix is possible: 0.3.0 left the same database whether the interface with that number was the tenant's or a stranger's.

@@ -13,6 +13,7 @@ import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.policy.Attachment;
 import dev.hitless.protocol.Feature;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.EdgePortList;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Write;
@@ -134,7 +135,11 @@ final class EdgePorts {
   Optional<Integer> takenFrom(InstalledSlice held, InstalledSlice next, Write write) {
     return enteredAsStranger(held, next, write).stream()
         .filter(write.getKnownPorts().getRolledBackList()::contains)
-        .filter(port -> !write.getRollsBack() && tables.edgePorts().contains(port))
+        .filter(_ -> !write.getRollsBack())
+        .filter(
+            port ->
+                tables.edgePorts().contains(port)
+                    || write.getKnownPorts().getUsedList().contains(port))
         .findFirst();
   }
 
@@ -191,7 +196,12 @@ final class EdgePorts {
     PortBindings others = resolve(bridge, before);
     for (int port : added) {
       arrivals.put(port, use.arrivalAt(port));
-      if (use.comesBack(port) && others.isTaken(stored.lastOf(port))) {
+      // Before level 8, a controller may not say whose rollback it is.
+      boolean isGivenAway =
+          level >= FormatLevel.FIFTH_RELEASE
+              && use.isKeptForAnother(port)
+              && others.isAskedFor(port);
+      if (isGivenAway || (use.comesBack(port) && others.isTaken(stored.lastOf(port)))) {
         doubt(port);
       } else if (use.comesBack(port)) {
         notNew.put(port, stored.lastOf(port));

@@ -73,6 +73,10 @@ public final class PortBindings {
     return Optional.ofNullable(byNumber.get(number));
   }
 
+  public boolean isAskedFor(int number) {
+    return byRequest.containsKey(number);
+  }
+
   /** Whether the bridge has an interface or a bond of that name which serves no port. */
   public boolean hasFree(String binding) {
     return byName.getOrDefault(binding, byGroup.getOrDefault(binding, List.of())).stream()

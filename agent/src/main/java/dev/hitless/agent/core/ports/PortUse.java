@@ -26,6 +26,7 @@ public final class PortUse {
   private final Slice committed;
   private final Set<Integer> used;
   private final Set<Integer> returning;
+  private final Set<Integer> rolledBack;
   private final Set<Integer> refilled = new HashSet<>();
 
   public PortUse(Write write, LiveSlice result) {
@@ -34,6 +35,7 @@ public final class PortUse {
     listsAll = write.hasKnownPorts();
     used = Set.copyOf(write.getKnownPorts().getUsedList());
     returning = Set.copyOf(write.getKnownPorts().getReturningList());
+    rolledBack = Set.copyOf(write.getKnownPorts().getRolledBackList());
     var version = new Version(write.getCommitted().getVersion());
     committed = result.at(version);
     result.rows().stream()
@@ -49,6 +51,11 @@ public final class PortUse {
   /** Whether it comes back by a refill or a restore, for which nobody has chosen the port anew. */
   public boolean isPutBack(int port) {
     return !isCommit || refilled.contains(port);
+  }
+
+  /** Whether a commit adds it while another tenant's rollback may need it. */
+  public boolean isKeptForAnother(int port) {
+    return returning.contains(port) && !rolledBack.contains(port) && !isPutBack(port);
   }
 
   public boolean isRefilled(int port) {

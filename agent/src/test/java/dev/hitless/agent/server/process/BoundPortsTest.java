@@ -611,6 +611,37 @@ class BoundPortsTest {
     assertThat(exits("till", 2)).containsExactly("vault");
   }
 
+  @Test
+  void aRollbackThatOvertakesTheOtherTenantsRefillIsDeclinedToo() throws Exception {
+    passThePortToTenant8();
+    agent.stop(Site.ID);
+    ovs.powerOff();
+    ovs.powerOn();
+    restartAgent();
+    Order.Builder rollback = write(1, 7, settled(3, SLICE));
+    rollback.getWriteBuilder().setKnownPorts(rollingBack().addUsed(2));
+
+    assertThat(peer.ask(rollback).join().getDeclined().getDetail()).contains("port 2 has passed");
+  }
+
+  @Test
+  void aPortThatAnothersRollbackMayNeedGoesToTheInterfaceThatAsksForIt() throws Exception {
+    surveyAt(FormatLevel.FIFTH_RELEASE);
+    plug("vault");
+    writeAfter(8, 0, settled(1, Slice.of(attachment(2, 30))), KnownPorts.newBuilder());
+    awaitState(State.UP);
+    writeAfter(8, 2, settled(2, Slice.of(attachment(1, 30))), KnownPorts.newBuilder());
+    surveyAt(FormatLevel.FIFTH_RELEASE);
+    vsctl("set interface vault ofport_request=9");
+    plug("lodger", "ofport_request=2");
+    surveyAt(FormatLevel.FIFTH_RELEASE);
+
+    writeAfter(7, 0, settled(1, SLICE), KnownPorts.newBuilder().addUsed(1).addReturning(2));
+
+    assertThat(exits("till", 2)).doesNotContain("vault");
+    awaitServing("lodger");
+  }
+
   private void attachTenant8(int version) {
     LiveSlice slice = settled(version, Slice.of(attachment(2, 30)));
     writeAfter(8, version - 1, slice, KnownPorts.newBuilder().addUsed(1));
