@@ -93,5 +93,5 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | The Java client loses or misreports outcomes under overload | not reproduced: about 31,000 commits in two runs, one with nine kills, stops and pauses |
 | Explicit paths move back at the next `apply` after an undrain or a repair; `rollback` returns to a dead link with no warning | not reached |
 | An upgrade's restart erases the alarm that a tenant could not be rolled back | not reached |
-| A restore compares guards' revisions across histories; with one controller it gives a lost guard its whole length again | not reached |
+| A restore compares guards' revisions across histories; with one controller it gives a lost guard its whole length again | the first is mended: [3-T65](expiry-hid-a-lost-guard.md). The second is so by design: [one clock must not cut a guard short](restore-shifted-a-guards-end.md) |
 | `cluster upgrade --all --resume` leaves out an agent whose switch has restarted | shown against a stand-in, and mended: [3-T57](resume-skipped-an-agent.md) |

@@ -125,6 +125,36 @@ class RestoredGuardsTest extends ThreeSwitches {
     bench.runUntil(() -> names().contains("smb"));
   }
 
+  @Test
+  void aLostGuardIsKeptThoughAnotherHasExpiredOnTheOldDisks() {
+    add(guard("brief", 1).setExpiresMs(20_000));
+    MemoryStore old = bench.copyLedger();
+    add(guard("smb", 1));
+    bench.agent(CORE).mark = bench.ledger().markForSwitches();
+    bench.startFrom(old);
+    bench.run(60_000);
+    assertThat(bench.ledger().guards().getGuardsList()).isEmpty();
+
+    restore(bench.copyLedger());
+    bench.run(25_000);
+
+    assertThat(names()).containsExactly("smb");
+  }
+
+  @Test
+  void aLostGuardCoversItsTenantUnderTheBackupsNumberToo() {
+    MemoryStore older = bench.copyLedger();
+    int first = makeFresh();
+    MemoryStore newer = bench.copyLedger();
+    restore(older);
+    int second = makeFresh();
+    add(guard("smb", 1).addTenants(second).addTenantNames(FRESH.value()));
+
+    restore(newer);
+
+    assertThat(bench.agent(WEST).guards.getFirst().getTenantsList()).containsExactly(second, first);
+  }
+
   private int makeFresh() {
     Change change = new Change.Builder().put(CORE, rule(1)).build(false);
     bench.await(submit(Bench.commitOf(FRESH, "first", change, Stage.IN_FORCE)));

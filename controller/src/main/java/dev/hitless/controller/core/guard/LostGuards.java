@@ -1,11 +1,13 @@
 package dev.hitless.controller.core.guard;
 
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.GuardSpecs;
 import dev.hitless.wire.agent.Guard;
 import dev.hitless.wire.agent.Hello;
+import dev.hitless.wire.agent.Mark;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -13,7 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Optional;
 
 /**
  * A restore goes back to the tenants' earlier policies, but must lift no guard that came since. It
@@ -21,6 +23,9 @@ import java.util.stream.Stream;
  * ended, so those go first that are known to have been in force the latest.
  */
 public final class LostGuards {
+  /** By one switch, which may have been written after the ledger's history ends. */
+  private record Shown(List<Guard> guards, boolean isAhead) {}
+
   private final Ledger ledger;
   private final List<Guard> recorded;
 
@@ -34,7 +39,10 @@ public final class LostGuards {
     this.ledger = ledger;
     recorded = ledger.guards().getGuardsList();
     recorded.forEach(guard -> lastSeen.put(guard, ledger.guards().getRevision()));
-    hellos.stream().map(Hello::getGuardsList).distinct().forEach(this::see);
+    hellos.stream()
+        .map(hello -> new Shown(hello.getGuardsList(), isLost(hello.getMark())))
+        .distinct()
+        .forEach(this::see);
     if (!ledger.has(Feature.LATEST_GUARDS_FIRST)) {
       recorded.forEach(guard -> kept.put(guard.getName(), guard));
     }
@@ -44,22 +52,51 @@ public final class LostGuards {
             Map.Entry.<Guard, Long>comparingByValue()
                 .thenComparingLong(each -> each.getKey().getRevision())
                 .reversed())
-        .forEach(each -> offer(each.getKey(), each.getValue() == latest));
+        .forEach(
+            each -> {
+              Guard guard =
+                  recorded.contains(each.getKey())
+                      ? each.getKey()
+                      : withTheLedgersNumbers(each.getKey());
+              offer(guard, each.getValue() == latest && guard.equals(each.getKey()));
+            });
   }
 
-  private void see(List<Guard> ofOneSwitch) {
+  private boolean isLost(Mark mark) {
+    return !ledger.marks().includes(mark) && !ledger.quarantines().isGivenUp(mark);
+  }
+
+  /** A ledger that has run on old disks may have given a lost guard's revision out again. */
+  private void see(Shown shown) {
     List<Guard> genuine =
-        ofOneSwitch.stream().limit(GuardSpecs.MAX_GUARDS).filter(this::isSealed).toList();
+        shown.guards().stream().limit(GuardSpecs.MAX_GUARDS).filter(this::isSealed).toList();
     long revision = genuine.stream().mapToLong(Guard::getRevision).max().orElse(0);
-    Stream.concat(
-            genuine.stream().filter(guard -> guard.getRevision() > ledger.guards().getRevision()),
-            // A lost restore may have given one of the ledger's another end.
-            recorded.stream()
-                .filter(
-                    own ->
-                        genuine.stream()
-                            .anyMatch(shown -> shown.getRevision() == own.getRevision())))
-        .forEach(guard -> lastSeen.merge(guard, revision, Math::max));
+    for (Guard guard : genuine) {
+      // A lost restore may have given one of the ledger's another end.
+      Optional<Guard> own =
+          recorded.stream()
+              .filter(each -> each.getRevision() == guard.getRevision())
+              .filter(each -> each.getName().equals(guard.getName()))
+              .findFirst();
+      if (own.isPresent()
+          || shown.isAhead()
+          || guard.getRevision() > ledger.guards().getRevision()) {
+        lastSeen.merge(own.orElse(guard), revision, Math::max);
+      }
+    }
+  }
+
+  /** Its own numbers stay, since packets have those until the restore has flipped them. */
+  private Guard withTheLedgersNumbers(Guard guard) {
+    Guard.Builder wider = guard.toBuilder();
+    guard.getTenantNamesList().stream()
+        .distinct()
+        .flatMap(name -> ledger.tenant(new TenantId(name)).stream())
+        .filter(tenant -> !guard.getTenantsList().contains(tenant.number().value()))
+        .forEach(
+            tenant ->
+                wider.addTenants(tenant.number().value()).addTenantNames(tenant.id().value()));
+    return ledger.sealingKey().map(key -> GuardSpecs.sealed(wider, key)).orElse(guard);
   }
 
   private boolean isSealed(Guard guard) {

@@ -65,6 +65,7 @@ record GuardHandler(CoreQueries core) {
               .map(view.names()::get)
               .filter(Objects::nonNull)
               .filter(caller::sees)
+              .distinct()
               .toList();
       if (guard.getTenantsCount() == 0 || !tenants.isEmpty()) {
         GuardStatus.Builder status =

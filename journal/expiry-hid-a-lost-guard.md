@@ -1,0 +1,14 @@
+# A guard's expiry on old disks made the restore lift a later one (3-T65)
+<!-- topic: Bugs -->
+
+**Found by** a model testing the operator's tools, at `a963ec6e`.
+
+**How it showed.** Controllers ran on old disks with no agent until a guard had expired. The restore then lifted a later guard that all switches showed, and named it nowhere.
+
+**The cause.** A guard counted as lost if its revision was above the ledger's, and the expiry had given that revision out again.
+
+**The fix.** Every sealed guard of a switch with an unknown mark counts as lost, unless the ledger has it.
+
+**The test.** `RestoredGuardsTest.aLostGuardIsKeptThoughAnotherHasExpiredOnTheOldDisks`.
+
+**The cost.** A guard that was removed on the old disks, before any switch heard of that, comes back.
