@@ -13,7 +13,14 @@
 
 **What is left, and why no fix is possible.** A call has been made once it is sent, whatever its answer. Strangers can send more than any disks can take, and to hold their calls back would only keep operators out too.
 
-**What is left, and was not mended.** A commit whose controller dies before the ledger hears of it has changed nothing, and may have no entry. Syncing that first would mend it, [as it once did](audit-in-the-records.md), at one more sync for every commit.
-`AuditTrailTest.aCommitThatIsBegunIsOnADisk` is expected to fail.
-
 **The cost.** None on a sound disk.
+
+## A commit that died with its controller
+
+**The cause.** Its `BEGUN` line was [written within half a second](audit-in-the-records.md), and nothing waited for it.
+
+**The fix.** The commit waits for that line, as other calls do, and a slow disk passes it to another controller. The test is `AuditTrailTest.aCommitIsWrittenDownBeforeItIsBegun`.
+
+**The cost.** One more sync for each commit, shared among those that arrive together.
+
+**What is left.** The manual promises that commits go on while no controller can write its audit files. So after a second the commit begins anyway, and a crash then loses the line: `aCommitThatIsBegunIsOnADiskThoughAllHang` is expected to fail. The line is on one disk only.

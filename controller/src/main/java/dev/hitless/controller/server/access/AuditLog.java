@@ -51,6 +51,9 @@ public final class AuditLog implements AutoCloseable {
   /** A call must be denied whatever becomes of its entry, and may be a commit with a deadline. */
   public static final Duration MAX_DENIAL_WAIT = Duration.ofMillis(400);
 
+  /** A commit is begun after that long, whatever has become of the entry that says so. */
+  public static final Duration MAX_BEGUN_WAIT = Duration.ofSeconds(1);
+
   /** A disk that takes longer is sick, and must not slow every commit down as well. */
   private static final long MAX_OWN_DISK_MS = 200;
 
@@ -210,11 +213,6 @@ public final class AuditLog implements AutoCloseable {
             .setRequestId(requestId);
     entry.getOutcomeBuilder().setVersion(version);
     add(Trail.CHANGES, OutcomeCopier.shown(entry.build()).toBuilder());
-  }
-
-  /** Never blocks. The entry shares a sync with all of the next half second. */
-  public void addSoon(Trail trail, AuditEntry.Builder entry) {
-    requireNonNull(trails.get(trail)).addToNext(stamped(entry));
   }
 
   /** Never blocks. The result says when the denial may be answered, and if its entry is durable. */

@@ -63,13 +63,6 @@ final class AuditQueue {
     return written;
   }
 
-  /** Never blocks. The entry goes with the next write. */
-  void addToNext(AuditEntry entry) {
-    if (!waiting.offer(new Waiting(entry, new CompletableFuture<>()))) {
-      lost.increment();
-    }
-  }
-
   long lostCount() {
     return lost.sum();
   }

@@ -3,6 +3,7 @@ package dev.hitless.controller.server.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
@@ -263,7 +264,12 @@ public final class CallExecutor {
                     ? (commit.getValidateOnly() ? "dry run" : "")
                     : shortened(summary(request)));
     if (audited.isInRecords()) {
-      audit.addSoon(trail, entry);
+      // Its records name the caller, so it may go on where no disk takes the entry.
+      audit.sync(
+          trail,
+          entry,
+          Comparators.min(
+              AuditLog.MAX_BEGUN_WAIT, CallArrivalTime.leftOf(timeoutOf(request)).dividedBy(4)));
       CallDeadline.requireInTime(timeoutOf(request));
       return;
     } else if (!isKept(trail, entry, request)) {

@@ -373,9 +373,18 @@ class AuditTrailTest {
     assertThat(outcomesOfCommit("stuck unanswered")).contains("CANCELLED").doesNotContain("BEGUN");
   }
 
-  /** The log writes under its own lock, so holding that is the time before a crash. */
   @Test
-  void aCommitThatIsBegunIsOnADisk(@TempDir Path folder) throws Exception {
+  void aCommitIsWrittenDownBeforeItIsBegun() throws IOException {
+    for (int i = 0; i < 10; i++) {
+      admin.commit("prompt", "{'requestId': 'begun-%d', 'timeoutMs': 60000}".formatted(i)).ok();
+
+      assertThat(Files.readString(files.resolve("begun.jsonl"))).contains("begun-" + i);
+    }
+  }
+
+  /** The log writes under its own lock, so holding that is a disk that hangs. */
+  @Test
+  void aCommitThatIsBegunIsOnADiskThoughAllHang(@TempDir Path folder) throws Exception {
     List<ControllerSettings> settings = InProcessCluster.in(folder, List.of("c1"));
     String commit =
         """
