@@ -19,13 +19,23 @@ or disks that knew c4 as a listener or as removed. c4 then stopped with the fals
 A voter that was left out all the same stays at the gate, so nothing overwrites its log. It says how to get its commits back, and the others raise an alarm.
 A model testing this found that a removed voter said so too after a restore, which forgets removals, and that its advice then lost commits. It is now said only within one era, and only if no removal of it can have been forgotten (`ForkDetectorTest`).
 
-**What is left, and why no fix is possible.** Let the first voters have old disks, old lists and fresh memory, and let every newer voter be silent. They then hold and hear exactly what they would
+**What is left, and why no fix is possible.** Let the first voters' machines be put back whole, with old lists, and let every newer voter be silent. They then hold and hear exactly what they would
 after a loss of power in a cluster that never changed, and that one must start unaided. Agents know the newer controllers, but can be as silent as those, and a cluster must start without agents too.
 An agent that is heard already shows the loss by its switch's mark, and no tenant commits before [one of its edges is heard](edges-as-witnesses.md). Waiting for agents in the gate would only move that earlier, and let one stolen key stop every cold start.
-To refuse `cluster add` until all lists name the newcomer would help where only disks go back, and was not built. It would not help where a machine is put back whole, with its settings. Those two were weighed on paper.
 
 **The tests.** In `OutdatedMembersTest`: `oldDisksWithOldListsLoseNoCommit`, `oldListsLoseNoCommitOfAVotersSuccessor`, `twoOldDisksWaitForASuccessorThatTheyKnowAsAListenerOrAsRemoved` and
 `aSuccessorThatNobodyRemembersIsHeardIfItRuns`. Two more are expected to fail in what is left, and one of those follows the advice and gets the commit back.
 On real processes with old lists, nothing was lost with empty disks and c4 paused, nor with old disks, reboots and c4 running. With reboots and c4 paused, the tenant read as version 1 of 4, the marks held the cluster, and c4 and the alarm said why.
 
 **The cost.** A cold start after a loss of power takes up to 3 s longer. It waits for a removed member that a voter still lists, until the list is corrected, and for a single dead listener, until that answers or the start is forced.
+
+## Where only the data folders go back
+
+A reboot erased the note in shared memory. A member of a cluster that has grown now also syncs it to the system's own disk (`LastingMembers`), before it acknowledges the list. That disk has the settings too, so the note lasts wherever a corrected `--member` list would.
+The note names listeners as well. Empty folders heed it if it is of that very folder, so they found no new cluster beside a listener with the only copy.
+
+**Turned down,** on paper: refusing `cluster add` until all lists name the newcomer. It protects no more, and refuses the documented order of steps.
+
+**The tests.** `rebootedMachinesOfWhichOnlyTheDataFoldersWentBackWaitForTheNewerVoters` and `emptyVotersFoundNoClusterBesideAListenerThatNoListNames`.
+
+**The cost.** Two syncs at each member for each step of a change of members. Whoever empties all folders of a grown cluster to found a smaller one must delete the note, or force the start.

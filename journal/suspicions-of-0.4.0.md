@@ -15,14 +15,14 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | A second process on a running controller's folder mends its files before it takes the lock | not reproduced: with the same settings it stops at the port that is in use. Not tried with other ports |
 | `AuditRecovery` copies nothing beside a dead controller, or no cancellations | mended: [3-D1](audit-on-one-disk.md) |
 | `ClusterHandler.member` answers 404 from a list that lags | not reproduced: by the code it catches up first |
-| `force-start --accept-risk` without a majority stays armed | not reached on real processes. By the code it does, and its answer says so |
+| `force-start --accept-risk` without a majority stays armed | mended: [it lapses](forced-start-stayed-armed.md). Shown in a test with real members |
 | The store relies on something that RocksDB doesn't promise | not reached: `RocksStore` and `SnapshotStore` were read, but not RocksDB's source. Of Ratis 3.3.0 only elections, votes and the storing of terms were read |
 | A kill between the cutting of a log and the next note voids a true proof | not reached |
 | A controller is kept down by a full disk whose `live-N` it would itself delete | not reached. By the code it is, with a true message |
 | After a restore, an empty founder with `--join` left in its settings blocks a cold start | not reached. By the code it does, and the log says what to do |
-| Empty voters whose lists lack the listener with the only copy found an empty cluster | not reached |
-| One disk of a wrong start erases newer ones after 32 terms or a purge; terms repeat when a clock is behind | not reached |
-| A lone voter with a zeroed sector and a damaged note serves without commits; stale bytes make a torn write look like damage | not reached |
+| Empty voters whose lists lack the listener with the only copy found an empty cluster | mended unless their machines are new too: [the note of members](founders-start-alone.md#where-only-the-data-folders-go-back). Shown in a test with real members |
+| One disk of a wrong start erases newer ones after 32 terms or a purge; terms repeat when a clock is behind | mended: [journal](wrong-start-outlived-its-log.md). The purge was shown with real members, and the clock only read |
+| A lone voter with a zeroed sector and a damaged note serves without commits; stale bytes make a torn write look like damage | the first is mended: [journal](damaged-note-of-a-lone-voter.md). The second was only read: it stops the start, and loses nothing |
 | A failure between the two steps of a promotion leaves the newcomer no member | not reached |
 | A restart behind a one-way cut shuts the leader out | not reached |
 | A data folder has no cluster label for about a second; an early commit meets an unsynced name or a change of members | not reached |

@@ -197,6 +197,13 @@ public record StartGate(
         self, phase, termFloor, bestLog, phase != StartPhase.OPEN, intact, waitingFor);
   }
 
+  /** An override that has let nothing start is no licence for whoever comes up much later. */
+  public StartGate withoutUnusedOverride() {
+    return phase == StartPhase.SHUT
+        ? new StartGate(self, phase, termFloor, bestLog, false, intact, waitingFor)
+        : this;
+  }
+
   public StartGate waiting(String awaited) {
     boolean remembersAListener = phase == StartPhase.COLD_START && awaitsAListenersLog();
     return phase == StartPhase.OPEN || remembersAListener

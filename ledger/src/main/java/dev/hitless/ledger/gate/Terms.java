@@ -21,6 +21,12 @@ public final class Terms {
     return Math.max(term, (term & ~CLOCK_MASK) + Math.clamp(wallMs, 0, CLOCK_MASK / 2));
   }
 
+  /** A skip even if the clock is behind the term. The clock then only says how far. */
+  public static long skippedPast(long wallMs, long term) {
+    long byClock = skippedTo(wallMs, term);
+    return byClock > term ? byClock : term + 2 * MIN_SKIP + Math.floorMod(wallMs, 60 * MIN_SKIP);
+  }
+
   public static long eraOf(long term) {
     return term >> CLOCK_BITS;
   }

@@ -56,19 +56,20 @@ final class ForkDetector {
     return MemberStatusPoll.forGate(best).voters().isMajority(parted)
         ? Optional.of(
             ("a choice between two histories: %s have entries that %s, which was started later,"
-                    + " would erase. Copy every folder, empty those of the history to give up, and"
+                    + " may erase. Copy every folder, empty those of the history to give up, and"
                     + " start again")
                 .formatted(String.join(", ", parted), best.getName()))
         : Optional.empty();
   }
 
-  /** False, too, if the best log no longer goes back that far. */
+  /** True, too, if the best log doesn't show its terms that far back. */
   private static boolean hasPartedFrom(RollCallAnswer best, RollCallAnswer other) {
     return Terms.haveASkipBetween(other.getLastTerm(), best.getLastTerm())
+        && other.getLastIndex() >= 0
         && best.getTermsList().stream()
             .filter(run -> run.getFirstIndex() <= other.getLastIndex())
             .findFirst()
-            .filter(run -> run.getTerm() != other.getLastTerm())
-            .isPresent();
+            .filter(run -> run.getTerm() == other.getLastTerm())
+            .isEmpty();
   }
 }

@@ -21,13 +21,15 @@ import java.util.Set;
  */
 final class KnownVoters {
   private final List<Member> named;
+  private final List<MemberAddress> addedBefore;
   private RollCallAnswer remembered = RollCallAnswer.newBuilder().setLastIndex(-2).build();
   private List<MemberAddress> doubted = List.of();
   private List<String> namesakes = List.of();
   private boolean mayLackVoters;
 
-  /** Takes the members that this one was started with. */
-  KnownVoters(List<Member> named) {
+  /** Takes the members that this one was started with, and {@link LastingMembers#addedBefore}. */
+  KnownVoters(List<Member> named, List<MemberAddress> addedBefore) {
+    this.addedBefore = addedBefore;
     this.named = named;
   }
 
@@ -104,6 +106,10 @@ final class KnownVoters {
             && voters.all().size() == 1
             && reports.stream().noneMatch(MemberReport::leads))) {
       named.forEach(each -> suspects.add(each.toWire()));
+    }
+    if (forgetful && log(best).equals(LogPosition.EMPTY)) {
+      // One of them may have the only copy of the ledger.
+      suspects.addAll(addedBefore);
     }
     if (forgetful) {
       suspects.addAll(best.getListenersList());

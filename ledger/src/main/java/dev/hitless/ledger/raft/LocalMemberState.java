@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -40,6 +41,7 @@ final class LocalMemberState {
   private volatile boolean startedCold;
   private long committedSequence;
   private long changes;
+  private long overrides;
 
   LocalMemberState(String self, Duration heartbeat, BooleanSupplier stateCanLead) {
     this.heartbeat = heartbeat;
@@ -109,8 +111,21 @@ final class LocalMemberState {
     // Nobody can have another history of a lone voter, unless it is forced to go without a
     // listener.
     return isFirst && voters.size() > 1 && !next.bestLog().equals(LogPosition.EMPTY)
-        ? next.skippingTo(Terms.skippedTo(nowMs, next.termFloor()))
+        ? next.skippingTo(Terms.skippedPast(nowMs, next.termFloor()))
         : next;
+  }
+
+  synchronized void overrideFor(Duration time) {
+    long own = ++overrides;
+    updateGate(StartGate::override);
+    CompletableFuture.delayedExecutor(time.toNanos(), TimeUnit.NANOSECONDS)
+        .execute(() -> endOverride(own));
+  }
+
+  private synchronized void endOverride(long which) {
+    if (which == overrides) {
+      updateGate(StartGate::withoutUnusedOverride);
+    }
   }
 
   synchronized boolean wasStartedByForce() {

@@ -1,6 +1,7 @@
 package dev.hitless.ledger.raft;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.hitless.wire.replication.MemberNote;
@@ -15,9 +16,14 @@ import java.time.Instant;
 
 /**
  * A member's {@link MemberNote} in the machine's shared memory, where it outlasts the loss of the
- * disk. Unlike a {@link PromiseMemory} it can only make a start wait, so it never expires.
+ * disk, or on the system's own disk, where it outlasts a reboot too. Unlike a {@link PromiseMemory}
+ * it can only make a start wait, so it never expires.
  */
 record MemberMemory(Path file) {
+  /** A service of systemd has a private /var/tmp, which is emptied at every stop. */
+  static final Path SYSTEM_DISK =
+      Path.of(System.getenv().getOrDefault("CACHE_DIRECTORY", "/var/tmp"));
+
   private static final String PREFIX = "hitless-members-";
   private static final Duration KEPT_WITHOUT_A_FOLDER = Duration.ofHours(1);
 
@@ -61,11 +67,22 @@ record MemberMemory(Path file) {
   }
 
   void write(MemberNote note) throws IOException {
+    Files.move(draftOf(note), file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  void writeAndSync(MemberNote note) throws IOException {
+    Path draft = draftOf(note);
+    Folders.sync(draft);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    Folders.sync(requireNonNull(file.getParent()));
+  }
+
+  private Path draftOf(MemberNote note) throws IOException {
     Path draft = Files.createTempFile(file.getParent(), PREFIX, ".tmp");
     // Unlike a channel, a stream isn't closed when Ratis interrupts an election.
     try (var out = new FileOutputStream(draft.toFile())) {
       note.writeTo(out);
     }
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    return draft;
   }
 }

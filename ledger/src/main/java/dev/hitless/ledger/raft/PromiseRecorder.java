@@ -28,6 +28,7 @@ final class PromiseRecorder {
   private final LocalMemberState standing;
   private final ReplicatedState state;
   private final ClusterIdFile label;
+  private final LastingMembers lasting;
   private @Nullable Memory memory;
   private volatile boolean hadProof;
   private volatile MemberNote note = MemberNote.getDefaultInstance();
@@ -35,7 +36,12 @@ final class PromiseRecorder {
   private @Nullable ListOfCluster noted;
 
   PromiseRecorder(
-      LocalRaft raft, LocalMemberState standing, ReplicatedState state, ClusterIdFile label) {
+      LocalRaft raft,
+      LocalMemberState standing,
+      ReplicatedState state,
+      ClusterIdFile label,
+      LastingMembers lasting) {
+    this.lasting = lasting;
     this.raft = raft;
     this.standing = standing;
     this.state = state;
@@ -79,6 +85,9 @@ final class PromiseRecorder {
     var left = from.members().read().toBuilder();
     if (!intact || !left.getProof().equals(from.promises().name())) {
       left.setProof(from.promises().name()).setLineage(ThreadLocalRandom.current().nextLong());
+    }
+    if (!left.hasVoters()) {
+      left.mergeFrom(lasting.note());
     }
     if (left.getVoters().getClusterId() == 0 && !left.getFolder().equals(folder)) {
       // Nothing says that they are of this cluster.
@@ -136,10 +145,11 @@ final class PromiseRecorder {
               .setClusterId(current.cluster())
               .setTerm(last.term())
               .setIndex(last.index());
-      Stream.concat(raft.voters().stream(), raft.outgoingVoters().stream())
+      Stream.concat(raft.roster().all().stream(), raft.outgoingVoters().stream())
           .distinct()
           .forEach(each -> voters.addVoters(each.toWire()));
       keep(note.toBuilder().setVoters(voters).build());
+      lasting.keep(voters.build());
       noted = current;
     }
   }

@@ -46,6 +46,7 @@ final class RaftAssembly {
   private final LogSettings settings;
 
   private final PromiseRecorder promises;
+  private final KnownVoters knownVoters;
   private final VoteCollector votes;
   private final RatisStateMachine applier;
   private final List<Thread> threads = new ArrayList<>();
@@ -102,7 +103,9 @@ final class RaftAssembly {
                 .setStateMachine(applier)
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build());
-    promises = new PromiseRecorder(raft, standing, state, label);
+    var lasting = new LastingMembers(settings);
+    knownVoters = new KnownVoters(settings.members(), lasting.addedBefore());
+    promises = new PromiseRecorder(raft, standing, state, label, lasting);
     rollCall = new MemberStatusPoll(raft, standing, transport, label, promises, settings);
     votes = new VoteCollector(raft, rollCall, transport, folder, settings.tuning());
     candidacy = new ElectionGuard(raft, rollCall, standing, alarm, settings.tuning());
@@ -147,7 +150,7 @@ final class RaftAssembly {
       throw abandon("the ledger can't listen on " + settings.listen() + ": " + e.getCause(), e);
     }
     spawn("proposer", proposer);
-    spawn("gate", new StartGateDriver(settings, rollCall, standing, raft, transport));
+    spawn("gate", new StartGateDriver(settings, rollCall, standing, raft, transport, knownVoters));
     spawn("candidacy", candidacy);
     spawn("watchdog", new Watchdog(settings, raft, driver, snapshotter, promises, alarm));
     spawn("sync-timer", syncTimer);

@@ -27,6 +27,9 @@ public final class ReplicatedLog implements AutoCloseable {
       data folders before they start again, but keep a copy. The cluster then takes no commits \
       until you have seen what the switches hold, and confirmed it: hitless restore""";
 
+  /** For so long {@link #overrideGate} waits for a majority. */
+  public static final Duration OVERRIDE_LASTS = Duration.ofMinutes(1);
+
   final RaftAssembly parts;
   private final RevocationPoll revocations;
   private final AtomicBoolean closed = new AtomicBoolean();
@@ -199,7 +202,7 @@ public final class ReplicatedLog implements AutoCloseable {
 
   /** Lets a cold start go ahead with a bare majority of the voters: see {@link #OVERRIDE_RISK}. */
   public void overrideGate() {
-    parts.standing.updateGate(StartGate::override);
+    parts.standing.overrideFor(OVERRIDE_LASTS);
   }
 
   /** Whether this member took part in a cold start whose gate somebody had overridden. */

@@ -39,12 +39,13 @@ final class StartGateDriver implements Runnable {
       MemberStatusPoll rollCall,
       LocalMemberState standing,
       LocalRaft raft,
-      Transport transport) {
+      Transport transport,
+      KnownVoters voters) {
     this.rollCall = rollCall;
     this.standing = standing;
     this.raft = raft;
     this.transport = transport;
-    voters = new KnownVoters(settings.members());
+    this.voters = voters;
     known.addAll(MemberList.names(settings.members()));
     // A candidate counts votes for one election time-out; the second is a margin.
     electionsOverNanos =

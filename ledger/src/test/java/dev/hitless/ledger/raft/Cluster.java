@@ -185,8 +185,13 @@ final class Cluster implements AutoCloseable {
     Files.move(aside, folder);
   }
 
-  /** Its disk is whole, but the next start can't show that. */
+  /** Its disk is whole, but the next start can't show that, and its machine knows no members. */
   void reboot(String name) throws IOException {
+    rebootOnItsSystemDisk(name);
+    Files.deleteIfExists(MemberMemory.of(MemberMemory.SYSTEM_DISK, newcomer(name)).file());
+  }
+
+  void rebootOnItsSystemDisk(String name) throws IOException {
     memoryOf(name, name).clear();
     Files.deleteIfExists(memberMemoryOf(name).file());
   }

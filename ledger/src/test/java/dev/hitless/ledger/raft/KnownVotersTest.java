@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 class KnownVotersTest {
   private final KnownVoters voters =
       new KnownVoters(
-          Stream.of("a", "b", "c", "d", "e").map(name -> new Member(name, "", "")).toList());
+          Stream.of("a", "b", "c", "d", "e").map(name -> new Member(name, "", "")).toList(),
+          List.of());
 
   @Test
   void aLeaderThatMayBeDeposedEndsNoDoubt() {

@@ -17,6 +17,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A history that replaces a lost one shares no term with it, so that Raft tells the two apart. */
@@ -106,6 +107,33 @@ class LostHistoryTest {
 
       assertThat(cluster.disk("a")).isDirectoryContaining("glob:**/replaced-*");
     }
+  }
+
+  @Test
+  void aForcedStartThatFoundNoMajorityLetsNoEmptyDiskStartTheClusterLater() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      cluster.crash("b");
+      commit(cluster, "kept");
+      List.of("a", "c").forEach(cluster::crash);
+      LocalMemberState forced = cluster.start("b").log.parts.standing;
+      forced.overrideFor(Duration.ofMillis(100));
+      eventually("the force has lapsed", () -> !forced.gate().overridden());
+
+      cluster.emptyDisk("a");
+      cluster.start("a");
+      eventually("b has heard a", () -> forced.gate().waitingFor().startsWith("c:"));
+
+      assertThat(cluster.start("c").read()).contains("kept");
+    }
+  }
+
+  @Test
+  void aColdStartSkipsTermsThoughTheClockIsBehindThem() {
+    long term = 1_800_000_000_000L;
+    long first = Terms.skippedPast(term - 3_600_000, term);
+
+    assertThat(Terms.haveASkipBetween(term, first)).isTrue();
+    assertThat(Terms.skippedPast(term - 3_595_000, term)).isNotEqualTo(first);
   }
 
   @Test
@@ -244,8 +272,9 @@ class LostHistoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void oneDiskOfAWrongStartDoesNotEraseTheNewerDisksOfAMajority(boolean cold) throws Exception {
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void oneDiskOfAWrongStartDoesNotEraseTheNewerDisksOfAMajority(boolean cold, boolean purged)
+      throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
       commit(cluster, "early");
       ALL.forEach(cluster::crash);
@@ -260,9 +289,13 @@ class LostHistoryTest {
       }
       long keptMs = System.currentTimeMillis();
       eventually("a second passes", () -> System.currentTimeMillis() > keptMs + 1_000);
+      cluster.tuning = purged ? Cluster.FORGETFUL : cluster.tuning;
       cluster.startAll();
       for (int entry = 0; entry < 30; entry++) {
         commit(cluster, "wrong");
+      }
+      if (purged) {
+        Cluster.outrunTheLog(cluster.nodes());
       }
       List<String> away = cold ? ALL : List.of("a", "b");
       away.forEach(cluster::crash);

@@ -315,6 +315,57 @@ class OutdatedMembersTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebootedMachinesOfWhichOnlyTheDataFoldersWentBackWaitForTheNewerVoters(boolean replaced)
+      throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      if (replaced) {
+        replaceAVoterAndGoBack(cluster);
+      } else {
+        growAndGoBack(cluster);
+      }
+      for (String name : List.of("a", "b", "c")) {
+        cluster.rebootOnItsSystemDisk(name);
+      }
+
+      if (replaced) {
+        requireToWaitForTheSuccessor(cluster);
+      } else {
+        requireFoundersToWait(cluster, List.of());
+      }
+    }
+  }
+
+  @Test
+  void emptyVotersFoundNoClusterBesideAListenerThatNoListNames() throws Exception {
+    List<String> founders = List.of("a", "b", "c");
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      add(cluster, "d", false);
+      cluster.node("d").commit("the only copy");
+      cluster.nodes().forEach(Node::read);
+      cluster.nodes().forEach(node -> cluster.crash(node.name));
+      for (String name : founders) {
+        cluster.rebootOnItsSystemDisk(name);
+        cluster.emptyDisk(name);
+        cluster.start(name);
+      }
+
+      for (Node empty : cluster.nodes()) {
+        eventually(
+            "they have met",
+            () ->
+                empty.phase() != StartPhase.SHUT
+                    || empty.log.status().waitingFor().startsWith("d:"));
+        assertThat(empty.phase()).isEqualTo(StartPhase.SHUT);
+      }
+      cluster.start("d");
+      eventually(
+          "they say what to do",
+          () -> cluster.node("a").log.status().waitingFor().endsWith("The listener is d"));
+    }
+  }
+
   @Test
   void rebootedFoundersWithOldDisksAndListsLoseNoCommitOfSilentVoters() throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {

@@ -132,6 +132,24 @@ class TornTailTest {
     }
   }
 
+  @Test
+  void norDoesItIfItsNoteOfThemIsZeroedToo() throws Exception {
+    try (var cluster = new Cluster(folder, "a").startAll()) {
+      Node node = cluster.node("a");
+      node.commit("last");
+      Path log = RatisSettings.logFolder(node.log.parts.replaced.settings());
+      cluster.crash("a");
+      Path file = log.resolve("log_inprogress_0");
+      byte[] damaged = Files.readAllBytes(file);
+      Arrays.fill(
+          damaged, new String(damaged, ISO_8859_1).indexOf("last"), damaged.length, (byte) 0);
+      Files.write(file, damaged);
+      Files.write(log.resolve("acknowledged"), new byte[16]);
+
+      assertThatThrownBy(() -> cluster.start("a")).hasMessageContaining("acknowledged is damaged");
+    }
+  }
+
   private byte[] afterStart(byte[] segment) throws IOException {
     Path log = Files.createDirectories(folder.resolve("current"));
     Path file = Files.write(log.resolve("log_inprogress_0"), segment);

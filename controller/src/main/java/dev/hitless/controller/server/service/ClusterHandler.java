@@ -237,7 +237,8 @@ final class ClusterHandler {
             .completeOnTimeout(StartPhase.SHUT, FORCED_START_MS, TimeUnit.MILLISECONDS)
             .join();
     return phase == StartPhase.SHUT
-        ? "will start with a bare majority when it can, but is still waiting for "
+        ? "will start with a bare majority when it can, if that is within %d s, but is still waiting for "
+                .formatted(ReplicatedLog.OVERRIDE_LASTS.toSeconds())
             + parts.log().status().waitingFor()
         : "will start with a bare majority";
   }
