@@ -29,7 +29,7 @@ After that, `back` keeps steering the frames that are sent to our address. ARP r
 Sampling with `ofproto/trace` would take a call for each packet, and miss a hole of one port. So sets of packets are followed through the dumps and through the rules, as binary decision diagrams.
 Three operations on those are a hundred lines, so there is no library. The branches of the old flows come in their order of precedence, and so are a list of rules already. An import is then compared like any other policy.
 
-Rules ignore the Ethernet destination, and flows may not. A host is taken to use its peer's, or else whichever address the flows route. Not compared are forged sources, first fragments, and later fragments that only the rules pass.
+Rules ignore the Ethernet destination, and flows may not. A host is taken to use its peer's, or else whichever address the flows route. Not compared are forged sources, and later fragments that only the rules pass.
 A dump doesn't say who the tenants are, so a network file names the endpoints. The result is JSON, since a file can't match source ports. Its rules grow with the pairs of hosts.
 
 ## What went wrong

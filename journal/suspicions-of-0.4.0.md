@@ -86,7 +86,7 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | A survey's cables, `Neighbour`, `Drain` and `Admit` are taken before the fence | not reached |
 | During an adoption, the agent's router advertisements reach tenants that are still on the old flows | mended, shown by a trace on Open vSwitch: [journal](back-cut-ipv6.md) |
 | `adopt back` leaves steering on an edge that the tenant has left | not reached. By reading, `adopt status` names the edge and `back --switch` clears it |
-| A file whose dry run ends in a conflict may be invalid too, and its folder is applied | mended, [3-T34](invalid-file-behind-a-conflict.md). Not reached for one that is too large and invalid |
+| A file whose dry run ends in a conflict may be invalid too, and its folder is applied | mended, [3-T34](invalid-file-behind-a-conflict.md), and for one that is too large, [3-T73](invalid-file-behind-a-full-table.md) |
 | A tenant whose first commit is aborted stays charged to its token | mended, [3-T37](refused-tenant-kept-its-place.md) |
 | `plan --exit-code` gives 3 and not 8 for a change in JSON beside the file | only read: it does, since applying would be refused. The manual now says so |
 | An outdated fabric file changes a `datapathId` or a capacity without `--yes` | only read: it does. The manual asks for `--yes` only to remove something or end a drain |

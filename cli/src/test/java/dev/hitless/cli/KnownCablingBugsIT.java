@@ -177,8 +177,17 @@ class KnownCablingBugsIT implements PlaneListener {
     assertThat(trace.out().lines()).noneMatch(line -> line.startsWith("Delivered"));
     awaitAlarm("nothing answers between spine-1:2 and leaf-2:49");
     assertThat(lab.run("switch show leaf-2").out()).containsPattern("spine-1:2 .* silent");
+    parts.agents().kill(List.of("leaf-2"));
+    eventually()
+        .untilAsserted(
+            () ->
+                assertThat(
+                        lab.run("trace cut --from leaf-2:%d:12 --to 10.0.0.2".formatted(HOSTS))
+                            .out())
+                    .contains("Lost after leaf-2"));
     parts.switches().restore("leaf-2", 49);
     assertThat(send("leaf-2", 12)).isEqualTo("spine-1 vlan 12");
+    lab.revive("leaf-2");
   }
 
   @Test

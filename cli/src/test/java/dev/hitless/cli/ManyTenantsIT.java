@@ -465,4 +465,27 @@ class ManyTenantsIT {
     lab.run("rollback ghost --timeout 2m").succeeded();
     assertThat(lab.run("get").succeeded()).doesNotContain("ghost");
   }
+
+  @Test
+  void anInvalidFileStopsItsFolderThoughItAlsoLacksRoom(@TempDir Path folder) throws IOException {
+    int capacity = lab.json("switch show leaf-1").get("capacity").asInt();
+    String rule = "{'switch': 'leaf-1', 'priority': 1, 'match': {%s}, 'action': {'drop': true}}";
+    var rules =
+        new StringBuilder(
+            rule.formatted("'ipSrc': '10.0.0.1'").replace("'drop': true", "'output': 49"));
+    for (int n = 0; n < capacity; n++) {
+      rules
+          .append(',')
+          .append(
+              rule.formatted("'ipDst': '11.%d.%d.%d'".formatted(n >> 16, (n >> 8) & 255, n & 255)));
+    }
+    Files.writeString(
+        folder.resolve("crowded.json"),
+        "{'tenant': 'crowded', 'put': {'rules': [%s]}}".formatted(rules).replace('\'', '"'));
+    Files.writeString(folder.resolve("bystander.yaml"), network("bystander", 279));
+
+    assertThat(apply(folder).code()).isEqualTo(REFUSED);
+
+    lab.run("get bystander").exitedWith(REFUSED);
+  }
 }

@@ -139,6 +139,16 @@ class FileCommitTest {
   }
 
   @Test
+  void aCopyIsKnownHoweverAnEditorHasSavedIt() {
+    String copy = copy(1);
+    assertThat(CopyMark.areAlike(copy.replace("\n", "\r\n").replace(' ', '\u00a0'), FILE)).isTrue();
+    apply(CLOSED);
+
+    assertRefused(copy.replace("# hitless", "  # hitless"), "another file since");
+    assertRefused(copy.replace(' ', '\u00a0'), "another file since");
+  }
+
+  @Test
   void aCopyCanBeEditedAgainAndAgainButNotOverAnotherCopy() {
     String mine = copy(1);
     String theirs = copy(2);

@@ -4,6 +4,8 @@ import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.OperatorCommand;
+import dev.hitless.policy.Validation;
+import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.TenantResult;
@@ -132,6 +134,12 @@ final class BatchApply {
             request.clone().clearBaseVersion().clearBaseTag().setOverwrite(request.hasNetwork());
         if (reason == Problem.Reason.CONFLICT && !regardless.build().equals(request.build())) {
           passes(regardless, result.clone());
+        } else if (reason == Problem.Reason.TABLE_FULL && request.hasPut()) {
+          // So is a full table.
+          Validation.check(
+              session.fabric(),
+              new VersionHistory(session, request.getTenant()).stateAt(null).policy(),
+              PolicyReader.read(request.getPut(), request.getDelete(), request.getReplace()));
         }
         blocked.add(request.getTenant());
       } else if (reason != Problem.Reason.INVALID

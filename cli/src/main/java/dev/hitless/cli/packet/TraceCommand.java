@@ -18,14 +18,16 @@ import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.protocol.LinkFaults;
 import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.GetSwitchRequest;
-import dev.hitless.wire.api.ListLinksRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.PortStatus;
 import dev.hitless.wire.api.TenantPolicy;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -135,10 +137,7 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
         .filter(TraceCommand::servesNobody)
         .forEach(each -> down.add(new Port(new SwitchId(each.getSwitch()), each.getPort())));
     if (policy.usesUnderlay()) {
-      var request = ListLinksRequest.newBuilder().setDown(true).build();
-      session().call(OperatorGrpc.getListLinksMethod(), request).getLinksList().stream()
-          .flatMap(link -> Stream.of(link.getA(), link.getB()))
-          .forEach(end -> down.add(FabricSpecs.port(end)));
+      down.addAll(linksDown().keySet());
     }
     return down;
   }
@@ -172,8 +171,19 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
     return Optional.empty();
   }
 
+  /** Their states, by either end. */
+  private Map<Port, String> linksDown() {
+    var down = new HashMap<Port, String>();
+    for (var link : session().linksDown().getLinksList()) {
+      Stream.of(link.getA(), link.getB())
+          .forEach(end -> down.put(FabricSpecs.port(end), LinkFaults.describe(link.getState())));
+    }
+    return down;
+  }
+
   /** The first on its way that an agent knows to carry nothing. */
   private Optional<String> brokenLink(PacketPath journey) {
+    Map<Port, String> down = linksDown();
     for (PacketPath.Stop stop : journey.stops().subList(0, journey.stops().size() - 1)) {
       if (!(stop.rule().orElseThrow().action() instanceof Action.Output(int port, _, _, _))) {
         continue;
@@ -184,6 +194,7 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
           session()
               .call(OperatorGrpc.getGetSwitchMethod(), request)
               .getLinksOrDefault(port, "unknown");
+      state = down.getOrDefault(new Port(stop.in().switchId(), port), state);
       if (state.equals("silent") || state.startsWith("closed") || state.startsWith("down")) {
         return Optional.of(
             "Lost after %s: its link on port %d is %s. See: hitless switch show %1$s"

@@ -48,6 +48,10 @@ public final class Comparison {
       compare(
           walk, branch -> isReported.test(branch) ? PacketSets.NONE : otherwiseAddressed(branch));
     }
+    for (Walk walk : sent.routed()) {
+      compare(
+          walk, branch -> branch.fate().equals(Fate.DROPPED) ? PacketSets.NONE : branch.packets());
+    }
     for (Branch branch : sent.other().branches()) {
       if (!branch.fate().equals(Fate.DROPPED)) {
         findings.add(

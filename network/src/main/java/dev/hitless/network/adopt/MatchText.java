@@ -116,8 +116,10 @@ final class MatchText {
       case "nw_tos" -> add(HeaderField.DSCP.is(ValueText.number(value, Byte.SIZE) >> 2));
       case "nw_frag", "ip_frag" -> {
         switch (value) {
-          case "no", "not_later" -> add(HeaderField.LATER_FRAGMENT.is(0));
-          case "yes", "later" -> add(HeaderField.LATER_FRAGMENT.is(1));
+          case "not_later" -> add(HeaderField.LATER_FRAGMENT.is(0));
+          case "later" -> add(HeaderField.LATER_FRAGMENT.is(1));
+          // No rule tells a first fragment from a whole packet.
+          case "no", "yes", "first" -> unreadField = name + "=" + value;
           default -> unreadField = name;
         }
       }

@@ -29,14 +29,20 @@ final class OldVerdicts {
    * @param toHosts the frames that are addressed as each receiver needs
    * @param elsewhere all other unicast IPv4, but for frames with one host's MAC and another's
    *     address
+   * @param routed the first leg of what reaches a host only through a router of the tenant's own
    * @param other what is neither unicast IPv4 nor ARP
    */
   record Sent(
-      HostAddress source, Map<HostAddress, Walk> toHosts, List<Walk> elsewhere, Walk other) {}
+      HostAddress source,
+      Map<HostAddress, Walk> toHosts,
+      List<Walk> elsewhere,
+      List<Walk> routed,
+      Walk other) {}
 
   private final OldFabric old;
   private final PacketSets sets;
   private final List<HostAddress> hosts;
+  private final List<HostAddress> ownRouters;
   private final int wellFormed;
   private final int toHostsByAddress;
   private final int toHostsByMac;
@@ -47,6 +53,7 @@ final class OldVerdicts {
     this.old = old;
     this.sets = sets;
     this.hosts = hosts;
+    ownRouters = hosts.stream().filter(host -> hosts.stream().anyMatch(host::surrounds)).toList();
     int withoutPorts =
         Stream.of(HeaderField.TCP_FLAGS, HeaderField.DST_PORT, HeaderField.SRC_PORT)
             .map(field -> sets.of(field.is(0)))
@@ -80,12 +87,18 @@ final class OldVerdicts {
             target, walkTo(source, target, packet, sets.minus(own, inside(target)), routers));
       }
     }
+    var routed = new ArrayList<Walk>();
+    toHosts.forEach((target, direct) -> routed.addAll(throughRouters(direct, target)));
     int carried =
         sets.or(
             sets.and(sets.of(ipv4), sets.of(UNICAST)),
             sets.of(HeaderField.ETH_TYPE.is(HeaderField.ARP)));
     return new Sent(
-        source, toHosts, elsewhere, walk(source, frame, sets.minus(PacketSets.ALL, carried)));
+        source,
+        toHosts,
+        elsewhere,
+        routed,
+        walk(source, frame, sets.minus(PacketSets.ALL, carried)));
   }
 
   /** The packets that are for a host at that place. Empty if the tenant has none there. */
@@ -113,6 +126,39 @@ final class OldVerdicts {
     return routers.isEmpty() || arrives.test(direct)
         ? direct
         : routers.stream().map(byWayOf::apply).filter(arrives).findFirst().orElse(direct);
+  }
+
+  /** A router is an endpoint whose prefix has other hosts in it. It may have two ports. */
+  private List<Walk> throughRouters(Walk direct, HostAddress target) {
+    HostAddress source = direct.source();
+    int onward = PacketSets.NONE;
+    for (HostAddress router : ownRouters) {
+      if (router.surrounds(source) && !router.sharesAttachmentWith(target)) {
+        Header secondLeg =
+            router
+                .frame()
+                .with(
+                    HeaderField.ETH_TYPE.is(HeaderField.IPV4),
+                    HeaderField.ETH_DST.is(target.attachment().mac()),
+                    source.as(HeaderField.IP_SRC),
+                    target.as(HeaderField.IP_DST));
+        int dropped = sets.minus(direct.packets(), arriving(direct, target));
+        onward = sets.or(onward, arriving(walk(router, secondLeg, dropped), target));
+      }
+    }
+    int packets = onward;
+    return ownRouters.stream()
+        .filter(router -> packets != PacketSets.NONE && router.surrounds(target))
+        .map(router -> direct.header().with(HeaderField.ETH_DST.is(router.attachment().mac())))
+        .map(firstLeg -> walk(source, firstLeg, packets))
+        .toList();
+  }
+
+  private int arriving(Walk walk, HostAddress target) {
+    return walk.branches().stream()
+        .filter(branch -> target.receives(branch.fate()))
+        .map(Branch::packets)
+        .reduce(PacketSets.NONE, sets::or);
   }
 
   private List<Long> routersIn(Walk walk) {

@@ -15,7 +15,9 @@ public final class CopyMark {
   private static final String FORM =
       "# hitless: copy %s of file %s. It is refused once another file has been applied.";
   private static final Pattern LINE =
-      Pattern.compile("(?m)^# hitless: copy ([0-9a-f]{8}) of file ([0-9a-f]{16})\\b.*\\R?");
+      Pattern.compile(
+          "(?m)^ # hitless: copy ([0-9a-f]{8}) of file ([0-9a-f]{16})\\b.*\\R?"
+              .replace(" ", "\\h*+"));
 
   private CopyMark() {}
 
@@ -36,7 +38,11 @@ public final class CopyMark {
 
   /** Whether two texts are one file, though either may be a copy. */
   public static boolean areAlike(String one, String other) {
-    return without(one).equals(without(other));
+    return plain(one).equals(plain(other));
+  }
+
+  private static String plain(String text) {
+    return without(text.replace("\r\n", "\n").replace('\r', '\n').replace('\u00a0', ' '));
   }
 
   /**

@@ -79,6 +79,8 @@ class AdoptionTest {
           table=1,udp actions=group:5                                | group 5, which the dump lacks
           table=1,udp actions=resubmit(,1)                           | a loop
           table=1,udp,nw_ecn=1 actions=output:49                     | matches nw_ecn
+          table=1,udp,nw_frag=yes actions=output:49                  | matches nw_frag=yes
+          table=1,udp,nw_frag=no actions=output:49                   | matches nw_frag=no
           table=1,udp,tp_dst=1/1 actions=output:49                   | these bits of tp_dst
           table=1,priority=5,tcp,tcp_flags=+ack actions=output:49    | these bits of tcp_flags
           table=1,idle_timeout=60,udp actions=output:49              | expires
@@ -115,6 +117,26 @@ class AdoptionTest {
         .singleElement()
         .asString()
         .contains("dropped by the old flows, and delivered at b:1 untagged by the rules");
+  }
+
+  @Test
+  void whatGetsThereOnlyThroughTheTenantsOwnRouterIsFound() {
+    Policy hosts =
+        compiled(
+            ENDPOINTS
+                + "  gate: {switch: a, port: 3, vlan: 10, mac: '52:54:00:00:00:03', addresses: [0.0.0.0/0]}");
+    String toGate = "table=1,priority=10,ip,dl_dst=52:54:00:00:00:03 actions=output:3";
+    String onward = "\nin_port=3,%s,dl_dst=52:54:00:00:00:02 actions=output:49";
+
+    assertThat(ImportedTenant.of(old(ON_A + toGate + onward.formatted("udp")), hosts).findings())
+        .filteredOn(each -> each.kind() == Finding.Kind.DIFFERENT)
+        .singleElement()
+        .asString()
+        .contains("sent by 10.0.0.1", "to 10.0.0.2", "delivered at a:3", toGate);
+    assertThat(
+            ImportedTenant.of(old(ON_A + toGate + onward.formatted("tcp,tp_dst=5432")), hosts)
+                .findings())
+        .noneMatch(each -> each.kind() == Finding.Kind.DIFFERENT);
   }
 
   @Test
