@@ -194,7 +194,8 @@ public final class ControllerConnections implements AutoCloseable {
   public CompletableFuture<Void> connected(ConnectWait wait) {
     return wait.await(
         dialer.loop(),
-        () -> (int) links.values().stream().filter(ControllerConnection::isMissing).count());
+        () -> (int) links.values().stream().filter(ControllerConnection::isMissing).count(),
+        () -> links.values().stream().anyMatch(link -> link.inUse().isPresent()));
   }
 
   /** Those given at the start, as the controllers' lists have changed them. */

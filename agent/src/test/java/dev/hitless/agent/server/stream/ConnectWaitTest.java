@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -28,8 +29,7 @@ class ConnectWaitTest {
     var checks = new AtomicInteger();
 
     CompletableFuture<Void> over =
-        wait.await(
-            loop,
+        awaitWithAStream(
             () -> {
               if (checks.incrementAndGet() == 2) {
                 Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2_500));
@@ -44,18 +44,33 @@ class ConnectWaitTest {
   @Test
   void anAgentThatHasItsStreamsWaitsForTheOthersOfItsProcess() {
     var checks = new AtomicInteger();
-    wait.await(loop, () -> checks.incrementAndGet() < 10 ? 1 : 0);
+    awaitWithAStream(() -> checks.incrementAndGet() < 10 ? 1 : 0);
 
-    assertThat(wait.await(loop, () -> 0)).succeedsWithin(PATIENCE);
+    assertThat(awaitWithAStream(() -> 0)).succeedsWithin(PATIENCE);
     assertThat(checks).hasValue(10);
   }
 
   @Test
   void aControllerThatNeverAnswersHoldsUpNoLaterAgent() {
-    assertThat(wait.await(loop, () -> 1)).succeedsWithin(PATIENCE);
+    assertThat(awaitWithAStream(() -> 1)).succeedsWithin(PATIENCE);
 
     var checks = new AtomicInteger();
-    assertThat(wait.await(loop, () -> checks.getAndIncrement())).succeedsWithin(PATIENCE);
+    assertThat(awaitWithAStream(() -> checks.getAndIncrement())).succeedsWithin(PATIENCE);
     assertThat(checks).hasValue(1);
+  }
+
+  @Test
+  void anAgentThatIsTurnedAwayWaitsForItsFirstStream() {
+    var checks = new AtomicInteger();
+
+    CompletableFuture<Void> over =
+        wait.await(loop, () -> checks.incrementAndGet() < 120 ? 1 : 0, () -> false);
+
+    assertThat(over).succeedsWithin(PATIENCE);
+    assertThat(checks).hasValue(120);
+  }
+
+  private CompletableFuture<Void> awaitWithAStream(IntSupplier missingStreams) {
+    return wait.await(loop, missingStreams, () -> true);
   }
 }
