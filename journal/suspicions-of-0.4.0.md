@@ -49,7 +49,7 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | A rollback never gives up for a silent switch, though the manual says five minutes | only read: the manual now says that it waits however long that takes |
 | A switch that reboots in the middle of a change of routes keeps only the later rounds | only read: a new plan begins the rounds again within 50 ms of giving the switch up, and its return is looked for every 100 ms |
 | Removing a tenant's last working path is accepted, and a commit towards a switch whose links never worked holds up its tenant | only read: `obstacleOfWorkingPaths` and `stopForClosedEnds` have mended them |
-| A sweep drains only the shortest routes, so a frame on a detour can outlast its version | not reached |
+| A sweep drains only the shortest routes, so a frame on a detour can outlast its version | shown in a core, and mended for failures that an agent reports: [3-T68](detour-outlasted-its-version.md) |
 | An owner that dies just after finding a switch wrong lets the next say `IN_FORCE` | not reached |
 | A commit is in force though old rules lead to a silent switch's closed port | not reached |
 | An eviction that is meant only to give up pins closes the switch's links for all tenants | not reached; the manual says so |

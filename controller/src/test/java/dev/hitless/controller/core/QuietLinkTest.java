@@ -65,6 +65,20 @@ class QuietLinkTest extends TwoSpines {
     assertThat(isCollectedEarly(4)).isTrue();
   }
 
+  @Test
+  void oneThatIsBackBeforeAnyPlanHasLeftFramesOnADetour() {
+    bench.agent(UNUSED_LEAF).linkDelaysMs.put(TO_CORE, 5_000L);
+    bench.agent(CORE).linkDelaysMs.put(3, 5_000L);
+    assertThat(isCollectedEarly(3)).as("while no frame can be in the slow link").isTrue();
+
+    say(CORE, Cabling.newBuilder().addBfdDown(2));
+    say(CORE, Cabling.newBuilder());
+
+    assertThat(isCollectedEarly(4)).isFalse();
+    bench.run(15_000);
+    assertThat(isCollectedEarly(5)).isTrue();
+  }
+
   private void silenceTheUnusedLink() {
     bench.agent(UNUSED_LEAF).linkDelaysMs.remove(TO_CORE);
     bench.agent(CORE).linkDelaysMs.remove(3);

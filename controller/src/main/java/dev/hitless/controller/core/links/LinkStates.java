@@ -46,6 +46,8 @@ public final class LinkStates {
 
   private final Map<SwitchId, Set<Integer>> downOnlyByBfd = new HashMap<>();
 
+  private final Set<Port> justFailed = new HashSet<>();
+
   private long changes;
   private long loggedChanges;
   private long nextLogMs;
@@ -71,6 +73,20 @@ public final class LinkStates {
     SortedMap<Integer, State> before = now.isEmpty() ? faults.remove(id) : faults.put(id, now);
     alarming.compute(id, (_, _) -> Collections.disjoint(now.values(), DEAD) ? null : now);
     changes += now.equals(before == null ? Map.of() : before) ? 0 : 1;
+    now.forEach(
+        (port, state) -> {
+          if (DEAD.contains(state) && (before == null || !before.containsKey(port))) {
+            Fabric.LinkEnd link = replica.ledger().fabric().require(id).links().get(port);
+            justFailed.add(nameOf(new Port(id, port), Objects.requireNonNull(link)));
+          }
+        });
+  }
+
+  /** By {@linkplain #nameOf name}, those that have died since the last call, even if now back. */
+  public Set<Port> takeJustFailed() {
+    Set<Port> taken = Set.copyOf(justFailed);
+    justFailed.clear();
+    return taken;
   }
 
   /** The other end's agent goes on reporting the link. */

@@ -21,4 +21,8 @@ public record Topology(
     Set<Port> down,
     Set<Port> flapping,
     Map<SwitchId, RouteTable> unwritable,
-    Set<SwitchId> unlabelled) {}
+    Set<SwitchId> unlabelled) {
+  boolean avoids(Port link) {
+    return down.contains(link) || flapping.contains(link);
+  }
+}

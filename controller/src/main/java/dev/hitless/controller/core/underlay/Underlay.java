@@ -55,6 +55,10 @@ public final class Underlay {
   private final Outbox out;
   private final LinkDamper damper = new LinkDamper();
   private final UnderlaySweeps sweeps;
+
+  /** The links that switches have gone around by themselves, on detours that no sweep follows. */
+  private final Set<Port> unplannedFailures = new HashSet<>();
+
   private @Nullable RouteWriter writer;
   private Optional<RoutePlan> latest = Optional.empty();
   private Epoch ownedSince = Epoch.NONE;
@@ -136,8 +140,14 @@ public final class Underlay {
     Ledger ledger = replica.ledger();
     followOwnership(ledger);
     recordWantedTargets(ledger);
+    Set<Port> failed = sessions.linkStates().takeJustFailed();
     if (ledger.fabric().labels().isEmpty()) {
       return;
+    }
+    for (Port link : failed) {
+      if (writer != null && planned != null && !planned.avoids(link)) {
+        unplannedFailures.add(link);
+      }
     }
     if (out.nowMs() >= nextLookMs) {
       followLinks(ledger);
@@ -150,7 +160,8 @@ public final class Underlay {
     if (writer != null) {
       writer.flush();
     }
-    sweeps.flush(latest.filter(_ -> isSettled() && !servesRestore), this::stalledLinks);
+    boolean isFollowed = isSettled() && !servesRestore && unplannedFailures.isEmpty();
+    sweeps.flush(latest.filter(_ -> isFollowed), this::stalledLinks);
   }
 
   private Set<Port> stalledLinks() {
@@ -227,6 +238,10 @@ public final class Underlay {
     var now =
         new Topology(
             fabric, down, flapping, Map.copyOf(current.unwritable()), current.unlabelled());
+    if (!unplannedFailures.stream().allMatch(now::avoids)) {
+      sweeps.onDetours();
+    }
+    unplannedFailures.clear();
     if (now.equals(planned)) {
       return;
     }

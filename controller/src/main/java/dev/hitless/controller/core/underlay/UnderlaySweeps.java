@@ -142,6 +142,18 @@ final class UnderlaySweeps {
     recent.clear();
   }
 
+  /** Frames have left the routes, though no plan has changed. */
+  void onDetours() {
+    onUnknownRoutes();
+    expectStrays();
+  }
+
+  private void expectStrays() {
+    straysUntilMs = out.nowMs() + PacketDrain.WITHOUT_EVIDENCE_MS;
+    sweeps.forEach(this::giveUp);
+    sweeps.clear();
+  }
+
   /**
    * @param plan what the switches hold; empty while that changes
    * @param stalled the links that are down, and may yet pass on what they were given
@@ -149,9 +161,7 @@ final class UnderlaySweeps {
   void flush(Optional<RoutePlan> plan, Supplier<Set<Port>> stalled) {
     if (!plan.equals(inPlace)) {
       inPlace = plan;
-      straysUntilMs = out.nowMs() + PacketDrain.WITHOUT_EVIDENCE_MS;
-      sweeps.forEach(this::giveUp);
-      sweeps.clear();
+      expectStrays();
     }
     if (plan.isPresent() && out.nowMs() >= straysUntilMs) {
       recent.clear();
