@@ -9,8 +9,11 @@
 | An eviction | From 4 s before the call | From the call |
 | A fault that begins within a second of a loss | Always | Not if a later probe on the same path arrived before it |
 | A spine's reboot, on the underlay | Until 5 s after its start | 2 s, unless something else fails too |
+| Open vSwitch's 8 s for dialling links again | For every probe, from 5 s after a switch's start | For probes that cross a link, from when the switch was whole, unless a switch on the way was frozen |
 
-The report now counts each excuse. Open vSwitch's extra 8 s are as they were, since no run was made on it.
+The report now counts each excuse.
+
+Three faults aim at the underlay's spines: `drains-beside-cut`, `agentless-spine` and `blank-spine`. [On `9af0c8e3`](runs/failed-runs-again.md), the judge finds packets lost beside the last two, as 3-F2 and 3-J7 would have it.
 
 The fault `evicts-after-refusals` has two commits fail, evicts a leaf, and commits again. It aims at a switch that is in the way, but **in no run was the evicted leaf distrusted**, so it doesn't yet reach the case of 3-J1. The report counts both kinds.
 

@@ -494,10 +494,12 @@ class Judge:
         reboots = [(switch, *r) for switch in switches for r in self.rebuilds[switch] if r[0] <= end and t <= r[2]]
         stalls = self.during("frozen", t, end, switches)
         # Open vSwitch's dummy ports overflow while it is frozen, and its links take up to 8 s to be dialled again.
-        if any(t <= r[2] + 8 * ovs and (ovs or not self.served([r], t - .5)) for r in reboots) \
+        redial = 8 if ovs and links else 0
+        was_deaf = redial and self.during("frozen", t - redial, end, switches)
+        if any(t <= r[2] + redial and (was_deaf or not self.served([r], t - .5 - redial)) for r in reboots) \
                 or links and any(since < off and t <= due and self.cut_off(switch, off) for switch, off, due, _ in reboots):
             self.counts["probes excused by a reboot"] += 1
-        elif self.during("link", t - 8 * ovs, end, links):
+        elif self.during("link", t - redial, end, links):
             self.counts["probes excused by a cut link"] += 1
         elif ovs and self.during("frozen", t - 1, end, switches):
             self.counts["probes excused by a frozen Open vSwitch"] += 1

@@ -1,9 +1,11 @@
 # The failed runs, made again
 
-A model made each on six cores of a shared host, with its seed and options unchanged. Where the first record lacks an option, it has its default. *Idle* is those cores' share over the whole run.
+A model made each on six cores of a shared host, with its seed and options unchanged. Where the first record lacks an option, it has its default. *Idle* is those cores' share over the whole run, and * means that a build or tests at a low priority took the rest.
 
 - `LOAD n` is `python3 -m audit.load --seed n --quick-compiler`.
 - `PATHS` is `./hitless lab generate paths --scale 0.3 --seconds 30 --seed 49352 --tenant-share 0.0111 --out w && ./hitless lab run --workload w --report r.json --probe-rate 4000 --switches-per-process 240`.
+- `RUSH` is `lab generate steady --scale 0.08 --tenant-share 0.01 --seed 9402 --seconds 40 --rate 10 --out w`, and `lab prepare --dir lab --workload w --controller-hosts 127.0.0.1 --switch-hosts 127.0.0.2 --switches-per-process 24`.
+  The controller's `lab start` runs under `prlimit --nofile=512`. Once `lab run --attach lab/lab.json --workload w --report r.json --warm-up-s 2 --probe-rate 1000` commits, the switches' host runs `scripts/lab-host DIR rush-agents 2`.
 
 | command | build | idle | result |
 |---|---|---|---|
@@ -16,3 +18,7 @@ A model made each on six cores of a shared host, with its seed and options uncha
 | `PATHS`, with logs of the collector | `a963ec6e` | 10% | **Failed**: 26,356 leftover rules, 17 dropped, one refusal. 508 probes were excused. See [the causes](../paths-at-full-size.md) |
 | `PATHS` with `--seconds 20 --tenant-share 0.002` and `--probe-rate 2000 --warm-up-s 3`, and the switches profiled | `a963ec6e` | 7% | **No verdict**: 61 silences |
 | `PATHS` | Both causes mended | 8% | Passed. 4 of 207,886 probes were excused |
+| `RUSH` | `a963ec6e`'s product | 14% | **Failed**: 20 of 400 commits refused, by [3-T67](../successor-without-a-stream.md) |
+| `RUSH` | With its fix | * | Passed. The slowest commit took 0.9 s |
+| `LOAD 6670001 --rate 10 --probe-rate 500 --network-files --faults drains-beside-cut,agentless-spine,blank-spine --seconds 16 --gap .1`, which is new | `a963ec6e`'s product | * | Passed |
+| The same | `9af0c8e3` | * | **Failed**, as it should: 14 packets of hosts dropped. Four commits had no outcome |
