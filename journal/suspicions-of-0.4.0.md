@@ -44,8 +44,8 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | A drain looks only at shortest routes, and overlooks a leaf that sends by a detour | mended (3-T27), [journal](drain-overlooked-detours.md) |
 | A spine with a dead agent that restarts blank draws traffic | mended, [journal](blank-spine-draws-traffic.md) |
 | The automatic rollback of a deleted tenant's re-creation leaves it listed | mended, with the rollback to a deleted version; `RollbackTest.aDeletedTenantThatComesBackUnconfirmedIsDeletedAgain` |
-| The automatic rollback of an empty tenant's deletion leaves it deleted | not reached; by reading it is so, since that rollback is an empty commit |
-| A commit that was sent before one with a confirm window, and waited for a switch, confirms it | not reached; by reading it is so, since any later version confirms |
+| The automatic rollback of an empty tenant's deletion leaves it deleted | shown in a core, and mended from level 9: [3-T61](empty-tenant-stayed-deleted.md) |
+| A commit that was sent before one with a confirm window, and waited for a switch, confirms it | shown in a core, and mended from level 9: [3-T60](earlier-commit-confirmed.md) |
 | A rollback never gives up for a silent switch, though the manual says five minutes | only read: the manual now says that it waits however long that takes |
 | A switch that reboots in the middle of a change of routes keeps only the later rounds | only read: a new plan begins the rounds again within 50 ms of giving the switch up, and its return is looked for every 100 ms |
 | Removing a tenant's last working path is accepted, and a commit towards a switch whose links never worked holds up its tenant | only read: `obstacleOfWorkingPaths` and `stopForClosedEnds` have mended them |
@@ -92,6 +92,6 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | An outdated fabric file changes a `datapathId` or a capacity without `--yes` | only read: it does. The manual asks for `--yes` only to remove something or end a drain |
 | The Java client loses or misreports outcomes under overload | not reproduced: about 31,000 commits in two runs, one with nine kills, stops and pauses |
 | Explicit paths move back at the next `apply` after an undrain or a repair; `rollback` returns to a dead link with no warning | not reached |
-| An upgrade's restart erases the alarm that a tenant could not be rolled back | not reached |
+| An upgrade's restart erases the alarm that a tenant could not be rolled back | real by reading, and mended from level 9: [3-T62](restart-erased-a-failed-rollback.md) |
 | A restore compares guards' revisions across histories; with one controller it gives a lost guard its whole length again | the first is mended: [3-T65](expiry-hid-a-lost-guard.md). The second is so by design: [one clock must not cut a guard short](restore-shifted-a-guards-end.md) |
 | `cluster upgrade --all --resume` leaves out an agent whose switch has restarted | shown against a stand-in, and mended: [3-T57](resume-skipped-an-agent.md) |

@@ -171,6 +171,15 @@ public enum Feature {
   /** A tenant that a restore renews keeps what is reserved for its rollback. */
   RENEWED_RESERVATIONS(FormatLevel.FOURTH_RELEASE),
 
+  /** A commit with a confirm window names those that it has passed, which don't confirm it. */
+  OVERTAKEN_COMMITS(FormatLevel.SIXTH_RELEASE),
+
+  /** A rollback brings a deleted tenant back, even to an empty version. */
+  EMPTY_RETURNS(FormatLevel.SIXTH_RELEASE),
+
+  /** The ledger notes an automatic rollback that is given up, until its tenant's next commit. */
+  ABANDONED_ROLLBACKS(FormatLevel.SIXTH_RELEASE),
+
   /** No wave is committed under a hold, though its record was on its way before. */
   NO_COMMITS_WHILE_HELD(FormatLevel.FIFTH_RELEASE),
 

@@ -49,6 +49,22 @@ class FirstLevelDataTest extends Unconfirmed {
   }
 
   @Test
+  void theLedgerRemembersThatUntilTheTenantsNextCommit() throws InvalidProtocolBufferException {
+    takeTheRoomOfARollback();
+    bench.run(420_000);
+    bench.restartAll(0);
+    bench.run(3_000);
+
+    assertThat(bench.ledger().abandonedRollbacks().all())
+        .singleElement()
+        .matches(each -> each.getTenant().equals("acme") && each.getWhy().contains("core"));
+
+    assertThat(commit(new Change.Builder(), Stage.COMMITTED).hasCommitted()).isTrue();
+    bench.run(100);
+    assertThat(bench.ledger().abandonedRollbacks().all()).isEmpty();
+  }
+
+  @Test
   void whatWasSaidToBeInForceAndNotRecordedIsNotTakenBack() throws InvalidProtocolBufferException {
     commit(new Change.Builder().put(CORE, rule(2)), Stage.IN_FORCE);
     MemoryStore ledger = bench.copyLedger();

@@ -49,6 +49,22 @@ class RollbackTest extends Unconfirmed {
   }
 
   @Test
+  void anEmptyTenantWhoseDeletionIsNotConfirmedComesBack() {
+    Call.Builder emptying = call(new Change.Builder(), Stage.COLLECTED);
+    emptying.getChangeBuilder().setReplace(true);
+    bench.await(submit(emptying));
+    Call.Builder deletion = call(new Change.Builder(), Stage.COMMITTED).setRollbackTo(0);
+    deletion.getProvenanceBuilder().setDeletes(true);
+    bench.await(submit(deletion.setConfirmWithinMs(3_000)));
+    assertThat(acme().isDeleted()).isTrue();
+
+    assertSettles();
+
+    assertThat(acme().isDeleted()).isFalse();
+    assertThat(bench.ledger().archive().wasDeletedAt(acme(), acme().version())).isFalse();
+  }
+
+  @Test
   void anotherTenantCannotTakeTheRoomThatARollbackNeeds() {
     dropRulesUnconfirmed();
 

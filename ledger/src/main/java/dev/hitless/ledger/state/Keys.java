@@ -22,6 +22,7 @@ final class Keys {
   static final byte[] SWITCHES = {'F'};
   static final byte[] LABELS = {'a', 'L'};
   static final byte[] GUARDS = {'a', 'G'};
+  static final byte[] ABANDONED_ROLLBACKS = {'a', 'U'};
   static final byte[] LINKS = {'L'};
   static final byte[] LAST_TRIM = {'l'};
   static final byte[] COMMIT_COUNT = {'n'};

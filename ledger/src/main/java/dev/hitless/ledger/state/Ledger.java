@@ -68,6 +68,7 @@ public final class Ledger {
   private final LedgerClock age;
   private final Archive archive;
   private final RecentCommits recentCommits;
+  private final AbandonedRollbacks abandonedRollbacks;
   private final AdminState administration;
   private final Tenants tenants;
   private final Marks marks;
@@ -86,6 +87,7 @@ public final class Ledger {
     age = new LedgerClock(store);
     archive = new Archive(store);
     recentCommits = new RecentCommits(store);
+    abandonedRollbacks = new AbandonedRollbacks(store);
     madeCommits = new OutcomeTrail(store, false);
     refusedCommits = new OutcomeTrail(store, true);
     administration = new AdminState(store);
@@ -575,6 +577,11 @@ public final class Ledger {
   /** A live view. */
   public AdminCallOutcomes calls() {
     return calls;
+  }
+
+  /** A live view. */
+  public AbandonedRollbacks abandonedRollbacks() {
+    return abandonedRollbacks;
   }
 
   public OutcomeTrail madeCommits() {

@@ -1,8 +1,11 @@
 package dev.hitless.ledger.state;
 
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.Sha256;
 import dev.hitless.wire.ledger.ConfirmWindow;
 import dev.hitless.wire.ledger.Refusal;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.regex.Pattern;
 
 /**
@@ -22,6 +25,11 @@ public record Rollback(Version unconfirmed, Version to, ConfirmWindow window) {
   /** The request id under which an owner attempts it. A refusal raises the revision. */
   public String requestId(long tenantRevision) {
     return prefix() + tenantRevision;
+  }
+
+  /** What stands for a request id among those that a commit has overtaken. */
+  public static long hashOf(String requestId) {
+    return ByteBuffer.wrap(Sha256.of(requestId.getBytes(StandardCharsets.UTF_8))).getLong();
   }
 
   public boolean isAttemptedBy(String requestId) {

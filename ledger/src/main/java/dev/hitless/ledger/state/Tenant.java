@@ -29,7 +29,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -377,7 +377,7 @@ public final class Tenant {
 
   /** A leftover that is cut off stays one, since the wave may have gone on without it. */
   Tenant committing(
-      Wave wave, Fabric fabric, IsolatedSwitches cutOffs, LongFunction<ConfirmWindow> windows) {
+      Wave wave, Fabric fabric, IsolatedSwitches cutOffs, Function<Step, ConfirmWindow> windows) {
     Set<SwitchId> prepared = neededFor(wave.result(), wave.touched(), fabric);
     prepared.removeIf(cutOffs::contains);
     return changed(
@@ -396,7 +396,7 @@ public final class Tenant {
             next.rollback =
                 step.getConfirmWithinMs() == 0
                     ? null
-                    : new Rollback(made, before, windows.apply(step.getConfirmWithinMs()));
+                    : new Rollback(made, before, windows.apply(step));
             before = made;
           }
           next.deleted = isDeletedAfter(wave);
@@ -407,6 +407,7 @@ public final class Tenant {
   /** As a confirmation is. */
   static boolean isIdle(Step step) {
     return step.getDifference().getEditsCount() == 0
+        && !step.getRevives()
         && step.getProvenance().getSourceBytes().isEmpty();
   }
 

@@ -85,6 +85,9 @@ final class TenantTransition {
             .filter(due -> due.isGivenUpAt(requestId, verdict.getRefusal()))
             .isPresent()) {
           tenant = tenant.withoutRollback();
+          if (ledger.has(Feature.ABANDONED_ROLLBACKS)) {
+            ledger.abandonedRollbacks().add(tenant.id(), verdict.getRefusal().getMessage());
+          }
         }
       }
     }
@@ -160,6 +163,7 @@ final class TenantTransition {
               .build(),
           tenant.id().value());
     }
+    ledger.abandonedRollbacks().remove(tenant.id());
     tenants.stored.saveSlices(tenant.id(), wave.result(), wave.touched());
     Tenant committed = tenant.committing(wave, ledger.fabric(), ledger.cutOffs(), this::windowOf);
     var touched = new HashSet<>(wave.touched());
@@ -176,13 +180,15 @@ final class TenantTransition {
    * The next tick may come at once, so it doesn't count. This record may have been long on its way,
    * so from level 5 the agreed time is taken from the tenant's next one.
    */
-  private ConfirmWindow windowOf(long lengthMs) {
+  private ConfirmWindow windowOf(Step step) {
+    long lengthMs = step.getConfirmWithinMs();
     long agreedMs = !ledger.has(Feature.LATE_CONFIRM_WINDOW) ? envelope.getAgreedTimeMs() : 0;
     return ConfirmWindow.newBuilder()
         .setLengthMs(lengthMs)
         .setAgreedEndMs(agreedMs == 0 ? 0 : agreedMs + lengthMs)
         .setEndAgeMs(ageMs + LedgerClock.TICK_MS + lengthMs)
         .setShownEndMs(envelope.getTimeMs() + lengthMs)
+        .addAllOvertaken(step.getOvertakenList())
         .build();
   }
 

@@ -99,6 +99,15 @@ final class ConfirmTimer {
         .refusal();
   }
 
+  static Refusal whyOvertakenWait(Tenant tenant) {
+    return Blocker.passing(
+            Refusal.Reason.TIMED_OUT,
+            ("version %s went ahead while this change waited, and must first be rolled back or"
+                    + " confirmed: hitless confirm %s")
+                .formatted(tenant.version(), tenant.id()))
+        .refusal();
+  }
+
   /** Whether its open wave is an attempt at its rollback, and nothing else. */
   static boolean isRollingBack(Tenant tenant) {
     return tenant.open().stream()

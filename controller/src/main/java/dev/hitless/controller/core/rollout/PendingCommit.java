@@ -3,10 +3,13 @@ package dev.hitless.controller.core.rollout;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.queue.CallMemoryPool;
 import dev.hitless.controller.core.switches.SwitchDowntimes;
+import dev.hitless.ledger.state.Rollback;
+import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Edit;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.peer.Call;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -74,6 +77,15 @@ final class PendingCommit {
   /** Whether it is a controller's own rollback. */
   boolean isAutomatic() {
     return memory.isEmpty();
+  }
+
+  /** Whether it came before its tenant's unconfirmed commit, and so says nothing in its favour. */
+  boolean isOvertakenIn(Tenant tenant) {
+    return tenant
+        .rollback()
+        .map(rollback -> rollback.window().getOvertakenList())
+        .filter(ids -> !ids.isEmpty() && Collections.binarySearch(ids, Rollback.hashOf(id())) >= 0)
+        .isPresent();
   }
 
   Call call() {

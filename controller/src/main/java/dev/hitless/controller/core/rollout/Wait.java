@@ -52,7 +52,7 @@ sealed interface Wait {
   /** It is invalid as things stand, but an earlier commit may bring what is missing. */
   record Earlier(Refusal why) implements Blocked {}
 
-  /** Its tenant's confirm window is over, and the rollback has yet to commit. */
+  /** It would end a rollback that is due, or the window of a commit that came after it. */
   record Rollback(Refusal why) implements Blocked {}
 
   /** The switches that it waits to hear from before it begins. */

@@ -16,6 +16,7 @@ import dev.hitless.policy.Edit;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.WorkBudget;
+import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.Step;
@@ -23,7 +24,11 @@ import dev.hitless.wire.peer.Call;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Makes a wave from those of a tenant's requests that can go now, and holds or refuses the rest.
@@ -78,7 +83,58 @@ final class WavePlanner {
   /** The wave, if any request can go, and the requests that have to wait. */
   record Plan(Optional<Begin> wave, List<PendingCommit> waiting) {}
 
+  /**
+   * Any wave ends a confirm window. So the requests that came before the unconfirmed commit go only
+   * in a wave that also has a later one.
+   */
   Plan plan(Collection<PendingCommit> requests, Tenant tenant) {
+    Map<Boolean, List<PendingCommit>> byAge =
+        requests.stream().collect(Collectors.partitioningBy(each -> each.isOvertakenIn(tenant)));
+    List<PendingCommit> overtaken = byAge.getOrDefault(true, List.of());
+    List<PendingCommit> later = byAge.getOrDefault(false, List.of());
+    if (overtaken.isEmpty() || confirmTimer.isOver(tenant)) {
+      return planInOrder(requests, tenant);
+    }
+    if (!later.stream().allMatch(PendingCommit::isBlocked)) {
+      overtaken.stream()
+          .filter(each -> each.waitsFor() instanceof Wait.Rollback)
+          .forEach(each -> each.await(Wait.TURN));
+    }
+    Plan plan = planInOrder(requests, tenant);
+    while (plan.wave().isPresent() && later.stream().noneMatch(WavePlanner::isBeginning)) {
+      var wait = new Wait.Rollback(ConfirmTimer.whyOvertakenWait(tenant));
+      overtaken.stream().filter(each -> !each.isBlocked()).forEach(each -> each.await(wait));
+      plan = planInOrder(requests, tenant);
+    }
+    return plan;
+  }
+
+  private static boolean isBeginning(PendingCommit request) {
+    return request.waitsFor() instanceof Wait.Begin;
+  }
+
+  /** A new owner gets the requests in any order, so what the present window says still counts. */
+  private static SortedSet<Long> overtakenBy(
+      String requestId, Collection<PendingCommit> requests, Tenant tenant) {
+    var ids = new TreeSet<Long>();
+    boolean earlier = true;
+    for (PendingCommit other : requests) {
+      earlier &= !other.id().equals(requestId);
+      if (!isBeginning(other) && !other.isAutomatic() && (earlier || other.isOvertakenIn(tenant))) {
+        ids.add(Rollback.hashOf(other.id()));
+      }
+    }
+    return ids;
+  }
+
+  /** Only a wave's last step opens a window. */
+  private void noteOvertaken(Step.Builder last, Collection<PendingCommit> requests, Tenant tenant) {
+    if (last.getConfirmWithinMs() != 0 && replica.ledger().has(Feature.OVERTAKEN_COMMITS)) {
+      last.addAllOvertaken(overtakenBy(last.getRequestId(), requests, tenant));
+    }
+  }
+
+  private Plan planInOrder(Collection<PendingCommit> requests, Tenant tenant) {
     var begin = Begin.newBuilder().setReadFabricRevision(replica.ledger().fabricRevision());
     var waiting = new ArrayList<PendingCommit>();
     Policy policy = tenant.committed();
@@ -154,7 +210,7 @@ final class WavePlanner {
       }
     }
     if (begin.getStepsCount() > 0) {
-
+      noteOvertaken(begin.getStepsBuilderList().getLast(), requests, tenant);
       passRoomOn(requests);
     }
     askForRoom(standing.shortOfRoom(), tenant);
@@ -164,11 +220,15 @@ final class WavePlanner {
 
   /** Any commit would end the rollback that is due, so only a confirmation goes before it. */
   void followWindow(PendingCommit request, Tenant tenant) {
+    boolean overtaken = request.isOvertakenIn(tenant);
+    if (overtaken && !confirmTimer.isOver(tenant)) {
+      return;
+    }
     boolean waits =
         !request.isAutomatic()
             && confirmTimer.isOver(tenant)
             && request.call().getMalformed().isEmpty()
-            && !Admission.isConfirmation(request.call(), tenant)
+            && (overtaken || !Admission.isConfirmation(request.call(), tenant))
             && !cannotBeConfirmed(tenant);
     if (waits != (request.waitsFor() instanceof Wait.Rollback)) {
       request.await(waits ? new Wait.Rollback(ConfirmTimer.whyOthersWait(tenant)) : Wait.TURN);
@@ -399,6 +459,10 @@ final class WavePlanner {
         .setDeadlineMs(replica.clocks().toAgreedMs(request.deadlineMs()))
         .setDifference(edits.packed())
         .setProvenance(edits.provenance())
+        .setRevives(
+            call.getRollbackTo() != 0
+                && !edits.provenance().getDeletes()
+                && replica.ledger().has(Feature.EMPTY_RETURNS))
         .setConfirmWithinMs(call.getConfirmWithinMs());
   }
 }

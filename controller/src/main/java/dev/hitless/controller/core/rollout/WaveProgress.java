@@ -145,6 +145,7 @@ final class WaveProgress {
         tenant,
         request ->
             Admission.isConfirmation(request.call(), tenant)
+                && !request.isOvertakenIn(tenant)
                 && request.deadlineMs() - out.nowMs() >= MIN_CONFIRMATION_MS);
   }
 

@@ -81,6 +81,7 @@ final class LedgerListener implements ReplicatedState {
         || decider.core().ledger().ownership().level() != level) {
       followSettings();
     }
+    health.setAbandonedRollbacks(decider.core().ledger().abandonedRollbacks().all());
     decider.flushIfLate();
   }
 
@@ -136,6 +137,7 @@ final class LedgerListener implements ReplicatedState {
       }
       tokens.follow(ledger.settings());
       audit.follow(ledger);
+      health.setAbandonedRollbacks(ledger.abandonedRollbacks().all());
       announce(QuarantineMessages.alarms(ledger.quarantines()));
     }
   }

@@ -7,6 +7,8 @@ import dev.hitless.controller.core.health.MemberHealth;
 import dev.hitless.controller.core.health.Symptom;
 import dev.hitless.controller.server.access.Principal;
 import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.policy.TenantId;
+import dev.hitless.wire.ledger.AbandonedRollback;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -16,6 +18,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Whether this controller should be sent requests, and whether it takes them. It stops being ready
@@ -44,6 +47,7 @@ public final class Readiness {
   private volatile List<Boolean> ownsShard = List.of();
   private volatile boolean closed;
   private volatile List<String> restrictions = List.of();
+  private volatile List<AbandonedRollback> abandonedRollbacks = List.of();
   private final Deque<Effect.Alarm> alarms = new ArrayDeque<>();
 
   public Readiness(ControllerId self, Supplier<ClusterHealth> verdict) {
@@ -99,6 +103,17 @@ public final class Readiness {
     return restrictions;
   }
 
+  public void setAbandonedRollbacks(List<AbandonedRollback> current) {
+    abandonedRollbacks = current;
+  }
+
+  private static Effect.Alarm alarmOf(AbandonedRollback rollback) {
+    return new Effect.Alarm(
+        "%s still has an unconfirmed commit that could not be rolled back: %s"
+            .formatted(rollback.getTenant(), rollback.getWhy()),
+        Optional.of(new TenantId(rollback.getTenant())));
+  }
+
   public synchronized void raise(Effect.Alarm alarm) {
     Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     alarms.add(new Effect.Alarm(now + ": " + alarm.message(), alarm.tenant()));
@@ -133,8 +148,9 @@ public final class Readiness {
   }
 
   /**
-   * The restrictions, the controllers that are sick, and the latest others since this controller
-   * started. One about a tenant is only for those who may read that tenant.
+   * The restrictions, the controllers that are sick, the rollbacks that were given up, and the
+   * latest others since this controller started. One about a tenant is only for those who may read
+   * that tenant.
    */
   public synchronized List<String> alarms(Principal reader) {
     var all = new ArrayList<>(restrictions);
@@ -147,7 +163,7 @@ public final class Readiness {
                     .symptom()
                     .filter(Symptom::isFault)
                     .ifPresent(symptom -> all.add(id + " " + symptom.description())));
-    alarms.stream()
+    Stream.concat(abandonedRollbacks.stream().map(Readiness::alarmOf), alarms.stream())
         .filter(alarm -> alarm.tenant().map(id -> reader.sees(id.value())).orElse(true))
         .forEach(alarm -> all.add(reader.view(alarm.message())));
     return all;

@@ -1,0 +1,88 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.controller.core.event.CallId;
+import dev.hitless.policy.Change;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.Stage;
+import org.junit.jupiter.api.Test;
+
+/** A commit waits for a switch, and a later one with a confirm window passes it. */
+class OvertakenCommitTest extends Unconfirmed {
+  private final Call.Builder earlier =
+      call(new Change.Builder().put(EAST, rule(9)), Stage.COMMITTED).setTimeoutMs(100_000);
+
+  private CallId overtake(CallId sent) {
+    bench.run(500);
+    bench.await(submit(call(rules(2, 2), Stage.COMMITTED).setConfirmWithinMs(20_000)));
+    return sent;
+  }
+
+  private CallId sendAndOvertake() {
+    bench.disconnect(EAST);
+    CallId sent = overtake(submit(earlier));
+    bench.connect(EAST);
+    bench.run(1_000);
+    return sent;
+  }
+
+  private void assertFollowsTheRollback(CallId sent) {
+    assertThat(bench.await(sent).getCommitted().getVersion()).isEqualTo(4);
+    assertThat(acme().committed().sliceOn(CORE)).containsExactly(rule(1));
+  }
+
+  @Test
+  void itFollowsTheRollback() {
+    assertFollowsTheRollback(sendAndOvertake());
+  }
+
+  @Test
+  void soItDoesIfItHasAWindowOfItsOwn() {
+    earlier.setConfirmWithinMs(60_000);
+
+    assertFollowsTheRollback(sendAndOvertake());
+  }
+
+  @Test
+  void soItDoesIfItIsSentAgainToTheNextOwner() {
+    bench.disconnect(EAST);
+    overtake(bench.call(owner(), earlier));
+    bench.kill(owner());
+    bench.connect(EAST);
+
+    assertFollowsTheRollback(submit(earlier));
+  }
+
+  @Test
+  void itFollowsAConfirmation() {
+    CallId sent = sendAndOvertake();
+
+    assertThat(commit(new Change.Builder(), Stage.COMMITTED).getCommitted().getVersion())
+        .isEqualTo(3);
+    assertThat(bench.await(sent).getCommitted().getVersion()).isEqualTo(4);
+    assertThat(bench.rollbacks).isEmpty();
+  }
+
+  @Test
+  void itGoesAheadOfTheNextCommitWithAWindowWhichStillCanBeRolledBack() {
+    CallId sent = sendAndOvertake();
+    assertThat(acme().version().value()).isEqualTo(2);
+
+    commitUnconfirmed(3, 1_000);
+
+    assertThat(bench.await(sent).getCommitted().getVersion()).isEqualTo(3);
+    assertSettles();
+    assertThat(acme().committed().sliceOn(CORE)).containsExactly(rule(1), rule(2));
+    assertThat(acme().committed().sliceOn(EAST)).contains(rule(9));
+  }
+
+  @Test
+  void itIsRefusedWithTheWayOutIfTheWindowOutlastsIt() {
+    earlier.setTimeoutMs(10_000);
+
+    assertThat(bench.await(sendAndOvertake()).getRefused().getMessage())
+        .contains("hitless confirm acme");
+    assertThat(acme().rollback()).isPresent();
+  }
+}
