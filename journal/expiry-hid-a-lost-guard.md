@@ -11,4 +11,7 @@
 
 **The test.** `RestoredGuardsTest.aLostGuardIsKeptThoughAnotherHasExpiredOnTheOldDisks`.
 
-**The cost.** A guard that was removed on the old disks, before any switch heard of that, comes back.
+**A second model broke the first version.** A guard that was removed during a switch's quarantine passed for lost, and came back. One that has expired no longer does, and from level 9 the ledger remembers the last 256 that were removed
+(`aGuardThatEndsDuringTheQuarantineIsNotLost`).
+
+**The cost.** Below level 9 such a removed guard still comes back with the restore, and must be removed again.

@@ -19,6 +19,7 @@ A port that an operator had bound ahead got no note. The refill of an old attach
 In each the agent guessed that the interface was the same. Now every new binding begins a note, and so does a port that is refilled with none stored. Only the tenants that are attached follow to the new interface.
 The tables may be half refilled just then, so the others stay in the note with a `?`, which lets a refill bring them back, but no restore or rollback.
 So a shared port that was bound anew is closed by a restore that brings back a tenant which had left before that.
+A fourth model found that this first closed a shared port if the first tenant to be refilled had left it, since the `?` was then dropped.
 
 **The tests.** Those of `BoundPortsTest`, from `aRestoreServesNoInterfaceThatAnotherTenantHasBroughtToThePort` on.
 

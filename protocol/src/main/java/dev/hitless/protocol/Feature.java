@@ -180,6 +180,9 @@ public enum Feature {
   /** The ledger notes an automatic rollback that is given up, until its tenant's next commit. */
   ABANDONED_ROLLBACKS(FormatLevel.SIXTH_RELEASE),
 
+  /** The ledger remembers the last guards that were removed, so that none passes for lost. */
+  REMOVED_GUARDS(FormatLevel.SIXTH_RELEASE),
+
   /** No wave is committed under a hold, though its record was on its way before. */
   NO_COMMITS_WHILE_HELD(FormatLevel.FIFTH_RELEASE),
 

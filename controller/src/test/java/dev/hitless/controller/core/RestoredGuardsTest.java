@@ -155,6 +155,25 @@ class RestoredGuardsTest extends ThreeSwitches {
     assertThat(bench.agent(WEST).guards.getFirst().getTenantsList()).containsExactly(second, first);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGuardThatEndsDuringTheQuarantineIsNotLost(boolean expires) {
+    add(guard("smb", 1).setExpiresMs(expires ? 20_000 : 0));
+    MemoryStore old = bench.copyLedger();
+    makeFresh();
+    bench.startFrom(old);
+    List.of(WEST, CORE, EAST).forEach(bench::connect);
+    bench.run(60_000);
+    if (!expires) {
+      remove("smb");
+    }
+
+    var release = ReleaseSwitches.newBuilder().addSwitches(CORE.value()).setOverwrite(true);
+    administer(AdminRecord.newBuilder().setRelease(release));
+
+    assertThat(bench.ledger().quarantines().current()).isEmpty();
+  }
+
   private int makeFresh() {
     Change change = new Change.Builder().put(CORE, rule(1)).build(false);
     bench.await(submit(Bench.commitOf(FRESH, "first", change, Stage.IN_FORCE)));

@@ -12,6 +12,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.Feature;
+import dev.hitless.wire.agent.Guard;
 import dev.hitless.wire.agent.GuardSet;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
@@ -114,6 +115,10 @@ final class AdminState {
 
   long revision() {
     return revision;
+  }
+
+  List<Guard> removedGuards() {
+    return guards.removed();
   }
 
   GuardSet guards() {

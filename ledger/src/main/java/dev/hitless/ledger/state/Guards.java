@@ -17,6 +17,8 @@ import java.util.stream.Stream;
  * The provider's guards. Surveys carry them to the switches, so each change raises their revision.
  */
 final class Guards {
+  private static final int MAX_REMOVED = 256;
+
   private final Store store;
   private final LongSupplier raiseSurveyRevision;
   private GuardSet all;
@@ -72,8 +74,25 @@ final class Guards {
     if (ledger.quarantines().isHeld()) {
       return held();
     }
+    if (ledger.has(Feature.REMOVED_GUARDS)) {
+      noteRemoval(name);
+    }
     set(without(name));
     return Optional.empty();
+  }
+
+  /** Only their names and revisions, the latest first. */
+  List<Guard> removed() {
+    return Keys.parse(GuardSet.parser(), store.get(Keys.REMOVED_GUARDS)).getGuardsList();
+  }
+
+  private void noteRemoval(String name) {
+    Stream<Guard> latest =
+        all.getGuardsList().stream()
+            .filter(each -> each.getName().equals(name))
+            .map(each -> Guard.newBuilder().setName(name).setRevision(each.getRevision()).build());
+    List<Guard> kept = Stream.concat(latest, removed().stream()).limit(MAX_REMOVED).toList();
+    store.put(Keys.REMOVED_GUARDS, GuardSet.newBuilder().addAllGuards(kept).build().toByteArray());
   }
 
   /** Returns whether any has ended. */

@@ -33,6 +33,7 @@ final class Keys {
   static final byte[] NEWEST_MARK = {'M'};
   static final byte[] BINDINGS = {'i'};
   static final byte[] DOUBTS = {'D'};
+  static final byte[] REMOVED_GUARDS = {'a', 'g'};
 
   /**
    * Keys under this only repeat what the tenants' say. Releases before 0.3 leave them as they are,

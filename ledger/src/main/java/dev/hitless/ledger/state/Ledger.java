@@ -18,6 +18,7 @@ import dev.hitless.policy.Version;
 import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.GuardSpecs;
+import dev.hitless.wire.agent.Guard;
 import dev.hitless.wire.agent.GuardSet;
 import dev.hitless.wire.agent.KnownPorts;
 import dev.hitless.wire.agent.Mark;
@@ -781,6 +782,11 @@ public final class Ledger {
   /** The same object for as long as they don't change. */
   public GuardSet guards() {
     return administration.guards();
+  }
+
+  /** See {@link Guards#removed}. */
+  public List<Guard> removedGuards() {
+    return administration.removedGuards();
   }
 
   /** The entries that all guards together may take there. They share a table with the stamps. */

@@ -45,8 +45,8 @@ record PortTenants(String binding, Set<String> tenants) {
     }
     boolean someStays =
         arrival != Arrival.REUSED
-            && !all.isEmpty()
-            && attached.stream().anyMatch(this::awaitsRefill);
+            && !next.equals(PortBindings.IN_DOUBT)
+            && (tenants.contains(AWAITED) || attached.stream().anyMatch(this::awaitsRefill));
     if (next.equals(binding) || (someStays && arrival == Arrival.RESTORED)) {
       if (equals(UNKNOWN)) {
         return Optional.empty();

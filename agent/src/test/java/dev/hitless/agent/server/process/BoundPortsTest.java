@@ -642,6 +642,18 @@ class BoundPortsTest {
     awaitServing("lodger");
   }
 
+  @Test
+  void aTenantThatHasLeftDoesNotCloseThePortToThoseThatAreRefilledAfterIt() throws Exception {
+    plug("vault", "ofport_request=2");
+    LiveSlice left = Examples.live(2, Slice.of(attachment(2, 30)), Slice.of(attachment(1, 30)));
+    writeAfter(8, 2, left, KnownPorts.newBuilder());
+    surveyAt(FormatLevel.THIRD_RELEASE);
+
+    refill(7, SLICE);
+
+    assertThat(exits("till", 2)).containsExactly("vault");
+  }
+
   private void attachTenant8(int version) {
     LiveSlice slice = settled(version, Slice.of(attachment(2, 30)));
     writeAfter(8, version - 1, slice, KnownPorts.newBuilder().addUsed(1));

@@ -73,17 +73,25 @@ public final class LostGuards {
     long revision = genuine.stream().mapToLong(Guard::getRevision).max().orElse(0);
     for (Guard guard : genuine) {
       // A lost restore may have given one of the ledger's another end.
-      Optional<Guard> own =
-          recorded.stream()
-              .filter(each -> each.getRevision() == guard.getRevision())
-              .filter(each -> each.getName().equals(guard.getName()))
-              .findFirst();
+      Optional<Guard> own = sameAs(guard, recorded);
       if (own.isPresent()
-          || shown.isAhead()
+          || (shown.isAhead() && !hasEnded(guard))
           || guard.getRevision() > ledger.guards().getRevision()) {
         lastSeen.merge(own.orElse(guard), revision, Math::max);
       }
     }
+  }
+
+  private boolean hasEnded(Guard guard) {
+    return (guard.getExpiresMs() != 0 && guard.getExpiresMs() <= ledger.ageMs())
+        || sameAs(guard, ledger.removedGuards()).isPresent();
+  }
+
+  private static Optional<Guard> sameAs(Guard guard, List<Guard> among) {
+    return among.stream()
+        .filter(each -> each.getRevision() == guard.getRevision())
+        .filter(each -> each.getName().equals(guard.getName()))
+        .findFirst();
   }
 
   /** Its own numbers stay, since packets have those until the restore has flipped them. */
