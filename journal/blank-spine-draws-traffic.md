@@ -27,4 +27,7 @@ agent (`ReturningNeighbours`) kept frames from such a link.
 **The cost.** Two entries for each link, and each BFD packet crosses its link three times. A rebooted spine carries traffic a second or two later. One that reboots while
 the fabric is split keeps BFD down until it reaches as far as its neighbours, and is meanwhile used only as a last resort.
 
-**What is left.** A session whose `bfd_local_dst_mac` somebody else has set keeps it, as beside the BFD of an adopted bridge. If both ends have that, the link is as before, which `OpenVswitchCableTest.soDoesOneWhoseSessionsHaveAddressesOfTheirOwn` shows. Turning those addresses back too was not built.
+**Beside an adopted bridge's BFD** a session has another address, since the usual one is taken. The agent notes `bfd:turned-by-hitless` when both ends have the entries, and within 5 s `hitless-steer keep` has the gate readdress the packets, before the first turn and after the second.
+That takes two flows of the gate for each such link, and no format level. `AdoptionIT.noStepThatGoesWrongOrIsUndoneCutsATenantOff` empties a spine under paused agents.
+
+**What is left.** A session whose `bfd_local_dst_mac` an operator has set keeps it. If both ends have that, the link is as before, which `OpenVswitchCableTest.soDoesOneWhoseSessionsHaveAddressesOfTheirOwn` shows. Turning any address back was not built.

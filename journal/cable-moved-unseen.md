@@ -21,10 +21,11 @@ bundle that closes the link (`CarrierCounts`). An agent that finds a change of w
 
 That fix closed a cable that was pulled and put back too, and a model testing it lost some 40 ms of packets to an agent's start (3-T59).
 
-The agent now reads the counts before its takeover, and asks over such a link while it stores its generation (`TakeoverQuestions`). If the right port has answered when it begins to serve, and the count is still the same, the link stays open.
+The agent now reads the counts before its takeover, and asks over such a link as soon as it is master (`TakeoverQuestions`). It waits for 30 round trips to its switch at most, which lengthens a leak by that much. If the right port has answered when it begins to serve, and the count is still the same, the link stays open.
 The tests are `CarrierCountsTest.oneThatAnswersDuringTheTakeoverIsNeverClosed` and the one after it. It costs one more reading of the counts at each start.
+A first version asked earlier and never waited. It passed in the core, and did nothing on real processes, where only a master hears answers.
 
-A slower answer still finds the link closed. Until it comes, that link looks just like one to a silent host, so any wait for it is a leak, and a leak counts as worse.
+A slower answer still finds the link closed. Until it comes, that link looks just like one to a silent host, so a long wait for it is a leak, and a leak counts as worse.
 `CarrierCountsTest.aWholeLinkThatAnswersOnlyAfterTheTakeoverLosesNothing` is expected to fail.
 
 ## What is left
@@ -40,4 +41,9 @@ with an entry that outputs only to a live port:
 
 So BFD proves nothing about the far end, and by reasoning, a session that is quick enough to stop a leak drops the packets of a whole link that holds them for a moment, which may be for 10 s. It was not built.
 
-A new `ovs-vswitchd` counts from 0. So a cable that is moved during `hitless-restart-ovs`, while no daemon runs, is still closed only after 13 s of silence.
+## A move during `hitless-restart-ovs`
+
+A new `ovs-vswitchd` counts from 0, so a cable that was moved while no daemon ran was closed only after 13 s of silence. But Linux counts on. The command now compares those counts, and marks each interface that differs with `external_ids:hitless-lost-carrier`.
+The agent closes such a link during the restart, and asks again as soon as that ends. The cost is a round trip for a link that only flapped then.
+
+`RestartScriptTest.aCarrierThatWasLostWhileNoDaemonRanIsMarkedForTheAgent` and `OpenVswitchCableTest.aLinkThatLostItsCarrierDuringARestartIsClosedUntilItAnswers` show the two halves. They were not run together on the kernel's datapath.

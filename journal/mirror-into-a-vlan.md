@@ -19,3 +19,15 @@ That command purges the flow cache too, since cached flows went on flooding afte
 A mirror with an `output_port` is not judged at all.
 
 **Since mended:** see [the later entry](unsafe-bridges-are-repaired.md).
+
+## A mirror to a port in use (3-T76)
+
+**Found by** a model trying that suspicion on real processes.
+
+**How it showed.** A mirror's `output_port` was one tenant's port, which then got another's packets, with no alarm.
+
+**The fix.** Such a mirror is the same flaw, and is removed, if its port is bound to a port of the fabric or is a link's (`ServedPorts`). That also holds if the attachment comes later.
+
+**The test.** `OpenVswitchTest.aMirrorIsRemovedOnceItsPortIsATenantsAndOneToAFreePortStays`.
+
+**The cost.** Beside any mirror, each change of the database takes one more read. A commit that attaches a tenant to a monitoring port ends the monitoring.

@@ -12,3 +12,16 @@
 **The test.** `AdoptionIT.noStepThatGoesWrongOrIsUndoneCutsATenantOff`.
 
 **The cost.** The command reads every tenant, and an attachment takes a fourth steering flow.
+
+## The old flows could still join two tenants (3-T77)
+
+**Found by** a model trying the suspicion that such hosts leak.
+
+**How it showed.** Ports can pass to other tenants after `complete`, while the old flows still join them. The undo steers IP and ARP requests, but gave ARP replies and other protocols to those flows, and exited with 0.
+
+**The fix.** The undo follows those frames from every attachment (`LeakCheck`). A switch from which they would reach another tenant stays complete, unless the operator gives `--accept different`.
+To steer them too would cut a tenant off that has gone back at only some switches, since its replies must take the way of the requests.
+
+**The test** is the same.
+
+**The cost.** The undo reads the old flows. Flows that flood, or ask the old controller, are not followed.

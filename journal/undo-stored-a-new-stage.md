@@ -11,7 +11,7 @@
 
 **What we didn't do.** Storing that form at every level is simpler, but 0.4.0 ignores the note too, so going back to it at level 7 would cut IPv6.
 
-**What is left.** At level 6, going back to either release leaves IPv6 to the old flows, as the undo of 0.3.0 always did. We found no form that 0.3.0 reads as `finished` and 0.4.0 as `completed`. The changelog has the step.
+**What is left.** At level 6, going back to either release leaves IPv6 to the old flows, as the undo of 0.3.0 always did. We found no form that 0.3.0 reads as `finished` and 0.4.0 as `completed`. Flows under a cookie that they ignore would outlast their `adopt back`, and steer for ever. The changelog has the step. `AdoptionIT.goingBackAtLevel6KeepsIpv6Steered` runs the script of 0.3.0, and is expected to fail.
 
 **The test.** `AdoptionIT.ipv6AndLearningOutlastTheUndoOfACompletion` checks the stored form. The choice by level was run with the release 0.3.0 itself, outside CI.
 

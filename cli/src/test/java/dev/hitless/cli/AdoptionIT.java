@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.hitless.cli.ForeignFabric.Namespace;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.lab.Waiting;
 import dev.hitless.lab.hosts.HostsTour;
 import dev.hitless.lab.process.Ports;
@@ -176,7 +177,7 @@ class AdoptionIT {
       }
     }
     startHitless();
-    prepare();
+    Process agents = prepare();
     apply(
         "shop.yaml",
         endpoints("shop", 1)
@@ -187,10 +188,12 @@ class AdoptionIT {
     adopt("finish", "shop", "--accept=different,uncarried").succeeded();
     noBridgeIsRemovedUnderATenant();
     aModifiedSteeringFlowIsShownAndMended();
+    aBlankSpineKeepsTheBfdOfHitlessDown(agents);
     theOldBfdIsTurnedOffAtOneEnd();
 
     adopt("complete").succeeded();
     apply("lab.yaml", endpoints("lab", 2) + "rules: [allow: {from: any, to: any}]");
+    noUndoJoinsTwoTenantsByTheOldFlows();
     adopt("complete", "--undo").succeeded();
     assertThat(adopt("status").succeeded()).contains("lab: finished", "shop: finished");
     assertThat(trace("in_port=2,ipv6")).contains("bridge(\"hitless\")");
@@ -250,6 +253,29 @@ class AdoptionIT {
     assertThat(trace("in_port=1,ipv6")).contains("bridge(\"hitless\")");
   }
 
+  @Test
+  void goingBackAtLevel6KeepsIpv6Steered() throws IOException {
+    Path present = BIN.resolve("hitless-steer");
+    tellLeaf(present, "prepare br0 4094 - 49");
+    tellLeaf(present, "steer finished\n1 4095 shop completed");
+    assertThat(trace("in_port=1,ipv6")).contains("bridge(\"hitless\")");
+
+    String script = EarlierRelease.THIRD.source(scratch, "packaging/bin/hitless-steer");
+    tellLeaf(Files.writeString(scratch.resolve("old-steer"), script), "mend");
+
+    String way = trace("in_port=1,ipv6");
+    KnownBug.shows(
+        "3-T46",
+        "after going back",
+        () -> assertThat(way).as("after going back").contains("bridge(\"hitless\")"));
+  }
+
+  private void tellLeaf(Path script, String request) {
+    String command =
+        "echo 'leaf-1 %s' | OVS_RUNDIR=%s/leaf-1 bash %s".formatted(request, scratch, script);
+    Finished.run(new ProcessBuilder("sh", "-c", command), scratch, 2).succeeded();
+  }
+
   private boolean advertisementsPass() throws IOException {
     return fabric
         .ovs("leaf-1")
@@ -270,6 +296,40 @@ class AdoptionIT {
           .atMost(PATIENCE)
           .until(() -> fabric.ovs("leaf-1").appctl("bfd/show", name).contains("Forwarding: true"));
     }
+  }
+
+  private void aBlankSpineKeepsTheBfdOfHitlessDown(Process agents) throws IOException {
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () ->
+                fabric
+                    .ovs("leaf-1")
+                    .appctl("bridge/dump-flows", "hitless-gate")
+                    .contains(":68:01"));
+    Finished.run(new ProcessBuilder("sh", "-c", "kill -STOP " + agents.pid()), scratch, 1)
+        .succeeded();
+    fabric.ofctl("spine", "-O OpenFlow14 del-flows hitless");
+    await()
+        .atMost(PATIENCE)
+        .during(Duration.ofSeconds(3))
+        .until(
+            () ->
+                fabric
+                    .ovs("leaf-1")
+                    .appctl("bfd/show", "hitless-49")
+                    .contains("Forwarding: false"));
+    Finished.run(new ProcessBuilder("sh", "-c", "kill -CONT " + agents.pid()), scratch, 1)
+        .succeeded();
+    bothBridgesKeepTheirOwnBfd();
+  }
+
+  private void noUndoJoinsTwoTenantsByTheOldFlows() throws IOException {
+    fabric.ofctl("leaf-1", "add-flow br0 priority=200,in_port=2,arp,actions=output:1");
+    assertThat(adopt("complete", "--undo").exitedWith(6))
+        .contains("leaf-1 stays complete", "from leaf-1:2", "delivered at leaf-1:1");
+    assertThat(trace("in_port=2,arp,arp_op=2")).contains("bridge(\"hitless\")");
+    fabric.ofctl("leaf-1", "--strict del-flows br0 priority=200,in_port=2,arp");
   }
 
   private void aTrackedTenantIsNotLeftHalfMoved() {

@@ -26,11 +26,21 @@ enum EarlierRelease {
 
   /** The folder of its jars. Skips the test in a copy of the sources that has no history. */
   Path jars(Path scratch) {
+    requireHistory(scratch);
+    String built = inRepository(scratch, "scripts/build-commit", commit).succeeded().strip();
+    return Path.of(built, "cli/target/lib");
+  }
+
+  /** The text of one of its files. Skips the test likewise. */
+  String source(Path scratch, String file) {
+    requireHistory(scratch);
+    return inRepository(scratch, "git", "show", commit + ":" + file).succeeded();
+  }
+
+  private void requireHistory(Path scratch) {
     assumeTrue(
         inRepository(scratch, "git", "cat-file", "-e", commit).code() == 0,
         "this copy of the sources has no history from which to build " + commit);
-    String built = inRepository(scratch, "scripts/build-commit", commit).succeeded().strip();
-    return Path.of(built, "cli/target/lib");
   }
 
   private static Finished inRepository(Path scratch, String... command) {

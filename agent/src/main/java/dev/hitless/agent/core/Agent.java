@@ -70,7 +70,8 @@ public final class Agent {
     rewrites = new SliceRewrites(outbox, tables, upkeep, cache);
     handover = new Handover(outbox, tables, suspicion, identification);
     this.takeover =
-        new Takeover(outbox, tables, suspicion, identification, tenure, memory, this::beginServing);
+        new Takeover(
+            outbox, tables, suspicion, identification, proofs, tenure, memory, this::beginServing);
   }
 
   /**
@@ -186,6 +187,7 @@ public final class Agent {
       }
       case Event.PortsListed listed -> proofs.onPortsListed(listed.numbers());
       case Event.CarriersCounted counted -> proofs.onCounted(counted);
+      case Event.CarriersMissed missed -> proofs.onCarriersMissed(missed.ports());
       case Event.FramesWithheld(boolean withheld) -> proofs.onFramesWithheld(withheld);
       case Event.KeptForwarding _ -> keptForwarding = true;
       case Event.BfdChanged(int port, boolean isDown) -> proofs.onBfd(port, isDown);
@@ -198,9 +200,6 @@ public final class Agent {
       case Event.SuccessorAsked _ -> handover.onAsked();
       case Event.Demoted _ -> outbox.stopAsReplaced();
       case Event.Reply reply -> outbox.resume(reply);
-    }
-    if (fence == null && !outbox.isStopped()) {
-      proofs.askAhead(takeover.fixtures());
     }
     if (fence != null && !outbox.isStopped()) {
       cache.beginWait(outbox);

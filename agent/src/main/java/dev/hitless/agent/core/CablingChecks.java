@@ -120,11 +120,12 @@ final class CablingChecks {
     return fixtures.stream().noneMatch(flow -> flow.table() == PipelineLayout.PORTS);
   }
 
-  /** For an agent that has found those fixtures, and doesn't serve yet. */
-  void askAhead(List<Flow> fixtures) {
+  /** For a new master, since no other hears answers, before it serves. */
+  void askAhead(List<Flow> fixtures, Runnable then) {
     if (nonces != null) {
       ahead.ask(fixtures, counts.last(), nonces);
     }
+    ahead.awaitBriefly(then);
   }
 
   /** Goes on from where those fixtures' author was. */
@@ -313,12 +314,25 @@ final class CablingChecks {
     counts.keep(counted);
   }
 
+  void onCarriersMissed(Set<Integer> ports) {
+    for (CablingCheck link : byPort.values()) {
+      if (ports.contains(link.port) && trust != Trust.LINKS_START_OPEN) {
+        link.onCarrierReturned();
+        entriesAreStale = true;
+        hasNews = true;
+      }
+    }
+  }
+
   void onBfd(int port, boolean isDown) {
     hasNews |= isDown ? withBfdDown.add(port) : withBfdDown.remove(port);
   }
 
   void onFramesWithheld(boolean withheld) {
     framesAreWithheld = withheld;
+    if (!withheld) {
+      onRefilled();
+    }
   }
 
   void onCheck() {

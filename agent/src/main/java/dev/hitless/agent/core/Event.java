@@ -150,6 +150,9 @@ public sealed interface Event {
     }
   }
 
+  /** These ports lost their carrier while the switch restarted, and so counted nothing. */
+  record CarriersMissed(Set<Integer> ports) implements Event {}
+
   /** All ports that the switch has when the agent begins to serve, if it lists them. */
   record PortsListed(Set<Integer> numbers) implements Event {}
 

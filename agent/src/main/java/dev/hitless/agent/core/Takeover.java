@@ -36,6 +36,7 @@ final class Takeover {
   private final InstalledTables tables;
   private final DirtyPartitions suspicion;
   private final Identification identification;
+  private final CablingChecks links;
   private final ServiceHistory former;
   private final Consumer<Effect.Serving> done;
   private final Deque<TablePartition> unread = new ArrayDeque<>();
@@ -52,12 +53,14 @@ final class Takeover {
       InstalledTables tables,
       DirtyPartitions suspicion,
       Identification identification,
+      CablingChecks links,
       ServiceHistory former,
       @Nullable LastKnownTables memory,
       Consumer<Effect.Serving> done) {
     this.outbox = outbox;
     this.tables = tables;
     this.suspicion = suspicion;
+    this.links = links;
     this.former = former;
     this.memory = memory;
     this.identification = identification;
@@ -263,7 +266,10 @@ final class Takeover {
   }
 
   private void becomeMaster() {
-    outbox.askRole(Role.MASTER, tenure.stored(), () -> identification.write(this::readAsMaster));
+    outbox.askRole(
+        Role.MASTER,
+        tenure.stored(),
+        () -> links.askAhead(fixtures, () -> identification.write(this::readAsMaster)));
   }
 
   private void readAsMaster() {

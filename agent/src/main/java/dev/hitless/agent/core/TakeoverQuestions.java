@@ -11,11 +11,14 @@ import java.util.Map;
 
 /**
  * Asks, while the takeover is still under way, over the links whose carrier has changed unseen. One
- * that the right port has answered by its end need not be closed. The takeover waits for none.
+ * that the right port has answered by its end need not be closed.
  */
 final class TakeoverQuestions {
   /** It was sent after the switch had shown that count of changes. */
   private record Question(long nonce, long farEnd, long count) {}
+
+  /** To the switch, so some milliseconds. A link that leads to a host leaks for that long too. */
+  private static final int MAX_ROUND_TRIPS = 30;
 
   private final Outbox outbox;
   private final Map<Integer, Question> asked = new HashMap<>();
@@ -30,8 +33,9 @@ final class TakeoverQuestions {
         .forEach(
             (port, noted) -> {
               long count = counted.of(port);
-              boolean isAsked = asked.get(port) instanceof Question last && last.count() == count;
-              if (count != 0 && count != noted && !isAsked) {
+              if (count != 0
+                  && count != noted
+                  && !LinkEntries.wrongAmong(fixtures).containsKey(port)) {
                 long nonce = nonces.seal(-port, count, 0);
                 long farEnd = LinkEntries.expectedAmong(fixtures).getOrDefault(port, 0L);
                 asked.put(port, new Question(nonce, farEnd, count));
@@ -39,6 +43,18 @@ final class TakeoverQuestions {
                 outbox.emit(new Effect.SendFrames(List.of(new PortFrame(port, frame))));
               }
             });
+  }
+
+  void awaitBriefly(Runnable then) {
+    await(MAX_ROUND_TRIPS, then);
+  }
+
+  private void await(int roundTrips, Runnable then) {
+    if (roundTrips == 0 || provenCounts.size() == asked.size()) {
+      then.run();
+    } else {
+      outbox.confirmMaster(() -> await(roundTrips - 1, then));
+    }
   }
 
   void onAnswer(int port, LinkFrames.Answer answer) {

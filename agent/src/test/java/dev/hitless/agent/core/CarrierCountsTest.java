@@ -84,7 +84,7 @@ class CarrierCountsTest extends UnprovenLinksTest {
     agent.die();
     agent = passingFrames(rig.starting());
     agent.tell(counted("eth0", changes));
-    agent.runUntil(Effect.StoreGeneration.class::isInstance);
+    agent.runUntil(_ -> !questions().isEmpty());
   }
 
   @Test

@@ -262,11 +262,15 @@ public final class AdoptCommand extends OperatorCommand {
       })
   int complete(
       @Mixin SwitchShell shell,
+      @Mixin Accepted accepted,
       @Option(names = "--undo", description = "Steer tenant by tenant again. All stay finished.")
           boolean undo) {
     shell.required();
     if (undo) {
-      var places = new CompletedPlaces(this);
+      boolean isChecked = !accepted.and().contains(Finding.Kind.DIFFERENT);
+      var places =
+          new CompletedPlaces(
+              this, isChecked ? new OldFabric(session().fabric(), shell::dump) : null);
       return tellAll(
           allSwitches(), id -> places.undoCompletion(shell, id), "steering tenant by tenant");
     }

@@ -4,13 +4,20 @@ import com.google.common.collect.Maps;
 import dev.hitless.cli.adopt.Steering.Place;
 import dev.hitless.cli.adopt.Steering.Steered;
 import dev.hitless.cli.session.OperatorCommand;
+import dev.hitless.network.adopt.Finding;
+import dev.hitless.network.adopt.LeakCheck;
+import dev.hitless.network.adopt.OldFabric;
+import dev.hitless.network.adopt.TooManyCasesException;
+import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.FormatLevel;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All tenants' attachments. A switch that is complete steers whole ports, and knows none that has
@@ -19,8 +26,11 @@ import java.util.concurrent.ConcurrentHashMap;
 final class CompletedPlaces {
   private final Map<SwitchId, Map<Place, Steered>> bySwitch = new ConcurrentHashMap<>();
   private final Stage storedAs;
+  private final @Nullable OldFabric old;
 
-  CompletedPlaces(OperatorCommand command) {
+  /** The old flows are checked for leaks, unless they are null. */
+  CompletedPlaces(OperatorCommand command, @Nullable OldFabric old) {
+    this.old = old;
     // Below that level a cluster can go back to 0.3.0, which doesn't know the stage.
     storedAs =
         command.session().cluster().getLevel() < FormatLevel.FOURTH_RELEASE
@@ -40,6 +50,36 @@ final class CompletedPlaces {
     return tenant;
   }
 
+  private Optional<String> leakFrom(SwitchId id, Map<Place, Steered> places) {
+    Optional<String> leak;
+    try {
+      leak =
+          places.entrySet().stream()
+              .flatMap(each -> leaksFrom(id, each.getKey(), each.getValue().tenant()).stream())
+              .findFirst()
+              .map(Finding::toString);
+    } catch (SwitchShell.SwitchFailure | TooManyCasesException | InvalidPolicyException e) {
+      leak = Optional.of("the old flows can't be checked for leaks: " + e.getMessage());
+    }
+    return leak.map(
+        why ->
+            "%s stays complete. Mend the old flows, or add --accept different. %s"
+                .formatted(id, why));
+  }
+
+  private List<Finding> leaksFrom(SwitchId id, Place place, String tenant) {
+    return old == null
+        ? List.of()
+        : LeakCheck.of(
+            old,
+            new Port(id, place.port()),
+            place.vlan(),
+            (to, vlan) ->
+                bySwitch.getOrDefault(to.switchId(), Map.of()).get(new Place(to.number(), vlan))
+                        instanceof Steered other
+                    && !other.tenant().equals(tenant));
+  }
+
   /** Says what went wrong, if anything did. The switch then stays complete. */
   Optional<String> undoCompletion(SwitchShell shell, SwitchId id) {
     try {
@@ -49,8 +89,8 @@ final class CompletedPlaces {
           now.isComplete()
               ? bySwitch.getOrDefault(id, Map.of())
               : Maps.filterValues(now.places(), each -> each.stage() == Stage.COMPLETED);
-      return shell
-          .tell(id, Steering.request(places, storedAs))
+      return (now.isComplete() ? leakFrom(id, places) : Optional.<String>empty())
+          .or(() -> shell.tell(id, Steering.request(places, storedAs)))
           .or(() -> shell.tell(id, "complete false"));
     } catch (SwitchShell.SwitchFailure e) {
       return Optional.ofNullable(e.getMessage());

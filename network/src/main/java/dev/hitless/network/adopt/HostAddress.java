@@ -40,11 +40,13 @@ record HostAddress(Port port, Attachment attachment, Prefix prefix) {
 
   /** What all its frames have in common as they enter. */
   Header frame() {
-    int vlan = attachment.vlan();
+    return frameAt(port, attachment.vlan()).with(HeaderField.ETH_SRC.is(attachment.mac()));
+  }
+
+  static Header frameAt(Port port, int vlan) {
     return Header.UNKNOWN
         .arrivingAt(port.number())
         .with(
-            HeaderField.ETH_SRC.is(attachment.mac()),
             HeaderField.TTL.is(USUAL_TTL),
             HeaderField.VLAN_TCI.is(
                 vlan == Attachment.UNTAGGED ? 0 : HeaderField.VLAN_PRESENT | vlan));

@@ -33,7 +33,7 @@ public record BridgeInterface(
   /** Somebody has asked for another number since it was pinned. */
   public static final int OVERRIDDEN = -1;
 
-  private static final String BY_ID = "iface-id:";
+  public static final String BY_ID = "iface-id:";
 
   /** What a binding to this interface alone says. A name may be given to another machine. */
   public String identity() {

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  */
 final class BfdSessions {
   private static final Logger log = LoggerFactory.getLogger(BfdSessions.class);
-  private static final String COLUMN = "bfd";
+  static final String COLUMN = "bfd";
   private static final String MARK = "set-by-hitless";
 
   /** A link is dead once three packets are missed. */
@@ -27,7 +27,12 @@ final class BfdSessions {
       Map.of("enable", "true", "min_rx", "20", "min_tx", "20", MARK, "true");
 
   /** Without it, a session takes every packet for UDP port 3784, also a tenant's. */
-  private static final String OWN_PACKETS = "bfd_remote_dst_mac";
+  static final String OWN_PACKETS = "bfd_remote_dst_mac";
+
+  /**
+   * Tells hitless-steer that it may readdress the packets of a session with an address of its own.
+   */
+  private static final String MAY_TURN = "turned-by-hitless";
 
   private static final String SENDS_TO = "bfd_local_dst_mac";
   private static final String USUAL_DESTINATION = textOf(BfdAddresses.USUAL);
@@ -87,11 +92,19 @@ final class BfdSessions {
       SETTINGS.forEach((key, value) -> mutations.add(Ovsdb.delete(COLUMN, Ovsdb.pair(key, value))));
       mutations.add(Ovsdb.delete(COLUMN, Ovsdb.pair(OWN_PACKETS, USUAL_DESTINATION)));
     }
-    if (plan.turned().contains(number) && !has.containsKey(SENDS_TO)) {
+    boolean isAgreed = plan.turned().contains(number);
+    boolean isOver = plan.direct() || !plan.links().contains(number);
+    if (isAgreed && !has.containsKey(SENDS_TO)) {
       mutations.add(Ovsdb.insert(COLUMN, SENDS_TO, FAR_TABLES));
-    } else if (FAR_TABLES.equals(has.get(SENDS_TO))
-        && (plan.direct() || !plan.links().contains(number))) {
+    } else if (FAR_TABLES.equals(has.get(SENDS_TO)) && isOver) {
       mutations.add(Ovsdb.delete(COLUMN, Ovsdb.pair(SENDS_TO, FAR_TABLES)));
+    }
+    if (isAgreed
+        && !has.getOrDefault(SENDS_TO, FAR_TABLES).equals(FAR_TABLES)
+        && !has.containsKey(MAY_TURN)) {
+      mutations.add(Ovsdb.insert(COLUMN, MAY_TURN, "true"));
+    } else if (has.containsKey(MAY_TURN) && isOver) {
+      mutations.add(Ovsdb.delete(COLUMN, MAY_TURN));
     }
     return mutations;
   }

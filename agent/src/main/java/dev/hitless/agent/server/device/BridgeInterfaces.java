@@ -45,7 +45,7 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
   static final List<String> PORT_COLUMNS =
       List.of("name", "interfaces", "bond_mode", "bond_active_slave");
   static final List<String> INTERFACE_COLUMNS =
-      List.of("name", "ofport", REQUEST, "mac_in_use", IDS, LinkResets.COLUMN);
+      List.of("name", "ofport", REQUEST, "mac_in_use", IDS, LinkResets.COLUMN, BfdSessions.COLUMN);
 
   CompletableFuture<Event.Reply> sync(Effect.SyncInterfaces request, SwitchClient client) {
     return CompletableFuture.supplyAsync(
@@ -175,7 +175,16 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
   }
 
   private String prefix(String kind) {
-    return "hitless-" + id + "-" + kind + "-";
+    return prefix(id.value(), kind);
+  }
+
+  private static String prefix(String switchId, String kind) {
+    return "hitless-" + switchId + "-" + kind + "-";
+  }
+
+  /** Of the keys that bind that switch's ports. */
+  static String bindingPrefix(String switchId) {
+    return prefix(switchId, PRESENT);
   }
 
   private static BridgeInterface describe(Row row, Row port, PortState state) {

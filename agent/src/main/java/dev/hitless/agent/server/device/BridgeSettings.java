@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -64,14 +65,22 @@ record BridgeSettings(
                     "mirrors",
                     "other_config"),
                 Ovsdb.select("Flow_Table", "_uuid", "overflow_policy"),
-                Ovsdb.select("Mirror", "_uuid", "output_vlan"),
+                Ovsdb.select("Mirror", "_uuid", "output_vlan", "output_port"),
                 Ovsdb.select(Ovsdb.ROOT, "other_config", "ovs_version")));
     Row bridge = choose(tables.get(0), name);
+    Set<String> served =
+        tables.get(2).isEmpty()
+            ? Set.of()
+            : ServedPorts.of(database, bridge.map("external_ids").getOrDefault(SERVED_AS, ""));
     List<Flaw> flaws =
         flawsOf(
             bridge,
             ids(tables.get(1), table -> table.text("overflow_policy").equals("evict")),
-            ids(tables.get(2), mirror -> mirror.optional("output_vlan").isPresent()));
+            ids(
+                tables.get(2),
+                mirror ->
+                    mirror.optional("output_vlan").isPresent()
+                        || served.contains(mirror.text("output_port"))));
     boolean readsSecondTags =
         tables.get(3).stream()
             .anyMatch(root -> !root.map("other_config").getOrDefault(VLAN_LIMIT, "1").equals("1"));
@@ -166,7 +175,7 @@ record BridgeSettings(
   private static Flaw floods(String bridge, String mirror) {
     return new Flaw(
         BridgeFlaw.FLOODING_MIRROR,
-        ("a mirror of bridge %s has an output_vlan, and floods packets to all tenants, past every"
+        ("a mirror of bridge %s has an output_vlan, or a tenant's port or a link as its output_port, and so leaks packets past every"
                 + " rule. Mirror to a port of its own instead")
             .formatted(bridge),
         "ovs-vsctl remove bridge %s mirrors %s".formatted(bridge, mirror),

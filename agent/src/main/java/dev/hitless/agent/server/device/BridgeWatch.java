@@ -25,7 +25,7 @@ final class BridgeWatch implements AutoCloseable {
           "Bridge",
           columns("external_ids", "fail_mode", "flow_tables", "other_config", "mirrors", "ports"),
           "Mirror",
-          columns("output_vlan"),
+          columns("output_vlan", "output_port"),
           "Flow_Table",
           columns("overflow_policy"));
 

@@ -99,7 +99,9 @@ final class OpenVswitch implements Vendor {
       Path control = folder.resolve("ovs-vswitchd." + pid + ".ctl");
       new JsonRpc(control).close();
       var revalidators = new Revalidators(control, bridge, client);
-      var resets = new LinkResets(new BridgeInterfaces(bridge.database(), name, address.id()));
+      var resets =
+          new LinkResets(
+              new BridgeInterfaces(bridge.database(), name, address.id()), bridge.awaitsAgents());
       var restartEnded = new CompletableFuture<Void>();
       var watch =
           new BridgeWatch(

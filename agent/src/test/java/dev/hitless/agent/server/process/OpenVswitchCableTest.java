@@ -73,16 +73,7 @@ class OpenVswitchCableTest {
       throws Exception {
     try (var site = new Site(folder)) {
       PrivateOvs ovs = site.own(PrivateOvs.start(folder));
-      ovs.addPorts(List.of(1, 50), Map.of());
-      ovs.addPorts(List.of(), Map.of(49, PrivateOvs.port(folder, 50)));
-      AgentServer old = site.startAgent(ovs.openflow());
-      Peer peer = site.nextHello();
-      peer.ask(survey()).join();
-      Slice slice = Slice.of(Examples.attachment(1, 20), Examples.forward(1));
-      peer.ask(Examples.write(1, 7, Examples.settled(1, slice))).join();
-      await(peer, State.RIGHT);
-      Awaitility.await().atMost(Site.PATIENCE).until(() -> notesACountAt49(ovs));
-      old.stop(Site.ID);
+      sendOverAProvenLink(site, ovs, folder).stop(Site.ID);
 
       ovs.vsctl("del-port", "p49");
       ovs.addPorts(List.of(49), Map.of());
@@ -95,6 +86,40 @@ class OpenVswitchCableTest {
           "with no agent",
           () -> assertThat(unwatched).as("with no agent").endsWith("drop"));
     }
+  }
+
+  /** The far end is deaf at first, which by itself closes nothing. */
+  @Test
+  void aLinkThatLostItsCarrierDuringARestartIsClosedUntilItAnswers(@TempDir Path folder)
+      throws Exception {
+    try (var site = new Site(folder)) {
+      PrivateOvs ovs = site.own(PrivateOvs.start(folder));
+      sendOverAProvenLink(site, ovs, folder).stop(Site.ID);
+      ofctl(ovs, "mod-port", "50", "no-receive");
+      ovs.vsctl("set", "interface", "p49", "external_ids:hitless-lost-carrier=true");
+      ovs.vsctl("set", "Open_vSwitch", ".", "other_config:flow-restore-wait=TRUE");
+
+      site.startAgent(ovs.openflow());
+      Awaitility.await().atMost(Site.PATIENCE).until(() -> fateOfAPacket(ovs).endsWith("drop"));
+
+      ofctl(ovs, "mod-port", "50", "receive");
+      ovs.vsctl("remove", "Open_vSwitch", ".", "other_config", "flow-restore-wait");
+      Awaitility.await().atMost(Site.PATIENCE).until(() -> !fateOfAPacket(ovs).endsWith("drop"));
+    }
+  }
+
+  private static AgentServer sendOverAProvenLink(Site site, PrivateOvs ovs, Path folder)
+      throws Exception {
+    ovs.addPorts(List.of(1, 50), Map.of());
+    ovs.addPorts(List.of(), Map.of(49, PrivateOvs.port(folder, 50)));
+    AgentServer old = site.startAgent(ovs.openflow());
+    Peer peer = site.nextHello();
+    peer.ask(survey()).join();
+    Slice slice = Slice.of(Examples.attachment(1, 20), Examples.forward(1));
+    peer.ask(Examples.write(1, 7, Examples.settled(1, slice))).join();
+    await(peer, State.RIGHT);
+    Awaitility.await().atMost(Site.PATIENCE).until(() -> notesACountAt49(ovs));
+    return old;
   }
 
   private static boolean notesACountAt49(PrivateOvs ovs) throws IOException {
@@ -184,12 +209,7 @@ class OpenVswitchCableTest {
         awaitSession(ovs, "Forwarding: true");
       }
 
-      assertThat(
-              new ProcessBuilder(
-                      "ovs-ofctl", "-OOpenFlow14", "del-flows", ovs.openflow().toString())
-                  .start()
-                  .waitFor())
-          .isZero();
+      ofctl(ovs, "del-flows");
       awaitSession(ovs, "Forwarding: false");
 
       site.startAgent(ovs.openflow());
@@ -234,6 +254,12 @@ class OpenVswitchCableTest {
       KnownBug.shows(
           "3-J7", "Forwarding: true", () -> assertThat(session).contains("Forwarding: false"));
     }
+  }
+
+  private static void ofctl(PrivateOvs ovs, String command, String... arguments) throws Exception {
+    var ofctl = new ProcessBuilder("ovs-ofctl", "-OOpenFlow14", command, ovs.openflow().toString());
+    ofctl.command().addAll(List.of(arguments));
+    assertThat(ofctl.start().waitFor()).isZero();
   }
 
   private static Order.Builder routes(boolean moreFollow) {

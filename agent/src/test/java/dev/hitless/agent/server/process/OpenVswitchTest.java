@@ -968,6 +968,21 @@ class OpenVswitchTest {
   }
 
   @Test
+  void aMirrorIsRemovedOnceItsPortIsATenantsAndOneToAFreePortStays() throws Exception {
+    ovs.addPorts(List.of(1, 2), Map.of());
+    site.startAgent(ovs.openflow());
+    Peer peer = site.surveyed(1, CAPACITY);
+    addMirror("output_port=" + ovs.vsctl("get", "port", "p1", "_uuid").strip());
+    String free = addMirror("output_port=" + ovs.vsctl("get", "port", "p2", "_uuid").strip());
+
+    peer.ask(write(1, 7, settled(1, Slice.of(Examples.attachment(1, 20))))).join();
+
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> ovs.vsctl("get", "bridge", "br0", "mirrors").strip().equals("[" + free + "]"));
+  }
+
+  @Test
   void aNewAgentRepairsItsOwnBridgeAndNoCachedFlowIsStillMirrored() throws Exception {
     ovs.addPorts(List.of(1, LINK), Map.of());
     ovs.vsctl("set", "Open_vSwitch", ".", "other_config:max-idle=600000");

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +64,38 @@ class RestartScriptTest {
     }
   }
 
+  /** Linux has an interface of each port's name, and the second loses its carrier for a moment. */
+  @Test
+  void aCarrierThatWasLostWhileNoDaemonRanIsMarkedForTheAgent() throws Exception {
+    String cables =
+        """
+        for n in 1 2; do ip link add p$n up type veth peer name far$n; ip link set far$n up; done
+        exec "$0"
+        """;
+    try (PrivateOvs ovs = PrivateOvs.start(folder)) {
+      ovs.addPorts(List.of(1, 2), Map.of());
+      String mark = "external_ids:hitless-lost-carrier=true";
+      ovs.vsctl("set", "interface", "p1", mark);
+
+      Process script = restart(SCRIPT, "unshare", "-rn", "sh", "-ec", cables);
+      try (var said = script.inputReader(UTF_8);
+          var answers = script.outputWriter(UTF_8)) {
+        assertThat(said.readLine()).isEqualTo("stop");
+        for (String state : List.of("down", "up")) {
+          String command = "nsenter -t %d -U -n --preserve-credentials ip link set far2 %s";
+          Process ip =
+              new ProcessBuilder(command.formatted(script.pid(), state).split(" ")).start();
+          assertThat(ip.waitFor()).isZero();
+        }
+        answers.append("\n\n").flush();
+        assertThat(said.readAllAsString()).contains("Open vSwitch has restarted");
+      }
+
+      assertThat(ovs.vsctl("--bare", "--columns=name", "find", "interface", mark).strip())
+          .isEqualTo("p2");
+    }
+  }
+
   @Test
   void nothingIsStoppedIfLacpCannotBeCarried() throws Exception {
     Path copy = Files.copy(SCRIPT, folder.resolve("restart"), StandardCopyOption.COPY_ATTRIBUTES);
@@ -104,13 +137,14 @@ class RestartScriptTest {
         .toList();
   }
 
-  private Process restart(Path program) throws IOException {
+  private Process restart(Path program, String... launcher) throws IOException {
     Path scripts = Files.createDirectory(folder.resolve("scripts"));
     Files.createSymbolicLink(scripts.resolve("ovs-save"), Path.of("/bin/true"));
     Files.setPosixFilePermissions(
         Files.writeString(scripts.resolve("ovs-ctl"), OVS_CTL),
         PosixFilePermissions.fromString("rwx------"));
-    var script = new ProcessBuilder(program.toString()).redirectErrorStream(true);
+    var script = new ProcessBuilder(launcher).redirectErrorStream(true);
+    script.command().add(program.toString());
     script.environment().put("OVS_RUNDIR", folder.toString());
     script.environment().put("OVS_PKGDATADIR", folder.toString());
     return script.start();

@@ -32,7 +32,7 @@ final class BridgeAlarms {
     return switch (flaw) {
       case FAIL_MODE -> "another fail mode than secure";
       case EVICTING_TABLE -> "a table that evicts entries";
-      case FLOODING_MIRROR -> "a mirror into a VLAN";
+      case FLOODING_MIRROR -> "a mirror into a VLAN or to a port in use";
       case VLAN_LIMIT -> "a vlan-limit other than 1";
       case UNRECOGNIZED -> "an unsafe setting";
     };
