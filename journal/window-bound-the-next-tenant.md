@@ -12,3 +12,6 @@
 **The test.** `BoundPortsTest.aPortThatAnothersRollbackMayNeedGoesToTheInterfaceThatAsksForIt`.
 
 **The cost.** Such a rollback leaves its machine dark until the port is bound by hand.
+
+**What is left.** A second model swapped two steps. If the interface asks only after the commit, the port has been bound to the last one, as if its tenant were still attached, and no later request takes a bound port.
+Leaving the port open to requests would let any tenant's commit darken the machine of another's rollback.

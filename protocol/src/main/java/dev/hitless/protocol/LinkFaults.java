@@ -9,6 +9,9 @@ import java.util.function.BiConsumer;
 
 /** What an agent's report says against its links. */
 public final class LinkFaults {
+  /** Only the underlay avoids such a link. */
+  public static final String ANSWERS_WITHOUT_BFD = "proven, but BFD hears nothing";
+
   private LinkFaults() {}
 
   /** By port, the gravest. A link that is up has none. */

@@ -60,6 +60,7 @@ final class CablingChecks {
   private final Set<Integer> withoutCarrier = new HashSet<>();
 
   private final Set<Integer> withBfdDown = new HashSet<>();
+  private final Set<Integer> answeredSinceBfd = new HashSet<>();
 
   /** Null if the switch passes no frames between its ports and its agent. It still answers. */
   private @Nullable DigestKey nonces;
@@ -325,7 +326,10 @@ final class CablingChecks {
   }
 
   void onBfd(int port, boolean isDown) {
-    hasNews |= isDown ? withBfdDown.add(port) : withBfdDown.remove(port);
+    if (isDown ? withBfdDown.add(port) : withBfdDown.remove(port)) {
+      hasNews = true;
+      answeredSinceBfd.remove(port);
+    }
   }
 
   void onFramesWithheld(boolean withheld) {
@@ -354,6 +358,7 @@ final class CablingChecks {
     if (link == null || answer == null || nonces == null) {
       return;
     }
+    answeredSinceBfd.add(link.port);
     long closedBefore = link.closedFor();
     boolean wasUnproven = link.isUnproven();
     State before = link.state();
@@ -445,6 +450,9 @@ final class CablingChecks {
         cabling.addNoCarrier(link.port);
       } else if (withBfdDown.contains(link.port)) {
         cabling.addBfdDown(link.port);
+        if (state == State.RIGHT && answeredSinceBfd.contains(link.port)) {
+          cabling.addAnswerWithoutBfd(link.port);
+        }
       }
       if (link.provenInstance() != 0) {
         cabling.putProven(link.port, link.provenInstance());

@@ -71,6 +71,22 @@ class CablingChecksTest {
   }
 
   @Test
+  void aLinkThatAnswersThoughBfdHearsNothingIsToldApartFromACutOne() {
+    answerFrom(RIGHT, INSTANCE);
+    agent.tell(new Event.BfdChanged(LINK, true));
+    pass(3);
+    assertThat(told().getBfdDownList()).containsExactly(LINK);
+    assertThat(told().getAnswerWithoutBfdList()).isEmpty();
+
+    answerFrom(RIGHT, INSTANCE);
+    pass(1);
+    assertThat(told().getAnswerWithoutBfdList()).containsExactly(LINK);
+
+    pass(30);
+    assertThat(told().getAnswerWithoutBfdList()).isEmpty();
+  }
+
+  @Test
   void silenceIsToldAndNeitherClosesALinkNorOpensOne() {
     pass(30);
 

@@ -194,6 +194,9 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
           session()
               .call(OperatorGrpc.getGetSwitchMethod(), request)
               .getLinksOrDefault(port, "unknown");
+      if (state.equals(LinkFaults.ANSWERS_WITHOUT_BFD)) {
+        continue;
+      }
       state = down.getOrDefault(new Port(stop.in().switchId(), port), state);
       if (state.equals("silent") || state.startsWith("closed") || state.startsWith("down")) {
         return Optional.of(

@@ -625,7 +625,18 @@ class BoundPortsTest {
   }
 
   @Test
-  void aPortThatAnothersRollbackMayNeedGoesToTheInterfaceThatAsksForIt() throws Exception {
+  void aPortThatAnothersRollbackMayNeedGoesToAnInterfaceThatAsksAfterTheCommit() throws Exception {
+    moveTheInterfaceThatTenant8HasLeft();
+    writeAfter(7, 0, settled(1, SLICE), KnownPorts.newBuilder().addUsed(1).addReturning(2));
+
+    plug("lodger", "ofport_request=2");
+    surveyAt(FormatLevel.FIFTH_RELEASE);
+
+    List<String> served = exits("till", 2);
+    KnownBug.shows("3-T64", "vault", () -> assertThat(served).doesNotContain("vault"));
+  }
+
+  private void moveTheInterfaceThatTenant8HasLeft() throws IOException {
     surveyAt(FormatLevel.FIFTH_RELEASE);
     plug("vault");
     writeAfter(8, 0, settled(1, Slice.of(attachment(2, 30))), KnownPorts.newBuilder());
@@ -633,6 +644,11 @@ class BoundPortsTest {
     writeAfter(8, 2, settled(2, Slice.of(attachment(1, 30))), KnownPorts.newBuilder());
     surveyAt(FormatLevel.FIFTH_RELEASE);
     vsctl("set interface vault ofport_request=9");
+  }
+
+  @Test
+  void aPortThatAnothersRollbackMayNeedGoesToTheInterfaceThatAsksForIt() throws Exception {
+    moveTheInterfaceThatTenant8HasLeft();
     plug("lodger", "ofport_request=2");
     surveyAt(FormatLevel.FIFTH_RELEASE);
 

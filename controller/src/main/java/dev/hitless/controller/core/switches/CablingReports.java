@@ -368,6 +368,9 @@ public final class CablingReports {
       return of.getUnprovenList().contains(finding.getPort())
           ? "closed: unproven, no carrier"
           : LinkFaults.describe(LinkStatus.State.NO_CARRIER);
+    } else if (of.getAnswerWithoutBfdList().contains(finding.getPort())
+        && !of.getUnprovenList().contains(finding.getPort())) {
+      return LinkFaults.ANSWERS_WITHOUT_BFD;
     } else if (of.getBfdDownList().contains(finding.getPort())) {
       return LinkFaults.describe(LinkStatus.State.BFD_DOWN);
     } else if (of.getUnprovenList().contains(finding.getPort())) {
