@@ -17,9 +17,9 @@ A port that an operator had bound ahead got no note. The refill of an old attach
 
 **A third model found three more ways,** at `a963ec6e`: the port was bound by hand after its new tenant's commit, that tenant had once shared the interface before, or the switch's database had been made anew.
 In each the agent guessed that the interface was the same. Now every new binding begins a note, and so does a port that is refilled with none stored. Only the tenants that are attached follow to the new interface.
-The tables may be half refilled just then, so the others stay in the note with a `?`, which lets a refill bring them back, but no restore or rollback.
+The tables may be half refilled just then, so the others stay in the note with a `?`, which lets a refill or an automatic rollback bring them back, but no restore or rollback by hand.
 So a shared port that was bound anew is closed by a restore that brings back a tenant which had left before that.
-A fourth model found that this first closed a shared port if the first tenant to be refilled had left it, since the `?` was then dropped.
+A fourth model found that this first closed a shared port if the first tenant to be refilled had left it, since the `?` was then dropped, and at an automatic rollback after a lost database.
 
 **The tests.** Those of `BoundPortsTest`, from `aRestoreServesNoInterfaceThatAnotherTenantHasBroughtToThePort` on.
 

@@ -7,11 +7,10 @@
 
 **The cause.** A port that a rollback may need always went to its last interface.
 
-**The fix.** From level 8, an interface that asks for the number with `ofport_request` gets it. If the rollback then comes, [it closes the port](rollback-declined-for-a-port.md).
+**The fix.** From level 8 such a commit is declined while the last interface has another number. If that is gone, one that has asked for the number gets it, and a rollback [closes the port](rollback-declined-for-a-port.md).
 
-**The test.** `BoundPortsTest.aPortThatAnothersRollbackMayNeedGoesToTheInterfaceThatAsksForIt`.
+**What failed.** At first any interface that had asked got the port. A second model had one ask after the commit, which still leaked, and let the window run out, which darkened both machines.
 
-**The cost.** Such a rollback leaves its machine dark until the port is bound by hand.
+**The tests.** `BoundPortsTest.noCommitTakesAPortWhoseMovedInterfaceAnothersRollbackMayNeed` and `onceThatIsGoneThePortGoesToAnInterfaceThatAsksForIt`.
 
-**What is left.** A second model swapped two steps. If the interface asks only after the commit, the port has been bound to the last one, as if its tenant were still attached, and no later request takes a bound port.
-Leaving the port open to requests would let any tenant's commit darken the machine of another's rollback.
+**The cost.** That commit waits for the confirmation, and is refused at its deadline.

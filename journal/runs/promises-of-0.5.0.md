@@ -10,8 +10,8 @@ A model ran these on three cores of a busy machine. "Kept" means only that the n
 | 23 | kept | wide: 80 leaves, built-in, by the project's judge |
 | 25, 30, 32, 43, 44, 47, 55, 57, 58, 64, 66, 67, 68, 69, 72, 74, 75, 76, 82, 83, 84, 87, 88, 89, 93, 96, 97, 98, 99, 100, 101, 102, 103, 104, 105, 106, 107, 108, 109, 110, 111, 113, 114, 116, 117, 118, 119, 127, 130, 131, 133, 134, 143, 144, 145, 149, 150, 152, 153, 154, 155, 156, 158, 159, 160, 161, 162, 163, 164, 167, 168, 169, 170, 172, 174 | not checked |  |
 | 29 | kept | C1, C2: in force in 0.04 s beside a silent spine. K14 was not tried |
-| 31 | kept (in part) | C1, C2: an unknown fingerprint gets 503 sendChange; a large commit retried through five restarts made one version. C1's BROKEN line was my mistake: it wanted 409 for a wrong fingerprint under a used id, where api.md gives sendChange |
-| 40, 71, 80 | kept | C1, C2: 6,400 random packets under 16 random policies agree with my own model in fate, DSCP, ECN and TTL. `copy` was not tried |
+| 31 | kept (in part) | C1, C2: an unknown fingerprint gets 503 sendChange; a large commit retried through five restarts made one version. C1's BROKEN line was the script's mistake: it wanted 409 for a wrong fingerprint under a used id, where api.md gives sendChange |
+| 40, 71, 80 | kept | C1, C2: 6,400 random packets under 16 random policies agree with an independent model in fate, DSCP, ECN and TTL. `copy` was not tried |
 | 41, 81 | kept (in part) | C1, C2: 48 forged frames, protocol 0 and ports 0 are dropped. Overlapping fragments and bad lengths were not tried |
 | 49 | kept (in part) | C1, C2: table 5 deleted and put back, with controllers running. L1j's tampering |
 | 50 | kept (in part) | D1: twin-agents, new-hardware |

@@ -143,6 +143,27 @@ final class EdgePorts {
         .findFirst();
   }
 
+  /** A free port that the write adds, and whose moved interface another's rollback may need. */
+  Optional<Integer> keptFrom(InstalledSlice next, Write write) {
+    if (bridge == null || !isOn(bridge) || write.getKnownPorts().getReturningCount() == 0) {
+      return Optional.empty();
+    }
+    var use = new PortUse(write, next.live());
+    StoredBindings stored = bridge.bindings();
+    PortBindings now = resolve(bridge, tables.edgePorts());
+    return next.claims().stream()
+        .map(Attachment::port)
+        .filter(port -> isKeptForAnother(port, use))
+        .filter(port -> !tables.edgePorts().contains(port) && !stored.present().containsKey(port))
+        .filter(port -> now.hasFree(stored.lastOf(port)) && !now.isAt(port, stored.lastOf(port)))
+        .findFirst();
+  }
+
+  /** Before level 8, a controller may not say whose rollback it is. */
+  private boolean isKeptForAnother(int port, PortUse use) {
+    return level >= FormatLevel.FIFTH_RELEASE && use.isKeptForAnother(port);
+  }
+
   /** A write is about to be made. Returns the ports that it must {@link #dispute}. */
   Set<Integer> onAttaching(InstalledSlice held, InstalledSlice next, Write write) {
     Set<Integer> ports = enteredAsStranger(held, next, write);
@@ -150,7 +171,10 @@ final class EdgePorts {
       decidedFor = null;
       var use = new PortUse(write, next.live());
       StoredBindings stored = bridge.bindings();
-      ports.removeIf(port -> use.isRefilled(port) && stored.awaitsRefill(port, write.getTenant()));
+      ports.removeIf(
+          port ->
+              (use.isRefilled(port) || write.getRollsBack())
+                  && stored.awaitsRefill(port, write.getTenant()));
       ports.removeIf(
           port ->
               !use.isPutBack(port) && !write.getKnownPorts().getRolledBackList().contains(port));
@@ -196,11 +220,7 @@ final class EdgePorts {
     PortBindings others = resolve(bridge, before);
     for (int port : added) {
       arrivals.put(port, use.arrivalAt(port));
-      // Before level 8, a controller may not say whose rollback it is.
-      boolean isGivenAway =
-          level >= FormatLevel.FIFTH_RELEASE
-              && use.isKeptForAnother(port)
-              && others.isAskedFor(port);
+      boolean isGivenAway = isKeptForAnother(port, use) && others.isAskedFor(port);
       if (isGivenAway || (use.comesBack(port) && others.isTaken(stored.lastOf(port)))) {
         doubt(port);
       } else if (use.comesBack(port)) {

@@ -226,7 +226,8 @@ final class OrderBatch {
     InstalledSlice next = InstalledSlice.of(placement);
     Optional<Report.Builder> refusal =
         admit(tenant, next, settings.capacity())
-            .or(() -> upkeep.ports().takenFrom(held, next, write).map(OrderBatch::portIsTaken));
+            .or(() -> upkeep.ports().takenFrom(held, next, write).map(OrderBatch::portIsTaken))
+            .or(() -> upkeep.ports().keptFrom(next, write).map(OrderBatch::portIsKept));
     if (refusal.isPresent()) {
       return refusal.get();
     }
@@ -270,6 +271,13 @@ final class OrderBatch {
         && !write.getRollsBack()
         && write.hasCommitted()
         && write.getRowsList().getLast().getVersion() > write.getCommitted().getVersion();
+  }
+
+  private static Report.Builder portIsKept(int port) {
+    return ReportBuilder.declined(
+        Declined.Cause.FAILED,
+        "its port %d is kept for another tenant's interface until that tenant's commit is confirmed"
+            .formatted(port));
   }
 
   private static Report.Builder portIsTaken(int port) {

@@ -73,6 +73,13 @@ public final class PortBindings {
     return Optional.ofNullable(byNumber.get(number));
   }
 
+  /** Whether that interface, or a member of that bond, has the number. */
+  public boolean isAt(int number, String binding) {
+    return holderOf(number)
+        .filter(it -> it.isCalled(binding) || it.group().equals(binding))
+        .isPresent();
+  }
+
   public boolean isAskedFor(int number) {
     return byRequest.containsKey(number);
   }

@@ -625,15 +625,24 @@ class BoundPortsTest {
   }
 
   @Test
-  void aPortThatAnothersRollbackMayNeedGoesToAnInterfaceThatAsksAfterTheCommit() throws Exception {
+  void noCommitTakesAPortWhoseMovedInterfaceAnothersRollbackMayNeed() throws Exception {
     moveTheInterfaceThatTenant8HasLeft();
-    writeAfter(7, 0, settled(1, SLICE), KnownPorts.newBuilder().addUsed(1).addReturning(2));
+    Order.Builder commit = write(1, 7, settled(1, SLICE));
+    commit.getWriteBuilder().getKnownPortsBuilder().addUsed(1).addReturning(2);
 
-    plug("lodger", "ofport_request=2");
-    surveyAt(FormatLevel.FIFTH_RELEASE);
+    assertThat(peer.ask(commit).join().getDeclined().getDetail()).contains("port 2 is kept");
+  }
 
-    List<String> served = exits("till", 2);
-    KnownBug.shows("3-T64", "vault", () -> assertThat(served).doesNotContain("vault"));
+  @Test
+  void anAutomaticRollbackLeavesASharedPortOpenAcrossALostDatabase() throws Exception {
+    plug("vault", "ofport_request=2");
+    refill(8, Slice.of(attachment(2, 30)));
+    Order.Builder rollback = write(1, 7, settled(3, SLICE));
+    rollback.getWriteBuilder().setKnownPorts(rollingBack().addUsed(2)).setRollsBack(true);
+
+    assertThat(peer.ask(rollback).join().hasWritten()).isTrue();
+
+    assertThat(exits("till", 2)).containsExactly("vault");
   }
 
   private void moveTheInterfaceThatTenant8HasLeft() throws IOException {
@@ -647,14 +656,14 @@ class BoundPortsTest {
   }
 
   @Test
-  void aPortThatAnothersRollbackMayNeedGoesToTheInterfaceThatAsksForIt() throws Exception {
+  void onceThatIsGoneThePortGoesToAnInterfaceThatAsksForIt() throws Exception {
     moveTheInterfaceThatTenant8HasLeft();
+    vsctl("del-port vault");
     plug("lodger", "ofport_request=2");
     surveyAt(FormatLevel.FIFTH_RELEASE);
 
     writeAfter(7, 0, settled(1, SLICE), KnownPorts.newBuilder().addUsed(1).addReturning(2));
 
-    assertThat(exits("till", 2)).doesNotContain("vault");
     awaitServing("lodger");
   }
 
