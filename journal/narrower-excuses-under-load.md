@@ -14,6 +14,7 @@
 The report now counts each excuse.
 
 Three faults aim at the underlay's spines: `drains-beside-cut`, `agentless-spine` and `blank-spine`. [On `9af0c8e3`](runs/failed-runs-again.md), the judge finds packets lost beside the last two, as 3-F2 and 3-J7 would have it.
+`blank-leaf` shows [3-T79](blank-leaf-waited-for-others.md).
 
 The fault `evicts-after-refusals` has two commits fail, evicts a leaf, and commits again. It aims at a switch that is in the way, but **in no run was the evicted leaf distrusted**, so it doesn't yet reach the case of 3-J1. The report counts both kinds.
 
@@ -32,4 +33,4 @@ All were on the built-in switch and three cores of a machine with a load over 10
 | The same with `--seconds 30 --rate 1 --probe-rate 200` | **Failed**: 4 `needless-503` before any fault |
 | 6661039 `--seconds 28 --gap 3 --rate 1 --probe-rate 200 --network-files`, the new fault and `reboot-switch`. The seed was picked to reboot a spine | **Failed**: 5 `needless-503` before any fault, and 15 probes dropped from 5.0 s after the spine's start. No host's packet was lost without an excuse |
 
-Those failures were not traced. In the second run a plain `evict` made a leaf distrusted. The manual then lets its links close, and the judge excuses that only after a reboot.
+They were [run again later](runs/failed-runs-again.md). In the second run a plain `evict` made a leaf distrusted. The manual then lets its links close, and the judge excuses that only after a reboot.

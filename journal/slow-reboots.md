@@ -73,4 +73,4 @@ We found no wait to take out, so **U7 stays open**.
 
 **The control,** at `a963ec6e`. The same command on six cores that were 42% idle passed, with no probe dropped. Its five agents served after 0.7 to 0.9 s, had their first rules 0.1 to 0.2 s later, and a dump found each switch whole after 1.1 to 1.8 s.
 In [four runs with overlapping faults](runs/failed-runs-again.md), which had all failed by U7, none of 36 refills was late. The slowest had a working cluster for 3.0 s where the cores were 40% idle, and for 4.4 s where five switches started together on busier ones.
-So in these labs the cause is a lack of CPU for starting JVMs. When hundreds of full switches reboot, it is [how fast new agents take rules](refilling-tables.md).
+So in these labs late rules come from a lack of CPU for starting JVMs. Late *routes* were the product's doing, and are [mended](blank-leaf-waited-for-others.md). When hundreds of full switches reboot, it is [how fast new agents take rules](refilling-tables.md).

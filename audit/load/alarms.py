@@ -85,7 +85,7 @@ class Alarm:
         named = {key[0] for part in ("put", "delete") for key in model.items(change.get(part))}
         if change.get("replace") or "rollbackTo" in change:
             named |= {key[0] for policy in self.judge.policy[tenant] for key in policy}
-        return switch in named and not request["bad"]
+        return (switch in named or tenant in model.FILED) and not request["bad"]
 
     def may_have_begun(self, switch, t0, t1):
         """No commit begins on a switch that is known to be silent."""

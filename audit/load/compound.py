@@ -19,7 +19,7 @@ from .security_groups import Files
 FAULTS = {"long-stall": 5, "stalled-refill": 2, "stalled-repair": 1, "stale-agent": 2, "wrong-clock": 2}
 OF_COMMITS = {"dies-in-force": 2, "fails-on-silent": 2, "cancels-in-handover": 1}
 OF_THE_UNDERLAY = {"evicts-after-refusals": 1}  # It needs --network-files, as do the next.
-OF_ROUTES = {"drains-beside-cut": 1, "agentless-spine": 1, "blank-spine": 1}
+OF_ROUTES = {"drains-beside-cut": 1, "agentless-spine": 1, "blank-spine": 1, "blank-leaf": 1}
 
 
 class Compound:
@@ -230,6 +230,17 @@ class Compound:
             await sleep(7)
         async with self.turn_at_routes():
             await faults.kill_agent(do, rng.choice(model.leaves(4)), faults.kill_agent(do, spine, reboot()))
+
+    async def blank_leaf(self, do: str, rng: random.Random, _: str) -> None:
+        """A leaf reboots, and needs its routes while the agents of the others are paused in turn."""
+        faults, (leaf, *others) = self.faults, rng.sample(model.leaves(4), 4)
+
+        async def pause(turn: int, other: str) -> None:
+            await sleep(2 * turn)
+            with faults.span(do, [other], "mute"):
+                await faults.freeze([faults.agent[other]], 2.8)
+        async with self.turn_at_routes():
+            await asyncio.gather(faults.of_switches("reboot", rng, leaf), *(pause(*each) for each in enumerate(others * 2)))
 
     async def cancels_in_handover(self, do, rng, _):
         """Commits wait for a leaf, and are cancelled by id while a controller hands over."""

@@ -22,3 +22,11 @@ A model made each on six cores of a shared host, with its seed and options uncha
 | `RUSH` | With its fix | * | Passed. The slowest commit took 0.9 s |
 | `LOAD 6670001 --rate 10 --probe-rate 500 --network-files --faults drains-beside-cut,agentless-spine,blank-spine --seconds 16 --gap .1`, which is new | `a963ec6e`'s product | * | Passed |
 | The same | `9af0c8e3` | * | **Failed**, as it should: 14 packets of hosts dropped. Four commits had no outcome |
+| `LOAD 6660101 --seconds 90 --gap .8 --rate 10 --probe-rate 500 --network-files --faults evicts-after-refusals,evict,reboot,cut-link,tamper` | `a963ec6e`'s product | * | **Failed**: 205 packets of hosts dropped, about half of them traced to [3-T79](../blank-leaf-waited-for-others.md). Seven probes met a spine that took 5.3 s (U7). An alarm named a leaf 4 s after its agent served, which was not traced |
+| `LOAD 6660101 --seconds 56 --rate 3 --probe-rate 300 --network-files --faults evicts-after-refusals` | The same | 34% | Passed |
+| `LOAD 6660101 --seconds 30 --rate 1 --probe-rate 200 --network-files --faults evicts-after-refusals` | The same | * | Passed |
+| `LOAD 6661039 --seconds 28 --gap 3 --rate 1 --probe-rate 200 --network-files --faults evicts-after-refusals,reboot-switch` | The same | * | Passed |
+| `LOAD 6670002 --rate 5 --probe-rate 300 --network-files --faults blank-leaf --seconds 10 --gap .1`, which is new | Before the fix of 3-T79 | * | **Failed**: 104 dropped. A leaf sent again 7 s after it received |
+| The same | With it | * | **Failed** by U7: an agent took 4 s to start, and 7 probes and 9 packets were dropped. The leaf sent as soon as it received |
+| The same | With it | 40% | Passed |
+| `./check ChaosIT-beside`, with `./check quick` on the same cores | The same | 0% | U7 showed, as marked: 105 probes dropped. The ten that the log quotes died at rebooted switches |

@@ -139,10 +139,30 @@ public final class PlannedRoutes {
   }
 
   public List<RouteTable.Run> in(int round) {
+    return in(round, round + 1);
+  }
+
+  /** From the first of those rounds until before the second. */
+  List<RouteTable.Run> in(int from, int until) {
     return Arrays.stream(routes)
-        .filter(route -> round(route) == round)
+        .filter(route -> round(route) >= from && round(route) < until)
         .mapToObj(this::unpack)
         .toList();
+  }
+
+  /** Whether those lead to every target that these do. */
+  boolean reachNoFurtherThan(PlannedRoutes other) {
+    BitSet further = targets();
+    further.andNot(other.targets());
+    return further.isEmpty();
+  }
+
+  private BitSet targets() {
+    var targets = new BitSet();
+    in(0, RoutePlan.CLEARING_ROUND).stream()
+        .filter(run -> !run.ports().isEmpty())
+        .forEach(run -> targets.set(run.first(), run.last() + 1));
+    return targets.get(0, RouteTable.KEYS_PER_LAYER);
   }
 
   /** In so many layers. */

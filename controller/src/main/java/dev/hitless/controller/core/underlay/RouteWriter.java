@@ -35,6 +35,7 @@ final class RouteWriter {
   private static final long PATIENCE_MS = 3_000;
 
   private static final long STALLED_AFTER_MS = 1_000;
+  private static final long FILL_EARLY_AFTER_MS = 200;
   private static final long DECLINED_RETRY_MS = 30_000;
   private static final long LOOK_EVERY_MS = 100;
 
@@ -44,6 +45,9 @@ final class RouteWriter {
 
     /** The planned routes which it is known to hold. */
     @Nullable PlannedRoutes holds;
+
+    /** The last that it held while it drew traffic. */
+    @Nullable PlannedRoutes served;
 
     /** What its neighbours send there says nothing, until it holds a whole plan again. */
     boolean isWrong;
@@ -75,6 +79,10 @@ final class RouteWriter {
   private final Set<SwitchId> awaited = new HashSet<>();
 
   private final SortedSet<SwitchId> unsent = new TreeSet<>();
+
+  /** Those that have been sent the whole plan out of turn, or may not be. */
+  private final Set<SwitchId> filledEarly = new HashSet<>();
+
   private @Nullable RoutePlan plan;
   private int round = RoutePlan.END;
   private long roundNumber;
@@ -173,6 +181,9 @@ final class RouteWriter {
           .filter(this::isReady)
           .toList()
           .forEach(id -> send(id, labels.of(id), List.of(), () -> unwritable.remove(id)));
+      if (out.nowMs() - progressMs >= FILL_EARLY_AFTER_MS && !awaited.isEmpty()) {
+        fillBlankSwitches(labels);
+      }
       if (out.nowMs() - progressMs > PATIENCE_MS) {
         progressMs = out.nowMs();
         Fabric fabric = plan.topology().fabric();
@@ -186,6 +197,25 @@ final class RouteWriter {
         }
       }
     }
+  }
+
+  /**
+   * Their hosts are cut off meanwhile. They need not wait for their rounds, since they draw no
+   * traffic until the last of those. None gets a new target so: its agent takes a route as proof
+   * that the whole way has been written.
+   */
+  private void fillBlankSwitches(SwitchLabels labels) {
+    behind.forEach(
+        (id, routes) -> {
+          if (target(id).awaitsMore
+              && routes.nextRound(round + 1) < RoutePlan.CLEARING_ROUND
+              && isReady(id)
+              && filledEarly.add(id)
+              && target(id).served instanceof PlannedRoutes served
+              && routes.reachNoFurtherThan(served)) {
+            send(id, labels.of(id), routes.in(0, RoutePlan.CLEARING_ROUND), () -> {});
+          }
+        });
   }
 
   private void giveUp(SwitchId id, Fabric fabric) {
@@ -204,6 +234,7 @@ final class RouteWriter {
   /** The round before the first asks for the digests that are not known. */
   private void beginAgain(RoutePlan wanted) {
     mustBeginAgain = false;
+    filledEarly.clear();
     behind.clear();
     behind.putAll(wanted.bySwitch());
     behind.keySet().removeAll(wanted.topology().unwritable().keySet());
@@ -223,6 +254,7 @@ final class RouteWriter {
                   && (routes.nextRound(round + 1) == RoutePlan.END
                       || target.digest.equals(OptionalLong.of(routes.digest())))) {
                 target.holds = routes;
+                target.served = target.awaitsMore ? target.served : routes;
                 target.isWrong = false;
               }
               return (target.holds == null ? 0 : target.holds.digest()) == routes.digest();
