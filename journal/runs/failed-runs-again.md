@@ -30,3 +30,7 @@ A model made each on six cores of a shared host, with its seed and options uncha
 | The same | With it | * | **Failed** by U7: an agent took 4 s to start, and 7 probes and 9 packets were dropped. The leaf sent as soon as it received |
 | The same | With it | 40% | Passed |
 | `./check ChaosIT-beside`, with `./check quick` on the same cores | The same | 0% | U7 showed, as marked: 105 probes dropped. The ten that the log quotes died at rebooted switches |
+
+The runs with the fix of 3-T79 had its first form, which filled every blank switch.
+
+**Not made again:** seeds 4110001, 41005, 45021, 52008, 52009, 53002, 53003, 53005 and 53006 of the load, and its older ones. Nor were `paths` on Open vSwitch, or the failed runs of `chaos`, `peak`, `gray`, `steady` and `release`.
