@@ -267,6 +267,30 @@ class FileCommitTest {
     assertThat(tenant.policy().sliceOn(LEAF).rules()).noneMatch(Compiler::isBlock);
   }
 
+  @Test
+  void aBlockStillGuardsItsPrefixOnceAMachineHasTakenACopyAlong() {
+    edit(new Change.Builder().put(LEAF, blockOf("10.0.0.0/31")));
+    apply(A_ELSEWHERE);
+
+    assertRefused(adding("leaf-5", "10.0.0.0", A_ELSEWHERE), "d is added on leaf-5");
+  }
+
+  @Test
+  void soDoesOneForAnotherPortThanItsSwitchsDefaultRouteHas() {
+    Rule block = blockOf("10.0.0.0/31");
+    Match onPort = block.match().and(List.of(Condition.of(MatchField.IN_PORT, 1)));
+    edit(new Change.Builder().put(LEAF, new Rule(block.priority(), onPort, Action.DROP)));
+    apply(adding("leaf-0", "0.0.0.0/0", WITHOUT_A));
+
+    assertRefused(adding("leaf-0", "0.0.0.0/0", A_ELSEWHERE), "a is added on leaf-5");
+  }
+
+  private static String adding(String on, String address, String file) {
+    return file.replace(
+        "rules:",
+        "  d: {switch: %s, port: 4, vlan: 7, address: %s}\nrules:".formatted(on, address));
+  }
+
   private static Rule blockOf(String source) {
     var from = Condition.of(MatchField.IP_SRC, Prefix.parse(source));
     return new Rule(60_000, Match.of(List.of(from)), Action.DROP);

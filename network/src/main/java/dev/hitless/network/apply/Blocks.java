@@ -115,7 +115,7 @@ record Blocks(Policy policy, List<Block> all, List<Absence> absences) {
     if ((isOnEveryPort && !move.changesSwitch()) || (move.mayBeAnotherMachine() && !namesThem)) {
       return List.of();
     }
-    if (isOnEveryPort || match.inPort() == move.old().attachment().port()) {
+    if (coversPortOf(move.old(), match)) {
       common(match.ipSrc(), move.addresses())
           .ifPresent(
               source -> parts.add(narrowed(match, now.attachment().port(), source, match.ipDst())));
@@ -169,7 +169,8 @@ record Blocks(Policy policy, List<Block> all, List<Absence> absences) {
                 old ->
                     old.address().length() == 0
                         && old.switchId().equals(block.on())
-                        && old.address().contains(named))) {
+                        && old.address().contains(named)
+                        && (!named.equals(match.ipSrc()) || coversPortOf(old, match)))) {
           continue;
         }
         boolean stoppedAll = earlier.stream().allMatch(old -> isStopped(old, match, effort));
@@ -200,14 +201,34 @@ record Blocks(Policy policy, List<Block> all, List<Absence> absences) {
 
   private boolean isStopped(Endpoint at, Match wanted, Effort effort) {
     effort.spend(STEPS_PER_COMPARISON * all.size());
-    return all.stream().anyMatch(block -> stopsAlike(block, wanted, at));
+    Prefix source = wanted.ipSrc();
+    Prefix target = wanted.ipDst();
+    List<Match> alike =
+        all.stream()
+            .filter(block -> block.on().equals(at.switchId()))
+            .map(block -> block.rule().match())
+            .filter(each -> each.version() == wanted.version())
+            .filter(
+                each -> each.equals(narrowed(wanted, each.inPort(), each.ipSrc(), each.ipDst())))
+            .toList();
+    return (!has(at, source)
+            || alike.stream()
+                .anyMatch(
+                    each -> coversPortOf(at, each) && covers(each, partOf(at, source), target)))
+        && (!has(at, target)
+            || alike.stream().anyMatch(each -> covers(each, source, partOf(at, target))));
   }
 
-  private static boolean stopsAlike(Block block, Match wanted, Endpoint at) {
-    int inPort = block.rule().match().inPort();
-    return block.on().equals(at.switchId())
-        && (inPort == Match.ANY || inPort == at.attachment().port() || !has(at, wanted.ipSrc()))
-        && block.rule().match().equals(narrowed(wanted, inPort, wanted.ipSrc(), wanted.ipDst()));
+  private static boolean covers(Match block, Prefix source, Prefix target) {
+    return block.ipSrc().contains(source) && block.ipDst().contains(target);
+  }
+
+  private static boolean coversPortOf(Endpoint endpoint, Match block) {
+    return block.inPort() == Match.ANY || block.inPort() == endpoint.attachment().port();
+  }
+
+  private static Prefix partOf(Endpoint endpoint, Prefix addresses) {
+    return common(endpoint.address(), addresses).orElseThrow();
   }
 
   /** A block stops only what passes its switch. This finds one on a path, if paths change. */
