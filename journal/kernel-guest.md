@@ -27,6 +27,11 @@ An agent could make the distribution's own restart lossless, by changing the val
 Packets that no cached flow covers are still dropped while the daemon is away, and a commit makes all of its tenant's packets such. So the script commits nothing in that step. The restart is to the same version of Open vSwitch, since Debian 12 has only one.
 The path through systemd has been run only against a stand-in for `systemctl`.
 
+## Tracked connections
+
+`--tracking` tries three mended bugs on this datapath, with Linux hosts on one leaf: [3-R2](admitted-by-one-version.md), [3-N1](copy-loops-in-the-tracker.md) and [3-N2](connection-outlived-its-rule.md). CI doesn't run it, since a second guest would starve the first.
+In its first run, none of 14,958 forbidden datagrams arrived through 40 flips, a machine with two places was reached from its own switch, and a connection was cut with its rule, also after a pickup from its server.
+
 ## Runs
 
 All were on eight shared cores, at a load average of 70 to 190 on 32.

@@ -15,6 +15,7 @@ from pathlib import Path
 from . import verdict
 from .processes import CHECKOUT, run
 from .scenario import Scenario
+from .tracking import Tracking
 
 
 def main() -> int:
@@ -30,6 +31,7 @@ def main() -> int:
         "--to", dest="new", type=Path, metavar="DIR", help="the one to test; by default this one"
     )
     parser.add_argument("--commits", type=int, default=10, help="the least in each step")
+    parser.add_argument("--tracking", action="store_true", help="instead, try flips, a move and removed rules of a tracked tenant")
     options = parser.parse_args()
     if not options.new:
         run(str(CHECKOUT / "hitless"), "--version")
@@ -40,10 +42,12 @@ def main() -> int:
     folder = Path(tempfile.mkdtemp(prefix="hitless-kernel-"))
     print(f"The logs are in {folder}, and are kept if the run fails.", flush=True)
     with ExitStack() as cleanup:
-        scenario = Scenario(folder, (options.old or new).resolve(), new, options.commits, cleanup)
-        record = scenario.run()
-    print(verdict.table(record))
-    faults = verdict.faults(record)
+        if options.tracking:
+            faults = Tracking(folder, new, cleanup).faults()
+        else:
+            record = Scenario(folder, (options.old or new).resolve(), new, options.commits, cleanup).run()
+            print(verdict.table(record))
+            faults = verdict.faults(record)
     for fault in faults:
         print("FAILED:", fault)
     if not faults:

@@ -96,20 +96,22 @@ class Cluster:
         wait_until("all switches are reachable", all_are_reachable)
 
     def commit(self, tenant: plan.Tenant, number: int, serves_hosts: bool = False) -> None:
-        """Returns once it is in force. It is sent again under its id, and a refusal fails the run."""
-        change: Json = {"requestId": str(uuid.uuid4()), "timeoutMs": 120_000}
         if tenant == plan.GROUPED:
-            change["network"] = plan.network_file(number)
+            self.change(tenant.name, {"network": plan.network_file(number)})
         else:
-            change |= {"replace": True, "put": plan.policy(tenant, number, serves_hosts)}
+            self.change(tenant.name, {"replace": True, "put": plan.policy(tenant, number, serves_hosts)})
+
+    def change(self, tenant: str, content: Json) -> None:
+        """Returns once it is in force. It is sent again under its id, and a refusal fails the run."""
+        change = {"requestId": str(uuid.uuid4()), "timeoutMs": 120_000, **content}
 
         def is_in_force() -> bool:
-            answer = self.ask("POST", f"/v1/tenants/{tenant.name}/commits", change)
+            answer = self.ask("POST", f"/v1/tenants/{tenant}/commits", change)
             if answer.get("state") not in ("COMMITTED", "IN_FORCE", "COLLECTED"):
-                raise RuntimeError(f"commit {number} of {tenant.name} was answered {answer}")
+                raise RuntimeError(f"a commit of {tenant} was answered {answer}")
             return bool(answer["state"] != "COMMITTED")
 
-        wait_until(f"commit {number} of {tenant.name} is in force", is_in_force)
+        wait_until(f"a commit of {tenant} is in force", is_in_force)
 
     def ask(self, method: str, path: str, body: Json | None = None) -> Json:
         """The answer of the first controller that is able to give one."""

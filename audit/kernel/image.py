@@ -12,7 +12,7 @@ import tempfile
 from pathlib import Path
 
 MODULES = """virtio_pci virtio_net virtio_rng 9pnet_virtio 9p overlay
-    crc32c_generic openvswitch veth 8021q"""
+    crc32c_generic openvswitch nf_conntrack_netlink veth 8021q"""
 
 # The kernel passes on what it doesn't know of its command line as the environment.
 INIT = """#!/busybox sh

@@ -44,6 +44,12 @@ NEIGHBOUR = Tenant("neighbour", 2, 20)
 TENANTS = (COMMITTER, NEIGHBOUR)
 # It is written as a network file, has only IPv6, and needs format level 6.
 GROUPED = Tenant("grouped", 3, 30)
+# On the first leaf, only with --tracking.
+TRACKED_PORTS = (4, 5, 6)
+
+
+def tracked_address(port: int) -> str:
+    return f"10.2.0.{port}"
 
 
 def address(leaf: int) -> str:
@@ -78,10 +84,10 @@ def policy(tenant: Tenant, number: int, serves_hosts: bool = False) -> Json:
         towards = {"ipDst": address(leaf)}
         only_replies = {"reply": True} if serves_hosts and leaf == 0 else {}
         rules += [
-            _rule(LEAVES[1 - leaf], 2, towards | only_replies, {"output": FIRST_UPLINK + spine, "setDscp": mark}),
-            _rule(SPINES[spine], 2, towards, {"output": 1 + leaf}),
-            _rule(name, 2, {**towards, "dscp": mark}, deliver),
-            _rule(name, 1, towards, {**deliver, "setDscp": MIXED}),
+            rule(LEAVES[1 - leaf], 2, towards | only_replies, {"output": FIRST_UPLINK + spine, "setDscp": mark}),
+            rule(SPINES[spine], 2, towards, {"output": 1 + leaf}),
+            rule(name, 2, {**towards, "dscp": mark}, deliver),
+            rule(name, 1, towards, {**deliver, "setDscp": MIXED}),
         ]
     attachments = [
         {"switch": name, "port": tenant.port, "vlan": tenant.vlan, "mac": mac(leaf)}
@@ -111,5 +117,5 @@ def network_file(number: int) -> str:
     return "\n".join(lines)
 
 
-def _rule(switch: str, priority: int, match: Json, action: Json) -> Json:
+def rule(switch: str, priority: int, match: Json, action: Json) -> Json:
     return {"switch": switch, "priority": priority, "match": match, "action": action}

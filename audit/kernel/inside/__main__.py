@@ -3,6 +3,7 @@
 import json
 import socket
 import sys
+from operator import attrgetter
 
 from ..plan import GUEST_NAME
 from .machine import Machine
@@ -13,4 +14,4 @@ machine = Machine()
 stream = socket.create_connection((sys.argv[1], int(sys.argv[2]))).makefile("rw")
 while line := stream.readline():
     method, *arguments = json.loads(line)
-    print(json.dumps(getattr(machine, method)(*arguments)), file=stream, flush=True)
+    print(json.dumps(attrgetter(method)(machine)(*arguments)), file=stream, flush=True)

@@ -13,6 +13,7 @@ from ..processes import PATIENCE_S, run, wait_until
 from .fragments import large_reply_survives_a_flood
 from .hosts import Host
 from .neighbour import Neighbour
+from .tracked import TrackedHosts
 from .traffic import Traffic
 from .wiring import agents, wire
 
@@ -35,6 +36,7 @@ class Machine:
         self._traffic: dict[str, Traffic] = {}
         self._agents: list[subprocess.Popen[bytes]] = []
         self._using_arp: list[Host] = []
+        self.tracked = TrackedHosts()
 
     def describe(self) -> str:
         version = run("ovs-appctl", "version").splitlines()[0]
