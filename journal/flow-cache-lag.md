@@ -84,7 +84,7 @@ average of 35, the datapath carried a median of 579,000 packets/s untouched, 444
 | `585b1711` | 20 of 75,006 | 7 | 5 ms |
 | `585b1711` with `flow-limit=0` | 0 of 75,501 | 0 | |
 
-No single flow went back. It is not fixed: the one cure that we know is to have no cache, at the price above, and the agent leaves that choice to the operator.
+No single flow went back. The one cure that we know is to have no cache.
 It is K32. `OpenVswitchTest.aFlipReachesAllFlowsOfAnEdgeAtOnce` is expected to fail, and did in three runs of three. It may pass, since Open vSwitch's revalidator ends the window by itself.
 
 **A later attempt** took the cache away only for the flip: set the flow limit to 0, purge, flip, and put the limit back. On a bare bridge of the user-space datapath with no agent, one entry stamped 2,000 flows
@@ -95,5 +95,21 @@ through ten flips in 6 s. It was one run each, on four busy cores:
 | 20,000 | 1,105; 5 | 0; 70 |
 | 100,000 | 6,617; 37,035 | 0; 58,132 |
 
-So the cause is Open vSwitch's alone, and the cure trades the order for lost packets, of every tenant and bridge, at every commit. We did not take it. Giving the stamp a cached flow of its own would not do either, since
+So the cause is Open vSwitch's alone, and the cure trades the order for lost packets, of every tenant and bridge, at every commit. Giving the stamp a cached flow of its own would not do either, since
 every cached flow is for one input port, and Open vSwitch changes them one by one.
+
+**The agent now does that where it [empties the cache anyway](no-purge.md#where-the-purge-had-to-stay)**: on a user-space datapath before 3.1.3 that is its daemon's only one (`CacheEmptier`). It sets the adaptive limit, which the daemon raises again after each pass, and not the configured one, which a dead agent would leave at 0.
+A real agent made 40 flips on 3.1.0, under 3,000 packets a second in 500 flows, while another tenant sent up to 30,000. For the last two rows the database said 3.1.3. It was one run each, on four cores at a load average of about 80:
+
+| after a flip the agent | cache during it | packets that went back a version | the other tenant's that were lost | a commit's median, ms |
+|---|---|---|---|---|
+| purges | kept | 70 of 22,990 | 1,008 of 213,150 | 68 |
+| **purges** | **empty** | 0 of 22,640 | 634 of 207,920 | 64 |
+| **waits** | **kept** | 467 of 27,060 | 104 of 245,840 | 100 |
+| waits | empty | 0 of 25,080 | 659 of 230,360 | 84 |
+
+With the other tenant at 3,000 a second, the first two had 485 and 0 that went back, and lost nothing.
+So where the cache is otherwise left alone, the cure drops other tenants' packets at each commit, against the fourth promise, and it is not used. On the kernel datapath a purge has also [aborted the daemon](no-purge.md).
+
+**What is left** is those datapaths, and a pass that ends in the moment before the flip, or another bridge's agent that puts the limit back then. The test named above now runs where the agent waits.
+`OpenVswitchCacheTest.whereTheCacheIsEmptiedAnywayCachedFlowsChangeWithTheStamp` has the fix, which costs a flip six calls to the daemon.

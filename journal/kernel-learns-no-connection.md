@@ -1,7 +1,7 @@
 # The kernel's tracker doesn't learn every connection in mid-stream (3-T80)
 <!-- topic: Bugs -->
 
-**Found by** a model reading Linux's source, and shown in the guest, on Linux 6.1.
+**Found by** a model testing what we assume of Open vSwitch, and shown in the guest, on Linux 6.1.
 
 **How it shows.** An allowed DATA chunk of an SCTP association that the tracker didn't know arrived, and its acknowledgement was dropped. After a heartbeat, both passed. With `nf_conntrack_tcp_loose=0`, a TCP client's segment likewise got no reply, and did once the default was back.
 

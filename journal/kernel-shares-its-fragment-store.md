@@ -8,7 +8,7 @@
 **The cause.** `ct` reassembles in the network namespace's queue, which all zones share, up to `net.ipv4.ipfrag_high_thresh`. Its 4 MiB were full at 1,676 fragments, and Linux keeps each for 30 s.
 [The agent's bans](fragment-floods.md) watch only the user-space store. IPv6 has a like queue, which was not tried.
 
-**It is narrowed.** An agent that tracks on the kernel datapath raises both stores to 256 MiB and lowers both time-outs to 5 s (`KernelFragmentStore`). By the figures above, a flood then needs about 20,000 large fragments a second.
+**It is narrowed.** An agent that tracks on the kernel datapath raises both stores to 256 MiB and lowers both time-outs to 5 s (`KernelTracker`). By the figures above, a flood then needs about 20,000 large fragments a second.
 The settings are those of the agent's own network namespace. The tester's script gives each switch another, and still shows the bug.
 
 **What would end it** is a limit for each zone, which Linux lacks. These were worked out, and not built:

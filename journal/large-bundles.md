@@ -98,6 +98,7 @@ These still take a large bundle. Each has a test that is expected to fail, in `S
 - The second try of a write or a mend that the switch has refused in stages for want of room, as under a limit that was lowered behind the agent's back. That is the same case, but the agent doesn't know how much room there is.
 - A mend on a new connection, of a bridge that forwards, in which more is wrong than the agent's own write: a stranger's entries, or saved flows at format level 4. Steps would show packets rules under a wrong row, and taking the rows out would drop
   [packets that were right](mend-after-a-reconnection.md).
+- Attachments with addresses, of which only the delivery entries are staged. Adding 1,000 to one switch took a bundle of 7,004 entries (`AttachmentStagingTest`). The tracker's entries would take an `IngressMark` for a generation.
 - Attachments in a commit, at format level 4. The release before would delete marked entries.
 
 **A second reader** of the fixes for whole slices and attachments swapped 5,700 attachments on each of two bridges eleven times, on dummy ports, while agents were upgraded, or killed with marks in the tables.

@@ -494,6 +494,16 @@ public final class Device implements AutoCloseable {
             ? mods.stream().map(mod -> CookiePages.spread(mod, paged)).toList()
             : mods;
     census.followOwn(bundle);
+    return bundle.stream().anyMatch(Device::isStamp)
+        ? vendor.flip(() -> sendAtOnce(bundle))
+        : sendAtOnce(bundle);
+  }
+
+  private static boolean isStamp(FlowMod mod) {
+    return mod instanceof FlowMod.Add(Flow stamp) && stamp.table() == PipelineLayout.STAMPS;
+  }
+
+  private CompletableFuture<Void> sendAtOnce(List<FlowMod> bundle) {
     if (bundle.size() == 1) {
       return client.send(bundle.getFirst());
     }
@@ -502,8 +512,7 @@ public final class Device implements AutoCloseable {
 
   private static boolean isStampAndMark(List<FlowMod> bundle) {
     return bundle.size() == 2
-        && bundle.getFirst() instanceof FlowMod.Add(Flow stamp)
-        && stamp.table() == PipelineLayout.STAMPS
+        && isStamp(bundle.getFirst())
         && bundle.getLast() instanceof FlowMod.Add(Flow mark)
         && MarkEntry.isAt(mark);
   }

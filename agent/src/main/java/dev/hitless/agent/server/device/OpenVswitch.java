@@ -19,6 +19,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -207,7 +208,7 @@ final class OpenVswitch implements Vendor {
 
   private void widenKernelStore() {
     if (!hasWidenedStore.getAndSet(true)) {
-      KernelFragmentStore.OF_THIS_MACHINE.widen();
+      KernelTracker.OF_THIS_MACHINE.widen();
     }
   }
 
@@ -219,6 +220,11 @@ final class OpenVswitch implements Vendor {
   @Override
   public CompletableFuture<Boolean> awaitFlowCache() {
     return revalidators.await();
+  }
+
+  @Override
+  public CompletableFuture<Void> flip(Supplier<CompletableFuture<Void>> change) {
+    return revalidators.flip(change);
   }
 
   /** By default the id follows the bridge's MAC address, which follows those of its ports. */

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /**
@@ -40,6 +41,7 @@ final class Revalidators implements AutoCloseable {
 
   private final Path controlSocket;
   private final BridgeSettings bridge;
+  private final boolean emptiesCache;
   private final Pattern markedLimit;
   private final SwitchClient client;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -48,23 +50,45 @@ final class Revalidators implements AutoCloseable {
     this.controlSocket = controlSocket;
     this.bridge = bridge;
     this.client = client;
+    emptiesCache = !revisesRightly(bridge.datapath(), bridge.version());
     markedLimit =
         Pattern.compile(Pattern.quote(bridge.datapath()) + ":\\n.*\\(limit " + MARKER_LIMIT);
   }
 
   /** As {@link Vendor#awaitFlowCache}. Each wait has a connection, so that they can overlap. */
   CompletableFuture<Boolean> await() {
+    return converse(this::awaitOn);
+  }
+
+  /** As {@link Vendor#flip}. It takes the cache away only where the wait for it will do so too. */
+  CompletableFuture<Void> flip(Supplier<CompletableFuture<Void>> change) {
+    if (!emptiesCache) {
+      return change.get();
+    }
+    return converse(
+            control -> {
+              new CacheEmptier(control, bridge.datapath()).keepEmptyFor(() -> change.get().join());
+              return true;
+            })
+        .thenRun(() -> {});
+  }
+
+  private interface Conversation {
+    boolean holdOn(JsonRpc control) throws IOException, InterruptedException;
+  }
+
+  private CompletableFuture<Boolean> converse(Conversation conversation) {
     try {
-      return CompletableFuture.supplyAsync(this::awaitNow, threads);
+      return CompletableFuture.supplyAsync(() -> converseNow(conversation), threads);
     } catch (RejectedExecutionException closed) {
       // The core may ask just before it hears that the connection has ended.
       return CompletableFuture.failedFuture(new IOException("the connection is closed", closed));
     }
   }
 
-  private boolean awaitNow() {
+  private boolean converseNow(Conversation conversation) {
     try (var control = new JsonRpc(controlSocket)) {
-      return awaitOn(control);
+      return conversation.holdOn(control);
     } catch (IOException | InterruptedException e) {
       throw new CompletionException(e);
     }
@@ -76,13 +100,13 @@ final class Revalidators implements AutoCloseable {
    */
   private boolean awaitOn(JsonRpc control) throws IOException, InterruptedException {
     String trace = control.call("ofproto/trace", bridge.name(), "udp," + SOURCE).getAsString();
-    if (revisesRightly(bridge.datapath(), bridge.version())) {
+    if (!emptiesCache) {
       client.barrier().join();
       for (int pass = 0; pass < PASSES; pass++) {
         awaitEndOfPass(control);
       }
     } else {
-      empty(control);
+      new CacheEmptier(control, bridge.datapath()).empty();
     }
     return KEY_WITH_WHOLE_SOURCE.matcher(trace).find();
   }
@@ -95,13 +119,6 @@ final class Revalidators implements AutoCloseable {
     int[] numbers =
         NUMBER.matcher(version).results().mapToInt(n -> Integer.parseInt(n.group())).toArray();
     return datapath.startsWith("system@") || Arrays.compare(numbers, new int[] {3, 1, 3}) >= 0;
-  }
-
-  /** A purge skips a flow that is locked, and a flushed flow isn't cached again until a purge. */
-  private void empty(JsonRpc control) throws IOException {
-    control.call("revalidator/purge");
-    control.call("dpctl/del-flows", bridge.datapath());
-    control.call("revalidator/purge");
   }
 
   private void awaitEndOfPass(JsonRpc control) throws IOException, InterruptedException {

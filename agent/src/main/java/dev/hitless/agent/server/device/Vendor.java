@@ -8,6 +8,7 @@ import dev.hitless.policy.DatapathId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** What standard OpenFlow leaves to each kind of switch. Futures may complete on any thread. */
 interface Vendor extends AutoCloseable {
@@ -17,6 +18,11 @@ interface Vendor extends AutoCloseable {
    */
   default CompletableFuture<Boolean> awaitFlowCache() {
     return CompletableFuture.completedFuture(true);
+  }
+
+  /** Makes a change of stamps, which all of the switch's packets should see at once. */
+  default CompletableFuture<Void> flip(Supplier<CompletableFuture<Void>> change) {
+    return change.get();
   }
 
   /** Sets a table's limit if it can, and yields the limit that then holds. */

@@ -11,7 +11,9 @@ import static dev.hitless.agent.Examples.settled;
 import static dev.hitless.agent.Examples.tagged;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.agent.Examples;
 import dev.hitless.agent.core.tables.InstalledSlice;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowAction.GotoTable;
 import dev.hitless.openflow.flow.FlowFilter;
@@ -24,6 +26,7 @@ import dev.hitless.policy.TenantNumber;
 import dev.hitless.softswitch.pipeline.Pipeline;
 import dev.hitless.softswitch.table.FlowTables;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalInt;
@@ -72,6 +75,19 @@ class AttachmentStagingTest {
             LiveSlice.ABSENT)) {
       assertThat(write(next, ALL)).hasSizeGreaterThan(2).allMatch(size -> size < 1_100);
     }
+  }
+
+  @Test
+  void soDoThoseWithAddresses() {
+    var entries = new ArrayList<Entry>(List.of(forward(0)));
+    for (int vlan = 1; vlan <= 1_000; vlan++) {
+      entries.add(new Attachment(1, vlan, Attachment.NO_MAC, Examples.leasing(vlan)));
+    }
+
+    int largest = Collections.max(write(settled(1, Slice.of(entries)), ALL));
+
+    KnownBug.shows(
+        "S3", "the largest", () -> assertThat(largest).as("the largest").isLessThan(2_000));
   }
 
   @Test

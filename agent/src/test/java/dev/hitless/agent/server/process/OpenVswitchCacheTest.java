@@ -14,11 +14,18 @@ import static dev.hitless.agent.Examples.writeAfter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.hitless.agent.core.Effect;
+import dev.hitless.agent.core.Event;
+import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.server.device.Device;
 import dev.hitless.agent.server.device.SwitchAddress;
 import dev.hitless.agent.server.process.FakeController.Peer;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowAction;
+import dev.hitless.openflow.flow.FlowMatch;
+import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.ovs.PrivateOvs;
 import dev.hitless.policy.LiveSlice;
@@ -40,6 +47,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -147,6 +155,46 @@ class OpenVswitchCacheTest {
     assertThat(ovs.appctl("dpctl/dump-flows")).doesNotContain("src=02:02:00:00:00:02");
   }
 
+  @Test
+  void whereTheCacheIsEmptiedAnywayCachedFlowsChangeWithTheStamp() throws Exception {
+    ovs.vsctl("set", "Open_vSwitch", ".", "ovs_version=3.1.0");
+    Device device = connect();
+    stampAll(device, 1);
+    ovs.appctl("revalidator/pause");
+    assertThat(pass(edge, frame(20, 0))).isEqualTo(1);
+
+    stampAll(device, 2);
+
+    assertThat(pass(edge, frame(20, 0))).isEqualTo(2);
+    assertThat(ovs.appctl("dpctl/dump-flows")).as("what is cached again").contains("in_port");
+  }
+
+  private static void stampAll(Device device, int version) {
+    var entering =
+        new Flow(
+            PipelineLayout.PORTS,
+            1,
+            0,
+            FlowMatch.ANY,
+            List.of(new FlowAction.GotoTable(PipelineLayout.STAMPS)));
+    List<FlowAction> actions =
+        List.of(new FlowAction.SetField(Field.ETH_SRC, version), new FlowAction.Output(LINK));
+    var stamp = new Flow(PipelineLayout.STAMPS, 1, 0, FlowMatch.ANY, actions);
+    List<FlowMod> bundle = List.of(FlowMod.add(entering), FlowMod.add(stamp));
+    assertThat(
+            device
+                .apply(new Effect.Apply(bundle, List.of(), Set.of(), Optional.empty(), List.of()))
+                .join())
+        .isInstanceOf(Event.Applied.class);
+  }
+
+  private Device connect() {
+    EventLoopGroup loop = Endpoint.newLoops(1, "test");
+    site.own(() -> loop.shutdownGracefully(0, 1, TimeUnit.SECONDS));
+    var address = new SwitchAddress(Site.ID, ovs.openflow(), Optional.empty());
+    return site.own(Device.connect(loop, address).join());
+  }
+
   /** The floor table alone would examine only the high bits of versions 16 and 17. */
   @Test
   void aPrepareNeedsNoWaitSinceNoCachedFlowCatchesANewVersion() throws Exception {
@@ -230,10 +278,7 @@ class OpenVswitchCacheTest {
   /** An exception here would stop the whole process, as a broken invariant does. */
   @Test
   void aWaitOnAClosedConnectionFailsAndThrowsNothing() {
-    EventLoopGroup loop = Endpoint.newLoops(1, "test");
-    site.own(() -> loop.shutdownGracefully(0, 1, TimeUnit.SECONDS));
-    var address = new SwitchAddress(Site.ID, ovs.openflow(), Optional.empty());
-    Device device = Device.connect(loop, address).join();
+    Device device = connect();
     device.close();
 
     assertThat(device.awaitFlowCache(1)).isCompletedExceptionally();

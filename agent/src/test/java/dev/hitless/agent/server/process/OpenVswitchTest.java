@@ -559,6 +559,7 @@ class OpenVswitchTest {
   /** One packet at a time, to a host whose flow is cached and to new ones in turn. */
   @Test
   void aFlipReachesAllFlowsOfAnEdgeAtOnce() throws Exception {
+    ovs.vsctl("set", "Open_vSwitch", ".", "ovs_version=3.1.3");
     ovs.addPorts(List.of(1, LINK), Map.of());
     site.startAgent(ovs.openflow());
     Peer peer = site.surveyed(1, CAPACITY);

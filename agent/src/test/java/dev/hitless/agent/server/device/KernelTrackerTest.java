@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class KernelFragmentStoreTest {
+class KernelTrackerTest {
   @Test
   void aSettingThatGivesMoreRoomStaysAndAMissingOneStopsNothing(@TempDir Path settings)
       throws IOException {
@@ -16,9 +16,20 @@ class KernelFragmentStoreTest {
     Path size = Files.writeString(ipv4.resolve("ipfrag_high_thresh"), "4294967296\n");
     Path time = Files.writeString(ipv4.resolve("ipfrag_time"), "30\n");
 
-    new KernelFragmentStore(settings).widen();
+    new KernelTracker(settings).widen();
 
     assertThat(size).hasContent("4294967296");
     assertThat(time).hasContent("5");
+  }
+
+  @Test
+  void linuxsDefaultTableGetsRoomForNinetySixFullZones(@TempDir Path settings) throws IOException {
+    Path tracker = Files.createDirectory(settings.resolve("netfilter"));
+    Files.writeString(tracker.resolve("nf_conntrack_buckets"), "262144\n");
+    Path most = Files.writeString(tracker.resolve("nf_conntrack_max"), "262144\n");
+
+    new KernelTracker(settings).widen();
+
+    assertThat(most).hasContent(Integer.toString(96 * 32_768));
   }
 }
