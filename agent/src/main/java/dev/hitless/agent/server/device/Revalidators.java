@@ -65,12 +65,17 @@ final class Revalidators implements AutoCloseable {
     if (!emptiesCache) {
       return change.get();
     }
-    return converse(
-            control -> {
-              new CacheEmptier(control, bridge.datapath()).keepEmptyFor(() -> change.get().join());
-              return true;
-            })
-        .thenRun(() -> {});
+    // The change is answered at once, and the cache is given back meanwhile.
+    var made = new CompletableFuture<Void>();
+    Runnable making = () -> made.complete(change.get().join());
+    var _ =
+        converse(
+                control -> {
+                  new CacheEmptier(control, bridge.datapath()).keepEmptyFor(making);
+                  return true;
+                })
+            .exceptionally(made::completeExceptionally);
+    return made;
   }
 
   private interface Conversation {

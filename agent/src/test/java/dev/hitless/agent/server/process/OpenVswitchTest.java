@@ -922,7 +922,9 @@ class OpenVswitchTest {
 
     await().atMost(Site.PATIENCE).until(() -> ovs.vsctl("get-fail-mode", "br0").contains("secure"));
     await().atMost(Site.PATIENCE).until(() -> flows().equals(right));
-    assertThat(site.witnessed()).anyMatch(line -> line.startsWith("repaired"));
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> site.witnessed().stream().anyMatch(line -> line.startsWith("repaired")));
   }
 
   @Test
