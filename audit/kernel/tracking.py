@@ -51,7 +51,8 @@ class Tracking:
         rules.append(plan.rule(LEAF, 3, {"reply": True}, drop))
         self._cluster.change(TENANT, {"put": {"attachments": [_attachment(SERVER, SERVER)], "rules": rules}})
         self._guest.call("tracked.start_datagrams", list(ports))
-        for admitted, action in [(CLIENT, drop), (SPARE, {"output": SERVER, "untagged": True})] * FLIPS:
+        versions: list[tuple[int, Json]] = [(CLIENT, drop), (SPARE, {"output": SERVER, "untagged": True})]
+        for admitted, action in versions * FLIPS:
             version = {"attachments": [_attachment(CLIENT, admitted)], "rules": [plan.rule(LEAF, 1, {}, action)]}
             self._cluster.change(TENANT, {"put": version})
             time.sleep(0.5)
