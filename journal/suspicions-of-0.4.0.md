@@ -81,9 +81,9 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | An agent that dies during the wait for guards leaves a rebooted switch closed until the next agent | not reached on real processes; `RefillTest` shows the next agent opening it |
 | A paused agent writes older rules over saved flows after a successor with another data folder | reproduced on a real Open vSwitch with blank tables, and mended there: [3-T15](running-agent-leaves-switch-dark.md#a-successor-that-left-no-trace). Open on the built-in switch |
 | A successor looks only once for a dead predecessor | mended: [it looks every second](dead-agent-waited-its-turn.md). Shown with real agents in one process |
-| Hidden in-band flows, or a mirror with an `output_port`, carry packets past the rules | not reached |
-| A neighbour with a silent agent keeps its link to a removed switch open | not reached |
-| A survey's cables, `Neighbour`, `Drain` and `Admit` are taken before the fence | not reached |
+| Hidden in-band flows, or a mirror with an `output_port`, carry packets past the rules | the mirror is mended: [3-T76](mirror-into-a-vlan.md). On real processes hidden flows appeared only if another program turned in-band control on while the agent was down, and the next agent removed them. That is a case of K9 |
+| A neighbour with a silent agent keeps its link to a removed switch open | no harm reproduced, on real processes: the link does stay open, but 0 of 10 packets of the collected version arrived, and the next version was not called in force until that agent was back |
+| A survey's cables, `Neighbour`, `Drain` and `Admit` are taken before the fence | no harm reproduced, in the agent's core: they are, but none writes an entry (`CablingChecksTest`) |
 | During an adoption, the agent's router advertisements reach tenants that are still on the old flows | mended, shown by a trace on Open vSwitch: [journal](back-cut-ipv6.md) |
 | `adopt back` leaves steering on an edge that the tenant has left | not reached. By reading, `adopt status` names the edge and `back --switch` clears it |
 | A file whose dry run ends in a conflict may be invalid too, and its folder is applied | mended, [3-T34](invalid-file-behind-a-conflict.md), and for one that is too large, [3-T73](invalid-file-behind-a-full-table.md) |

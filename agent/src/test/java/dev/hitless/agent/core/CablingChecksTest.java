@@ -276,6 +276,26 @@ class CablingChecksTest {
   }
 
   @Test
+  void whatAnOutdatedControllerSaysBeforeTheFenceWritesNothing() {
+    agent.ask(survey(1, RIGHT).setEpoch(2));
+    int before = rig.flowMods;
+    Order.Builder neighbour = Order.newBuilder();
+    neighbour.getNeighbourBuilder().addCables(cable(RIGHT).setInstance(~INSTANCE));
+    Order.Builder admit = Order.newBuilder();
+    admit.getAdmitBuilder().setClusterId(9).setInstance(1);
+
+    assertThat(agent.ask(survey(9, WRONG)).hasFenced()).isTrue();
+    agent.tell(new Event.Received(1, List.of(neighbour.build(), admit.build())));
+    pass(3);
+    answerFrom(RIGHT, INSTANCE);
+    drain(5);
+    agent.settle();
+
+    assertOpen();
+    assertThat(rig.flowMods).isEqualTo(before);
+  }
+
+  @Test
   void aSuccessorThatHearsNoControllerStillClosesAWrongLink() {
     restart();
     pass(3);
