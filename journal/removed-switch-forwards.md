@@ -34,4 +34,6 @@ One with an empty disk is admitted just for that. The word passes no fence, so i
 
 **The tests.** `RefillTest.norDoesOneThatWasNeverOffEvenUnderTheNextAgent` with the two after it, and `RemovedSwitchTest`.
 
-**The cost.** A switch that was removed so before a backup, and added again after it, is emptied once that backup is restored.
+**The cost.** A switch that was removed so before a backup, and added again after it, is emptied when the restore of that backup has finished, unless it is first added again.
+
+**What it broke at first.** A model testing it had a serving switch emptied during a restore's hold, and by a mistyped `switch replace` long after its return. A held cluster now empties nothing, and a removal is forgotten once its hardware has had its place back.

@@ -27,5 +27,5 @@ The first agent then put its older rules back. A successor with another folder c
 
 **The cost.** A takeover reads the database once more, and writes it while it reads its disk.
 
-**What is left.** A successor of an earlier release leaves no name. Nor does the built-in switch keep anything across a reboot, so there this looks just like one lost disk, after which the memory is needed.
+**What is left.** A successor of an earlier release leaves no name, nor does one whose database takes no write: at first that stopped its takeover, as a model found with a full disk (`MasterNoteTest`). Nor does the built-in switch keep anything across a reboot, so there this looks just like one lost disk, after which the memory is needed.
 `SuccessorTest.norIfTheSwitchKeepsNoNoteAndTheDiskWasEmptiedBeforeAndAfter` is expected to fail.

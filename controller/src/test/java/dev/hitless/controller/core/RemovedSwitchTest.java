@@ -11,7 +11,10 @@ import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.PutFabric;
+import dev.hitless.wire.ledger.ReplaceHardware;
+import dev.hitless.wire.ledger.Resume;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Stage;
 import org.junit.jupiter.api.Test;
@@ -65,6 +68,45 @@ class RemovedSwitchTest extends ThreeSwitches {
     bench.run(1_000);
 
     assertThat(east.verdicts).isNotEmpty().noneMatch(order -> order.getTurnAway().hasEmptyAsOf());
+  }
+
+  @Test
+  void norUntilAHoldHasEnded() {
+    removeEastAsPoweredOff();
+    bench.await(bench.administer(AdminRecord.newBuilder().setHold(Hold.Cause.OPERATOR)));
+    FakeAgent east = withOwnTables(EAST);
+
+    bench.connect(EAST);
+    bench.run(1_000);
+    assertThat(east.verdicts).isNotEmpty().noneMatch(order -> order.getTurnAway().hasEmptyAsOf());
+
+    bench.await(bench.administer(AdminRecord.newBuilder().setResume(Resume.getDefaultInstance())));
+    bench.run(1_000);
+    assertThat(east.verdicts).anyMatch(order -> order.getTurnAway().hasEmptyAsOf());
+  }
+
+  @Test
+  void norIfItHasReturnedAndIsThenReplaced() {
+    removeEastAsPoweredOff();
+    Fabric all =
+        new Fabric.Builder()
+            .add(WEST, 100, false)
+            .add(CORE, 100, false)
+            .add(EAST, 100, false)
+            .build();
+    var put = PutFabric.newBuilder().setFabric(FabricSpecs.write(all));
+    bench.await(bench.administer(AdminRecord.newBuilder().setPutFabric(put)));
+    FakeAgent east = withOwnTables(EAST);
+    bench.connect(EAST);
+    bench.run(2_000);
+
+    var replace = ReplaceHardware.newBuilder().setSwitch(EAST.value()).setDatapathId(0xab);
+    bench.await(bench.administer(AdminRecord.newBuilder().setReplaceHardware(replace)));
+    bench.run(1_000);
+
+    assertThat(east.verdicts)
+        .anyMatch(Order::hasTurnAway)
+        .noneMatch(order -> order.getTurnAway().hasEmptyAsOf());
   }
 
   @Test

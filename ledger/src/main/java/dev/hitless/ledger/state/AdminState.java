@@ -460,6 +460,7 @@ final class AdminState {
                         tenant.forgetting(
                             removed, cutOffs.closing(), mayCarryFrom(removed, tenant, level))));
       }
+      poweredOff.forgetReturned(bindings);
       if (put.getPoweredOff() && Feature.REMEMBERED_REMOVALS.isOnAt(level)) {
         poweredOff.add(removed, bindings);
       }
@@ -518,7 +519,11 @@ final class AdminState {
   private Optional<Blocker> replace(ReplaceHardware replace) {
     Fabric.Switch target = fabric.require(new SwitchId(replace.getSwitch()));
     boolean wasDisputed = bindings.of(target.id()).disputed();
+    DatapathId former = bindings.of(target.id()).datapath();
     Optional<Blocker> obstacle = bindings.replace(target, new DatapathId(replace.getDatapathId()));
+    if (obstacle.isEmpty()) {
+      poweredOff.forget(target.id(), former);
+    }
     if (obstacle.isEmpty() && wasDisputed) {
       // The one that stays has missed whatever was written to the other.
       distrust(List.of(target.id()));

@@ -31,6 +31,19 @@ public final class PoweredOffSwitches {
     }
   }
 
+  /** Hardware that has its place back is like any other when it next loses it. */
+  void forgetReturned(SwitchBindings bindings) {
+    oldestFirst.removeIf(
+        each -> {
+          DatapathId bound = bindings.of(new SwitchId(each.getSwitch())).datapath();
+          return !bound.equals(DatapathId.NONE) && bound.value() == each.getDatapathId();
+        });
+  }
+
+  void forget(SwitchId id, DatapathId datapath) {
+    oldestFirst.remove(hardware(id, datapath));
+  }
+
   void load(List<RemovedHardware> stored) {
     oldestFirst.addAll(stored);
   }

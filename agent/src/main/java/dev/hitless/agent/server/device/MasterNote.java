@@ -5,12 +5,15 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Names a bridge's last agent in Open vSwitch's database. Unlike the master's role, that outlasts a
  * restart, and unlike a data folder, all agents of the bridge share it.
  */
 final class MasterNote {
+  private static final Logger log = LoggerFactory.getLogger(MasterNote.class);
   private static final String IDS = "external_ids";
   private static final String KEY = "hitless-agent";
 
@@ -41,7 +44,15 @@ final class MasterNote {
     List<List<?>> naming = List.of(Ovsdb.delete(IDS, KEY), Ovsdb.insert(IDS, KEY, name));
     return found.equals(name)
         ? CompletableFuture.completedFuture(null)
-        : transact(Ovsdb.mutate("Bridge", Ovsdb.named(bridge.name()), naming));
+        : transact(Ovsdb.mutate("Bridge", Ovsdb.named(bridge.name()), naming))
+            .exceptionally(
+                failure -> {
+                  // The predecessor is ousted by now, so to give up would leave the switch with no
+                  // agent.
+                  log.warn(
+                      "Can't note the agent of bridge {}: {}", bridge.name(), failure.getMessage());
+                  return List.of();
+                });
   }
 
   private CompletableFuture<List<Ovsdb.Row>> transact(Map<String, ?> operation) {

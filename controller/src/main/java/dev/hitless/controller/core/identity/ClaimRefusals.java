@@ -16,6 +16,20 @@ final class ClaimRefusals {
   private ClaimRefusals() {}
 
   static Optional<TurnAway> against(AgentClaim claimant, Ledger ledger) {
+    // The other message has it told again, as when a hold has ended.
+    return reasonAgainst(claimant, ledger)
+        .map(
+            why ->
+                wasSaidToBeOff(claimant, ledger)
+                    ? why.toBuilder()
+                        .setMessage(
+                            why.getMessage()
+                                + ". It was removed as powered off, so its rules are deleted")
+                        .build()
+                    : why);
+  }
+
+  private static Optional<TurnAway> reasonAgainst(AgentClaim claimant, Ledger ledger) {
     SwitchId id = claimant.switchId;
     DatapathId datapath = claimant.datapath();
     SwitchBinding binding = ledger.bindings().of(id);
@@ -61,7 +75,9 @@ final class ClaimRefusals {
   /** Whether its tables may still forward by rules that the ledger has taken for gone. */
   static boolean wasSaidToBeOff(AgentClaim claimant, Ledger ledger) {
     SwitchId id = claimant.switchId;
-    if (claimant.hasAnothersTables || !claimant.cluster().equals(ledger.clusterId())) {
+    if (ledger.quarantines().isHeld()
+        || claimant.hasAnothersTables
+        || !claimant.cluster().equals(ledger.clusterId())) {
       return false;
     }
     return ledger.fabric().find(id).isEmpty()
