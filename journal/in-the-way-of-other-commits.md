@@ -33,8 +33,8 @@ since that switch got no empty row (a third known-bug case), the second failure'
 
 **The third case** had no alarm, and an eviction didn't help, since the ledger judged who is in the way by an empty change. From level 5 the owner records the leftover when a commit first waits for it (`Tenant.blocking`).
 A rule may then send to the switch that is cut off, if the tenant has no rules there, as its packets would be dropped anyway. Two cases of `FailedCommitTest` failed without this, and the simulation doesn't aim at it.
-The refusal itself stays, as a known bug. An empty row for every first prepare would end it, but has each new slice written twice. It was later tried in a core, by dropping one condition of `TenantTransition.getsEmptyRow`, and that case passed.
-It is not in: it needs a format level, and neither the simulation nor the checker's count of rows was run against it. The other two cases would stay.
+From level 9 the refusal is gone too, unless the switch has under three rows free: every switch that an existing tenant is new to gets the empty row. The cost is that each such slice is written twice.
+`aFailedFirstCommitOnASwitchStopsNoneThatOnlyBeginsToSendThere` failed without that. The other two cases stay.
 
 **An evicted switch could not be removed for a minute.** That is so only while a version that used it is [kept for another silent switch](silence-taken-for-good-news.md), whose packets would be lost otherwise.
 Evicting that one ends it (`StalledSwitchTest`), and the refusal now says so.

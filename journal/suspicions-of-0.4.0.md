@@ -50,12 +50,12 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | A switch that reboots in the middle of a change of routes keeps only the later rounds | only read: a new plan begins the rounds again within 50 ms of giving the switch up, and its return is looked for every 100 ms |
 | Removing a tenant's last working path is accepted, and a commit towards a switch whose links never worked holds up its tenant | only read: `obstacleOfWorkingPaths` and `stopForClosedEnds` have mended them |
 | A sweep drains only the shortest routes, so a frame on a detour can outlast its version | shown in a core, and mended for failures that an agent reports: [3-T68](detour-outlasted-its-version.md) |
-| An owner that dies just after finding a switch wrong lets the next say `IN_FORCE` | not reached |
-| A commit is in force though old rules lead to a silent switch's closed port | not reached |
-| An eviction that is meant only to give up pins closes the switch's links for all tenants | not reached; the manual says so |
-| A commit that is already waiting races the closing of an evicted switch's links | not reached |
-| A change of 56 to 64 MiB with a window, made by an old owner, has a rollback that a new one calls invalid | not reached |
-| `hitless queue` lacks a commit that is between two owners | not reached |
+| An owner that dies just after finding a switch wrong lets the next say `IN_FORCE` | shown in a core, and mended but for two corners: [K9](wrong-switch-forgotten.md) |
+| A commit is in force though old rules lead to a silent switch's closed port | only read: it is, and that is true. The path was cut before the commit, and no packet meets another version |
+| An eviction that is meant only to give up pins closes the switch's links for all tenants | only read: it does if the switch is in some tenant's way, as the manual and the command's answer say. `FailedCommitTest` shows that no other does |
+| A commit that is already waiting races the closing of an evicted switch's links | not reproduced in a core: it waited for the paused neighbour (`FailedCommitTest`) |
+| A change of 56 to 64 MiB with a window, made by an old owner, has a rollback that a new one calls invalid | only read: an automatic rollback may take 63 MiB. One of 63 to 64 MiB, which only 0.3.0 took, is given up with an alarm |
+| `hitless queue` lacks a commit that is between two owners | only read: it does, as the manual says. Cancelling finds such a commit (`CancelTest`) |
 | An ICMP error about a connection whose rule is gone passes while another tracked rule joins the same endpoints | reproduced, and open: [3-T24](icmp-error-outlives-its-rule.md) |
 | A move within one switch, or the later fragments of denied datagrams, leave lone fragments and get the tenant banned | mended: [3-T26](own-leftovers-banned-a-tenant.md). Those of denied datagrams can still fill the receiving host's own store |
 | A TCP fragment at offset 1 overwrites the flags, so that an opening passes `replies: stateless` | not reproduced: ten forged pairs of fragments, overlapping or with a first one of 8 bytes, brought a Linux host no segment in user space, while an honest pair did. Linux discards overlaps itself, and no other system was tried |

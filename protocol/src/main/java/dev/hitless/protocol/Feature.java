@@ -174,6 +174,9 @@ public enum Feature {
   /** A commit with a confirm window names those that it has passed, which don't confirm it. */
   OVERTAKEN_COMMITS(FormatLevel.SIXTH_RELEASE),
 
+  /** A switch that a tenant is new to gets an empty row even if no packets go there yet. */
+  EMPTY_ROWS_EVERYWHERE(FormatLevel.SIXTH_RELEASE),
+
   /** A rollback brings a deleted tenant back, even to an empty version. */
   EMPTY_RETURNS(FormatLevel.SIXTH_RELEASE),
 

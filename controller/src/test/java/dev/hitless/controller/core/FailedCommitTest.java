@@ -31,18 +31,22 @@ class FailedCommitTest extends ThreeSwitches {
 
   @BeforeEach
   void linkASpareSwitch() {
+    setSpare(100);
+    bench.connect(SPARE);
+    bench.runUntil(() -> bench.agent(WEST).openLinks.contains(49));
+  }
+
+  private void setSpare(int capacity) {
     Fabric fabric =
         new Fabric.Builder()
             .add(WEST, 100, false)
             .add(CORE, 100, false)
             .add(EAST, 100, false)
-            .add(SPARE, 100, false)
+            .add(SPARE, capacity, false)
             .link(new Port(WEST, 49), new Port(SPARE, 49), false)
             .build();
     var put = PutFabric.newBuilder().setFabric(FabricSpecs.write(fabric));
     bench.await(bench.administer(AdminRecord.newBuilder().setPutFabric(put)));
-    bench.connect(SPARE);
-    bench.runUntil(() -> bench.agent(WEST).openLinks.contains(49));
   }
 
   @Test
@@ -149,6 +153,21 @@ class FailedCommitTest extends ThreeSwitches {
   }
 
   @Test
+  void aCommitThatIsWaitingAtTheEvictionGoesOnlyOnceTheLinksAreClosed() {
+    putSpareInTheWay();
+    CallId waiting = submit(call(new Change.Builder().put(EAST, rule(9)), Stage.COMMITTED));
+    bench.run(500);
+    bench.pause(WEST, 2_000);
+
+    evict(SPARE);
+    bench.run(1_000);
+
+    assertThat(bench.isAnswered(waiting)).isFalse();
+    assertCommitted(bench.await(waiting));
+    assertThat(bench.agent(WEST).openLinks).isEmpty();
+  }
+
+  @Test
   void aSwitchThatAnswersAndKeepsTheFailedCommitCanBeEvicted() {
     putSpareInTheWay();
     bench.agent(SPARE).declinesWrites = true;
@@ -221,14 +240,12 @@ class FailedCommitTest extends ThreeSwitches {
     failOn(SPARE);
     assertCommitted(changeWest());
 
-    Answer answer = commit(sendingToSpare(), Stage.COMMITTED);
-
-    KnownBug.shows("K14", "SWITCH_UNREACHABLE", () -> assertCommitted(answer));
+    assertCommitted(commit(sendingToSpare(), Stage.COMMITTED));
   }
 
   @Test
   void aSwitchThatStopsACommitWhichBeginsToSendThereIsNamedAndCanBeEvicted() {
-    failOn(SPARE);
+    failOnSpareWithNoRoomForAnEmptyRow();
 
     Answer refused = commit(sendingToSpare(), Stage.COMMITTED);
     assertThat(refused.getRefused().getMessage()).contains("hitless switch evict spare");
@@ -246,7 +263,7 @@ class FailedCommitTest extends ThreeSwitches {
 
   @Test
   void soCanOneThatAnswersAndKeepsTheFailedFirstCommit() {
-    failOn(SPARE);
+    failOnSpareWithNoRoomForAnEmptyRow();
     bench.agent(SPARE).declinesWrites = true;
     bench.connect(SPARE);
     bench.run(100);
@@ -290,6 +307,12 @@ class FailedCommitTest extends ThreeSwitches {
         commit(new Change.Builder().delete(CORE, rule(1)).delete(CORE, rule(2)), Stage.COMMITTED));
 
     assertThat(bench.alarms).anyMatch(alarm -> alarm.contains("acme is not rolled back"));
+  }
+
+  private void failOnSpareWithNoRoomForAnEmptyRow() {
+    setSpare(2);
+    bench.run(1_000);
+    failOn(SPARE);
   }
 
   private void approachTheEndOfASeries() {

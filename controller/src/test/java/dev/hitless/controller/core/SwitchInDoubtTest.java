@@ -123,6 +123,38 @@ class SwitchInDoubtTest extends ThreeSwitches {
   }
 
   @Test
+  void itIsPendingThoughItsOwnerDiedBeforeItCouldRecordThat() {
+    bench.recordsLostUntilMs = Long.MAX_VALUE;
+    loseCoreAfterItWasFoundWrong();
+
+    killOwnerBeforeItsRecord();
+
+    assertCoreIsPending();
+    core.declinesWrites = false;
+    bench.connect(CORE);
+    assertSettles();
+  }
+
+  @Test
+  void soIsOneThatHadOnlySaidHelloWithBlankTables() {
+    bench.recordsLostUntilMs = Long.MAX_VALUE;
+    core.declinesSurveys = true;
+    rebootCore();
+    bench.run(20);
+    bench.disconnect(CORE);
+
+    killOwnerBeforeItsRecord();
+
+    assertCoreIsPending();
+  }
+
+  private void killOwnerBeforeItsRecord() {
+    bench.kill(owner());
+    bench.recordsLostUntilMs = 0;
+    bench.run(5_000);
+  }
+
+  @Test
   void itIsPendingAfterAllControllersHaveRestartedUntilItIsPutRight() {
     loseCoreAfterItWasFoundWrong();
     bench.run(200);

@@ -53,6 +53,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -665,6 +666,14 @@ public final class Ledger {
   /** A live view of the tenants whose owners have something left to do. */
   public Collection<Tenant> unfinishedTenants() {
     return tenants.unfinished();
+  }
+
+  /** The shards whose tenants' commits have yet to finish with that switch. */
+  public Set<Integer> untidyShardsOn(SwitchId switchId) {
+    return tenants
+        .untidyOn(switchId)
+        .map(tenant -> tenant.number().shard(ownership.shardCount()))
+        .collect(Collectors.toSet());
   }
 
   /** The sum of the digests of the slices that a shard should have on a switch. */

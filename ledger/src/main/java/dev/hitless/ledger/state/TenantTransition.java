@@ -131,12 +131,13 @@ final class TenantTransition {
             tenant, tenant.beginning(wave, id -> getsEmptyRow(tenant, id)), wave.touched());
   }
 
-  /** It costs a row and a write, so only where packets go already. No commit is refused for it. */
+  /** It costs a row and a write. No commit is refused for it. */
   private boolean getsEmptyRow(Tenant tenant, SwitchId id) {
     Fabric.Switch on = ledger.fabric().require(id);
     return ledger.has(Feature.EMPTY_ROWS)
         && !tenant.committed().switches().isEmpty()
-        && tenant.committed().sendsTo(on, ledger.fabric())
+        && (ledger.has(Feature.EMPTY_ROWS_EVERYWHERE)
+            || tenant.committed().sendsTo(on, ledger.fabric()))
         && tenants.on(id).room.hasRowsFor(on, 2);
   }
 

@@ -65,6 +65,7 @@ public final class SuspectSliceRecorder {
     if (!proposing && isRecording()) {
       recordChanges(firm);
     }
+    sessions.doubts().unrecorded().age().forEach(sessions::surveyAgain);
     if (out.nowMs() >= nextSurveyMs) {
       // Or this controller would bring a sign that is long out of date to a shard that it takes
       // over.

@@ -56,11 +56,17 @@ public final class SuspectSlices {
   /** Likewise, every switch on which the shard differs. */
   private final Map<Integer, Set<SwitchId>> differingOn = new HashMap<>();
 
+  private final UnrecordedSigns unrecorded;
   private Epoch followed = Epoch.NONE;
 
   SuspectSlices(LedgerReplica replica, Predicate<SwitchId> reaches) {
     this.replica = replica;
     this.reaches = reaches;
+    unrecorded = new UnrecordedSigns(replica);
+  }
+
+  UnrecordedSigns unrecorded() {
+    return unrecorded;
   }
 
   /** The agent doesn't say whose entries had drifted. */
@@ -71,6 +77,7 @@ public final class SuspectSlices {
   /** Its hello shows no slice at all. Only a shard's owner sees when that has been put right. */
   void onBlank(SwitchId id) {
     suspect(id, shard -> replica.owns(shard) && replica.ledger().digest(id, shard) != 0);
+    unrecorded.onBlank(id);
   }
 
   private void suspect(SwitchId id, IntPredicate inShard) {
@@ -85,6 +92,7 @@ public final class SuspectSlices {
 
   /** Of all shards, since this controller may own any of them next. */
   public void onSurveyed(SwitchId id, Collection<Integer> differing) {
+    unrecorded.onSurveyed(id, differing);
     Doubt doubt = of(id);
     for (int shard : doubt.differing.stream().toArray()) {
       setDiffering(id, doubt, shard, false);
@@ -223,6 +231,7 @@ public final class SuspectSlices {
       Set<Integer> recorded = ledger.wrongSwitches().shardsOf(id);
       suspect(id, shard -> recorded.contains(shard) && isNewlyOwned(shard));
     }
+    unrecorded.takeOwned().forEach((id, shards) -> suspect(id, shards::contains));
     followed = ledger.ownership().epoch();
   }
 
