@@ -370,8 +370,7 @@ public final class Controller {
   }
 
   public DrainView drainView() {
-    return new DrainView(
-        ledger().fabric(), underlay.deadLinks(), switches.linkStates().down().keySet());
+    return DrainView.of(ledger(), underlay.deadLinks(), switches.linkStates().down().keySet());
   }
 
   public LinkStates links() {

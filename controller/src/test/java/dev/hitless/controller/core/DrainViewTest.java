@@ -3,9 +3,13 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.underlay.DrainView;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.wire.agent.Cabling;
+import dev.hitless.wire.peer.Stage;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +27,40 @@ class DrainViewTest extends TwoSpines {
 
     bench.run(3_000);
     assertThat(views()).noneMatch(view -> view.reachableTargets().get(east));
+  }
+
+  @Test
+  void routesToASwitchCountOnlyWhileATenantHasSomethingThere() {
+    assertCommitted(commit(new Change.Builder().put(EAST, towards(SPINE)), Stage.IN_FORCE));
+    int spine = bench.ledger().fabric().labels().of(SPINE);
+    assertThat(views()).noneMatch(view -> view.reachableTargets().get(spine));
+
+    assertCommitted(commit(new Change.Builder().put(SPINE, rule(1)), Stage.IN_FORCE));
+
+    assertThat(views()).allMatch(view -> view.reachableTargets().get(spine));
+  }
+
+  @Test
+  void anUnusedSwitchThatDrainsSendsOnlyWhatIsRoutedOverIt() {
+    Fabric row =
+        new Fabric.Builder()
+            .add(WEST, 100, false)
+            .add(SPINE, 100, true)
+            .add(CORE, 100, true)
+            .link(new Port(WEST, TO_SPINE), new Port(SPINE, 1), false)
+            .link(new Port(SPINE, TO_CORE), new Port(CORE, 1), false)
+            .build();
+    var view = new DrainView(row, Set.of(), Set.of(), Set.of(SPINE, CORE));
+    var intoCore = List.of(new Port(SPINE, TO_CORE));
+
+    assertThat(view.sendersOver(intoCore, ports -> ports.stream().map(Port::switchId).toList()))
+        .containsExactly(WEST);
+    assertThat(
+            view.sendersOver(
+                intoCore,
+                ports ->
+                    ports.stream().map(Port::switchId).filter(id -> !id.equals(WEST)).toList()))
+        .isEmpty();
   }
 
   private Stream<DrainView> views() {

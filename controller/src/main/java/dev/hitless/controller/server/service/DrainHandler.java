@@ -15,6 +15,7 @@ import dev.hitless.wire.agent.Echo;
 import dev.hitless.wire.agent.Echoed;
 import dev.hitless.wire.api.DrainStatus;
 import dev.hitless.wire.api.GetDrainRequest;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -88,9 +89,18 @@ record DrainHandler(CoreQueries core, ConnectedAgents agents) {
     if (targets.isEmpty()) {
       return;
     }
+    now.sendersOver(entrances, ports -> routingOver(ports, targets, now, status))
+        .forEach(id -> status.addRoutingSwitches(id.value()));
+  }
+
+  /** Those that don't answer are added to the status. */
+  private List<SwitchId> routingOver(
+      List<Port> entrances, BitSet targets, DrainView now, DrainStatus.Builder status) {
+    var routing = new ArrayList<SwitchId>();
     Map<SwitchId, List<Port>> bySwitch =
         entrances.stream()
             .filter(now::mayCarry)
+            .filter(end -> !status.getSilentSwitchesList().contains(end.switchId().value()))
             .collect(Collectors.groupingBy(Port::switchId, TreeMap::new, Collectors.toList()));
     Map<SwitchId, Echoed> echoes =
         SwitchHandler.echo(
@@ -106,9 +116,10 @@ record DrainHandler(CoreQueries core, ConnectedAgents agents) {
               .anyMatch(
                   labels ->
                       labels != null && BitSet.valueOf(labels.toByteArray()).intersects(targets))) {
-            status.addRoutingSwitches(id.value());
+            routing.add(id);
           }
         });
+    return routing;
   }
 
   /** It reads only those switches' slices, and whole tenants only if they are in memory anyway. */
