@@ -18,11 +18,11 @@
 - The ledger names shards, not tenants. So after a handover, a silent switch that was wrong for one tenant is pending for the others of that shard that have rules there.
 - Such an eviction drops all tenants' packets over that switch's links, until it is back and reconciled.
 
-**An owner that died before its record** took the sign with it, as a model showed in the core. Every controller hears the same hello and surveys all shards, so each now keeps such a sign for others' shards
+**An owner that died before its record** took the sign with it, as a model showed in the core. Every controller hears the same hello and then surveys all shards, so each now keeps such a sign for others' shards
 (`UnrecordedSigns`), and it counts if the shard comes there. The sign goes once the ledger has it or a later survey matches. That costs a few more surveys of such a switch, and one that was mended between two of them can be
 pending after a handover, while it is silent. `itIsPendingThoughItsOwnerDiedBeforeItCouldRecordThat` and the test after it failed without this.
 
-**What is left.** The sign is still lost if the switch falls silent and, within 100 ms and one append, all controllers die that have heard it. So it is with the owner alone, if a commit of the same shard was unfinished on that switch and explains the digest.
+**What is left.** The sign is still lost if the switch falls silent and, within 100 ms and one append, all controllers die that have heard it. So it is with the owner alone, if a commit of the same shard was unfinished on that switch and explains the digest, or if only a routine survey showed it.
 A tenant with hosts on the evicted switch stays `COMMITTED`, as beside any evicted edge, since they can still reach each other.
 
 **A second reader** deleted a spine's rule on real processes, and froze its agent just after the report. Its tenants stayed `COMMITTED` through a restart of all controllers, the alarm came, an eviction closed the links,

@@ -322,6 +322,7 @@ public final class AgentSessions {
       out.emit(new Effect.CloseStream(superseded.stream));
       onLost(superseded.stream);
     }
+    doubts.unrecorded().onHello(line.switchId);
     if (hello.hasHighest() && hello.getHighest().getVersion() == 0) {
       doubts.onBlank(line.switchId);
       // It has tenants' entries, so it has not rebooted, and yet none of its slices is whole.

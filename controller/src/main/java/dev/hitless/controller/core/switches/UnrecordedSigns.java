@@ -26,8 +26,15 @@ final class UnrecordedSigns {
   private final LedgerReplica replica;
   private final Map<SwitchId, Sign> bySwitch = new LinkedHashMap<>();
 
+  /** Their next survey shows what happened unwatched. A connected agent reports drift to all. */
+  private final Set<SwitchId> justConnected = new TreeSet<>();
+
   UnrecordedSigns(LedgerReplica replica) {
     this.replica = replica;
+  }
+
+  void onHello(SwitchId id) {
+    justConnected.add(id);
   }
 
   void onBlank(SwitchId id) {
@@ -43,7 +50,7 @@ final class UnrecordedSigns {
     if (bySwitch.get(id) instanceof Sign sign) {
       sign.shards.retainAll(differing);
     }
-    if (!differing.stream().allMatch(replica::owns)) {
+    if (justConnected.remove(id) && !differing.stream().allMatch(replica::owns)) {
       Set<Integer> beingWritten = replica.ledger().untidyShardsOn(id);
       add(id, differing.stream().filter(shard -> !beingWritten.contains(shard)));
     }
