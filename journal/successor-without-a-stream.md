@@ -11,6 +11,6 @@
 
 **The cost.** While every controller is paused or silently cut off, an agent's upgrade takes a minute and not 2 s. If the old agent dies in that minute, the switch has none until the minute ends or a controller answers.
 
-**What is left.** After that minute it takes over all the same. The run with 16,800 agents was not made again.
+**What is left.** After that minute it takes over all the same. It does so at once if every address refuses the connection, as a model testing the fix found with a mistyped port. No fix of that was tried. The run with 16,800 agents was not made again.
 
 **The test** is `ConnectWaitTest.anAgentThatIsTurnedAwayWaitsForItsFirstStream`.
