@@ -20,7 +20,7 @@ Agents show their receipts before each hello. A ledger that lacks the mark revok
 
 - Until a witness is heard, the disks and all that is heard are as if nothing had been revoked. To refuse every token and agent until then would leave nobody to ask, and stop a cluster whose agents are down. `LostRevocationTest` and `AgentsHearOfRevocationsTest` show it.
 - At level 4 agents keep nothing, since the release before must be able to take their place.
-- Of more than 256 lost revocations the older ones depend on the hold, as before. So does one whose only witness is a thief.
+- One whose only witness is a thief depends on the hold, as before.
 
 **A second reader** revoked with no agent up, and with one: its receipts alone revoked a token and a certificate again on old disks. Receipts did so after a restore from before the raise too, and left a reinstated certificate alone.
 With 303 agents in one process on four cores, 100 revocations took 0.6 s each and delayed no failover. That reader also found [two gaps](missing-receipts.md).
@@ -28,11 +28,23 @@ With 303 agents in one process on four cores, 100 revocations took 0.6 s each an
 ## Tokens wait for a first witness
 
 A token needs no agent to speak for it, so refusing tokens leaves everybody to ask, and no commit can come into force while all agents are down. After a cold start, tokens of the ledger now get a 503
-until one switch is heard, unless all that ever had an agent are evicted or distrusted (`LedgerWitnesses.awaitsFirst`). The owner of shard 0 also hands out the receipts that have been owed for 10 to 20 s with an agent in reach.
+until one switch is heard, unless all that ever had an agent are evicted or distrusted. The owner of shard 0 also hands out the receipts that have been owed for 10 to 20 s with an agent in reach.
 
 **Tests.** `LostRevocationTest.aLostRevocationHoldsWhileAllItsWitnessesAreSilent` and `whatIsOwedGetsItsReceiptOnceAnAgentIsBack`.
 
 **Cost.** Until then, only the first admin token can look at the cluster.
 
 **No fix is possible** for an agent's certificate, since the first agent to be heard must be let in on the ledger's word.
-**Declined for its cost:** waiting for every agent. It would refuse all tokens after each power cut, for as long as one switch is dead.
+
+## Half of the agents, and all their receipts
+
+**The cause.** The first agent to be heard may have been away at the revocation. And 256 later revocations pushed its receipt out.
+
+**The fix.** Tokens wait until as many agents have been heard as are silent (`LedgerWitnesses.awaitsMostAgents`). A receipt goes to every agent in reach, so one that reached most of them is then shown.
+Agents keep 20,000, and still show 256 on a new stream. From level 9, a ledger that lacks the oldest of those asks for the 256 before it, and so on.
+
+**Tests.** `OldDisksTest.tokensWaitForHalfOfTheAgentsSinceTheFirstMayHaveMissedARevocation`, `LostRevocationTest.soItDoesThoughManyLaterRevocationsWereLostToo` and `StolenControllerTest.receiptsThatAreNotAmongTheLatestAreShownOnRequest`.
+
+**Cost.** After a start of all controllers with most agents down, only the first admin token works, until they are back or evicted.
+
+**What is left.** A revocation that reached half of the agents or fewer. Waiting for all would stop every operator's commits after a power cut beside one dead switch, against the promise that a commit waits for no switch that it leaves alone. That was not built.

@@ -26,7 +26,6 @@ After 15 s without a majority, the last controller's orders wait until there is 
 
 ## What is left
 
-- An agent that is cut off from the true controllers obeys the thief for 15 s from when one last vouched. A true controller that is itself cut off from the ledger vouches by its old list.
 - The thief can admit an agent with an empty disk, though it can write nothing.
 - A cluster of two has no check, or it could not shrink to one. Two stolen controllers vouch for each other.
 
@@ -55,3 +54,16 @@ But after that shrink, an agent that loses its disk and still has three addresse
 **The test.** `StolenControllerTest.anAgentWithAnEmptyDiskAndABlankSwitchTakesNoOrderFromIt`.
 
 **The cost.** With three addresses, such an agent obeys no lone controller, and none of 0.1.
+
+## The 15 seconds
+
+**The cause.** A revocation was answered while an agent that had missed it still held a second controller's word. And a true controller that was cut off went on vouching by its old list, for as long as the cut lasted.
+
+**The fix.** The word lasts 5 s, and is renewed after 3. A certificate's revocation is answered once every agent has its receipt, or after 6.5 s, as a token's outwaits the controllers' copies. That adds nothing to a commit, unlike a signature for each order.
+From level 9, a controller that is cut off and has no leader says so in its signs of life, and its stream then vouches for nobody.
+
+**The tests.** `StolenControllerTest.itIsNotObeyedOnceItsRevocationCanHaveBeenAnswered` and `AgentsHearOfRevocationsTest.aRevocationOutwaitsTheLeaseOfAnAgentThatMissesIt`.
+
+**The cost.** That wait, while any agent is silent. An agent that hears one controller asks for a signature every 3 s and not 5, and that controller's orders wait if none has come 2 s later.
+
+**What is left.** The wait allows a true controller 1.5 s to learn of the revocation or of its own cut. One that lags by more vouches for that much longer.

@@ -29,7 +29,7 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | An administrator's change that got a 503 for want of a majority takes effect when the majority returns | mended: [withdrawal](decided-in-time-lands-late.md) |
 | A token whose revocation found no agent, and was never repeated, gets no receipt and comes back with a restore | mended: [receipts](receipts-of-revocations.md) |
 | Under an operator's hold on old disks, an admin token whose revocation was lost can end the hold | mended while no agent is heard: [receipts](receipts-of-revocations.md). Otherwise it is K11 |
-| A controller that is loading, or is cut off from the ledger, vouches for a revoked one | not reached |
+| A controller that is loading, or is cut off from the ledger, vouches for a revoked one | mended for one that is cut off: [K12](second-controller-vouches.md#the-15-seconds), shown with a real agent and stand-ins for the controllers. Not reached for one that loads |
 | Two lagging controllers make an agent forget a certificate's second revocation | not reached |
 | Releasing switches after a start from old disks lets the cluster run below their format level | shown in the cores, and mended with the guards that it lifted: [3-T55](release-lifted-a-guard.md) |
 | A renamed partial snapshot is restored as an earlier state | not reached |

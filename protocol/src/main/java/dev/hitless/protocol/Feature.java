@@ -38,6 +38,10 @@ public enum Feature {
   /** A revocation leaves its mark on every switch, and a receipt with the agents. */
   REVOCATION_RECEIPTS(FormatLevel.SECOND_RELEASE),
 
+  /** Controllers ask for older receipts, and say when their list of revocations may be old. */
+  ALL_RECEIPTS(FormatLevel.SIXTH_RELEASE),
+  /** A commit that an edge has missed leaves its mark on every switch in reach. */
+  SPREAD_MARKS(FormatLevel.SIXTH_RELEASE),
   /** That a commit is in force is recorded before it is said. */
   RECORDED_IN_FORCE(FormatLevel.SECOND_RELEASE),
 

@@ -6,8 +6,11 @@ import dev.hitless.wire.agent.Receipt;
 
 /** Seals the receipts of revocations, so that one agent's copy is proof enough. */
 public final class Receipts {
-  /** An agent keeps that many, and sends them on each new stream. */
-  public static final int MAX_KEPT = 256;
+  /** As many as a ledger can have tokens and revoked certificates. */
+  public static final int MAX_KEPT = 20_000;
+
+  /** An agent shows that many on each new stream, and as many older ones each time it is asked. */
+  public static final int PAGE = 256;
 
   private Receipts() {}
 

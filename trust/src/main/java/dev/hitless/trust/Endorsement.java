@@ -7,12 +7,16 @@ import java.security.GeneralSecurityException;
 import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.Optional;
 import javax.net.ssl.X509KeyManager;
 import javax.net.ssl.X509TrustManager;
 
 /** A member's signed word, such as that a certificate was not revoked when it was shown a nonce. */
 public final class Endorsement {
+  /** For so long after a second controller's word, an agent obeys the one that it vouched for. */
+  public static final Duration LEASE = Duration.ofSeconds(5);
+
   /** Who has given one, and with which certificate. */
   public record Signer(String name, SerialNumber certificate) {}
 

@@ -200,6 +200,7 @@ public final class Controller {
     switch (applied) {
       case Applied.Advanced advanced -> {
         rollouts.onAdvanced(advanced);
+        switches.onAdvanced(advanced);
         administrator.onAdvanced(advanced.tenant());
       }
       case Applied.Reassigned _ -> {
@@ -324,8 +325,8 @@ public final class Controller {
     return switches.doubtsLedger();
   }
 
-  public boolean awaitsFirstWitness() {
-    return switches.witnesses().awaitsFirst();
+  public boolean awaitsWitnessesOfRevocations() {
+    return switches.witnesses().awaitsMostAgents();
   }
 
   public boolean ownsFirstShard() {

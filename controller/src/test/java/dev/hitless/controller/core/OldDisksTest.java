@@ -156,17 +156,42 @@ class OldDisksTest extends ThreeSwitches {
   }
 
   @Test
+  void aSwitchThatALostCommitLeftAloneShowsItIfAnEdgeMissedIt() {
+    MemoryStore old = bench.copyLedger();
+    bench.disconnect(EAST);
+    Standing lost = bench.await(submit(callOf(ACME, WEST, Stage.COMMITTED))).getCommitted();
+    bench.run(100);
+
+    startFrom(old, CORE, EAST);
+    Standing next = bench.await(submit(callOf(ACME, EAST, Stage.COMMITTED))).getCommitted();
+
+    assertThat(next.getVersion()).isGreaterThan(lost.getVersion());
+    assertThat(bench.ledger().quarantines().current()).containsOnlyKeys(CORE);
+  }
+
+  @Test
+  void tokensWaitForHalfOfTheAgentsSinceTheFirstMayHaveMissedARevocation() {
+    startFrom(bench.copyLedger(), EAST);
+    assertThat(bench.controllers.values()).allMatch(Controller::awaitsWitnessesOfRevocations);
+
+    bench.connect(CORE);
+    bench.run(1_000);
+
+    assertThat(bench.controllers.values()).noneMatch(Controller::awaitsWitnessesOfRevocations);
+  }
+
+  @Test
   void aQuarantinedSwitchIsAWitnessOfRevocations() {
     MemoryStore old = bench.copyLedger();
     commitTo(BANK, CORE);
-    startFrom(old);
-    assertThat(bench.controllers.values()).allMatch(Controller::awaitsFirstWitness);
+    startFrom(old, EAST);
+    assertThat(bench.controllers.values()).allMatch(Controller::awaitsWitnessesOfRevocations);
 
     bench.connect(CORE);
     bench.run(1_000);
 
     assertThat(bench.ledger().quarantines().current()).containsOnlyKeys(CORE);
-    assertThat(bench.controllers.values()).noneMatch(Controller::awaitsFirstWitness);
+    assertThat(bench.controllers.values()).noneMatch(Controller::awaitsWitnessesOfRevocations);
   }
 
   @Test

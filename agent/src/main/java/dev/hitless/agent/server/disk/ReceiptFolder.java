@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.hitless.protocol.Receipts;
 import dev.hitless.wire.agent.Receipt;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -32,17 +31,19 @@ public final class ReceiptFolder {
   private static final Pattern NAME = Pattern.compile("[0-9a-f]{" + NUMBER_DIGITS + "}-.*");
 
   private final Path folder;
+  private final int maxKept;
   private final NavigableMap<String, Receipt> byName = new ConcurrentSkipListMap<>();
 
   /** Blocks while it reads the folder. */
-  ReceiptFolder(Path folder) {
+  public ReceiptFolder(Path folder, int maxKept) {
+    this.maxKept = maxKept;
     this.folder = folder;
     read();
   }
 
   /** Doesn't block. */
-  List<Receipt> latest() {
-    return byName.reversed().values().stream().limit(Receipts.MAX_KEPT).toList();
+  Stream<Receipt> latest() {
+    return byName.reversed().values().stream();
   }
 
   /** Takes in what another agent of the switch has stored since. */
@@ -90,7 +91,7 @@ public final class ReceiptFolder {
         }
       }
       byName.put(name, receipt);
-      for (String old : byName.reversed().keySet().stream().skip(Receipts.MAX_KEPT).toList()) {
+      for (String old : byName.reversed().keySet().stream().skip(maxKept).toList()) {
         byName.remove(old);
         Files.deleteIfExists(folder.resolve(old));
       }

@@ -1,5 +1,6 @@
 package dev.hitless.agent.server.disk;
 
+import dev.hitless.protocol.Receipts;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Receipt;
 import java.io.IOException;
@@ -45,7 +46,7 @@ public final class RevokedFolder {
   /** Blocks while it reads the folder. */
   public RevokedFolder(Path folder) {
     this.folder = folder.toAbsolutePath();
-    receipts = new ReceiptFolder(this.folder.resolve("receipts"));
+    receipts = new ReceiptFolder(this.folder.resolve("receipts"), Receipts.MAX_KEPT);
     voters = new VoterCountFile(this.folder);
     controllers = new ControllerListFile(this.folder);
     try {
@@ -73,8 +74,17 @@ public final class RevokedFolder {
 
   /** Leaves out those of certificates that have been reinstated. */
   public List<Receipt> receiptsInForce() {
-    return receipts.latest().stream()
+    return pageOf(receipts.latest());
+  }
+
+  public List<Receipt> receiptsInForceBefore(long seal) {
+    return pageOf(receipts.latest().dropWhile(each -> each.getSeal() != seal).skip(1));
+  }
+
+  private List<Receipt> pageOf(Stream<Receipt> latest) {
+    return latest
         .filter(each -> each.getCertificate().isEmpty() || isNamed(each.getCertificate()))
+        .limit(Receipts.PAGE)
         .toList();
   }
 

@@ -2,6 +2,7 @@ package dev.hitless.agent.server.stream;
 
 import dev.hitless.agent.core.Event;
 import dev.hitless.trust.SerialNumber;
+import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Receipt;
 import dev.hitless.wire.agent.Reports;
@@ -231,12 +232,15 @@ final class ControllerConnection implements ControllerStream.Listener {
     named = List.of();
     heard = false;
     call.sendSignOfLife(Reports.getDefaultInstance());
-    List<Receipt> receipts = dialer.revoked().receiptsInForce();
-    if (!receipts.isEmpty()) {
-      // Before the hello, which ends a controller's doubt of its ledger.
-      call.send(Reports.newBuilder().addAllReceipts(receipts).build());
-    }
+    // Before the hello, which ends a controller's doubt of its ledger.
+    show(dialer.revoked().receiptsInForce(), call);
     stream = owner.open(call.controller());
+  }
+
+  private static void show(List<Receipt> receipts, ControllerStream to) {
+    if (!receipts.isEmpty()) {
+      to.send(Reports.newBuilder().addAllReceipts(receipts).build());
+    }
   }
 
   private void keep(Receipt receipt, ControllerStream from) {
@@ -263,7 +267,11 @@ final class ControllerConnection implements ControllerStream.Listener {
     CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
     if (own == null) {
       return done;
-    } else if (orders.hasCountersignature()) {
+    }
+    if (isSignOfLife(orders) || orders.getOrdersList().stream().anyMatch(Order::hasWrite)) {
+      own.setCutOff(orders.getCutOff());
+    }
+    if (orders.hasCountersignature()) {
       own.onCountersigned(orders.getCountersignature());
     } else if (owner.vouching().isAdmission(orders)) {
       return obey(orders);
@@ -279,7 +287,11 @@ final class ControllerConnection implements ControllerStream.Listener {
 
   private static boolean isSignOfLife(Orders orders) {
     return orders.getOrdersCount() == 0
-        && orders.toBuilder().clearOffers().build().equals(Orders.getDefaultInstance());
+        && orders.toBuilder()
+            .clearOffers()
+            .clearCutOff()
+            .build()
+            .equals(Orders.getDefaultInstance());
   }
 
   /** Completes once the core has taken it all. */
@@ -304,6 +316,11 @@ final class ControllerConnection implements ControllerStream.Listener {
     }
     if (orders.hasKeep() && current != null) {
       keep(orders.getKeep(), current);
+    }
+    if (orders.hasReceiptsBefore() && current != null) {
+      long seal = orders.getReceiptsBefore();
+      show(dialer.revoked().receiptsInForceBefore(seal), current);
+      current.send(Reports.newBuilder().setKept(seal).build());
     }
     if (orders.getControllersCount() > 0) {
       owner.follow(this, orders.getControllersList());

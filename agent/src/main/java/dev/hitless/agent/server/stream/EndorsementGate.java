@@ -1,5 +1,7 @@
 package dev.hitless.agent.server.stream;
 
+import static dev.hitless.trust.Endorsement.LEASE;
+
 import dev.hitless.trust.Endorsement;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Challenge;
@@ -17,11 +19,8 @@ import java.util.OptionalLong;
  * has said which waits until one does. Confined to its dialer's loop.
  */
 final class EndorsementGate {
-  /** For so long after its revocation a thief is obeyed by an agent that hears nobody else. */
-  static final Duration LEASE = Duration.ofSeconds(15);
-
   /** The rest of the lease covers an election, and the failure of a controller that vouched. */
-  private static final Duration RENEWAL = Duration.ofSeconds(5);
+  private static final Duration RENEWAL = Duration.ofSeconds(3);
 
   private static final long MAX_WAITING_BYTES = 64 << 20;
   private static final int BYTES_PER_MESSAGE = 1_000;
@@ -33,6 +32,7 @@ final class EndorsementGate {
   private final Deque<Orders> waiting = new ArrayDeque<>();
   private long waitingBytes;
   private boolean hasListed;
+  private boolean isCutOff;
   private int voters;
   private long vouchedNanos = System.nanoTime() - LEASE.toNanos();
   private OptionalLong nonce = OptionalLong.empty();
@@ -54,6 +54,10 @@ final class EndorsementGate {
     waiting.add(orders);
     waitingBytes += BYTES_PER_MESSAGE + orders.getSerializedSize();
     return waiting.size() == 1 || waitingBytes <= MAX_WAITING_BYTES;
+  }
+
+  void setCutOff(boolean cutOff) {
+    isCutOff = cutOff;
   }
 
   boolean hasWaiting() {
@@ -83,6 +87,7 @@ final class EndorsementGate {
   /** A controller that has sent its list tells of any change within a second, or falls silent. */
   void renewBy(EndorsementGate other) {
     if (other.hasListed
+        && !other.isCutOff
         && !other.call.controller().equals(call.controller())
         && other.waiting.stream().noneMatch(this::isRevokedBy)) {
       renewAsOf(System.nanoTime() - other.call.silence().toNanos());
@@ -101,7 +106,7 @@ final class EndorsementGate {
 
   /** It repeats the last one while an answer to that would still be of use. */
   void challenge() {
-    if (nonce.isEmpty() || System.nanoTime() - challengedNanos > RENEWAL.toNanos()) {
+    if (nonce.isEmpty() || System.nanoTime() - challengedNanos > LEASE.toNanos()) {
       nonce = OptionalLong.of(RANDOM.nextLong());
       challengedNanos = System.nanoTime();
     }

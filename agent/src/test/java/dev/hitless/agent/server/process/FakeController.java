@@ -67,10 +67,7 @@ final class FakeController extends AgentStreamGrpc.AgentStreamImplBase implement
             .build()
             .start();
     timer.scheduleWithFixedDelay(
-        () -> open.forEach(peer -> peer.send(Orders.getDefaultInstance())),
-        0,
-        500,
-        TimeUnit.MILLISECONDS);
+        () -> open.forEach(peer -> peer.send(peer.signOfLife)), 0, 500, TimeUnit.MILLISECONDS);
   }
 
   /** Its streams go on, and none can be replaced. */
@@ -109,6 +106,7 @@ final class FakeController extends AgentStreamGrpc.AgentStreamImplBase implement
     volatile List<Receipt> receipts = List.of();
     volatile List<PortStatus> edgePorts = List.of();
     volatile boolean silent;
+    volatile Orders signOfLife = Orders.getDefaultInstance();
     volatile Hello hello = Hello.getDefaultInstance();
     private final StreamObserver<Orders> orders;
     private final Map<Long, CompletableFuture<Report>> unanswered = new ConcurrentHashMap<>();

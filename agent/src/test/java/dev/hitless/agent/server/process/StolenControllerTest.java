@@ -59,6 +59,8 @@ import org.junit.jupiter.api.io.TempDir;
 class StolenControllerTest {
   private static final List<String> NAMES = List.of("c1", "c2", "c3");
 
+  private static final int FEW_RECEIPTS = 16;
+
   private final Path folder;
   private final Site site;
   private final EventLoopGroup loops = Endpoint.newLoops(1, "links");
@@ -320,29 +322,29 @@ class StolenControllerTest {
 
   @Test
   void onlyTheLatestReceiptsAreKept() {
-    ReceiptFolder receipts = disk().receipts();
-    for (int position = 0; position <= Receipts.MAX_KEPT; position++) {
+    ReceiptFolder receipts = smallFolder();
+    for (int position = 0; position <= FEW_RECEIPTS; position++) {
       receipts.keep(Receipt.newBuilder().setMark(Mark.newBuilder().setPosition(position)).build());
     }
 
     assertThat(disk().receiptsInForce())
-        .hasSize(Receipts.MAX_KEPT)
+        .hasSize(FEW_RECEIPTS)
         .allMatch(each -> each.getMark().getPosition() > 0);
   }
 
   @Test
   void theReceiptsOfAnotherClusterMakeWayForNewOnesWhateverTheirEpoch() {
-    ReceiptFolder before = disk().receipts();
-    for (int seal = 0; seal < Receipts.MAX_KEPT; seal++) {
+    ReceiptFolder before = smallFolder();
+    for (int seal = 0; seal < FEW_RECEIPTS; seal++) {
       before.keep(
           Receipt.newBuilder().setMark(Mark.newBuilder().setEpoch(99)).setSeal(seal).build());
     }
     Receipt own = Receipt.newBuilder().setMark(Mark.newBuilder().setEpoch(1)).build();
 
-    assertThat(disk().receipts().keep(own)).isTrue();
-    assertThat(disk().receipts().keep(own)).isTrue();
+    assertThat(smallFolder().keep(own)).isTrue();
+    assertThat(smallFolder().keep(own)).isTrue();
 
-    assertThat(disk().receiptsInForce()).hasSize(Receipts.MAX_KEPT).containsOnlyOnce(own);
+    assertThat(disk().receiptsInForce()).hasSize(FEW_RECEIPTS).containsOnlyOnce(own);
   }
 
   @Test
@@ -452,6 +454,45 @@ class StolenControllerTest {
     tell(first, naming("c1", "c2"));
 
     assertThat(links.controllers().addresses()).containsExactly(address("c1"), address("c2"));
+  }
+
+  @Test
+  void receiptsThatAreNotAmongTheLatestAreShownOnRequest() throws Exception {
+    ReceiptFolder receipts = disk().receipts();
+    for (int seal = 0; seal <= Receipts.PAGE; seal++) {
+      receipts.keep(Receipt.newBuilder().setToken("t" + seal).setSeal(seal).build());
+    }
+    startAgent();
+    Peer behind = next("c1");
+    assertThat(behind.receipts).hasSize(Receipts.PAGE);
+
+    tell(behind, Orders.newBuilder().setReceiptsBefore(1));
+
+    assertThat(behind.kept.get(1, TimeUnit.MINUTES)).isEqualTo(1);
+    assertThat(behind.receipts).extracting(Receipt::getToken).contains("t0");
+  }
+
+  /** The one that vouched has been cut off since, so it can't tell of the revocation. */
+  @Test
+  void itIsNotObeyedOnceItsRevocationCanHaveBeenAnswered() throws Exception {
+    disk().voters().set(Voters.THREE_OR_MORE, Runnable::run);
+    startAgent();
+    Peer voucher = next("c1");
+    Peer thief = next("c3");
+    voucher.send(revoked(6).build());
+    tell(thief, revoked(6));
+
+    voucher.signOfLife = Orders.newBuilder().setCutOff(true).build();
+    voucher.send(voucher.signOfLife);
+    tell(voucher, Orders.newBuilder());
+    Thread.sleep(Duration.ofMillis(6_500));
+    thief.send(Orders.newBuilder().addOrders(Order.newBuilder().setId(666)).build());
+
+    assertThat(received.poll(1, TimeUnit.SECONDS)).as("the thief's order").isNull();
+  }
+
+  private ReceiptFolder smallFolder() {
+    return new ReceiptFolder(folder.resolve("disk/revoked/receipts"), FEW_RECEIPTS);
   }
 
   private RevokedFolder disk() {

@@ -11,6 +11,7 @@ import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.event.StreamId;
 import dev.hitless.controller.core.links.LinkStates;
+import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Port;
@@ -497,7 +498,7 @@ public final class AgentSessions {
     if (replica.ledger().fabric().find(line.switchId).isPresent()
         && line.finding.stream()
             .noneMatch(found -> found.getReason() == Quarantine.Reason.OTHER_CLUSTER)) {
-      witnesses.onHeard();
+      witnesses.onHeard(line.switchId);
     }
     // An epoch that is ahead says nothing against the tables.
     if (access == QuarantineRecorder.Access.ALL
@@ -543,6 +544,10 @@ public final class AgentSessions {
     links.onLedgerChanged();
     lines.values().forEach(this::admit);
     changes += wasHeld == quarantines.isHeld() ? 0 : 1;
+  }
+
+  public void onAdvanced(Applied.Advanced advanced) {
+    surveys.onAdvanced(advanced, this::isUp);
   }
 
   public void onRestored() {

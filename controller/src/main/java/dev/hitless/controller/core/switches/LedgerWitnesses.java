@@ -37,8 +37,10 @@ public final class LedgerWitnesses {
   /** Those that had lost their tables. It matters only while some are unheard. */
   private final SortedSet<SwitchId> blank = new TreeSet<>();
 
+  /** Those that have shown their receipts, and not yet tables that the ledger agrees with. */
+  private final Set<SwitchId> disagreeing = new HashSet<>();
+
   private boolean knowsFabric;
-  private boolean isAnyHeard;
 
   LedgerWitnesses(LedgerReplica replica) {
     this.replica = replica;
@@ -59,12 +61,13 @@ public final class LedgerWitnesses {
   }
 
   /** An agent of this cluster has shown its receipts, even if its switch is then quarantined. */
-  void onHeard() {
-    isAnyHeard = true;
+  void onHeard(SwitchId id) {
+    disagreeing.add(id);
   }
 
   /** The ledger has whatever that hello has shown. Returns whether that is news. */
   boolean onAgreed(SwitchId id, Hello hello) {
+    disagreeing.remove(id);
     boolean news = knowsFabric ? unheard.remove(id) : heardEarly.add(id);
     if (news && hello.getMark().getPosition() == 0 && !replica.ledger().tenantsOn(id).isEmpty()) {
       blank.add(id);
@@ -80,7 +83,6 @@ public final class LedgerWitnesses {
     }
     Set<String> stillUnheard = Set.copyOf(told.getUnheardList());
     boolean news = unheard.removeIf(id -> !stillUnheard.contains(id.value()));
-    isAnyHeard |= news;
     told.getBlankList().forEach(id -> blank.add(new SwitchId(id)));
     tidy();
     return news;
@@ -141,9 +143,14 @@ public final class LedgerWitnesses {
         .toList();
   }
 
-  /** Whether all agents are silent that could have the receipt of a lost revocation. */
-  public boolean awaitsFirst() {
-    return !isAnyHeard && !awaitedWithAgents().isEmpty();
+  /** Whether a lost revocation may have reached most agents, and none that has been heard. */
+  public boolean awaitsMostAgents() {
+    long silent = awaitedWithAgents().stream().filter(id -> !disagreeing.contains(id)).count();
+    return replica.ledger().fabric().switches().stream()
+            .filter(on -> !unheard.contains(on.id()) || disagreeing.contains(on.id()))
+            .limit(silent)
+            .count()
+        < silent;
   }
 
   public boolean isAwaited(SwitchId id) {

@@ -249,7 +249,7 @@ public final class ControllerServer implements AutoCloseable {
             });
     parts.desk().catchUp();
     RestoreHandler.requireRevocationsKnown(parts.desk());
-    boolean isUnwitnessed = parts.desk().peek(Controller::awaitsFirstWitness);
+    boolean isUnwitnessed = parts.desk().peek(Controller::awaitsWitnessesOfRevocations);
     new RevocationRecovery(parts).honourReceipts();
     tokens.setUnwitnessed(isUnwitnessed);
   }
@@ -294,7 +294,11 @@ public final class ControllerServer implements AutoCloseable {
           members.check();
           parts.peers().check();
           parts.agents().announceVoters(parts.log().status().voters().size());
-          parts.agents().offer(offers.choose(health.routes(), System.nanoTime() / 1_000_000));
+          parts
+              .agents()
+              .offer(
+                  offers.choose(health.routes(), System.nanoTime() / 1_000_000),
+                  health.tellsAgentsItIsCutOff());
         });
     // An answer that is sent before the others have dialled back is lost, and costs a retry.
     long deadline = System.nanoTime() + MESH_PATIENCE.toNanos();

@@ -35,7 +35,7 @@ final class CertificateHandler {
   RevokedCertificate revoke(AdminCall call, RevokeCertificateRequest request) {
     RevokedCertificate revoked =
         call.once(RevokedCertificate.parser(), () -> tryToRevoke(call, request));
-    receipts.handOut(Receipt.newBuilder().setCertificate(revoked.getSerial()));
+    receipts.handOutAndOutwait(Receipt.newBuilder().setCertificate(revoked.getSerial()));
     return revoked;
   }
 

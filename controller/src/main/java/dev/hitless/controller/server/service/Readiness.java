@@ -8,6 +8,7 @@ import dev.hitless.controller.core.health.Symptom;
 import dev.hitless.controller.server.access.Principal;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.AbandonedRollback;
 import java.time.Duration;
 import java.time.Instant;
@@ -137,6 +138,11 @@ public final class Readiness {
 
   public MemberHealth of(ControllerId id) {
     return verdict.get().of(id);
+  }
+
+  /** Not one that is only busy, or overload would have every agent ask for signatures. */
+  public boolean tellsAgentsItIsCutOff() {
+    return Feature.ALL_RECEIPTS.isOnAt(level) && !hasLeader && verdict.get().isCutOff(self);
   }
 
   public PeerRoutes routes() {

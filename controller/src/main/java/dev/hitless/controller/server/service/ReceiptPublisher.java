@@ -4,14 +4,18 @@ import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.controller.server.stream.AgentConnection;
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.Receipts;
+import dev.hitless.trust.Endorsement;
 import dev.hitless.wire.agent.Receipt;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Puts a revocation on the agents' disks, where it outlasts the loss of all controllers' disks. */
 record ReceiptPublisher(ServiceContext parts) {
@@ -19,6 +23,10 @@ record ReceiptPublisher(ServiceContext parts) {
   private static final int WANTED_COPIES = 3;
 
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** Until then, another controller may vouch by the list that it has yet to replace. */
+  private static final Duration TELLING = Duration.ofMillis(1_500);
+
   private static final Duration POLL = Duration.ofMillis(5);
 
   /** For a revocation that the ledger has. Throws unless an agent has stored it. */
@@ -26,7 +34,32 @@ record ReceiptPublisher(ServiceContext parts) {
     parts.desk().read(ledger -> receiptIn(ledger, subject)).ifPresent(this::awaitCopies);
   }
 
-  /** Likewise, but it waits only for the last, and is false at once if no agent is in reach. */
+  /** Likewise, and returns only once no agent that has missed it still obeys the holder. */
+  void handOutAndOutwait(Receipt.Builder subject) {
+    long lastNanos = System.nanoTime() + Endorsement.LEASE.plus(TELLING).toNanos();
+    Optional<Receipt> receipt = parts.desk().read(ledger -> receiptIn(ledger, subject));
+    if (receipt.isEmpty()) {
+      return;
+    }
+    Set<SwitchId> told = awaitCopies(receipt.get());
+    List<SwitchId> all = parts.desk().read(ReceiptPublisher::switchesWithAgents);
+    boolean isLeased = parts.log().status().voters().size() >= 3;
+    while (isLeased && !told.containsAll(all) && System.nanoTime() - lastNanos < 0) {
+      CoreQueries.pause(POLL);
+    }
+  }
+
+  private static List<SwitchId> switchesWithAgents(Ledger ledger) {
+    return ledger.fabric().switches().stream()
+        .map(Fabric.Switch::id)
+        .filter(id -> ledger.bindings().of(id).instance() != 0)
+        .toList();
+  }
+
+  /**
+   * Like {@link #handOut}, but it waits only for the last, and is false at once if no agent is in
+   * reach.
+   */
   boolean offer(List<Receipt.Builder> subjects) {
     List<AgentConnection> direct = directLinks();
     if (subjects.isEmpty() || direct.isEmpty()) {
@@ -64,26 +97,29 @@ record ReceiptPublisher(ServiceContext parts) {
         .map(key -> Receipts.sealed(subject.setMark(ledger.marks().newest()), key));
   }
 
-  private void awaitCopies(Receipt receipt) {
+  /** Returns a live view of the switches that have it. */
+  private Set<SwitchId> awaitCopies(Receipt receipt) {
     long lastNanos = System.nanoTime() + TIMEOUT.toNanos();
     var asked = new HashSet<AgentConnection>();
-    var copies = new AtomicInteger();
+    Set<SwitchId> copies = ConcurrentHashMap.newKeySet();
     while (System.nanoTime() - lastNanos < 0) {
       List<AgentConnection> direct = directLinks();
       for (AgentConnection link : direct) {
         if (asked.add(link)) {
-          link.handOut(receipt, TIMEOUT).thenAccept(kept -> copies.addAndGet(kept ? 1 : 0));
+          link.handOut(receipt, TIMEOUT)
+              .thenAccept(kept -> copies.addAll(kept ? Set.of(link.switchId()) : Set.of()));
         }
       }
-      if (copies.get() >= Math.clamp(direct.size(), 1, WANTED_COPIES)) {
-        return;
+      if (copies.size() >= Math.clamp(direct.size(), 1, WANTED_COPIES)) {
+        return copies;
       }
       CoreQueries.pause(POLL);
     }
-    if (copies.get() == 0) {
+    if (copies.isEmpty()) {
       throw ProblemException.askElsewhere(
           "it is revoked, but no agent has stored that yet, so old disks of the controllers would"
               + " bring it back");
     }
+    return copies;
   }
 }

@@ -9,6 +9,7 @@ import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.stream.AgentConnection;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Fabric;
+import dev.hitless.protocol.Feature;
 import dev.hitless.trust.PackedSerials;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Receipt;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +33,7 @@ import org.slf4j.LoggerFactory;
 public record RevocationRecovery(ServiceContext parts) implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(RevocationRecovery.class);
   private static final Duration PERIOD = Duration.ofMillis(250);
+  private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(2);
   private static final int MIN_WITNESSES = 2;
 
   /** Longer than a call takes, which hands out its own receipts. */
@@ -71,6 +74,11 @@ public record RevocationRecovery(ServiceContext parts) implements Runnable {
 
   /** The same, for the receipts alone. It costs nothing unless a new one has been shown. */
   public void honourReceipts() {
+    int known;
+    do {
+      known = parts.agents().receipts().waiting().size();
+      askForOlderReceipts();
+    } while (parts.agents().receipts().waiting().size() != known);
     List<Receipt> shown = parts.agents().receipts().waiting();
     if (!shown.isEmpty()) {
       parts
@@ -78,6 +86,26 @@ public record RevocationRecovery(ServiceContext parts) implements Runnable {
           .read(ledger -> shown.stream().filter(each -> isLost(each, ledger)).toList())
           .forEach(this::honour);
       shown.forEach(parts.agents().receipts()::onCompared);
+    }
+  }
+
+  /** A ledger that has the mark of an agent's oldest receipt has the earlier revocations too. */
+  private void askForOlderReceipts() {
+    Map<AgentConnection, Receipt> ends = parts.agents().receipts().pageEnds();
+    if (!ends.isEmpty()) {
+      parts
+          .desk()
+          .read(
+              ledger ->
+                  ends.entrySet().stream()
+                      .filter(_ -> ledger.has(Feature.ALL_RECEIPTS))
+                      .filter(end -> !ledger.marks().includes(end.getValue().getMark()))
+                      .toList())
+          .stream()
+          .map(end -> end.getKey().askForReceiptsBefore(end.getValue(), PAGE_TIMEOUT))
+          .toList()
+          .forEach(CompletableFuture::join);
+      ends.forEach(parts.agents().receipts()::onFollowedUp);
     }
   }
 

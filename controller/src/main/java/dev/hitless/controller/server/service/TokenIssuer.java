@@ -37,8 +37,8 @@ final class TokenIssuer {
   private static final int MAX_TOKENS = 10_000;
   private static final int MAX_TENANTS = 1_000;
 
-  /** More would push out the receipts of those that were revoked for a reason. */
-  private static final int MAX_RECEIPTS_AT_ONCE = Receipts.MAX_KEPT / 4;
+  /** At agents of earlier releases, more would push out those that were revoked for a reason. */
+  private static final int MAX_RECEIPTS_AT_ONCE = Receipts.PAGE / 4;
 
   /** For controllers whose clocks run at different rates. */
   private static final Duration CLOCK_ALLOWANCE = Duration.ofMillis(100);

@@ -176,11 +176,20 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
 
   /** Completes with whether the agent has stored it in that time. */
   public CompletableFuture<Boolean> handOut(Receipt receipt, Duration timeout) {
-    var kept = handedOut.computeIfAbsent(receipt.getSeal(), _ -> new CompletableFuture<>());
+    return ask(Orders.newBuilder().setKeep(receipt), receipt.getSeal(), timeout);
+  }
+
+  /** Completes with whether the agent has shown them in that time. */
+  public CompletableFuture<Boolean> askForReceiptsBefore(Receipt oldest, Duration timeout) {
+    return ask(Orders.newBuilder().setReceiptsBefore(oldest.getSeal()), oldest.getSeal(), timeout);
+  }
+
+  private CompletableFuture<Boolean> ask(Orders.Builder orders, long seal, Duration timeout) {
+    var kept = handedOut.computeIfAbsent(seal, _ -> new CompletableFuture<>());
     kept.completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
-        .whenComplete((_, _) -> handedOut.remove(receipt.getSeal(), kept));
+        .whenComplete((_, _) -> handedOut.remove(seal, kept));
     tellOfRevocations();
-    send(Orders.newBuilder().setKeep(receipt).build());
+    send(orders.build());
     return kept;
   }
 
@@ -233,7 +242,7 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
     } else if (reports.hasKept()) {
       Optional.ofNullable(handedOut.get(reports.getKept())).ifPresent(kept -> kept.complete(true));
     } else if (reports.getReceiptsCount() > 0) {
-      port.receipts().add(reports.getReceiptsList());
+      port.receipts().add(reports.getReceiptsList(), this);
     } else if (reports.getReportsCount() == 0) {
       relays =
           reports.getRelaysMap().entrySet().stream()

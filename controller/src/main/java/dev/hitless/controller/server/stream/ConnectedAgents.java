@@ -114,10 +114,13 @@ public final class ConnectedAgents implements AutoCloseable {
     return link;
   }
 
-  /** From now on, signs of life offer a relay to these controllers. */
-  public void offer(List<ControllerId> reachable) {
+  /**
+   * From now on, signs of life offer a relay to these controllers, and say if this one is cut off.
+   */
+  public void offer(List<ControllerId> reachable, boolean isCutOff) {
     signOfLife =
         Orders.newBuilder()
+            .setCutOff(isCutOff)
             .addAllOffers(reachable.stream().map(ControllerId::value).toList())
             .build();
   }
@@ -286,6 +289,7 @@ public final class ConnectedAgents implements AutoCloseable {
   void ended(AgentConnection link, Status why) {
     streams.remove(link.id());
     revocations.forget(link.onRevoked);
+    receipts.onEnded(link);
     bySwitch.remove(link.switchId(), link);
     Counter.builder("hitless.agent.streams.ended")
         .description("Streams from agents that have ended, by why")

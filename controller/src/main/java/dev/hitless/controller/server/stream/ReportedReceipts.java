@@ -16,18 +16,41 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class ReportedReceipts {
   private final Map<Long, Receipt> waiting = new ConcurrentHashMap<>();
   private final Set<Long> compared = ConcurrentHashMap.newKeySet();
+  private final Map<AgentConnection, Receipt> pageEnds = new ConcurrentHashMap<>();
   private volatile Optional<DigestKey> key = Optional.empty();
 
   public void checkWith(Optional<DigestKey> sealingKey) {
     key = sealingKey;
   }
 
-  void add(List<Receipt> shown) {
+  void add(List<Receipt> shown, AgentConnection from) {
+    if (shown.size() == Receipts.PAGE
+        && !compared.contains(shown.getLast().getSeal())
+        && isTrue(shown.getLast())) {
+      pageEnds.put(from, shown.getLast());
+    }
     shown.stream()
-        .limit(Receipts.MAX_KEPT)
+        .limit(Receipts.PAGE)
         .filter(each -> !compared.contains(each.getSeal()))
-        .filter(each -> key.filter(known -> Receipts.isSealed(each, known)).isPresent())
+        .filter(this::isTrue)
         .forEach(each -> waiting.putIfAbsent(each.getSeal(), each));
+  }
+
+  private boolean isTrue(Receipt receipt) {
+    return key.filter(known -> Receipts.isSealed(receipt, known)).isPresent();
+  }
+
+  void onEnded(AgentConnection link) {
+    pageEnds.remove(link);
+  }
+
+  /** The agents that may have older receipts, each with the oldest that it has shown. */
+  public Map<AgentConnection, Receipt> pageEnds() {
+    return Map.copyOf(pageEnds);
+  }
+
+  public void onFollowedUp(AgentConnection link, Receipt pageEnd) {
+    pageEnds.remove(link, pageEnd);
   }
 
   public List<Receipt> waiting() {

@@ -102,6 +102,21 @@ class AgentsHearOfRevocationsTest {
     }
   }
 
+  @Test
+  void aRevocationOutwaitsTheLeaseOfAnAgentThatMissesIt() throws Exception {
+    List<ControllerSettings> three =
+        InProcessCluster.in(folder.resolve("three"), List.of("a", "b", "c"));
+    try (var cluster = new TestCluster(three, _ -> {})) {
+      Authority.in(three.getFirst().certificates()).issueAgents(List.of("dead"));
+      new KeepingAgent(three.getFirst(), cluster.node(0), "dead", new ArrayList<>()).close();
+      long askedNanos = System.nanoTime();
+
+      cluster.api(0).send("POST", REVOKED, "{'id': 'f1'}").ok();
+
+      assertThat(Duration.ofNanos(System.nanoTime() - askedNanos)).isGreaterThan(Endorsement.LEASE);
+    }
+  }
+
   /** A node that has not been told to join is as one that warms up. */
   @Test
   void aControllerThatWarmsUpCountersignsAndTakesNoOtherPart() throws Exception {

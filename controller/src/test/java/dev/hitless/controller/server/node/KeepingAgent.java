@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchIdentity;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.protocol.Receipts;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
 import dev.hitless.wire.agent.AgentStreamGrpc;
@@ -60,7 +61,10 @@ final class KeepingAgent implements AutoCloseable {
             .setClaim(Claim.newBuilder().setDatapathId(number).setInstance(number));
     BlockingClientCall<Reports, Orders> call = AgentStreamGrpc.newBlockingV2Stub(channel).connect();
     try {
-      call.write(Reports.newBuilder().addAllReceipts(disk).build());
+      call.write(
+          Reports.newBuilder()
+              .addAllReceipts(disk.reversed().stream().limit(Receipts.PAGE).toList())
+              .build());
       call.write(Reports.newBuilder().addReports(Report.newBuilder().setHello(hello)).build());
       while (call.write(answerToNext(call, disk))) {
         // Each answer is a sign of life too.
@@ -78,6 +82,11 @@ final class KeepingAgent implements AutoCloseable {
       if (orders != null && orders.hasKeep()) {
         disk.add(orders.getKeep());
         answer.setKept(orders.getKeep().getSeal());
+      } else if (orders != null && orders.hasReceiptsBefore()) {
+        long seal = orders.getReceiptsBefore();
+        var older = disk.stream().takeWhile(each -> each.getSeal() != seal).toList();
+        call.write(Reports.newBuilder().addAllReceipts(older).build());
+        answer.setKept(seal);
       }
     } catch (TimeoutException _) {
       // It is time for a sign of life.

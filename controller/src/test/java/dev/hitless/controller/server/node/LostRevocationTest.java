@@ -10,6 +10,7 @@ import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchIdentity;
+import dev.hitless.protocol.Receipts;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.SerialNumber;
@@ -388,6 +389,22 @@ class LostRevocationTest {
           .containsExactly(SerialNumber.parse("f1").toString());
       stayer.get("/v1/tenants").ok();
       assertThat(admin.get("/v1/cluster").ok().has("hold")).isFalse();
+    }
+  }
+
+  @Test
+  void soItDoesThoughManyLaterRevocationsWereLostToo() throws Exception {
+    loseTheRevocationsOfTheLeaverAndF1();
+
+    try (var node = start()) {
+      var key = node.parts.desk().read(Ledger::sealingKey).orElseThrow();
+      Receipt.Builder later = receipts.getFirst().toBuilder();
+      for (int each = 0; each < Receipts.PAGE; each++) {
+        receipts.add(Receipts.sealed(later.setToken("t" + each), key));
+      }
+      try (var _ = keeper(node)) {
+        leaver.get("/v1/tokens").problem(401, "UNAUTHENTICATED");
+      }
     }
   }
 
