@@ -9,8 +9,8 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | A controller that runs on another machine and returns within ten minutes is vouched for on its old disk | mended: [the lineages](proof-outlived-a-move.md). Shown in a test with real members |
 | Founders on old disks with old lists start without the newer voters | mended but for a case with no possible fix: [L10, 3-L1](founders-start-alone.md) |
 | A follower that stalls between its reply and reading its commit index vouches to a deposed leader for another leader's entry | not reproduced: only read. The reply now names no commit index once the term has moved on. It has no test |
-| An append that takes a follower over 2 s to sync is never acknowledged | not reproduced in the ledger: with syncs of 2.5 s at the one follower left, records were committed. But the API gave only 503s for the 70 s of the trial, since the leader counts itself out of touch with a majority |
-| With syncs of 600 ms, the first commit after a leader's crash takes half a minute | seen again, with 22 s on busy cores. Nothing was lost or refused, and it was not traced |
+| An append that takes a follower over 2 s to sync is never acknowledged | not reproduced in the ledger. But the API gave only 503s, which is mended: [journal](slow-majority-counted-as-lost.md) |
+| With syncs of 600 ms, the first commit after a leader's crash takes half a minute | 17 s on real processes: [one election, one new map and one commit](slow-majority-counted-as-lost.md#a-failover-with-syncs-of-600-ms), each of several syncs. Nothing was lost or refused |
 | Two crashes of all controllers in a row look like two histories, and nobody starts | not reproduced: four kills of all three under commits, three of them 0.3 to 1.2 s into the cold start. All 62 commits were there |
 | A second process on a running controller's folder mends its files before it takes the lock | not reproduced: with the same settings it stops at the port that is in use. Not tried with other ports |
 | `AuditRecovery` copies nothing beside a dead controller, or no cancellations | mended: [3-D1](audit-on-one-disk.md) |

@@ -38,6 +38,9 @@ public final class LedgerReplica {
 
   private static final long MAX_LAG_MS = 5_000;
 
+  /** A read goes through the log, behind the entries that are being stored. */
+  private static final int SYNCS_PER_READ = 3;
+
   /** A record on its way, proposed again and again until it shows up in the log. */
   public final class Proposal {
     private final LedgerRecord record;
@@ -83,6 +86,7 @@ public final class LedgerReplica {
   private @Nullable Ledger ledger;
   private ClusterHealth verdict = ClusterHealth.NONE;
   private long lateUntilMs;
+  private long diskWaitMs;
   private long lastSequence;
   private long lastLanded;
   private long lastLandedMs;
@@ -151,7 +155,7 @@ public final class LedgerReplica {
   /** Whether a read has succeeded lately. Both it and the one after it wait out the lag. */
   public boolean isInTouch() {
     return freshAsOfMs.isPresent()
-        && out.nowMs() - freshAsOfMs.getAsLong() < OUT_OF_TOUCH_MS + 2 * lagMs();
+        && out.nowMs() - freshAsOfMs.getAsLong() < OUT_OF_TOUCH_MS + 2 * (lagMs() + diskWaitMs);
   }
 
   /** Out of touch now, or so lately that the agents are still being heard again. */
@@ -170,6 +174,7 @@ public final class LedgerReplica {
 
   public void onJudged(ClusterHealth latest) {
     verdict = latest;
+    diskWaitMs = SYNCS_PER_READ * Math.min(latest.majoritySyncMs(), MAX_LAG_MS);
   }
 
   /** How the controllers stand, with the last heartbeat of each. */

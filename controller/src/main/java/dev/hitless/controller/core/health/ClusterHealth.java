@@ -20,8 +20,21 @@ public record ClusterHealth(
     SortedMap<ControllerId, MemberHealth> members, long usualDelayMs, long starvedSilenceMs) {
   public static final ClusterHealth NONE = new ClusterHealth(Collections.emptySortedMap(), 0, 0);
 
+  private static final long HEARD_MS = 1_000;
+
   public MemberHealth of(ControllerId id) {
     return members.getOrDefault(id, MemberHealth.UNKNOWN);
+  }
+
+  /** How long a majority's disks take over a sync. 0 if no majority is heard. */
+  public long majoritySyncMs() {
+    return members.values().stream()
+        .filter(each -> each.silentMs() < HEARD_MS)
+        .mapToLong(each -> each.said().getSyncMs())
+        .sorted()
+        .skip(members.size() / 2)
+        .findFirst()
+        .orElse(0);
   }
 
   /** For the log: what that controller last reported. */
