@@ -18,7 +18,7 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | `force-start --accept-risk` without a majority stays armed | mended: [it lapses](forced-start-stayed-armed.md). Shown in a test with real members |
 | The store relies on something that RocksDB doesn't promise | not reached: `RocksStore` and `SnapshotStore` were read, but not RocksDB's source. Of Ratis 3.3.0 only elections, votes and the storing of terms were read |
 | A kill between the cutting of a log and the next note voids a true proof | not reached |
-| A controller is kept down by a full disk whose `live-N` it would itself delete | not reached. By the code it is, with a true message |
+| A controller is kept down by a full disk whose `live-N` it would itself delete | mended: [journal](live-store-kept-a-start-down.md). Shown with a real member and a huge reserve |
 | After a restore, an empty founder with `--join` left in its settings blocks a cold start | not reached. By the code it does, and the log says what to do |
 | Empty voters whose lists lack the listener with the only copy found an empty cluster | mended unless their machines are new too: [the note of members](founders-start-alone.md#where-only-the-data-folders-go-back). Shown in a test with real members |
 | One disk of a wrong start erases newer ones after 32 terms or a purge; terms repeat when a clock is behind | mended: [journal](wrong-start-outlived-its-log.md). The purge was shown with real members, and the clock only read |

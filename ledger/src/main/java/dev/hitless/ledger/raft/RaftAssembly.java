@@ -194,6 +194,7 @@ final class RaftAssembly {
         && Folders.list(RatisSettings.logFolder(settings)).isEmpty()) {
       throw new IOException("the log that follows the snapshot is missing");
     }
+    shelf.dropLeftovers();
     Watchdog.requireRoom(settings);
     LogSegments.mend(RatisSettings.logFolder(settings), shelf.latestIndex());
     folder.syncLeftovers();

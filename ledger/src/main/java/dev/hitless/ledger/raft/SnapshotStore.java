@@ -69,14 +69,19 @@ final class SnapshotStore implements StateMachineStorage {
   /** Clears away what an earlier process left half done, and finds the latest snapshot. */
   synchronized void open() throws IOException {
     Files.createDirectories(snapshots);
+    dropLeftovers();
+    Folders.syncAll(snapshots);
+    findLatest();
+  }
+
+  /** Only after {@link #recover}, and while no other process uses the folder. */
+  synchronized void dropLeftovers() throws IOException {
     for (Path entry : Folders.list(directory)) {
       String name = entry.getFileName().toString();
       if (name.startsWith(LIVE_PREFIX) || name.startsWith(MOVED_ASIDE)) {
         Folders.delete(entry);
       }
     }
-    Folders.syncAll(snapshots);
-    findLatest();
   }
 
   /** Ratis is about to put a received snapshot in place of all others, without syncing it. */

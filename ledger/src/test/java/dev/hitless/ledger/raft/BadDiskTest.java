@@ -114,6 +114,19 @@ class BadDiskTest {
   }
 
   @Test
+  void theLastLiveStoreMakesRoomFirst() throws Exception {
+    try (var cluster = new Cluster(root, "a")) {
+      cluster.tuning =
+          new LogTuning(LogTuning.DEFAULT.electionTimeout(), 1 << 20, 1 << 20, 1L << 60);
+      Path live = Files.createDirectories(cluster.disk("a").resolve("live-0"));
+
+      assertThat(failureOfStart(cluster, "a")).contains("MiB are free");
+
+      assertThat(live).doesNotExist();
+    }
+  }
+
+  @Test
   void aLogThatCannotBeWrittenStopsThatOneMember() throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c")) {
       cluster.tuning = Cluster.FORGETFUL;
