@@ -1,10 +1,12 @@
 package dev.hitless.controller.server.service;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Timestamps;
 import dev.hitless.controller.server.access.RevokedCertificates;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.protocol.Feature;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Receipt;
@@ -16,11 +18,15 @@ import dev.hitless.wire.api.RevokedCertificateList;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Setting;
 import java.util.Optional;
+import java.util.Set;
 
 /** Revokes, lists and reinstates the certificates of agents and controllers. */
 final class CertificateHandler {
   private static final int MAX_REVOKED = 10_000;
   private static final int MAX_COMMENT_LENGTH = 200;
+
+  /** Followed by a serial number, from before its revocation until that has a receipt. */
+  private static final String OWED = "owed-certificate-receipt/";
 
   private final CoreQueries desk;
   private final Credentials own;
@@ -36,7 +42,23 @@ final class CertificateHandler {
     RevokedCertificate revoked =
         call.once(RevokedCertificate.parser(), () -> tryToRevoke(call, request));
     receipts.handOutAndOutwait(Receipt.newBuilder().setCertificate(revoked.getSerial()));
+    strike(OWED + revoked.getSerial());
     return revoked;
+  }
+
+  /** For revocations whose callers found no agent, and haven't come back. */
+  Set<String> offerIfStillOwed(Set<String> owedBefore) {
+    return receipts.followOwed(OWED, owedBefore, notes -> notes.forEach(this::settle));
+  }
+
+  private void settle(String note) {
+    find(SerialNumber.parse(note.substring(OWED.length())))
+        .ifPresent(each -> receipts.handOut(Receipt.newBuilder().setCertificate(each.getSerial())));
+    strike(note);
+  }
+
+  private void strike(String note) {
+    CoreAnswers.administer(desk, storing(Setting.newBuilder().setKey(note)));
   }
 
   /** Asking again changes nothing. */
@@ -54,6 +76,11 @@ final class CertificateHandler {
             .setRevokedBy(call.caller().name())
             .setRevoked(Timestamps.now())
             .build();
+    if (desk.read(ledger -> ledger.has(Feature.REVOCATION_RECEIPTS))) {
+      call.makePart(
+          storing(
+              Setting.newBuilder().setKey(OWED + serial).setValue(ByteString.copyFromUtf8("1"))));
+    }
     return call.make(
         storing(settingOf(serial).setValue(revoked.toByteString()).setRevokes(true)), revoked);
   }

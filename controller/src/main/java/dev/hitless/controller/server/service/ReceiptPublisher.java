@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** Puts a revocation on the agents' disks, where it outlasts the loss of all controllers' disks. */
 record ReceiptPublisher(ServiceContext parts) {
@@ -80,8 +81,30 @@ record ReceiptPublisher(ServiceContext parts) {
     return true;
   }
 
-  boolean isAnyAgentInReach() {
-    return !directLinks().isEmpty();
+  /**
+   * Has one controller settle the notes under that prefix which were there at the last call too.
+   * Returns those that it could settle now, for the next call.
+   */
+  Set<String> followOwed(String prefix, Set<String> owedBefore, Consumer<List<String>> settle) {
+    try {
+      List<String> owed =
+          directLinks().isEmpty()
+              ? List.of()
+              : parts
+                  .desk()
+                  .peek(
+                      core ->
+                          core.ownsFirstShard()
+                              ? List.copyOf(core.ledger().settingKeysUnder(prefix))
+                              : List.of());
+      List<String> overdue = owed.stream().filter(owedBefore::contains).toList();
+      if (!overdue.isEmpty()) {
+        settle.accept(overdue);
+      }
+      return Set.copyOf(owed);
+    } catch (ProblemException _) {
+      return owedBefore;
+    }
   }
 
   private List<AgentConnection> directLinks() {

@@ -44,11 +44,13 @@ public record RevocationRecovery(ServiceContext parts) implements Runnable {
   public void run() {
     try {
       Set<String> owed = Set.of();
+      Set<String> certificates = Set.of();
       for (long round = 1; true; round++) {
         Thread.sleep(PERIOD);
         tryToRecord();
         if (round % ROUNDS_PER_LOOK_AT_OWED == 0) {
           owed = new TokenIssuer(parts).offerIfStillOwed(owed);
+          certificates = new CertificateHandler(parts).offerIfStillOwed(certificates);
         }
       }
     } catch (InterruptedException _) {

@@ -20,7 +20,6 @@ import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Setting;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -160,27 +159,9 @@ final class TokenIssuer {
     }
   }
 
-  /**
-   * For revocations whose callers found no agent, and haven't come back. One controller does it.
-   * Returns the notes that it could offer now, for the next call.
-   */
+  /** For revocations whose callers found no agent, and haven't come back. */
   Set<String> offerIfStillOwed(Set<String> owedBefore) {
-    try {
-      List<String> owed =
-          receipts.isAnyAgentInReach()
-              ? desk.peek(
-                  core ->
-                      core.ownsFirstShard()
-                          ? List.copyOf(core.ledger().settingKeysUnder(OWED))
-                          : List.of())
-              : List.of();
-      if (owed.stream().anyMatch(owedBefore::contains)) {
-        offerOwedReceipts();
-      }
-      return Set.copyOf(owed);
-    } catch (ProblemException _) {
-      return owedBefore;
-    }
+    return receipts.followOwed(OWED, owedBefore, _ -> offerOwedReceipts());
   }
 
   private static Map<String, TokenInfo> firstInLine(Map<String, TokenInfo> tokens) {

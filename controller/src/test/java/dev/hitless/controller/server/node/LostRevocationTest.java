@@ -204,6 +204,20 @@ class LostRevocationTest {
     assertThat(namesKeptByARestore()).isEmpty();
   }
 
+  @Test
+  void soDoesACertificate() throws Exception {
+    try (var node = start()) {
+      admin.sendOnce("POST", REVOKED, "{'id': 'f1'}").problem(503, "UNKNOWN");
+      assertThat(admin.get(REVOKED).ok().findValuesAsText("serial")).hasSize(1);
+
+      try (var _ = keeper(node)) {
+        await().atMost(TestCluster.PATIENCE).until(() -> !receipts.isEmpty());
+      }
+    }
+
+    assertThat(receipts.getFirst().getCertificate()).isEqualTo(SerialNumber.parse("f1").toString());
+  }
+
   /** A restore must not depend on the agents. */
   @Test
   void soDoesWhatItHasRevokedWithNoAgentInReach() throws Exception {
