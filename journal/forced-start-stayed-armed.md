@@ -12,3 +12,6 @@
 **The test.** `LostHistoryTest.aForcedStartThatFoundNoMajorityLetsNoEmptyDiskStartTheClusterLater`.
 
 **The cost.** An operator who is slower than that repeats the command.
+
+**A gap in the first fix.** A model testing it on real processes found that it lapsed only at a shut gate, and not at a voter that was catching up. It now lapses unless a cold start has used it: `itLapsesAtAVoterThatWasCatchingUpToo`.
+The answer at such a voter still doesn't say that it is waiting.

@@ -198,10 +198,8 @@ public record StartGate(
   }
 
   /** An override that has let nothing start is no licence for whoever comes up much later. */
-  public StartGate withoutUnusedOverride() {
-    return phase == StartPhase.SHUT
-        ? new StartGate(self, phase, termFloor, bestLog, false, intact, waitingFor)
-        : this;
+  public StartGate withoutOverride() {
+    return new StartGate(self, phase, termFloor, bestLog, false, intact, waitingFor);
   }
 
   public StartGate waiting(String awaited) {

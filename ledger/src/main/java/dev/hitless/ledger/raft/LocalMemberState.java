@@ -123,8 +123,8 @@ final class LocalMemberState {
   }
 
   private synchronized void endOverride(long which) {
-    if (which == overrides) {
-      updateGate(StartGate::withoutUnusedOverride);
+    if (which == overrides && !startedByForce) {
+      updateGate(StartGate::withoutOverride);
     }
   }
 

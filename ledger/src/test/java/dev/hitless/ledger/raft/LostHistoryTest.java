@@ -5,6 +5,7 @@ import static dev.hitless.ledger.raft.Cluster.staysTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hitless.ledger.gate.StartGate;
 import dev.hitless.ledger.gate.StartPhase;
 import dev.hitless.ledger.gate.Terms;
 import dev.hitless.wire.replication.RollCallAnswer;
@@ -125,6 +126,17 @@ class LostHistoryTest {
 
       assertThat(cluster.start("c").read()).contains("kept");
     }
+  }
+
+  @Test
+  void itLapsesAtAVoterThatWasCatchingUpToo() {
+    var standing = new LocalMemberState("c", Duration.ofMillis(10), () -> true);
+    standing.updateGate(
+        gate -> new StartGate("c", StartPhase.CATCHING_UP, 1, gate.bestLog(), false, false, ""));
+
+    standing.overrideFor(Duration.ofMillis(100));
+
+    eventually("the force has lapsed", () -> !standing.gate().overridden());
   }
 
   @Test
