@@ -31,19 +31,13 @@ The drill `old-disks` with seed 45013, which had failed, passes: 254 versions an
 **A changed check.** Seed 196 then failed the trial `FAILED_COMMITS`: a tenant with no edge had its only switch silent, all controllers restarted, and the trial demanded a commit. That is the very run in which the former known bug's test demands none,
 since nothing tells the two apart. A false answer is worse than a refusal, so the trial gives way, as it had for edges. It accepts `SWITCH_UNREACHABLE` when its own model says that the tenant has no edge and all its switches are silent. Its faults, timing and seeds are as they were.
 
-## Every switch in reach is a witness
-
-**The cause.** The one edge that a tenant waits for may have missed the lost commits, and only the switches that they changed had their mark. So one dead switch could hide them, while all others were heard.
-
-**The fix.** From level 9, an owner that commits beside a silent or pinned edge surveys all switches in reach, and they keep that survey's mark. It does so at once, and then at most every 10 s. No commit waits.
-
-**Turned down,** on paper: continuing the series after a cold start. It protects packets that go to the silent switch, but not those that it stamps, since the newest row of any other switch serves every later version.
-
-**The tests.** `OldDisksTest.aSwitchThatALostCommitLeftAloneShowsItIfAnEdgeMissedIt` and `MarkTest.soDoesASurveyThatAsksForIt`.
-
-**The cost.** While commits go on beside a silent edge, each controller sends each switch one more survey every 10 s, which replaces one entry. That was not measured at full size.
-
 ## What is left
 
-All switches that were in reach during the lost commits may be silent or blank now, or the lost history may have ended before its marks were out. A repeated number then has no fix, and only waiting would keep packets from mixing.
+A repeated number has no fix. The mixing of packets has one, which is declined for its cost and was not built: after every cold start, each tenant could wait until all switches are heard or evicted.
 `OldDisksTest.noVersionIsUsedAgainBesideAWitnessThatMissedIt` is expected to fail.
+
+## A failed attempt: every switch in reach as a witness
+
+An owner that committed beside a silent or pinned edge surveyed all switches in reach, at most every 10 s, and they kept that survey's mark. No commit waited, and in the controllers' cores one dead switch could no longer hide the lost commit.
+But seed 27 of the simulation broke `QUIET_HANDOVER`: such a survey came seconds after the last commit, and replaced the mark's entry during the agents' restart. So it was taken out again.
+The code is in the commit "Let no single switch or agent vouch for old disks or a thief". Keeping that mark on the agent's disk would write no entry, and was not tried.

@@ -40,8 +40,6 @@ public enum Feature {
 
   /** Controllers ask for older receipts, and say when their list of revocations may be old. */
   ALL_RECEIPTS(FormatLevel.SIXTH_RELEASE),
-  /** A commit that an edge has missed leaves its mark on every switch in reach. */
-  SPREAD_MARKS(FormatLevel.SIXTH_RELEASE),
   /** That a commit is in force is recorded before it is said. */
   RECORDED_IN_FORCE(FormatLevel.SECOND_RELEASE),
 

@@ -166,12 +166,7 @@ final class OrderBatch {
     }
     return switch (order.getKindCase()) {
       case ECHO -> echo(order.getEcho());
-      case SURVEY -> {
-        if (order.getSurvey().getLeavesMark()) {
-          tables.raiseMark(order.getMark());
-        }
-        yield ReportBuilder.surveyed(order.getSurvey(), tables, upkeep);
-      }
+      case SURVEY -> ReportBuilder.surveyed(order.getSurvey(), tables, upkeep);
       case SET_ROUTES -> upkeep.routes().answer(order.getSetRoutes());
       case LIST_SLICES -> ReportBuilder.listed(order.getListSlices(), tables);
       case WRITE -> write(order.getWrite(), order.getMark());

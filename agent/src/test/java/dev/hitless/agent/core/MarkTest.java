@@ -68,15 +68,6 @@ class MarkTest {
     assertThat(MarkEntry.among(rig.flows())).isEqualTo(mark(1, 9));
   }
 
-  @Test
-  void soDoesASurveyThatAsksForIt() {
-    Order.Builder survey = Examples.survey(1, Rig.CAPACITY).setMark(mark(1, 9));
-    survey.getSurveyBuilder().setLeavesMark(true);
-    rig.serving().ask(survey);
-
-    assertThat(MarkEntry.among(rig.flows())).isEqualTo(mark(1, 9));
-  }
-
   @ParameterizedTest
   @ValueSource(longs = {1_000_000, Long.MIN_VALUE})
   void aReleaseLowersTheEpochAndNothingThatWaitedGetsThrough(long stray) {

@@ -200,7 +200,6 @@ public final class Controller {
     switch (applied) {
       case Applied.Advanced advanced -> {
         rollouts.onAdvanced(advanced);
-        switches.onAdvanced(advanced);
         administrator.onAdvanced(advanced.tenant());
       }
       case Applied.Reassigned _ -> {

@@ -119,7 +119,6 @@ final class FakeAgent {
     }
     switch (order.getKindCase()) {
       case SURVEY -> {
-        mark = order.getSurvey().getLeavesMark() ? order.getMark() : mark;
         key = DigestKeys.read(order.getSurvey().getDigestKey());
         openLinks = order.getSurvey().getLinkPortsList();
         guards = order.getSurvey().getGuards().getGuardsList();

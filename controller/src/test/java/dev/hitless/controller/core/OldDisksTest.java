@@ -156,20 +156,6 @@ class OldDisksTest extends ThreeSwitches {
   }
 
   @Test
-  void aSwitchThatALostCommitLeftAloneShowsItIfAnEdgeMissedIt() {
-    MemoryStore old = bench.copyLedger();
-    bench.disconnect(EAST);
-    Standing lost = bench.await(submit(callOf(ACME, WEST, Stage.COMMITTED))).getCommitted();
-    bench.run(100);
-
-    startFrom(old, CORE, EAST);
-    Standing next = bench.await(submit(callOf(ACME, EAST, Stage.COMMITTED))).getCommitted();
-
-    assertThat(next.getVersion()).isGreaterThan(lost.getVersion());
-    assertThat(bench.ledger().quarantines().current()).containsOnlyKeys(CORE);
-  }
-
-  @Test
   void tokensWaitForHalfOfTheAgentsSinceTheFirstMayHaveMissedARevocation() {
     startFrom(bench.copyLedger(), EAST);
     assertThat(bench.controllers.values()).allMatch(Controller::awaitsWitnessesOfRevocations);

@@ -11,7 +11,6 @@ import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.event.StreamId;
 import dev.hitless.controller.core.links.LinkStates;
-import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Port;
@@ -544,10 +543,6 @@ public final class AgentSessions {
     links.onLedgerChanged();
     lines.values().forEach(this::admit);
     changes += wasHeld == quarantines.isHeld() ? 0 : 1;
-  }
-
-  public void onAdvanced(Applied.Advanced advanced) {
-    surveys.onAdvanced(advanced, this::isUp);
   }
 
   public void onRestored() {

@@ -3,10 +3,8 @@ package dev.hitless.controller.core.switches;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
-import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Ownership;
-import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
@@ -25,9 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,8 +49,6 @@ public final class SurveyScheduler {
   private static final int DECLINES_BEFORE_ALARM = 3;
 
   private static final int DECLINES_BETWEEN_ALARMS = 600;
-  private static final long MARKS_EVERY_MS = 10_000;
-
   private static final long ROUTINE_EVERY_MS = 60_000;
 
   /** After a new epoch all fall due together. This spreads 2,400 of them over 24 s. */
@@ -90,11 +84,6 @@ public final class SurveyScheduler {
   /** A survey from before this epoch no longer counts. */
   private Epoch neededEpoch = Epoch.NONE;
 
-  /** The switches whose next survey leaves its mark. */
-  private final Set<SwitchId> unmarked = new HashSet<>();
-
-  private boolean isMarkDue;
-  private long nextMarksMs = Long.MIN_VALUE;
   private long nextRoutineMs;
   private long nextRetryMs;
   private long lastFlushMs;
@@ -177,34 +166,6 @@ public final class SurveyScheduler {
     follow(line);
   }
 
-  /**
-   * An edge that misses a commit would speak for old disks that lack it. So every other switch is
-   * made a witness, and any one that is heard then shows the loss.
-   */
-  void onAdvanced(Applied.Advanced advanced, Predicate<SwitchId> isUp) {
-    if (!isMarkDue
-        && replica.ledger().has(Feature.SPREAD_MARKS)
-        && replica.owns(advanced.tenant())) {
-      Tenant tenant = replica.ledger().tenantOrUnborn(advanced.tenant());
-      isMarkDue =
-          !tenant.pins().isEmpty()
-              || (!advanced.outcomes().isEmpty()
-                  && tenant.inForce().isBefore(tenant.version())
-                  && !tenant.committed().edges().stream().allMatch(isUp));
-    }
-  }
-
-  private void spreadMark(long nowMs) {
-    if (isMarkDue && nowMs >= nextMarksMs) {
-      isMarkDue = false;
-      nextMarksMs = nowMs + MARKS_EVERY_MS;
-      for (AgentSession line : List.copyOf(surveyedMs.keySet())) {
-        unmarked.add(line.switchId);
-        repeat(line);
-      }
-    }
-  }
-
   private void followOwnership() {
     Ownership map = replica.ledger().ownership();
     if (followed == null || !followed.epoch().equals(map.epoch())) {
@@ -228,7 +189,6 @@ public final class SurveyScheduler {
 
   void flush(long nowMs) {
     followOwnership();
-    spreadMark(nowMs);
     if (!declined.isEmpty() && nowMs >= nextRetryMs) {
       nextRetryMs = nowMs + DECLINED_RETRY_MS;
       declined.forEach(this::repeat);
@@ -267,8 +227,7 @@ public final class SurveyScheduler {
     line.everSurveyed = true;
     due.remove(line);
     surveyedMs.putLast(line, lastFlushMs);
-    Survey.Builder survey =
-        orderFor(ledger, line.switchId).setLeavesMark(unmarked.remove(line.switchId));
+    Survey.Builder survey = orderFor(ledger, line.switchId);
     sender.send(
         line,
         Order.newBuilder().setSurvey(survey),
