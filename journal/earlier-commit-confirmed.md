@@ -15,6 +15,8 @@ They still go, in their order, in the wave of a later commit, so a stream of com
 | A commit with a window passes none | It would wait for a switch that it doesn't change |
 | A note in the owner's memory | A client sends the request again to the next owner, where it looks new |
 
+**A second model broke the first version.** A later commit that named the same rule, and could not share the wave, waited behind the overtaken one until the window was rolled back. It now goes first, so the overtaken one has the last word on that rule.
+
 **The tests.** `OvertakenCommitTest`.
 
 **The cost.** Such a commit is refused as `TIMED_OUT` if the window outlasts it. The refusal says how to confirm.

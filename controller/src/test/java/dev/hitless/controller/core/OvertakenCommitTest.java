@@ -85,4 +85,15 @@ class OvertakenCommitTest extends Unconfirmed {
         .contains("hitless confirm acme");
     assertThat(acme().rollback()).isPresent();
   }
+
+  @Test
+  void itHoldsUpNoLaterCommitThatCannotShareItsWave() {
+    sendAndOvertake();
+    Call.Builder later = call(new Change.Builder().put(EAST, rule(9)), Stage.COMMITTED);
+
+    var answer = bench.await(submit(later.setBaseVersion(2).setTimeoutMs(100_000)));
+
+    assertThat(answer.getCommitted().getVersion()).isEqualTo(3);
+    assertThat(bench.rollbacks).isEmpty();
+  }
 }

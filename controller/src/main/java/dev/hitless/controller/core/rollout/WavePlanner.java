@@ -416,7 +416,7 @@ final class WavePlanner {
     boolean isCertain = isMalformed || request.isFresh(replica, onNews);
     boolean mayFollowOthers =
         !call.hasBaseVersion() || call.getBaseVersion() > tenant.version().value();
-    if (!isMalformed && mayFollowOthers && waiting.stream().anyMatch(request::interferesWith)) {
+    if (!isMalformed && mayFollowOthers && followsAny(request, waiting, tenant)) {
       // What is missing may be just what an earlier request is waiting to bring.
       request.await(new Wait.Earlier(obstacle.refusal()));
       waiting.add(request);
@@ -435,11 +435,23 @@ final class WavePlanner {
   private boolean mayOvertake(PendingCommit request, Tenant tenant, List<PendingCommit> waiting) {
     return request.isAutomatic()
         || Admission.isConfirmation(request.call(), tenant)
-        || waiting.stream().noneMatch(request::interferesWith)
+        || !followsAny(request, waiting, tenant)
         || waiting.stream()
             .flatMap(other -> other.waitsFor().switches().stream())
             .anyMatch(request::changes)
         || timer.reached(request.halfTimeMs());
+  }
+
+  /** One that an open window holds back is itself waiting for a later commit. */
+  private static boolean followsAny(
+      PendingCommit request, List<PendingCommit> waiting, Tenant tenant) {
+    return waiting.stream()
+        .filter(request::interferesWith)
+        .anyMatch(
+            other ->
+                !other.isOvertakenIn(tenant)
+                    || request.isOvertakenIn(tenant)
+                    || !(other.waitsFor() instanceof Wait.Rollback));
   }
 
   private boolean isStillBehind(PendingCommit request, Tenant tenant, List<PendingCommit> waiting) {
