@@ -154,6 +154,8 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [An add under way undid a remove that was answered (K22)](add-undoes-remove.md)
 - [A tracked packet was let in by one version and judged by the next (3-R2)](admitted-by-one-version.md)
 - [Adoption took down an old fabric that ran BFD (3-F1)](adoption-broke-the-old-bfd.md)
+- [`adopt move` cut what went through a tenant's own router (3-T69)](adoption-cut-routed-traffic.md)
+- [An adoption put first fragments on the wrong side of `nw_frag` (3-T70)](adoption-misread-first-fragments.md)
 - [The id that `apply` advised made a change commit twice (3-A6)](advised-id-commits-twice.md)
 - [With one voter and a dead listener, nothing expired (3-T11)](age-stood-still-beside-a-dead-listener.md)
 - [An agent's certificate ended with no warning (K15)](agent-certificate-ended.md)
@@ -171,11 +173,13 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [`adopt back` gave a tenant to flows that dropped its ARP (3-F10)](back-ignored-arp.md)
 - [A backlog of orders ended a stream that was making progress](backlog-ended-a-stream.md)
 - [One backup stopped a majority of the controllers (L4)](backup-fills-the-disk.md)
+- [`backup --to` stayed with a controller that could not make it (3-T56)](backup-stayed-with-one-controller.md)
 - [Two runs of `backup --keep 1` left no backup (3-D3)](backups-delete-each-other.md)
 - [A slow clock made `backup --keep` delete the newest backups (3-D8)](backups-under-a-slow-clock.md)
 - [The links' BFD took tenants' packets, and obeyed them (3-F3, 3-X2, 3-X3)](bfd-took-tenants-packets.md)
 - [A port stayed bound after its tenant was deleted (3-E3, 3-T3)](binding-outlived-its-tenant.md)
 - [Sound switches were blamed while nobody could vouch for their controller](blamed-for-want-of-a-witness.md)
+- [A rebooted leaf's routes waited for other switches' agents (3-T79)](blank-leaf-waited-for-others.md)
 - [A blank spine drew traffic while its own agent or a neighbour's was down (3-J7, 3-F2)](blank-spine-draws-traffic.md)
 - [With a block on its waypoint, a tenant on the underlay could apply no file (3-T42)](block-on-a-waypoint.md)
 - [A blocked machine that returned on another switch passed its block (3-T47)](blocked-machine-returned-elsewhere.md)
@@ -187,6 +191,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [The Java client's calls stayed with a stuck controller](calls-stayed-with-a-stuck-controller.md)
 - [Cancelling missed commits (K27)](cancel-missed-commits.md)
 - [`cancel` exited with 0, and the commit took effect](cancel-that-missed.md)
+- [A certificate that was revoked while no agent ran never got its receipt (3-T78)](certificate-owed-no-receipt.md)
 - [`certs` signed with the key of a replaced authority (3-O7)](certs-signed-with-the-wrong-key.md)
 - [The lab's checker ignored `towards` (3-Q3, 3-Q4)](checker-ignored-towards.md)
 - [A commit was in force across a silent switch's closed port](closed-port-at-a-silent-switch.md)
@@ -209,6 +214,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A controller that warmed up voted, and did not countersign](countersigning-while-warming-up.md)
 - [A segment that was cut but not renamed kept every controller from starting (K26)](cut-but-not-renamed.md)
 - [A backup that could not be restored was reported as made (L3)](damaged-backup.md)
+- [A lone voter with a damaged log and a damaged note served without commits](damaged-note-of-a-lone-voter.md)
 - [A controller with a damaged store stayed ready (3-L9)](damaged-store-stays-ready.md)
 - [A switch with a dead agent waited behind upgrades](dead-agent-waited-its-turn.md)
 - [A newcomer that died held up every change of members](dead-newcomer.md)
@@ -219,6 +225,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [An unconfirmed deletion was never rolled back (3-D2)](deletion-with-no-way-back.md)
 - [A sick disk or a flood lost the audit entries of denials without a trace (K28)](denials-on-a-sick-disk.md)
 - [A deposed leader ended the wait for newer voters (3-T16)](deposed-leader-ends-the-doubt.md)
+- [A frame on a detour could outlast its version (3-T68)](detour-outlasted-its-version.md)
 - [A draft that vanished during a copy stopped a controller (3-T50)](draft-vanished-during-a-copy.md)
 - [A drain moved working tenants onto a link that was down (3-F4, 3-J3)](drain-onto-dead-link.md)
 - [A drain overlooked a pending rollback (3-F6, 3-J4)](drain-overlooked-a-rollback.md)
@@ -227,20 +234,24 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A drain stopped a deny of a tenant that had a block on its path (3-T33)](drain-stopped-a-deny-beside-a-block.md)
 - [One tenant's draining waypoint stopped a whole folder (3-A7)](drain-stops-a-folder.md)
 - [`fabric drain --wait` said "nothing has changed" of a drain that it had made](drain-wait-exit-3.md)
+- [A drained plane of three tiers was never safe to unplug (3-T82)](drained-plane-never-safe.md)
 - [A tenant on a draining switch was refused a new direction (3-J5)](draining-waypoint-refused-changes.md)
 - [Two probes "out of order" were one drop at a blank switch (U7)](drop-looked-like-a-later-version.md)
 - [One tenant's dry runs killed the controllers (A4)](dry-runs-fill-the-heap.md)
 - [Dry runs could push a crashed commit out of the audit trail (K28)](dry-runs-in-the-trail.md)
+- [A commit confirmed one that was sent after it (3-T60)](earlier-commit-confirmed.md)
 - [A pause just after a start ended a time-out early (U14)](early-time-out-after-a-pause.md)
 - [Commits that waited for a dead switch shut out those that didn't need it (C6)](echo-counts-as-blocked.md)
 - [A distant edge of busy tenants stayed distrusted, or evicted](edge-always-a-flip-behind.md)
 - [Backups of an empty ledger replaced the true ones (3-D4)](empty-cluster-replaces-backups.md)
 - [`apply -f ""` applied the working folder (3-A13)](empty-path.md)
+- [The rollback of an empty tenant's deletion left it deleted (3-T61)](empty-tenant-stayed-deleted.md)
 - [A follower's full disk filled the leader's (3-L5)](endless-loan-of-a-snapshot.md)
 - [One very long patience stopped the Java client's timer (C8)](endless-patience.md)
 - [A switch's epoch went back in the API (U6)](epoch-went-back.md)
 - [The underlay carried packets into the rules of a refused commit (3-R1, 3-J1)](evicted-but-reached-by-the-underlay.md)
 - [The judge took a dump for proof that an evicted switch's links were open](evicted-while-blank.md)
+- [A guard's expiry on old disks made the restore lift a later one (3-T65)](expiry-hid-a-lost-guard.md)
 - [`fabric apply` ended a drain that came while it was on its way (3-T6)](fabric-file-undid-a-later-edit.md)
 - [A revision of the fabric was used twice after lost records were given up](fabric-revision-used-twice.md)
 - [An agent that had failed once stayed dead in a shared process (S8)](failed-agents.md)
@@ -255,6 +266,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [Tenants of a folder made way for each other only once (3-A12)](folder-makes-way-once.md)
 - [A folder, repeated under its request id, undid a later commit (3-A4)](folder-repeat-undoes.md)
 - [A forced start erased the last copy of commits (3-D5)](forced-start-erases-last-copy.md)
+- [A forced start stayed armed](forced-start-stayed-armed.md)
 - [A host went on sending from its former IPv6 prefix (3-X8)](former-prefix-stayed-preferred.md)
 - [A refilled founder elected itself, and a name that returned exited (L2, L9)](founder-elects-itself.md)
 - [Voters from before a change of members started without the newer ones (L10, 3-L1)](founders-start-alone.md)
@@ -263,6 +275,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A full table kept a port open to a stranger (3-T39)](full-table-kept-a-port-open.md)
 - [A group's mistyped pattern got no warning (3-N15)](group-pattern-unwarned.md)
 - [A late `guard remove` lifted a later guard (3-A2)](guard-calls-without-an-id.md)
+- [After a second restore a guard was listed for its tenant, and stopped nothing (3-T66)](guard-had-another-historys-number.md)
 - [A restored guard no longer covered a tenant that was made again (3-O2)](guard-lost-its-tenant.md)
 - [`guard add` said that nothing had changed, for a guard that it had added (3-T7)](guard-refused-after-it-was-added.md)
 - [A slow restart of Open vSwitch closed whole links (3-T49)](guest-at-full-load.md)
@@ -283,7 +296,10 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [`IN_FORCE` was taken back after a takeover (K13)](in-force-recorded-first.md)
 - [A silent switch stopped commits that didn't change it, and `evict` didn't help (K14, U4)](in-the-way-of-other-commits.md)
 - [A folder with an invalid file was applied (3-T34)](invalid-file-behind-a-conflict.md)
+- [A full table hid that a folder's file was invalid (3-T73)](invalid-file-behind-a-full-table.md)
+- [The kernel's tracker doesn't learn every connection in mid-stream (3-T80)](kernel-learns-no-connection.md)
 - [On the kernel datapath, one tenant's lone fragments stop another's fragmented datagrams (3-X5)](kernel-shares-its-fragment-store.md)
+- [Three failures of the lab and the judge under `audit.load`](lab-failed-beside-the-load.md)
 - [A large write stopped Open vSwitch's forwarding (S3)](large-bundles.md)
 - [Reading a large slice stopped Open vSwitch's forwarding (S3)](large-dumps.md)
 - [An acknowledged commit overflowed table 7 at its flip (3-R7)](last-table-overflowed.md)
@@ -302,6 +318,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A link that was only expected at the raise opened unproven](links-expected-at-the-raise.md)
 - [A rebooted switch's links were opened with no proof (3-E1)](links-reopened-from-memory.md)
 - [Empty voters erased the last copy of the ledger, at a listener](listener-erased.md)
+- [A full disk kept a controller down, though its start would have made room](live-store-kept-a-start-down.md)
 - [A lone voter served without its newest log file (3-D9)](lone-voter-without-its-log.md)
 - [A version was collected while short pauses held a packet on a path of over four links (K10)](long-paths.md)
 - [A tracked file that outgrew its stages became stateless (3-E4)](many-lists-stateless.md)
@@ -341,9 +358,11 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A large write could no longer free an overfull table](overfull-table.md)
 - [Plain use left fragments in the tracker, and got their tenant banned (3-T26)](own-leftovers-banned-a-tenant.md)
 - [A partial backup was restored as an earlier state (K18)](partial-backup.md)
+- [Why `paths` failed with 2,400 switches](paths-at-full-size.md)
 - [Eight silent edges, or one that declined its writes, stopped a tenant (C1)](pins-stopped-a-tenant.md)
 - [A neighbour's old answer placed a switch on a wrong cable](placed-by-an-old-answer.md)
 - [The plan of a restore showed no loss, though a switch's removal was lost](plan-hid-a-lost-removal.md)
+- [A new machine passed a block of its prefix (3-T74)](prefix-block-stopped-guarding.md)
 - [A tag's 802.1p priority is not carried, and the manual didn't say so (3-T41)](priority-of-a-tag.md)
 - [A rebooted switch waited for ever for a proof that it had given](proof-lost-behind-a-hello.md)
 - [A proof vouched for an old disk after its member had run on another machine](proof-outlived-a-move.md)
@@ -363,6 +382,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A refused first commit used up one of its token's tenants (3-T37)](refused-tenant-kept-its-place.md)
 - [A reinstated certificate was revoked again](reinstated-and-revoked-again.md)
 - [The lab's relays stopped passing connections, for good](relays-wedge.md)
+- [Releasing a switch lifted a lost guard, and lowered the format level (3-T55)](release-lifted-a-guard.md)
 - [Giving up lost commits skipped no versions (K23)](release-skipped-no-versions.md)
 - [`cluster remove` counted on a hung disk (3-L4)](removal-beside-a-hung-disk.md)
 - [A removed switch forwards between its own ports under `IN_FORCE` (K33)](removed-switch-forwards.md)
@@ -378,6 +398,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [`replies: true` was stateless in files that 0.2.0 would not accept (3-N6)](replies-true-stateless.md)
 - [A reply turned a connection that the tracker had guessed right (3-T53)](reply-turned-a-right-guess.md)
 - [An upgrade of Open vSwitch cut a bond with LACP for 30 s (3-T18)](restart-cut-lacp.md)
+- [A restart erased the alarm that a tenant could not be rolled back (3-T62)](restart-erased-a-failed-rollback.md)
 - [An agent's restart left a port's next machine dark (3-T40)](restart-forgot-a-newcomer.md)
 - [An upgrade of Open vSwitch lost the underlay's traffic (3-X1)](restart-took-bfd-down.md)
 - [A restore closed links that were open (U9)](restore-closed-open-links.md)
@@ -394,6 +415,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A restore brought a revoked token back, and it made another (K11)](restore-revived-tokens.md)
 - [A restore put another tenant's machine into a network (3-T23)](restore-served-a-stranger.md)
 - [After a restore a guard ended early or late (3-T10)](restore-shifted-a-guards-end.md)
+- [`cluster upgrade --all --resume` left out an agent whose switch had restarted (3-T57)](resume-skipped-an-agent.md)
 - [A revoked certificate was let in at every start (A1)](revoked-certificate-at-a-start.md)
 - [A revoked controller took a switch over (K12)](revoked-controller-took-a-switch.md)
 - [A revoked controller that still ran could not be removed](revoked-member-unremovable.md)
@@ -401,7 +423,9 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [After a drain, `rollback` undid nothing (3-A8, 3-F8)](rollback-after-drain.md)
 - [A large rollback was undone because its agent was busy with it](rollback-and-a-busy-agent.md)
 - [A rollback gave a port to a stranger (3-E2)](rollback-bound-a-port-by-number.md)
+- [Another tenant's machine stopped an automatic rollback (3-T58)](rollback-declined-for-a-port.md)
 - [During a drain, a rollback made a stateless version tracked (3-T43)](rollback-in-a-drain-changed-verdicts.md)
+- [A rollback during a reboot closed another tenant's port (3-T63)](rollback-overtook-a-refill.md)
 - [A rollback to another version passed for a repeat (3-T31)](rollback-passed-for-a-repeat.md)
 - [A rollback, repeated after a drain, was refused though it was done (3-T5)](rollback-repeat-after-drain.md)
 - [`apply --confirm-within` named a later time than that of the rollback](rollback-time-named-late.md)
@@ -411,6 +435,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A restore left the lost history's routes on the switches (3-O3)](routes-of-a-lost-history.md)
 - [A deny that named a second place denied nothing (3-T30)](rule-for-a-second-place.md)
 - [A running agent put nothing back after Open vSwitch's restart (3-T15)](running-agent-leaves-switch-dark.md)
+- [An editor's white space made an outdated copy pass (3-T72)](saved-copy-lost-its-mark.md)
 - [After `ovs-ctl restart`, DHCP had no limit (3-T2)](saved-flows-lost-the-dhcp-meter.md)
 - [Saved flows mixed versions after `ovs-ctl restart` (K7)](saved-flows.md)
 - [An agent that had missed a controller's revocation obeyed it (K12)](second-controller-vouches.md)
@@ -427,6 +452,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [Slow disks could elect nobody (3-L3)](slow-disks-elect-nobody.md)
 - [A controller never caught up over a slow link (3-L6)](slow-link-never-catches-up.md)
 - [A version was collected while a link, or one short pause after another, held its packets (K10)](slow-links.md)
+- [A majority with a slow disk counted as out of reach](slow-majority-counted-as-lost.md)
 - [A silent name server cut an agent from all controllers (S7)](slow-names.md)
 - [A rebooted switch is not always back in 5 s (U7)](slow-reboots.md)
 - [A file of 311 KB filled a heap of 6 GiB (3-A3)](small-file-fills-the-heap.md)
@@ -442,17 +468,21 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [`status` did not find a tenant that exists](status-of-a-forgotten-request.md)
 - [A new agent put back a stranger's entry (U11)](stray-put-back.md)
 - [Four commands exited with 0 though they had not done what was meant](success-for-a-mistyped-name.md)
+- [A new agent with no stream ousted one that had its streams (3-T67)](successor-without-a-stream.md)
 - [A suspended host accepted a revoked token](suspended-host-took-a-token.md)
 - [`IN_FORCE` was said while a switch was in doubt (K9)](switches-in-doubt.md)
+- [Eight tenants' connections filled Linux's table (3-T75)](tenants-filled-linuxs-table.md)
 - [A voter kept another history, because a term was used twice (L8)](terms-used-twice.md)
 - [A commit was begun long after its `timeoutMs` (U2, K24)](time-out-starts-late.md)
 - [One token filled tables and disks (K6)](token-bounds.md)
 - [A 503 came seconds after `timeoutMs` (U8)](token-check-outlasts-the-call.md)
 - [A token ended the hold, and made one that outlived the restore (T2)](token-outlived-a-restore.md)
 - [`trace -6` said the opposite of what a ping does (3-N12)](trace-6-type-8.md)
+- [`trace` forecast a delivery over a link that was known to be down (3-T71)](trace-asked-one-end.md)
 - [`trace` called the packets of a moved machine lost (3-T35)](trace-lost-during-a-move.md)
 - [`trace` and `probe` followed another endpoint (A11)](trace-other-endpoint.md)
 - [`trace` said "Delivered", and `switch show` "active", over a dead link (K17)](trace-over-dead-link.md)
+- [`trace` called packets lost that all arrived (3-T81)](trace-took-bfd-for-a-cut.md)
 - [Collecting a switch's last tracked version dropped packets (3-R5)](tracker-fixtures-went-early.md)
 - [The user-space tracker loses some allowed datagrams in fragments (3-N7)](tracker-loses-fragments.md)
 - [Another tenant took the room of a rollback's IPv6 twins (3-R8)](twins-took-the-way-back.md)
@@ -481,9 +511,11 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [Another tenant took a rollback's way back (U3, K6)](way-back-taken.md)
 - [The web page's difference hid rules with port ranges (3-A11)](web-difference-hides.md)
 - [An agent misjudged whether it had a successor (S5, S6)](who-has-the-switch.md)
+- [During a confirm window, a port's next tenant got the last one's machine (3-T64)](window-bound-the-next-tenant.md)
 - [Confirm windows that ended early, or in no rollback](windows-that-failed.md)
 - [A voter that missed a replacement shut the new voter out (3-T14)](woken-voter-shuts-out-the-newcomer.md)
 - [One disk of a wrong start erased the newer disks of two](wrong-start-erased-newer-disks.md)
+- [One disk of a wrong start erased the newer disks of a majority](wrong-start-outlived-its-log.md)
 - [A wrong switch was forgotten after a handover, and `evict` was no way past it (K9)](wrong-switch-forgotten.md)
 - [A lone voter dropped commits after a zeroed sector (K19)](zeroed-sector-of-a-lone-voter.md)
 
@@ -501,14 +533,17 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [The fixes of 0.3.0, checked from outside](runs/check-of-0.3.0.md)
 - [The features and speed-ups of 0.3.0, checked from outside](runs/check-of-the-features-of-0.3.0.md)
 - [Early runs of the audit, the simulation, the fuzzers and the overload workloads](runs/early-runs.md)
+- [The failed runs, made again](runs/failed-runs-again.md)
 - [The first `peak` at full size](runs/first-full-size-peak.md)
 - [Testing 0.3.0 again, and the first fixes of 0.4.0](runs/first-tests-for-0.4.0.md)
+- [Testing 0.4.0, and the first fixes of 0.5.0](runs/first-tests-for-0.5.0.md)
 - [The audit with five voters, and `RollingUpgradeIT` with 240 s](runs/five-voters-and-the-long-upgrade.md)
 - [Recorded runs](runs/lab-runs.md)
 - [The release of 0.3.0 and its last changes, checked from outside](runs/last-check-of-0.3.0.md)
 - [On many machines](runs/many-machines.md)
 - [Eleven promises that no run had checked, and four scripts that had stopped working](runs/promises-never-checked.md)
 - [Clients' requests against the promises, at `6a131e5b`](runs/promises-of-0.4.0.md)
+- [The promises, checked at `a963ec6e`](runs/promises-of-0.5.0.md)
 - [The promises, and what holds them](runs/promises.md)
 - [The release day after the fixes of 0.3.0](runs/release-after-the-fixes-of-0.3.0.md)
 - [The release day of 0.3.0, against 0.2.0](runs/release-day-of-0.3.0.md)

@@ -15,12 +15,11 @@ import org.junit.jupiter.api.Test;
 
 class FrozenMessagesTest {
   /** Add a line for a new level, and never change that of a released one. */
-  private static final Map<Integer, Long> CHECKSUMS = Map.of(7, 1111289176L, 8, 3937380494L);
+  private static final Map<Integer, Long> CHECKSUMS =
+      Map.of(7, 1111289176L, 8, 3937380494L, 9, 3586634100L);
 
   @Test
   void aChangeOfFeaturesOrOfWhatNodesStoreAndExchangeTakesANewLevel() {
-    org.junit.jupiter.api.Assumptions.assumeTrue(
-        CHECKSUMS.containsKey(FormatLevel.SUPPORTED), "the level is not released yet");
     var checksum = new CRC32();
     Stream.of(
             Ledger.getDescriptor(),

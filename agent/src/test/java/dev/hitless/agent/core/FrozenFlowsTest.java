@@ -44,7 +44,9 @@ class FrozenFlowsTest {
     "7, ADVERTISING, 3617381194",
     "7, SOLICITING, 3351692820",
     "8, ADVERTISING, 3617381194",
-    "8, SOLICITING, 3351692820"
+    "8, SOLICITING, 3351692820",
+    "9, ADVERTISING, 2730451338",
+    "9, SOLICITING, 931448728"
   })
   void aReleasedLevelKeepsItsFlowEntries(int level, Ipv6Fixtures ipv6, long expected)
       throws IOException {
