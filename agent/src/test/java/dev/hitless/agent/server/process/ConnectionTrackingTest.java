@@ -260,8 +260,8 @@ class ConnectionTrackingTest {
 
     agent.stop(Site.ID);
     ovs.appctl("time/warp", "16000");
-    for (int batch = 0; batch < 200; batch++) {
-      serverSends(8, reply(8, 1000)); // Each takes a few of the expired fragments along.
+    for (int batch = 0; batch < 1_250; batch++) {
+      serverSends(8, reply(8, 1000)); // Each takes along four of up to 5,000 that have expired.
     }
     site.startAgent(ovs.openflow());
     peer = site.surveyed(1, 100);
