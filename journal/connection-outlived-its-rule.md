@@ -26,6 +26,7 @@
 
 **The cost.** A cached flow of TCP may also be keyed by SYN and ACK, and by its ports' highest bits. A switch with open rules takes up to six more entries, three more during a move, and up to one for each endpoint that they reach, if any of those is its own.
 The third fix cuts one kind of connection that used to go on: from a port below 32,768 to one above, under an open rule, once its server's switch has only a guess. We took that for rarer and milder than the leak.
+At level 6 no connection has a mark, so there it also cut those that the switch saw open, as a second model suspected and a real tracker showed. Files compile to these guesses only from level 7.
 
 ## What is left
 

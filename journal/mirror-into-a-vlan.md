@@ -31,3 +31,6 @@ A mirror with an `output_port` is not judged at all.
 **The test.** `OpenVswitchTest.aMirrorIsRemovedOnceItsPortIsATenantsAndOneToAFreePortStays`.
 
 **The cost.** Beside any mirror, each change of the database takes one more read. A commit that attaches a tenant to a monitoring port ends the monitoring.
+
+**A second model** found that a removed link which had never run BFD kept the key by which links are known, so a mirror to its port was deleted. The key now goes with the link (`aFormerLinkThatNeverRanBfdNoLongerPassesForOne`).
+A link whose `bfd_local_dst_mac` an operator has set never gets that key, and a mirror into it is not noticed.

@@ -48,3 +48,5 @@ Agents keep 20,000, and still show 256 on a new stream. From level 9, a ledger t
 **Cost.** After a start of all controllers with most agents down, only the first admin token works, until they are back or evicted.
 
 **What is left.** A revocation that reached half of the agents or fewer. Waiting for all would stop every operator's commits after a power cut beside one dead switch, against the promise that a commit waits for no switch that it leaves alone. That was not built.
+
+**A model broke the wait for half of the agents** by adding switches, which counted as heard. Only those of the start do now (`OldDisksTest.switchesThatAreAddedMeanwhileAreNoWitnesses`).

@@ -18,7 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 class ChaosIT {
   private static final int KINDS_OF_FAULT = 15;
   private static final List<String> NEVER_FROM_SLOWNESS =
-      List.of("mixed", "refusedTookEffect", "staleWriteAccepted");
+      List.of(
+          "mixed", "refusedTookEffect", "staleWriteAccepted", "lostCommit", "committedRuleRemoved");
 
   /** A run that fails leaves its history here, for {@code hitless lab check}. */
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -50,6 +51,7 @@ class ChaosIT {
         JsonNode violations = lab.report().get("violations");
         assertThat(NEVER_FROM_SLOWNESS)
             .allSatisfy(kind -> assertThat(violations.get(kind).asLong()).as(kind).isZero());
+        assertThat(lab.report().get("commits").get("wronglyAccepted").asLong()).isZero();
       }
     }
   }

@@ -223,7 +223,7 @@ class FileCommitTest {
     tenant = new TenantState(stateless, FILE, stateless, false);
     fabric = Clos.draining(Set.of(core().value()));
 
-    Policy moved = after(Drains.reroute(tenant, fabric, lenient(), true).orElseThrow());
+    Policy moved = after(Drains.reroute(tenant, fabric, lenient(), same -> same).orElseThrow());
 
     assertThat(moved.sliceOn(LEAF).tracksConnections()).isFalse();
   }

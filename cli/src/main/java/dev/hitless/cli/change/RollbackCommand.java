@@ -5,6 +5,7 @@ import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.network.apply.Drains;
 import dev.hitless.network.apply.TenantState;
 import dev.hitless.network.compile.PathLimits;
+import dev.hitless.network.source.Network;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
@@ -123,11 +124,18 @@ public final class RollbackCommand extends OperatorCommand implements Runnable {
             .map(link -> FabricSpecs.port(link.getA()))
             .collect(Collectors.toSet());
     var limits = PathLimits.lenient(dead, now.policy());
-    return Drains.reroute(then, fabric, limits, session().has(Feature.WIDE_RULES))
+    return Drains.reroute(then, fabric, limits, this::atItsLevel)
         .map(
             policy ->
                 new Detour(
                     policy, then.file(), now.policy().differenceMadeBy(policy).edits().isEmpty()));
+  }
+
+  private Network atItsLevel(Network network) {
+    if (session().has(Feature.MARKED_CONNECTIONS)) {
+      return network;
+    }
+    return session().has(Feature.WIDE_RULES) ? network.belowLevel7() : network.belowLevel6();
   }
 
   private CommitRequest.Builder backTo(int target, Optional<Detour> detour) {

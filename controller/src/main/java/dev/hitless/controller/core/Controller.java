@@ -5,6 +5,7 @@ import dev.hitless.controller.core.cluster.ClusterClock;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.cluster.PeerMessenger;
 import dev.hitless.controller.core.cluster.ReplyAddress;
+import dev.hitless.controller.core.compile.NetworkCompiler;
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
@@ -253,7 +254,9 @@ public final class Controller {
       case CALL -> {
         var caller = new ReplyAddress(from, message.getIncarnation(), id);
         if (replica.clocks().canDate(caller, message.getCall())) {
-          rollouts.take(caller, links().noteIn(message.getCall()));
+          rollouts.take(
+              caller,
+              NetworkCompiler.atLevelOf(replica.ledger(), links().noteIn(message.getCall())));
         }
       }
       case ANSWER -> {

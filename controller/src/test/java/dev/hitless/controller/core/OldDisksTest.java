@@ -8,9 +8,11 @@ import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Hold;
+import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.ReleaseSwitches;
 import dev.hitless.wire.peer.Answer;
@@ -164,6 +166,17 @@ class OldDisksTest extends ThreeSwitches {
     bench.run(1_000);
 
     assertThat(bench.controllers.values()).noneMatch(Controller::awaitsWitnessesOfRevocations);
+  }
+
+  @Test
+  void switchesThatAreAddedMeanwhileAreNoWitnesses() {
+    startFrom(bench.copyLedger(), EAST);
+    var larger = FabricSpecs.write(bench.ledger().fabric()).toBuilder();
+    larger.addSwitchesBuilder().setId("new").setCapacity(10);
+
+    administer(AdminRecord.newBuilder().setPutFabric(PutFabric.newBuilder().setFabric(larger)));
+
+    assertThat(bench.controllers.values()).allMatch(Controller::awaitsWitnessesOfRevocations);
   }
 
   @Test

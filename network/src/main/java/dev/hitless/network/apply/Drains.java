@@ -9,6 +9,7 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Slice;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** Finds what a policy has on switches and links that drain. */
 public final class Drains {
@@ -29,7 +30,7 @@ public final class Drains {
    * other paths, or can't be given any.
    */
   public static Optional<Change> reroute(
-      TenantState then, Fabric fabric, PathLimits limits, boolean seesIcmpTypes) {
+      TenantState then, Fabric fabric, PathLimits limits, UnaryOperator<Network> atItsLevel) {
     Policy policy = then.policy();
     if (policy.switches().stream()
         .flatMap(id -> fabric.find(id).stream())
@@ -44,12 +45,7 @@ public final class Drains {
       Network network = wasTracked ? read : read.withoutTracking();
       var unhurried = new TenantState(policy, then.file(), then.compiled(), false);
       return Optional.of(
-              FileCommit.of(
-                      then.file(),
-                      seesIcmpTypes ? network : network.belowLevel6(),
-                      fabric,
-                      limits,
-                      unhurried)
+              FileCommit.of(then.file(), atItsLevel.apply(network), fabric, limits, unhurried)
                   .policy())
           .filter(whole -> changesOnlyRules(policy.differenceMadeBy(whole)));
     } catch (NetworkException | OverwriteException _) {

@@ -52,12 +52,14 @@ final class TurningRules {
   private final int stageOfOpenRequests;
 
   private final boolean hasOpenReplies;
+  private final boolean guessesByPorts;
 
   /** The part that judges the replies of open rules again, as requests. */
   private final Optional<Part> doubting;
 
   TurningRules(StagePlan plan, List<Part> parts, List<Endpoint> senders, Entries policy) {
     regions = plan.regions();
+    guessesByPorts = plan.mayGuessByPorts;
     this.senders = senders;
     this.policy = policy;
     senders.stream()
@@ -110,7 +112,9 @@ final class TurningRules {
   void add() {
     if (hasOpenReplies) {
       put(Priorities.UNDECIDED, stageOfOpenReplies(), Match.ALL, PASS);
-      put(Priorities.NO_REPLY, stageOfOpenReplies(), TCP_REQUEST, TURN);
+      if (guessesByPorts) {
+        put(Priorities.NO_REPLY, stageOfOpenReplies(), TCP_REQUEST, TURN);
+      }
       doubting.ifPresent(this::addOpenReplies);
     }
     if (requests.isEmpty()) {
@@ -155,7 +159,9 @@ final class TurningRules {
     if (!hasTarget) {
       return;
     }
-    put(Priorities.UNDECIDED, stage, TCP_REQUEST, TURN);
+    if (guessesByPorts) {
+      put(Priorities.UNDECIDED, stage, TCP_REQUEST, TURN);
+    }
     var table = new PrefixTable<Action>();
     targets.stream()
         .mapToObj(regions::holderOf)
@@ -196,7 +202,8 @@ final class TurningRules {
   private boolean overrulesTracker(Step step) {
     int protocol = step.clause().service().protocol();
     return step.namesServer()
-        && (protocol == Match.TCP || (protocol == Match.UDP && hasMovingClient(step)));
+        && ((protocol == Match.TCP && (guessesByPorts || !mayHaveBeenPicked(step)))
+            || (protocol == Match.UDP && hasMovingClient(step)));
   }
 
   /** Whether a server's reply may fit the step, since its client has picked that port. */

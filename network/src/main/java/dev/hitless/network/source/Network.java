@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  * @param needOfStages where a rule first has a group, a prefix, a range, an ICMP type or a port of
  *     SCTP, or where addresses nest on one port
  * @param isLevel6 whether it may compile to what needs that format level
+ * @param marksOpeners whether switches note who opened a connection, as they do from level 7
  */
 public record Network(
     TenantId tenant,
@@ -32,7 +33,8 @@ public record Network(
     List<String> warnings,
     SourceLocation start,
     Optional<SourceLocation> needOfStages,
-    boolean isLevel6) {
+    boolean isLevel6,
+    boolean marksOpeners) {
   /** Whether its paths are left to the underlay, which can't avoid a switch for one tenant. */
   public boolean usesUnderlay() {
     return isLevel6 && avoid.isEmpty() && !asksForExplicitPaths;
@@ -72,6 +74,22 @@ public record Network(
         more,
         start,
         needOfStages,
+        false,
+        false);
+  }
+
+  public Network belowLevel7() {
+    return new Network(
+        tenant,
+        endpoints,
+        clauses,
+        throughOneOf,
+        avoid,
+        asksForExplicitPaths,
+        warnings,
+        start,
+        needOfStages,
+        isLevel6,
         false);
   }
 
@@ -96,7 +114,8 @@ public record Network(
         warnings,
         start,
         needOfStages,
-        isLevel6);
+        isLevel6,
+        marksOpeners);
   }
 
   /** The versions of IP that its endpoints use. */
@@ -116,7 +135,8 @@ public record Network(
         warnings,
         start,
         needOfStages,
-        isLevel6);
+        isLevel6,
+        marksOpeners);
   }
 
   /** Addresses behind an attachment. Where endpoints' addresses nest, the longest prefix wins. */

@@ -69,6 +69,7 @@ public final class NetworkReader {
                             .filter(each -> each.address().isIpv6())
                             .map(Endpoint::line)
                             .findFirst()),
+            true,
             true);
     boolean isOfEarlierRelease =
         reader.keepsEarlierRules(clauses)

@@ -91,6 +91,9 @@ final class BfdSessions {
     } else if (has.containsKey(MARK)) {
       SETTINGS.forEach((key, value) -> mutations.add(Ovsdb.delete(COLUMN, Ovsdb.pair(key, value))));
       mutations.add(Ovsdb.delete(COLUMN, Ovsdb.pair(OWN_PACKETS, USUAL_DESTINATION)));
+    } else if (USUAL_DESTINATION.equals(has.get(OWN_PACKETS)) && !has.containsKey("enable")) {
+      // ServedPorts would go on taking it for a link.
+      mutations.add(Ovsdb.delete(COLUMN, Ovsdb.pair(OWN_PACKETS, USUAL_DESTINATION)));
     }
     boolean isAgreed = plan.turned().contains(number);
     boolean isOver = plan.direct() || !plan.links().contains(number);

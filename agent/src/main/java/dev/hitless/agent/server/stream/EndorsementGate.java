@@ -19,7 +19,7 @@ import java.util.OptionalLong;
  * has said which waits until one does. Confined to its dialer's loop.
  */
 final class EndorsementGate {
-  /** The rest of the lease covers an election, and the failure of a controller that vouched. */
+  /** The rest of the lease is for asking another, if the controller that vouched has failed. */
   private static final Duration RENEWAL = Duration.ofSeconds(3);
 
   private static final long MAX_WAITING_BYTES = 64 << 20;

@@ -986,6 +986,21 @@ class OpenVswitchTest {
   }
 
   @Test
+  void aFormerLinkThatNeverRanBfdNoLongerPassesForOne() throws Exception {
+    ovs.addPorts(List.of(2), Map.of());
+    ovs.vsctl("set", "interface", "p2", "bfd:bfd_remote_dst_mac=\"00:23:20:00:00:01\"");
+    site.startAgent(ovs.openflow());
+    var survey = Examples.survey(1, CAPACITY);
+    survey.getSurveyBuilder().setLevel(FormatLevel.SUPPORTED);
+
+    site.nextHello().ask(survey).join();
+
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> ovs.vsctl("get", "interface", "p2", "bfd").strip().equals("{}"));
+  }
+
+  @Test
   void aNewAgentRepairsItsOwnBridgeAndNoCachedFlowIsStillMirrored() throws Exception {
     ovs.addPorts(List.of(1, LINK), Map.of());
     ovs.vsctl("set", "Open_vSwitch", ".", "other_config:max-idle=600000");

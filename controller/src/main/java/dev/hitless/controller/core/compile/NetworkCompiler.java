@@ -2,6 +2,7 @@ package dev.hitless.controller.core.compile;
 
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Blocker;
+import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.network.apply.FileCommit;
 import dev.hitless.network.apply.OverwriteException;
@@ -17,6 +18,7 @@ import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
@@ -52,6 +54,14 @@ public final class NetworkCompiler {
     }
   }
 
+  public static Call atLevelOf(Ledger ledger, Call call) {
+    return !call.hasCompile() || ledger.has(Feature.MARKED_CONNECTIONS)
+        ? call
+        : call.toBuilder()
+            .setCompile(call.getCompile().toBuilder().setUnmarkedConnections(true))
+            .build();
+  }
+
   public static FileCommit compile(Call call, Fabric fabric, Tenant tenant, TenantState state) {
     Compile how = call.getCompile();
 
@@ -63,7 +73,8 @@ public final class NetworkCompiler {
     String name = how.getFileName().isEmpty() ? "network" : how.getFileName();
     String text = how.getAgain() ? state.file() : call.getProvenance().getSource();
     try {
-      Network network = NetworkReader.read(name, text);
+      Network read = NetworkReader.read(name, text);
+      Network network = how.getUnmarkedConnections() ? read.belowLevel7() : read;
       if (!network.tenant().equals(tenant.id())) {
         throw network
             .start()

@@ -3,7 +3,6 @@ package dev.hitless.controller.core.switches;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
-import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
@@ -40,6 +39,9 @@ public final class LedgerWitnesses {
   /** Those that have shown their receipts, and not yet tables that the ledger agrees with. */
   private final Set<SwitchId> disagreeing = new HashSet<>();
 
+  /** One that was added later has no receipt from before. */
+  private final Set<SwitchId> atStart = new HashSet<>();
+
   private boolean knowsFabric;
 
   LedgerWitnesses(LedgerReplica replica) {
@@ -52,10 +54,8 @@ public final class LedgerWitnesses {
       return;
     }
     knowsFabric = true;
-    replica.ledger().fabric().switches().stream()
-        .map(Fabric.Switch::id)
-        .filter(id -> !heardEarly.contains(id))
-        .forEach(unheard::add);
+    replica.ledger().fabric().switches().forEach(on -> atStart.add(on.id()));
+    atStart.stream().filter(id -> !heardEarly.contains(id)).forEach(unheard::add);
     heardEarly.clear();
     tidy();
   }
@@ -147,6 +147,7 @@ public final class LedgerWitnesses {
   public boolean awaitsMostAgents() {
     long silent = awaitedWithAgents().stream().filter(id -> !disagreeing.contains(id)).count();
     return replica.ledger().fabric().switches().stream()
+            .filter(on -> atStart.contains(on.id()))
             .filter(on -> !unheard.contains(on.id()) || disagreeing.contains(on.id()))
             .limit(silent)
             .count()
