@@ -548,6 +548,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [The release day after the fixes of 0.3.0](runs/release-after-the-fixes-of-0.3.0.md)
 - [The release day of 0.3.0, against 0.2.0](runs/release-day-of-0.3.0.md)
 - [A second reading of the changed tests, and of the arguments that no fix is possible](runs/second-reading-for-0.5.0.md)
+- [A second reading of the changed tests and the arguments, for 0.6.0](runs/second-reading-for-0.6.0.md)
 - [The promises, one by one](runs/verdicts.md)
 
 ## Testing

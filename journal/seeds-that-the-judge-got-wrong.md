@@ -20,3 +20,6 @@ So the limit is too short for that scenario. We left it, since no longer one wou
 
 **Seed 627 and seven more** later broke `TENANT_ISOLATION` in `InterfaceTrial`. Agents had come to forget a free port's last interface once another port is bound to it. The trial still expected that port to stay in doubt,
 where it now binds as any new port does. It forgets likewise now, and by itself passes seeds 1 to 10,000.
+
+**Seed 1572** at `d9934316` broke `OLD_EPOCH_REJECTED`. A write reached the tables 11 ms before the next epoch came, and its answer was held for the flow cache. The judge dated it by its tenant's last change, which was the new owner's write.
+If the tenant changed between the two orders' arrivals, it now dates the first by that change.
