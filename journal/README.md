@@ -186,6 +186,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [An owner that lagged behind the raise let a token past its bounds (K6)](bounds-at-the-raise.md)
 - [Bridges of one Open vSwitch shared the tracker's zones (3-N16, 3-E6)](bridges-shared-zones.md)
 - [A burst of one tenant's commits timed out with no fault (U10)](burst-timed-out.md)
+- [A few of a bystander's datagrams were reordered on the kernel datapath (3-T83)](bystander-reordered.md)
 - [A cable that was moved with no agent watching stayed open for good (3-E1)](cable-moved-unseen.md)
 - [A crash lost refusals and unanswered calls from the audit trail (K28)](calls-entered-first.md)
 - [The Java client's calls stayed with a stuck controller](calls-stayed-with-a-stuck-controller.md)

@@ -63,3 +63,8 @@ Waiting, a true refusal and a cost in speed or availability count as fixes.
 | 3-T58 | **Not shown** that the other tenant loses nothing: it may have been served for most of the window. Barring one attachment is declined |
 | 3-T80 | **Holds** for SCTP, by reasoning. The setting for TCP is declined |
 | 3-J7, 3-T67 | What is left was not tried, as their entries say |
+
+## Since that reading
+
+The chaos beside other labs also fails for a lost commit, a removed rule or a wrong acceptance. 3-T79 has a marked test. The fault model's new exceptions are gone, and are known issues.
+Another reader found those tests, and the longer drain in `ConnectionTrackingTest`, as strict or stricter. Nobody else has read [the mark in the kernel's verdict](../bystander-reordered.md), which is looser.

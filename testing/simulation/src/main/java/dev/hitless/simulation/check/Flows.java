@@ -22,10 +22,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** All that the checks know of the agent's tables, read apart from the agent's own decoder. */
-final class Flows {
+public final class Flows {
   static final int PORTS = 0;
   static final int ATTACHMENTS = 1;
-  static final int STAMPS = 2;
+  public static final int STAMPS = 2;
   static final int VERSIONS = 3;
   static final int FLOOR = 4;
   static final int RULES = 5;
@@ -39,7 +39,7 @@ final class Flows {
     return (int) flow.cookie();
   }
 
-  static int stampOf(Flow stamp) {
+  public static int stampOf(Flow stamp) {
     return (int) valueSet(stamp, Field.ETH_SRC, 0);
   }
 

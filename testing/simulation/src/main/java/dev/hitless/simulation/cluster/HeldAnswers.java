@@ -1,6 +1,7 @@
 package dev.hitless.simulation.cluster;
 
 import dev.hitless.openflow.flow.Flow;
+import dev.hitless.simulation.check.Flows;
 import dev.hitless.wire.agent.Order;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -16,26 +17,38 @@ final class HeldAnswers {
   private final Map<Order, Long> receivedMicros = new IdentityHashMap<>();
   private final Map<Integer, Long> changedMicrosByTenant = new HashMap<>();
 
-  /**
-   * For a write, its tenant's last change before a write of a newer epoch came, if there was one.
-   */
-  private final Map<Order, Long> ownChangeMicros = new IdentityHashMap<>();
-
   private final Map<Integer, Order> lastWriteByTenant = new HashMap<>();
+
+  /** When a write's own stamp reached the tables, if no later write of its tenant had come. */
+  private final Map<Order, Long> flippedMicros = new IdentityHashMap<>();
+
+  /** Those of them that a write of a newer epoch followed, with no change in between. */
+  private final Map<Order, Long> ownChangeMicros = new IdentityHashMap<>();
 
   void onOrder(Order order, long nowMicros) {
     if (order.hasWrite()) {
       int tenant = order.getWrite().getTenant();
       Order before = lastWriteByTenant.put(tenant, order);
-      long changed = changedMicrosByTenant.getOrDefault(tenant, 0L);
       if (before != null
+          && flippedMicros.remove(before) instanceof Long flipped
           && before.getEpoch() < order.getEpoch()
-          && changed > receivedMicros.getOrDefault(before, Long.MAX_VALUE)) {
-        ownChangeMicros.put(before, changed);
+          && flipped.equals(changedMicrosByTenant.get(tenant))) {
+        ownChangeMicros.put(before, flipped);
       }
     }
     if (order.hasWrite() || order.hasSurvey()) {
       receivedMicros.put(order, nowMicros);
+    }
+  }
+
+  void onAdded(List<Flow> flows, long nowMicros) {
+    onChanged(flows, nowMicros);
+    for (Flow flow : flows) {
+      if (flow.table() == Flows.STAMPS
+          && lastWriteByTenant.get((int) flow.cookie()) instanceof Order last
+          && Flows.stampOf(flow) == last.getWrite().getStamp().getVersion()) {
+        flippedMicros.put(last, nowMicros);
+      }
     }
   }
 

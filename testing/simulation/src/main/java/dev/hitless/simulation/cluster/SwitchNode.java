@@ -330,7 +330,7 @@ public final class SwitchNode {
       cluster.observer().bundleApplied(id(), bundle, change.removed(), change.added());
       cache.onBundle();
       heldAnswers.onChanged(change.removed(), engine.nowMicros());
-      heldAnswers.onChanged(change.added(), engine.nowMicros());
+      heldAnswers.onAdded(change.added(), engine.nowMicros());
       cluster.costs().onBundle(bundle.size());
       tellMonitors(author, change);
     } catch (OpenFlowException refusal) {
