@@ -81,6 +81,36 @@ record CarriedVersions(Finale finale, Cluster cluster) {
     finale.settling().await("after " + from + " missed a flip");
   }
 
+  /** The routes have time to go around a switch that still holds an old version's packets. */
+  void stallUntilRoutedAround() {
+    Fabric fabric = finale.referee().ledger().fabric();
+    var walks = new RouteWalks(cluster, fabric.labels());
+    List<SwitchId> ends =
+        fabric.switches().stream()
+            .filter(each -> !each.draining() && fabric.labels().isTarget(each.id()))
+            .filter(each -> each.links().size() > 1)
+            .map(Fabric.Switch::id)
+            .toList();
+    for (SwitchId from : ends) {
+      for (SwitchId to : ends) {
+        List<Port> path = from.equals(to) ? List.of() : walks.walk(from, to).orElse(List.of());
+        if (path.size() > 1) {
+          finale.emptyEveryTenant();
+          TenantHistory tenant = finale.referee().histories().getFirst();
+          send(tenant, from, to);
+          SwitchId transit = path.getLast().switchId();
+          cluster.site(transit).frozen().lastFor(10 * SECOND);
+          commit(tenant);
+          cluster.site(transit).tellNeighboursOfBfd(true);
+          cluster.engine().runFor(10 * SECOND);
+          cluster.site(transit).tellNeighboursOfBfd(false);
+          finale.settling().await("after the routes went around " + transit);
+          return;
+        }
+      }
+    }
+  }
+
   private void send(TenantHistory tenant, SwitchId from, SwitchId to) {
     var action =
         new Action.Towards(

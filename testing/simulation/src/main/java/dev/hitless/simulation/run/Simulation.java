@@ -198,6 +198,7 @@ public final class Simulation {
     } else {
       trial.playChanges(finale);
       new CarriedVersions(finale, cluster).changeOnlyTheTarget();
+      new CarriedVersions(finale, cluster).stallUntilRoutedAround();
     }
     cluster.controllers().forEach(ControllerNode::crash);
   }
