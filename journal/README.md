@@ -538,6 +538,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [The first `peak` at full size](runs/first-full-size-peak.md)
 - [Testing 0.3.0 again, and the first fixes of 0.4.0](runs/first-tests-for-0.4.0.md)
 - [Testing 0.4.0, and the first fixes of 0.5.0](runs/first-tests-for-0.5.0.md)
+- [Testing 0.5.0, and the fixes of 0.6.0](runs/first-tests-for-0.6.0.md)
 - [The audit with five voters, and `RollingUpgradeIT` with 240 s](runs/five-voters-and-the-long-upgrade.md)
 - [Recorded runs](runs/lab-runs.md)
 - [The release of 0.3.0 and its last changes, checked from outside](runs/last-check-of-0.3.0.md)
