@@ -323,15 +323,19 @@ class OperatorIT {
   }
 
   @Test
-  void whatHoldsATokenABackupOrTheAuditTrailIsPrivate() throws IOException {
+  void whatHoldsATokenABackupOrTheAuditTrailIsPrivate(@TempDir Path safe) throws IOException {
+    lab.run("apply -f " + lab.write("quiet.json", "{\"tenant\": \"quiet\"}") + PATIENTLY)
+        .succeeded();
+    String fetchedFrom = lab.json("backup --to " + safe).get("controller").asText();
     Path backup = Path.of(lab.json("backup").get("directory").asText());
     lab.run("audit").succeeded();
-    Path data = backup.resolve("../..");
+    Path data = backup.resolve("../..").normalize();
     Path labFile = Path.of(lab.file().ca()).resolveSibling("lab.json");
     try (var backups = Files.walk(data.resolve("backups"));
+        var fetched = Files.walk(data.resolveSibling(fetchedFrom).resolve("backups"));
         var trail = Files.walk(data.resolve("audit"))) {
       assertThat(
-              Stream.of(backups, trail, Stream.of(labFile, data.resolve("ledger")))
+              Stream.of(backups, fetched, trail, Stream.of(labFile, data.resolve("ledger")))
                   .flatMap(paths -> paths))
           .anyMatch(path -> path.endsWith("changes.jsonl"))
           .allSatisfy(

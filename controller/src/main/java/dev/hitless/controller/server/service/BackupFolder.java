@@ -9,14 +9,17 @@ import dev.hitless.wire.api.BackupPiece;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -82,7 +85,13 @@ public record BackupFolder(Path path) {
     delete(require(name));
     try {
       if (fetched) {
-        Files.writeString(path.resolve(LAST_FETCHED), name + "\n");
+        try (var note =
+            Files.newByteChannel(
+                path.resolve(LAST_FETCHED),
+                Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
+                PrivateFiles.FILE)) {
+          note.write(StandardCharsets.UTF_8.encode(name + "\n"));
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

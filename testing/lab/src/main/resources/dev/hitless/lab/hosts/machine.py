@@ -67,6 +67,8 @@ def start_ipv6(folder: Path, by_dhcp: bool) -> str:
     router = await_word(2, "route", "show", "default")
     with contextlib.ExitStack() as cleanup:
         if by_dhcp:
+            # An advertisement may come unasked, and dhclient ends if it has no address to send from.
+            await_word(3, "address", "show", "dev", "eth0", "scope", "link", "-tentative")
             files = ["-sf", script_in(folder, ON_IPV6_LEASE), "-lf", str(folder / "leases"), "-cf", os.devnull]
             client = subprocess.Popen(["dhclient", "-6", "-d", "-q", "--no-pid", *files, "eth0"], stdout=sys.stderr)
             cleanup.callback(client.kill)
