@@ -11,6 +11,17 @@
 
 **The cost.** While every controller is paused or silently cut off, an agent's upgrade takes a minute and not 2 s. If the old agent dies in that minute, the switch has none until the minute ends or a controller answers.
 
-**What is left.** After that minute it takes over all the same. It does so at once if every address refuses the connection, as a model testing the fix found with a mistyped port. No fix of that was tried. The run with 16,800 agents was not made again.
+**The test** is `ConnectWaitTest.anAgentThatIsTurnedAwayWaitsForItsFirstStream`. The run with 16,800 agents was not made again.
 
-**The test** is `ConnectWaitTest.anAgentThatIsTurnedAwayWaitsForItsFirstStream`.
+## After that wait
+
+**Found by** a model testing the fix, with a mistyped port. The new agent took over after the minute all the same, and at once if every address refused the connection.
+
+**The cause.** It could not tell its own fault from an outage of the controllers, during which an upgrade must still work.
+
+**The fix.** An agent that hears no controller when its turn comes asks the one that holds a lock in the data folder (`HearingSocket`). It waits, and asks again, for as long as that one hears a controller.
+One that hears none, has died, or gives no answer in 5 s is replaced as before. A stream now counts only once its controller has sent something.
+
+**The tests.** `AgentServerTest.anAgentThatReachesNoControllerOustsOnlyOneThatHearsNoneEither`, and the one after it. Both fail without the fix.
+
+**The cost.** One more socket for each agent. An agent from before 0.6.0 can't be asked, so its upgrade waits while all controllers are down. A new agent with another data folder finds nobody to ask, and an upgrade needs the same one.

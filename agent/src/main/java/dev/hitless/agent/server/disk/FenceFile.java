@@ -68,6 +68,10 @@ public final class FenceFile {
     return folder.resolveSibling(folder.getFileName() + "@handover");
   }
 
+  public HearingSocket hearingSocket() {
+    return new HearingSocket(folder.resolveSibling(folder.getFileName() + "@hearing"));
+  }
+
   public FenceFile forAnotherAgent() {
     return new FenceFile(folder);
   }

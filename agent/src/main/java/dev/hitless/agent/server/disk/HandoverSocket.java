@@ -4,23 +4,17 @@ import dev.hitless.agent.core.tables.TableCopy;
 import dev.hitless.agent.core.tables.TableCopyCodec;
 import java.io.IOException;
 import java.io.PushbackInputStream;
-import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.Channels;
-import java.nio.channels.ClosedByInterruptException;
-import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import jdk.net.ExtendedSocketOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,35 +34,13 @@ public record HandoverSocket(Path path, ScheduledExecutorService timer) {
 
   /** Answers one successor at a time, until the thread that it returns is interrupted. */
   public Thread serve(Supplier<Future<Optional<TableCopy>>> copies) {
-    return Thread.startVirtualThread(
-        () -> {
-          try (var listener = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
-            Files.deleteIfExists(path);
-            listener.bind(UnixDomainSocketAddress.of(path));
-            while (true) {
-              answer(listener.accept(), copies);
-            }
-          } catch (ClosedByInterruptException | InterruptedException _) {
-            // The agent no longer serves.
-          } catch (IOException e) {
-            log.info(
-                "A successor will read the switch, since {} can't be served: {}",
-                path,
-                e.toString());
+    return SuccessorListener.start(
+        path,
+        out -> {
+          if (copies.get().get().orElse(null) instanceof TableCopy copy) {
+            TableCopyCodec.write(copy, out);
           }
         });
-  }
-
-  private void answer(SocketChannel successor, Supplier<Future<Optional<TableCopy>>> copies)
-      throws InterruptedException {
-    try (successor) {
-      if (successor.getOption(ExtendedSocketOptions.SO_PEERCRED).user().equals(Files.getOwner(path))
-          && copies.get().get().orElse(null) instanceof TableCopy copy) {
-        TableCopyCodec.write(copy, Channels.newOutputStream(successor));
-      }
-    } catch (IOException | ExecutionException e) {
-      log.debug("A successor has gone without the tables", e);
-    }
   }
 
   /** Never fails. */

@@ -128,6 +128,7 @@ final class AgentLifecycle {
                 if (lost != null || untended) {
                   takeOverAtOnce(fresh);
                 } else {
+                  fresh.expectPredecessor();
                   succeedWhenReady(fresh);
                   lookAgainSoon(fresh, device);
                 }
@@ -160,11 +161,53 @@ final class AgentLifecycle {
   }
 
   private void succeedWhenReady(SwitchSession fresh) {
-    fresh.expectPredecessor();
     var linked = fresh.links().connected(facilities.connectWait());
     CompletableFuture.allOf(linked, facilities.warmUp().get())
         .whenCompleteAsync(
-            (_, _) -> turnstile.enter(() -> takeOver(fresh), fresh::replyCount), loop);
+            (_, _) -> turnstile.enter(() -> takeOverIfHeard(fresh), fresh::replyCount), loop);
+  }
+
+  /** An agent that hears no controller must not oust one that does. */
+  private CompletableFuture<Void> takeOverIfHeard(SwitchSession fresh) {
+    return fresh
+        .links()
+        .hearsAny()
+        .thenComposeAsync(
+            hears -> {
+              if (hears) {
+                return takeOver(fresh);
+              }
+              predecessorMayHear().thenAcceptAsync(stays -> onPredecessor(fresh, stays), loop);
+              return CompletableFuture.completedFuture(null);
+            },
+            loop);
+  }
+
+  private CompletableFuture<Boolean> predecessorMayHear() {
+    FenceFile fence = assignment.fence();
+    return CompletableFuture.supplyAsync(() -> hasRunningPredecessor(fence), facilities.disk())
+        .thenCompose(
+            runs ->
+                runs
+                    ? fence.hearingSocket().mayHearAController()
+                    : CompletableFuture.completedFuture(false));
+  }
+
+  private static boolean hasRunningPredecessor(FenceFile fence) {
+    try {
+      return fence.otherAgents().stream().anyMatch(name -> name > 0);
+    } catch (IOException unknown) {
+      return false;
+    }
+  }
+
+  private void onPredecessor(SwitchSession fresh, boolean mayHear) {
+    if (!mayHear) {
+      turnstile.enter(() -> takeOver(fresh), fresh::replyCount);
+    } else if (fresh.awaitsItsTurn()) {
+      complain("this agent hears no controller, so it leaves the old one serving. Check --controller and --certificates");
+      loop.schedule(() -> succeedWhenReady(fresh), LOOK_AGAIN_MS, TimeUnit.MILLISECONDS);
+    }
   }
 
   private void watchPredecessor(SwitchSession fresh, Device device) {
@@ -217,16 +260,20 @@ final class AgentLifecycle {
       fail(why);
       return;
     }
-    if (!why.equals(complaint)) {
-      complaint = why;
-      log.warn("Waiting for switch {}: {}", assignment.id(), why);
-    }
+    complain(why);
     boolean isDown = cause instanceof SocketException || cause instanceof FileNotFoundException;
     if (isDown && eagerReconnects > 0) {
       eagerReconnects--;
       loop.schedule(this::connect, EAGER_RECONNECT_MS, TimeUnit.MILLISECONDS);
     } else {
       reconnectSoon();
+    }
+  }
+
+  private void complain(String why) {
+    if (!why.equals(complaint)) {
+      complaint = why;
+      log.warn("Waiting for switch {}: {}", assignment.id(), why);
     }
   }
 

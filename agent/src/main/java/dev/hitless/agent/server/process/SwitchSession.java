@@ -85,7 +85,7 @@ final class SwitchSession {
   private final Semaphore waitingFrames = new Semaphore(MAX_WAITING_FRAMES);
   private final Semaphore waitingHostFrames = new Semaphore(MAX_WAITING_FRAMES);
   private CompletableFuture<Void> lastCheck = CompletableFuture.completedFuture(null);
-  private @Nullable Thread handingOver;
+  private List<Thread> answeringSuccessors = List.of();
   private CompletableFuture<Optional<TableCopy>> wantedCopy = new CompletableFuture<>();
   private long lastRequestNanos;
   private long lastCheckNanos = System.nanoTime();
@@ -399,7 +399,10 @@ final class SwitchSession {
     switch (fact) {
       case Effect.Serving _ -> {
         serving.complete(null);
-        handingOver = handover.serve(this::copyTables);
+        answeringSuccessors =
+            List.of(
+                handover.serve(this::copyTables),
+                assignment.fence().hearingSocket().serve(links::hearsAny));
         device.pinDatapathId();
         device.watchCarriers(event -> loop.execute(() -> handle(event)));
       }
@@ -439,9 +442,7 @@ final class SwitchSession {
     closed = true;
     rereads.cancel(false);
     checks.cancel(false);
-    if (handingOver != null) {
-      handingOver.interrupt();
-    }
+    answeringSuccessors.forEach(Thread::interrupt);
     if (linger.isZero()) {
       links.close();
     } else {

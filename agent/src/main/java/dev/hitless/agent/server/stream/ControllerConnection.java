@@ -73,7 +73,7 @@ final class ControllerConnection implements ControllerStream.Listener {
 
   /** Whether it has no stream, though nothing shows that the controller is away. */
   boolean isMissing() {
-    return current == null && !refused && !closed;
+    return !isHeard() && !refused && !closed;
   }
 
   Optional<ControllerStream> carrying(long wanted) {
@@ -169,6 +169,11 @@ final class ControllerConnection implements ControllerStream.Listener {
     }
     spare = null;
     dialing = new ControllerStream(channel, dialer.loop(), this);
+  }
+
+  /** A controller that takes a stream says so at once. */
+  boolean isHeard() {
+    return heard && isHealthy();
   }
 
   private boolean isHealthy() {

@@ -195,7 +195,15 @@ public final class ControllerConnections implements AutoCloseable {
     return wait.await(
         dialer.loop(),
         () -> (int) links.values().stream().filter(ControllerConnection::isMissing).count(),
-        () -> links.values().stream().anyMatch(link -> link.inUse().isPresent()));
+        this::isAnyHeard);
+  }
+
+  public CompletableFuture<Boolean> hearsAny() {
+    return CompletableFuture.supplyAsync(this::isAnyHeard, dialer.loop());
+  }
+
+  private boolean isAnyHeard() {
+    return links.values().stream().anyMatch(ControllerConnection::isHeard);
   }
 
   /** Those given at the start, as the controllers' lists have changed them. */

@@ -43,6 +43,8 @@ import io.netty.channel.nio.NioIoHandler;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.UnixDomainSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.channels.Channels;
@@ -209,6 +211,45 @@ class AgentServerTest {
     old.stop(Site.ID);
 
     assertThat(site.nextHello().hello.getEpoch()).isEqualTo(4);
+  }
+
+  @Test
+  void anAgentThatReachesNoControllerOustsOnlyOneThatHearsNoneEither() throws Exception {
+    AgentServer old = site.startAgent(openflow);
+    site.surveyed(4, CAPACITY);
+
+    startRefusedAgentAndSeeItWait();
+    site.controller.close();
+
+    assertThat(old.awaitFinished()).isTrue();
+  }
+
+  @Test
+  void besideOneOfAnEarlierReleaseItWaitsUntilThatEnds() throws Exception {
+    AgentServer old = site.startAgent(openflow);
+    site.surveyed(4, CAPACITY);
+    Path socket = new FenceFile(folder.resolve("disk")).hearingSocket().path();
+    await().atMost(Site.PATIENCE).until(() -> Files.deleteIfExists(socket));
+
+    AgentServer fresh = startRefusedAgentAndSeeItWait();
+    old.stop(Site.ID);
+
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> fresh.stateOf(Site.ID) == AgentLifecycle.State.SERVING);
+  }
+
+  private AgentServer startRefusedAgentAndSeeItWait() throws IOException {
+    Socket deaf = site.own(new Socket());
+    deaf.bind(new InetSocketAddress("127.0.0.1", 0));
+    AgentServer fresh =
+        site.startAgent(openflow, List.of(new ControllerAddress("127.0.0.1", deaf.getLocalPort())));
+    await()
+        .atMost(Site.PATIENCE)
+        .during(Duration.ofSeconds(4))
+        .failFast(() -> site.witnessed().contains("demoted"))
+        .until(() -> fresh.stateOf(Site.ID) == AgentLifecycle.State.STARTING);
+    return fresh;
   }
 
   @Test

@@ -3,7 +3,6 @@ package dev.hitless.agent.server.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.hitless.knownbug.KnownBug;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
@@ -69,14 +68,6 @@ class ConnectWaitTest {
 
     assertThat(over).succeedsWithin(PATIENCE);
     assertThat(checks).hasValue(120);
-  }
-
-  @Test
-  void anAgentWhoseEveryAddressRefusesItWaitsToo() {
-    CompletableFuture<Void> over = wait.await(loop, () -> 0, () -> false);
-    loop.submit(() -> {}).syncUninterruptibly();
-
-    KnownBug.shows("3-T67", "takeover", () -> assertThat(over).as("takeover").isNotDone());
   }
 
   private CompletableFuture<Void> awaitWithAStream(IntSupplier missingStreams) {
