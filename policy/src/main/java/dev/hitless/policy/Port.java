@@ -16,6 +16,10 @@ public record Port(SwitchId switchId, int number) implements Comparable<Port> {
     return (SwitchIdentity.hashOf(switchId) & 0xfcff_ffff_0000L) | 0x0200_0000_0000L | number;
   }
 
+  public static boolean areOfOneSwitch(long address, long otherAddress) {
+    return address >>> Short.SIZE == otherAddress >>> Short.SIZE;
+  }
+
   @Override
   public int compareTo(Port other) {
     int order = switchId.compareTo(other.switchId);

@@ -205,6 +205,9 @@ public enum Feature {
   /** The ledger remembers the switches that were removed as powered off, to have them emptied. */
   REMEMBERED_REMOVALS(FormatLevel.SIXTH_RELEASE),
 
+  /** An agent tells its neighbour's, which may have missed an edit, where their link belongs. */
+  NEIGHBOURS_TELL_OF_MOVES(FormatLevel.SIXTH_RELEASE),
+
   /** A link's entries note how often its carrier has changed, so the next agent misses no loss. */
   CARRIER_COUNTS(FormatLevel.FIFTH_RELEASE),
 

@@ -65,7 +65,7 @@ public final class Agent {
     this.id = id;
     hasServedBefore = tenure.served() > 0;
     identification = new Identification(id, outbox, streams, served);
-    proofs = new CablingChecks(id, outbox, streams, identification);
+    proofs = new CablingChecks(id, outbox, tables, streams, identification);
     upkeep = new DriftRepair(outbox, tables, streams, suspicion, identification, proofs);
     rewrites = new SliceRewrites(outbox, tables, upkeep, cache);
     handover = new Handover(outbox, tables, suspicion, identification);

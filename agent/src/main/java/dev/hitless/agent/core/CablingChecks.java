@@ -52,6 +52,7 @@ final class CablingChecks {
   private final ReturningNeighbours returning;
   private final TurnedBfd bfd;
   private final TakeoverQuestions ahead;
+  private final MovedLinks moved;
   private final SortedMap<Integer, CablingCheck> byPort = new TreeMap<>();
   private final Map<Integer, Bound> instances = new HashMap<>();
   private final CarrierCounts counts = new CarrierCounts();
@@ -78,7 +79,12 @@ final class CablingChecks {
   private boolean hasNews;
   private Optional<Cabling> told = Optional.empty();
 
-  CablingChecks(SwitchId id, Outbox outbox, Streams streams, Identification identification) {
+  CablingChecks(
+      SwitchId id,
+      Outbox outbox,
+      InstalledTables tables,
+      Streams streams,
+      Identification identification) {
     this.id = id;
     this.outbox = outbox;
     this.streams = streams;
@@ -87,6 +93,7 @@ final class CablingChecks {
     returning = new ReturningNeighbours(outbox);
     bfd = new TurnedBfd(outbox);
     ahead = new TakeoverQuestions(outbox);
+    moved = new MovedLinks(id, outbox, tables);
   }
 
   TurnedBfd bfd() {
@@ -192,6 +199,7 @@ final class CablingChecks {
     Map<Integer, Long> farEnds = settings.farEnds();
     surveyed |= !farEnds.isEmpty();
     bfd.adopt(settings);
+    moved.adopt(settings.level());
     if (nonces == null || !Feature.LINKS_START_CLOSED.isOnAt(settings.level())) {
       trust = Trust.LINKS_START_OPEN;
     } else {
@@ -350,6 +358,7 @@ final class CablingChecks {
   void onFrame(PortFrame frame) {
     returning.onFrame(frame);
     bfd.onFrame(frame);
+    exchangeNewsOfAMove(frame);
     CablingCheck link = byPort.get(frame.port());
     LinkFrames.Answer answer = LinkFrames.answerIn(frame.bytes()).orElse(null);
     if (answer != null) {
@@ -378,6 +387,23 @@ final class CablingChecks {
     }
     hasNews |= link.isDue() || link.isUnproven() != wasUnproven;
     hasNews |= entriesAreStale || link.state() != before || link.provenInstance() != provenBefore;
+  }
+
+  private void exchangeNewsOfAMove(PortFrame frame) {
+    CablingCheck link = byPort.get(frame.port());
+    if (link == null) {
+      return;
+    }
+    Bound bound = instances.get(link.port);
+    if (bound != null && bound.cable().getFarEnd() == link.expected) {
+      moved.tell(frame, bound.cable(), bound.since());
+    }
+    if (moved.isMovedBy(frame, link, bound == null ? Mark.getDefaultInstance() : bound.since())) {
+      byPort.put(link.port, new CablingCheck(link.port, link.closedFor(), LinkEntries.UNPROVEN));
+      outbox.emit(new Effect.LinkJudged(link.port, false));
+      entriesAreStale = true;
+      hasNews = true;
+    }
   }
 
   /** Whether the links' entries are to be written anew, which the caller must then do. */
@@ -411,6 +437,9 @@ final class CablingChecks {
       link.expectInstance(cable.getFarEnd() == link.expected ? cable.getInstance() : 0);
       if (link.takeOwedPrompt() && trust != Trust.LINKS_START_OPEN) {
         frames.add(new PortFrame(link.port, LinkFrames.prompt(new Port(id, link.port))));
+      }
+      if (link.isDue() && MovedLinks.mayHaveMoved(link)) {
+        frames.add(new PortFrame(link.port, LinkFrames.FabricWord.request()));
       }
       if (link.isDue()) {
         long nonce = key.seal(link.port, ++questions, 0);

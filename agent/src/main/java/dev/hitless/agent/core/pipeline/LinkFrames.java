@@ -72,19 +72,56 @@ public final class LinkFrames {
     }
 
     public byte[] frame() {
-      byte[] frame = question(0, Errand.NONE);
-      Headers.write(frame, ADDRESS_BYTES, ADDRESS_BYTES, source);
-      return frame;
+      return withSource(source, question(0, Errand.NONE));
     }
 
     public boolean isIn(byte[] frame) {
-      return frame.length >= FRAME_BYTES
-          && Headers.read(frame, ADDRESS_BYTES, ADDRESS_BYTES) == source
-          && Headers.read(frame, Headers.TYPE_AT, Short.BYTES) == ETH_TYPE;
+      return hasSource(source, frame);
+    }
+  }
+
+  /** What an agent's fabric says of the port from which it sends this, and as of which record. */
+  public record FabricWord(long from, long linkedTo, long epoch, long position) {
+    private static final long ASKING = ASKER | 5L << Short.SIZE;
+    private static final long TELLING = ASKER | 6L << Short.SIZE;
+
+    public static byte[] request() {
+      return withSource(ASKING, question(0, Errand.NONE));
+    }
+
+    public static boolean isAskedFor(byte[] frame) {
+      return hasSource(ASKING, frame);
+    }
+
+    /** The four numbers take the places of a question's. */
+    public byte[] frame() {
+      return withSource(TELLING, question(from, new Errand(linkedTo, epoch, position)));
+    }
+
+    public static Optional<FabricWord> in(byte[] frame) {
+      return hasSource(TELLING, frame)
+          ? Optional.of(
+              new FabricWord(
+                  Headers.read(frame, Headers.ETHERNET_BYTES, Long.BYTES),
+                  Headers.read(frame, NUMBER_AT, Long.BYTES),
+                  Headers.read(frame, STREAM_AT, Long.BYTES),
+                  Headers.read(frame, ASKED_AT, Long.BYTES)))
+          : Optional.empty();
     }
   }
 
   private LinkFrames() {}
+
+  private static byte[] withSource(long source, byte[] frame) {
+    Headers.write(frame, ADDRESS_BYTES, ADDRESS_BYTES, source);
+    return frame;
+  }
+
+  private static boolean hasSource(long source, byte[] frame) {
+    return frame.length >= FRAME_BYTES
+        && Headers.read(frame, ADDRESS_BYTES, ADDRESS_BYTES) == source
+        && Headers.read(frame, Headers.TYPE_AT, Short.BYTES) == ETH_TYPE;
+  }
 
   static long sourceOfClosed(Port end) {
     return end.address() & ~OPEN;
@@ -110,9 +147,7 @@ public final class LinkFrames {
    * An answer to no question. It proves nothing, but tells the far agent that it is worth asking.
    */
   public static byte[] prompt(Port own) {
-    byte[] frame = question(0, Errand.NONE);
-    Headers.write(frame, ADDRESS_BYTES, ADDRESS_BYTES, own.address());
-    return frame;
+    return withSource(own.address(), question(0, Errand.NONE));
   }
 
   public static Optional<Answer> answerIn(byte[] frame) {

@@ -205,7 +205,8 @@ final class AgentLifecycle {
     if (!mayHear) {
       turnstile.enter(() -> takeOver(fresh), fresh::replyCount);
     } else if (fresh.awaitsItsTurn()) {
-      complain("this agent hears no controller, so it leaves the old one serving. Check --controller and --certificates");
+      complain(
+          "this agent hears no controller, so it leaves the old one serving. Check --controller and --certificates");
       loop.schedule(() -> succeedWhenReady(fresh), LOOK_AGAIN_MS, TimeUnit.MILLISECONDS);
     }
   }
