@@ -14,8 +14,10 @@
 **Wider prefixes.** The first mend passed over blocks of a wider prefix, which a model testing it found. They now count if they stop every endpoint of that prefix at its own switch. Otherwise the block is a local one, and every
 new endpoint of the prefix would be refused for it. So the policy remembers which machines have left a blocked prefix (`Absence`), and only those are refused.
 Earlier files could tell that too, but they expire. A narrower copy of the block would go on stopping the machine after the block's deletion, so the note is a rule for IP protocol 0, which no packet reaches.
-A machine that was left out before release 0.6.0 has no note.
 
 **The test.** `FileCommitTest.aBlockedMachineThatWasLeftOutDoesNotReturnElsewhere`, and the two after it.
 
 **The cost.** A block that was set in advance, for a machine that is new, gets that refusal too. Each absent machine takes one entry.
+
+**What is left.** A machine that was left out before release 0.6.0 has no note. And after going back, earlier releases take a note for a block, which they never delete.
+`FileCommitTest.norDoesOneThatAnEarlierReleaseLeftOutWithNoNote` and the test after it are expected to fail.

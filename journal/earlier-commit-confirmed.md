@@ -21,4 +21,4 @@ They still go, in their order, in the wave of a later commit, so a stream of com
 
 **The cost.** Such a commit is refused as `TIMED_OUT` if the window outlasts it. The refusal says how to confirm.
 
-**What is left.** The order is that of arrival at the owner. Two requests that are both waiting when it dies may reach the next in either order.
+**What is left.** The order is that of arrival at the owner. Two requests that are both waiting when it dies may reach the next in either order. `soItDoesIfTheOwnerDiesAndTheLaterOneReachesTheNextFirst` shows that, and is expected to fail.

@@ -33,4 +33,4 @@ A mirror with an `output_port` is not judged at all.
 **The cost.** Beside any mirror, each change of the database takes one more read. A commit that attaches a tenant to a monitoring port ends the monitoring.
 
 **A second model** found that a removed link which had never run BFD kept the key by which links are known, so a mirror to its port was deleted. The key now goes with the link (`aFormerLinkThatNeverRanBfdNoLongerPassesForOne`).
-A link whose `bfd_local_dst_mac` an operator has set never gets that key, and a mirror into it is not noticed.
+A link whose `bfd_local_dst_mac` an operator has set never gets that key, so a mirror into it went unnoticed. It now gets `bfd:link-of-hitless` instead (`soIsOneIntoALinkWhoseBfdHasAnAddressOfItsOwn`).

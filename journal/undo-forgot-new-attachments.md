@@ -24,4 +24,6 @@ To steer them too would cut a tenant off that has gone back at only some switche
 
 **The test** is the same.
 
-**The cost.** The undo reads the old flows. Flows that flood, or ask the old controller, are not followed.
+**The cost.** The undo reads the old flows.
+
+**What is left.** Flows that flood, or ask the old controller, are not followed. No fix was tried. `AdoptionTest.oldFlowsThatTakeArpRepliesToAnotherTenantAreFoundEvenIfTheyFlood` is expected to fail.

@@ -23,6 +23,7 @@
 pending after a handover, while it is silent. `itIsPendingThoughItsOwnerDiedBeforeItCouldRecordThat` and the test after it failed without this.
 
 **What is left.** The sign is still lost if the switch falls silent and, within 100 ms and one append, all controllers die that have heard it. So it is with the owner alone, if a commit of the same shard was unfinished on that switch and explains the digest, or if only a routine survey showed it.
+`KnownInForceBugsTest` has a marked test of each. A quicker record would only shorten that time: until it is made, the next owner can't tell the switch from [one that is right and silent](switches-in-doubt.md#what-cant-be-fixed).
 A tenant with hosts on the evicted switch stays `COMMITTED`, as beside any evicted edge, since they can still reach each other.
 
 **A second reader** deleted a spine's rule on real processes, and froze its agent just after the report. Its tenants stayed `COMMITTED` through a restart of all controllers, the alarm came, an eviction closed the links,

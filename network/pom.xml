@@ -23,5 +23,10 @@
       <artifactId>jazzer-junit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.hitless</groupId>
+      <artifactId>hitless-knownbug</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -3,6 +3,7 @@ package dev.hitless.network;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.network.apply.CopyMark;
 import dev.hitless.network.apply.Drains;
 import dev.hitless.network.apply.FileCommit;
@@ -250,6 +251,38 @@ class FileCommitTest {
     assertChangesNothing(WITHOUT_A);
     apply(A_ELSEWHERE.replace("10.0.0.1", "10.0.0.9").replace("  a:", "  d:"));
     assertRefused(A_ELSEWHERE, "a is added on leaf-5");
+  }
+
+  @Test
+  void norDoesOneThatAnEarlierReleaseLeftOutWithNoNote() {
+    Rule block = blockOf("10.0.0.0/24");
+    edit(new Change.Builder().put(LEAF, block));
+    apply(WITHOUT_A);
+    var withoutNotes = new Change.Builder();
+    blocksBesides(block).forEach(note -> withoutNotes.delete(LEAF, note));
+    edit(withoutNotes);
+
+    KnownBug.shows(
+        "3-T47",
+        "Expecting code to raise a throwable",
+        () -> assertRefused(A_ELSEWHERE, "a is added on leaf-5"));
+  }
+
+  /** Earlier releases know a block by {@link Compiler#isBlock} alone. */
+  @Test
+  void theNoteOfAnAbsentMachineIsNoBlockAfterGoingBack() {
+    Rule block = blockOf("10.0.0.0/24");
+    edit(new Change.Builder().put(LEAF, block));
+
+    apply(WITHOUT_A);
+
+    KnownBug.shows("3-T47", "ipProto=0", () -> assertThat(blocksBesides(block)).isEmpty());
+  }
+
+  private List<Rule> blocksBesides(Rule block) {
+    return tenant.policy().sliceOn(LEAF).rules().stream()
+        .filter(rule -> Compiler.isBlock(rule) && !rule.equals(block))
+        .toList();
   }
 
   @Test

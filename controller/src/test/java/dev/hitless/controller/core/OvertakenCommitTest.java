@@ -3,6 +3,7 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Change;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
@@ -52,6 +53,20 @@ class OvertakenCommitTest extends Unconfirmed {
     bench.connect(EAST);
 
     assertFollowsTheRollback(submit(earlier));
+  }
+
+  @Test
+  void soItDoesIfTheOwnerDiesAndTheLaterOneReachesTheNextFirst() {
+    bench.disconnect(EAST);
+    bench.call(owner(), earlier);
+    bench.run(500);
+    bench.kill(owner());
+    bench.await(submit(call(rules(2, 2), Stage.COMMITTED).setConfirmWithinMs(20_000)));
+    bench.connect(EAST);
+
+    int version = bench.await(submit(earlier)).getCommitted().getVersion();
+
+    KnownBug.shows("3-T60", "but was: 3", () -> assertThat(version).isEqualTo(4));
   }
 
   @Test

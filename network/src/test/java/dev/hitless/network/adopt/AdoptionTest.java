@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.network.compile.Compiler;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.policy.Change;
@@ -16,6 +17,7 @@ import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Validation;
 import dev.hitless.policy.Version;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,20 @@ class AdoptionTest {
       priority=9,in_port=1,tcp,tp_src=5432 actions=push_vlan:0x8100,set_field:4106->vlan_vid,output:49
       priority=8,dl_vlan=10,dl_dst=52:54:00:00:00:02 actions=pop_vlan,output:1
       """;
+
+  @Test
+  void oldFlowsThatTakeArpRepliesToAnotherTenantAreFoundEvenIfTheyFlood() {
+    assertThat(leaksToPort2By("output:2")).isNotEmpty();
+
+    List<Finding> flooded = leaksToPort2By("FLOOD");
+
+    KnownBug.shows("3-T77", "not to be empty", () -> assertThat(flooded).isNotEmpty());
+  }
+
+  private static List<Finding> leaksToPort2By(String action) {
+    var old = new OldFabric(FABRIC, id -> FlowDump.read(id + ".flows", "arp actions=" + action));
+    return LeakCheck.of(old, new Port(A, 1), 10, (to, _) -> to.equals(new Port(A, 2)));
+  }
 
   @Test
   void aPipelineBecomesRulesAtTheEdges() {

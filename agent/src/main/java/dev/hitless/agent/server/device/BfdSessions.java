@@ -29,6 +29,9 @@ final class BfdSessions {
   /** Without it, a session takes every packet for UDP port 3784, also a tenant's. */
   static final String OWN_PACKETS = "bfd_remote_dst_mac";
 
+  /** Marks a link that can't have that key, since its packets have an address of their own. */
+  static final String LINK = "link-of-hitless";
+
   /**
    * Tells hitless-steer that it may readdress the packets of a session with an address of its own.
    */
@@ -94,6 +97,11 @@ final class BfdSessions {
     } else if (USUAL_DESTINATION.equals(has.get(OWN_PACKETS)) && !has.containsKey("enable")) {
       // ServedPorts would go on taking it for a link.
       mutations.add(Ovsdb.delete(COLUMN, Ovsdb.pair(OWN_PACKETS, USUAL_DESTINATION)));
+    }
+    boolean needsMark =
+        plan.links().contains(number) && has.containsKey(SENDS_TO) && !has.containsKey(OWN_PACKETS);
+    if (needsMark != has.containsKey(LINK)) {
+      mutations.add(needsMark ? Ovsdb.insert(COLUMN, LINK, "true") : Ovsdb.delete(COLUMN, LINK));
     }
     boolean isAgreed = plan.turned().contains(number);
     boolean isOver = plan.direct() || !plan.links().contains(number);

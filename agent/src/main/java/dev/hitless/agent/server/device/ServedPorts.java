@@ -37,7 +37,8 @@ final class ServedPorts {
                 bound.contains(row.text("name"))
                     || bound.contains(
                         BridgeInterface.BY_ID + row.map(IDS).getOrDefault("iface-id", ""))
-                    || row.map(BfdSessions.COLUMN).containsKey(BfdSessions.OWN_PACKETS));
+                    || row.map(BfdSessions.COLUMN).containsKey(BfdSessions.OWN_PACKETS)
+                    || row.map(BfdSessions.COLUMN).containsKey(BfdSessions.LINK));
     return ids(
         tables.get(2),
         port ->

@@ -986,6 +986,23 @@ class OpenVswitchTest {
   }
 
   @Test
+  void soIsOneIntoALinkWhoseBfdHasAnAddressOfItsOwn() throws Exception {
+    ovs.addPorts(List.of(Examples.LINK), Map.of());
+    String link = "p" + Examples.LINK;
+    ovs.vsctl("set", "interface", link, "bfd:bfd_local_dst_mac=\"00:23:20:00:00:09\"");
+    site.startAgent(ovs.openflow());
+    var survey = Examples.survey(1, CAPACITY);
+    survey.getSurveyBuilder().addCablesBuilder().setPort(Examples.LINK).setFarEnd(2);
+    site.nextHello().ask(survey).join();
+
+    addMirror("output_port=" + ovs.vsctl("get", "port", link, "_uuid").strip());
+
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> ovs.vsctl("get", "bridge", "br0", "mirrors").strip().equals("[]"));
+  }
+
+  @Test
   void aFormerLinkThatNeverRanBfdNoLongerPassesForOne() throws Exception {
     ovs.addPorts(List.of(2), Map.of());
     ovs.vsctl("set", "interface", "p2", "bfd:bfd_remote_dst_mac=\"00:23:20:00:00:01\"");
