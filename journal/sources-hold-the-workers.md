@@ -12,10 +12,12 @@ tenant's name first, and has one budget for the whole history. A file beyond tha
 
 Two tokens could still take all four workers from other callers. The last free one now goes only to a token that has none (`JobSchedulerTest.twoTokensLeaveAThreadForOthers`), so two busy tokens share three.
 
-**What is left.** Three tokens can. A thread for every token would leave the heap unbounded, and a job can't be put aside once it has begun.
+Three tokens still could. A thread for every token would leave the heap unbounded, but a job is a pure function, and so can be given up and begun again.
+While all four are busy, a fifth thread attempts the next job of each token that has none, with a twentieth of a file's `Effort`. A job that needs more keeps its place, and waits its turn
+(`JobSchedulerTest.threeTokensLeaveAThreadForOthers`, `NetworkCommitTest.norAnotherCallersSmallFile`). So only large files wait for large ones.
 
 **What we didn't do.** Recording at each commit whether its source is a network takes a worker for every commit with a source, and older history would still need the budget.
 
 **The test.** `NetworkCommitTest.callersWhoHoldEveryWorkerDelayNoAutomaticRollback` and `AnybodysTextTest.sourcesThatAreSlowToReadShareOneBudget`.
 
-**The cost.** Up to six more threads. A file is forgotten behind at most 4 MB of sources that resemble networks and are none.
+**The cost.** Up to seven more threads, and half a second that is wasted on a large file while all workers are busy. A file is forgotten behind at most 4 MB of sources that resemble networks and are none.

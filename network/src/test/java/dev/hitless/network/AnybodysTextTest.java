@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import dev.hitless.network.apply.StoredFile;
+import dev.hitless.network.source.Effort;
 import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.source.NetworkReader;
 import java.util.OptionalInt;
@@ -127,5 +128,12 @@ class AnybodysTextTest {
     }
 
     assertThat(lastFileBehind(1, text.toString()).text()).isIn(FILE, text.toString());
+  }
+
+  @Test
+  void workThatOutgrowsItsAllowanceGivesNothingEvenIfItGoesOn() {
+    assertThat(Effort.within(1_000_000, () -> lastFileBehind(0, "").text())).contains(FILE);
+    assertThat(Effort.within(1_000, () -> lastFileBehind(0, "").text())).isEmpty();
+    assertThat(Effort.within(1_000, () -> Clos.compile(FILE, Clos.WHOLE))).isEmpty();
   }
 }

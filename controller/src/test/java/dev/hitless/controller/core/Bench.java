@@ -70,6 +70,8 @@ final class Bench {
   final Map<ControllerId, Long> clockErrorsMs = new HashMap<>();
   final Deque<Runnable> heldJobs = new ArrayDeque<>();
   boolean holdsJobs;
+  int mostHeldAtEach = Integer.MAX_VALUE;
+  private final Map<ControllerId, Integer> jobsHeldAt = new TreeMap<>();
 
   /** Runs each piece of a controller's work, which is an event, a job or else a flush. */
   interface Meter {
@@ -518,7 +520,7 @@ final class Bench {
             meter.run(at, job, () -> tell(at, job.run()));
           }
         };
-    if (holdsJobs) {
+    if (holdsJobs && jobsHeldAt.merge(at, 1, Integer::sum) <= mostHeldAtEach) {
       heldJobs.add(finish);
     } else {
       finish.run();

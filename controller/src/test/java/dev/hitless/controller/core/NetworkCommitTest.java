@@ -211,7 +211,24 @@ class NetworkCommitTest {
   @Test
   void callersWhoHoldEveryWorkerDelayNoAutomaticRollback() {
     send(put(SHOP, BLOCK).setConfirmWithinMs(2_000));
+    holdEveryWorker();
+
+    bench.run(3_000);
+
+    assertThat(slice().contains(BLOCK)).isFalse();
+  }
+
+  @Test
+  void norAnotherCallersSmallFile() {
+    holdEveryWorker();
+
+    assertThat(send(file(FILE).setKind(Call.Kind.VALIDATE)).hasPreview()).isTrue();
+    assertThat(send(file(FILE)).hasCommitted()).isTrue();
+  }
+
+  private void holdEveryWorker() {
     bench.holdsJobs = true;
+    bench.mostHeldAtEach = JobScheduler.THREADS;
     for (int token = 0; token < 60; token++) {
       Call.Builder slow = file(FILE).setTenant("other-" + token).setKind(Call.Kind.VALIDATE);
       slow.getProvenanceBuilder().setAuthor("token-" + token);
@@ -219,9 +236,5 @@ class NetworkCommitTest {
     }
     bench.runUntil(() -> bench.heldJobs.size() == JobScheduler.THREADS * bench.controllers.size());
     bench.holdsJobs = false;
-
-    bench.run(3_000);
-
-    assertThat(slice().contains(BLOCK)).isFalse();
   }
 }

@@ -9,6 +9,7 @@ import dev.hitless.controller.core.work.JobScheduler;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.network.source.Effort;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.WorkBudget;
 import dev.hitless.wire.peer.Call;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * again.
  */
 final class ChangeResolver {
+  /** About half a second, and a twentieth of the memory that a file may take. */
+  private static final long BRIEF_STEPS = 50_000_000;
+
   private final LedgerReplica replica;
   private final JobScheduler workers;
   private final Outbox out;
@@ -81,14 +86,18 @@ final class ChangeResolver {
       out.count(CoreCounters.Name.DRAFTS_OUTDATED, draft == null ? 0 : 1);
       List<ChangeResolver> others = wide ? followers.get() : List.of();
       List<Call> later = others.stream().map(other -> other.call).toList();
+      Function<List<Call>, List<ResolvedChange>> drafts =
+          then ->
+              wide
+                  ? ResolvedChange.inTurn(call, then, basis, tenant, archive)
+                  : List.of(ResolvedChange.of(call, basis, tenant, archive));
+      // All but the compiling of a file takes only as long as the change is large.
       submit(
           tenant,
           basis,
           others,
-          () ->
-              wide
-                  ? ResolvedChange.inTurn(call, later, basis, tenant, archive)
-                  : List.of(ResolvedChange.of(call, basis, tenant, archive)));
+          () -> drafts.apply(later),
+          () -> Effort.within(BRIEF_STEPS, () -> drafts.apply(List.of())));
       return Optional.empty();
     }
     return Optional.of(draft);
@@ -96,10 +105,14 @@ final class ChangeResolver {
 
   /** Takes what {@link #draft} has just given. Empty if the budget is too small. */
   Optional<ResolvedChange> examine(ResolvedChange.Edits edits, WorkBudget budget) {
-    Optional<ResolvedChange> examined =
-        edits.examined() ? Optional.of(edits) : edits.examineWithin(budget);
+    Optional<ResolvedChange> examined = examinedWithin(edits, budget);
     draft = examined.orElse(edits);
     return examined;
+  }
+
+  private static Optional<ResolvedChange> examinedWithin(
+      ResolvedChange.Edits edits, WorkBudget budget) {
+    return edits.examined() ? Optional.of(edits) : edits.examineWithin(budget);
   }
 
   void examineOnWorker(Tenant tenant, ResolvedChange.Edits edits) {
@@ -107,7 +120,8 @@ final class ChangeResolver {
         tenant,
         edits.basis(),
         List.of(),
-        () -> List.of(edits.examined() ? edits : edits.examine()));
+        () -> List.of(edits.examined() ? edits : edits.examine()),
+        () -> examinedWithin(edits, new WorkBudget(BRIEF_STEPS)).map(List::of));
   }
 
   boolean isWorking() {
@@ -133,7 +147,8 @@ final class ChangeResolver {
       Tenant tenant,
       ResolvedChange.Basis basis,
       List<ChangeResolver> others,
-      Supplier<List<ResolvedChange>> work) {
+      Supplier<List<ResolvedChange>> work,
+      Supplier<Optional<List<ResolvedChange>>> briefly) {
     if (basis.policy() != tenant.committed()) {
       return;
     }
@@ -149,6 +164,7 @@ final class ChangeResolver {
             () -> isWanted.getAsBoolean() && archive == replica.ledger().archive(),
             () -> begunMs = OptionalLong.of(out.nowMs()),
             work,
+            Optional.of(briefly),
             result -> {
               workedMs = workedMs();
               begunMs = OptionalLong.empty();

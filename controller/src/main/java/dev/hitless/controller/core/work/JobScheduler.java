@@ -16,12 +16,14 @@ import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which jobs run on the worker threads. Tokens take turns, and so do the tenants of a
  * token. A job that has begun is not interrupted, so no token gets all the threads, and no tenant
  * all of its token's. Each job belongs to a call, so they are bounded as the calls are. The
  * controller's own duties have threads beside the callers', so that no caller can hold them up.
+ * Several tokens can still fill the callers' threads for long, so a spare one makes brief attempts.
  */
 public final class JobScheduler {
   public static final int THREADS = 4;
@@ -33,6 +35,7 @@ public final class JobScheduler {
    * A function of immutable values, and what to do with its result on the deciding thread.
    *
    * @param isWanted once it is false the job is not begun, and its result is not given
+   * @param briefly the same work, but it soon gives up
    */
   public record Job<T>(
       String token,
@@ -40,6 +43,7 @@ public final class JobScheduler {
       BooleanSupplier isWanted,
       Runnable onBegun,
       Supplier<T> work,
+      Optional<Supplier<Optional<T>>> briefly,
       Consumer<T> then) {
     public Job(
         String token,
@@ -47,7 +51,11 @@ public final class JobScheduler {
         BooleanSupplier isWanted,
         Supplier<T> work,
         Consumer<T> then) {
-      this(token, tenant, isWanted, () -> {}, work, then);
+      this(token, tenant, isWanted, () -> {}, work, Optional.empty(), then);
+    }
+
+    private Job<T> onceAttempted() {
+      return new Job<>(token, tenant, isWanted, onBegun, work, Optional.empty(), then);
     }
 
     @SuppressWarnings("unchecked") // It is what this job's work returned.
@@ -62,6 +70,10 @@ public final class JobScheduler {
       new LinkedHashMap<>();
   private final Map<Long, Job<?>> running = new HashMap<>();
   private long lastId;
+
+  /** What the spare thread attempts, by its id. The job keeps its place among those that wait. */
+  private final Map<Long, Job<?>> attempted = new HashMap<>();
+
   private long nextSweepMs;
 
   public JobScheduler(Outbox out) {
@@ -82,7 +94,27 @@ public final class JobScheduler {
 
   /** The work may fail if it is no longer wanted, since the store that it read may be closed. */
   public void onComputed(long id, Object result) {
-    Job<?> job = running.remove(id);
+    if (attempted.remove(id) instanceof Job<?> job) {
+      onAttempted(job, result);
+    } else {
+      finish(running.remove(id), result);
+    }
+  }
+
+  /** If it failed, or the job's turn has come meanwhile, the work itself gives the result. */
+  @SuppressWarnings("ReferenceEquality")
+  private void onAttempted(Job<?> job, Object result) {
+    if (waiting.containsKey(job.token())
+        && firstJobsOf(job.token()).getFirst() == job
+        && result instanceof Optional<?> found
+        && found.isPresent()) {
+      take(job);
+      job.onBegun().run();
+      finish(job, found.get());
+    }
+  }
+
+  private void finish(@Nullable Job<?> job, Object result) {
     if (job == null || !job.isWanted().getAsBoolean()) {
       out.count(CoreCounters.Name.JOBS_DROPPED);
     } else if (result instanceof RuntimeException failure) {
@@ -100,6 +132,7 @@ public final class JobScheduler {
     while (!waiting.isEmpty()) {
       Job<?> job = next().orElse(null);
       if (job == null) {
+        attemptBriefly();
         return;
       }
       take(job);
@@ -112,6 +145,29 @@ public final class JobScheduler {
         out.count(CoreCounters.Name.JOBS_DROPPED);
       }
     }
+  }
+
+  /** Only the next job of a token that has no thread, so that no token can keep the spare one. */
+  private void attemptBriefly() {
+    if (!attempted.isEmpty()) {
+      return;
+    }
+    for (String token : waiting.keySet()) {
+      Deque<Job<?>> jobs = firstJobsOf(token);
+      Job<?> job = jobs.getFirst();
+      if (job.briefly().isPresent()
+          && running.values().stream().noneMatch(each -> each.token().equals(token))) {
+        jobs.addFirst(jobs.removeFirst().onceAttempted());
+        attempted.put(++lastId, jobs.getFirst());
+        out.emit(new Effect.Compute(lastId, job.briefly().get()));
+        return;
+      }
+    }
+  }
+
+  /** Those of the tenant whose turn is next. */
+  private Deque<Job<?>> firstJobsOf(String token) {
+    return requireNonNull(waiting.get(token)).firstEntry().getValue();
   }
 
   /** A job holds its call's change, which no budget counts once the call is over. */

@@ -7,12 +7,12 @@ import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.core.event.Outbox;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.TenantId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class JobSchedulerTest {
@@ -64,11 +64,53 @@ class JobSchedulerTest {
   @Test
   void threeTokensLeaveAThreadForOthers() {
     keepBusy("first", "second", "third");
-    submit("modest", "b");
-    KnownBug.shows(
-        "3-A5",
-        "could not find",
-        () -> assertThat(running).extracting(Event.Computed::result).contains("modest b"));
+    submitWithAttempt("modest", true);
+    finishNewest();
+    assertThat(finished).containsExactly("modest briefly");
+    assertThat(running).hasSize(JobScheduler.THREADS);
+  }
+
+  @Test
+  void aLongJobIsAttemptedOnceAndKeepsItsPlace() {
+    keepBusy("first", "second", "third");
+    submitWithAttempt("long", false);
+    submitWithAttempt("modest", true);
+    assertThat(running).hasSize(JobScheduler.THREADS + 1);
+    finishNewest();
+    finishNewest();
+    assertThat(finished).containsExactly("modest briefly");
+    assertThat(running).hasSize(JobScheduler.THREADS);
+
+    finishOldest();
+    assertThat(running.getLast().result()).isEqualTo("long");
+  }
+
+  @Test
+  void aJobWhoseTurnComesDuringItsAttemptFinishesOnce() {
+    keepBusy("first", "second", "third");
+    submitWithAttempt("modest", true);
+    while (!running.isEmpty()) {
+      finishOldest();
+    }
+    assertThat(finished).filteredOn(each -> each.startsWith("modest")).containsExactly("modest");
+  }
+
+  private void submitWithAttempt(String token, boolean isBrief) {
+    workers.submit(
+        new JobScheduler.Job<>(
+            token,
+            new TenantId("b"),
+            () -> wanted,
+            () -> {},
+            () -> token,
+            Optional.of(() -> Optional.of(token + " briefly").filter(_ -> isBrief)),
+            finished::add));
+    flush();
+  }
+
+  private void finishNewest() {
+    running.addFirst(running.removeLast());
+    finishOldest();
   }
 
   private void keepBusy(String... tokens) {
