@@ -515,4 +515,14 @@ class FileCommitTest {
           .noneMatch(rule -> rule.action() instanceof Action.Output to && to.port() == uplink);
     }
   }
+
+  @Test
+  void aFirstFileDoesNotPutABlockedAddressElsewhere() {
+    tenant = TenantState.NEW;
+    Match ofC = Match.of(List.of(Condition.of(MatchField.IP_SRC, Prefix.parse("10.0.0.3"))));
+    edit(new Change.Builder().put(LEAF, new Rule(60_000, ofC, Action.DROP)));
+
+    assertRefused(FILE, "c is added on leaf-9");
+    apply(FILE.replace("leaf-9, port: 1", "leaf-0, port: 3"));
+  }
 }

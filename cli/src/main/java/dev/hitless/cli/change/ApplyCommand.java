@@ -30,15 +30,16 @@ public final class ApplyCommand extends OperatorCommand implements Runnable {
 
   @Override
   public void run() {
-    List<ChangeFile.Item> items = file.read(this, this::asSentBefore);
+    ChangeFile.Repeat repeat = this::asSentBefore;
+    List<ChangeFile.Item> items = file.read(this, repeat);
     if (file.isSingle(items)) {
-      applyOne(items.getFirst().request().get());
+      applyOne(items.getFirst().request().get(), repeat);
     } else {
-      new BatchApply(this, items, options).run();
+      new BatchApply(this, items, options, repeat).run();
     }
   }
 
-  private void applyOne(CommitRequest.Builder request) {
+  private void applyOne(CommitRequest.Builder request, ChangeFile.Repeat repeat) {
     Optional<CommitStatus> unchanged =
         options.insistOnCommit(request)
             ? Optional.empty()
@@ -48,7 +49,7 @@ public final class ApplyCommand extends OperatorCommand implements Runnable {
           ChangeFile.warn(this, status.getWarningsList());
           print(status, () -> Phrases.standing(status) + " It is unchanged.");
         },
-        () -> Submission.commit(this, options, request, _ -> Optional.empty()));
+        () -> Submission.commit(this, options, request, _ -> repeat.of(request.build())));
   }
 
   /** The same network compiles to other rules once the fabric has changed, or its tenant. */

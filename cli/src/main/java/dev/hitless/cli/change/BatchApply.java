@@ -20,7 +20,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** Applies the files of many tenants, each as a commit of its own, and none if any is invalid. */
+/**
+ * Applies the files of many tenants, each as a commit of its own, and none if any may be invalid.
+ */
 final class BatchApply {
   private static final Set<Problem.Reason> MAY_PASS =
       Set.of(Problem.Reason.CONFLICT, Problem.Reason.TABLE_FULL, Problem.Reason.QUOTA);
@@ -29,6 +31,7 @@ final class BatchApply {
   private final ClusterSession session;
   private final List<ChangeFile.Item> items;
   private final CommitOptions options;
+  private final ChangeFile.Repeat repeat;
   private final Batch batch;
 
   /** It serves all files that have none, as each tenant has its own ids. */
@@ -39,7 +42,12 @@ final class BatchApply {
   /** The tenants for which another of these commits may make way. */
   private final Set<String> blocked = ConcurrentHashMap.newKeySet();
 
-  BatchApply(OperatorCommand command, List<ChangeFile.Item> items, CommitOptions options) {
+  BatchApply(
+      OperatorCommand command,
+      List<ChangeFile.Item> items,
+      CommitOptions options,
+      ChangeFile.Repeat repeat) {
+    this.repeat = repeat;
     this.command = command;
     this.items = items;
     this.options = options;
@@ -54,9 +62,11 @@ final class BatchApply {
       requestId = PartialRunId.of(requestId, allButUnchanged());
     }
     String advice = adviceAfter(checked);
-    BatchReport report =
-        checked.hasInvalidFile() ? checked : command.advisingIfInterrupted(advice, this::commit);
-    report.print(command, advice);
+    if (checked.hasInvalidFile() || checked.count(Result.UNKNOWN) > 0) {
+      checked.print(command, "All are checked first, so this run has applied none. " + advice);
+    } else {
+      command.advisingIfInterrupted(advice, this::commit).print(command, advice);
+    }
   }
 
   private BatchReport check() {
@@ -170,7 +180,13 @@ final class BatchApply {
         "applied",
         (item, result) -> {
           if (!blocked.contains(item.tenant())) {
-            batch.commit(requestOf(item.tenant()), result);
+            CommitRequest request = requestOf(item.tenant());
+            batch.commit(request, result);
+            if (result.getProblem().getReason() == Problem.Reason.REQUEST_ID_REUSED) {
+              repeat
+                  .of(request)
+                  .ifPresent(first -> batch.commit(options.complete(first), result.clearProblem()));
+            }
           }
         });
   }

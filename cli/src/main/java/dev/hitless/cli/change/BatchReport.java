@@ -40,7 +40,7 @@ record BatchReport(List<TenantResult> results) {
     } else if (count(Result.REFUSED) > 0) {
       throw new CommandFailure(
           Exit.REFUSED,
-          "refused: %s. Nothing has changed"
+          "refused: %s. Nothing has changed in this run"
               .formatted(Phrases.count(count(Result.REFUSED), "file")));
     }
   }

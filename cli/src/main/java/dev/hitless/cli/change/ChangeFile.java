@@ -86,6 +86,13 @@ public final class ChangeFile {
   /** What the command sent when it made a version, if it has run before. */
   interface Repeat {
     Optional<CommitRequest.Builder> of(String tenant, String text);
+
+    /** For a file that is sent as it is. Below level 6 the command sent what it compiled to. */
+    default Optional<CommitRequest.Builder> of(CommitRequest request) {
+      return request.hasNetwork()
+          ? of(request.getTenant(), request.getNetwork())
+          : Optional.empty();
+    }
   }
 
   /** What one document asks of its tenant. Making the request may take calls to the cluster. */

@@ -46,9 +46,7 @@ public record FileCommit(Change policy, Version base, String source, List<String
             ? List.of()
             : NetworkReader.endpointsOf("the last file", tenant.file());
     var effort = new Effort(network.start());
-    if (!tenant.file().isEmpty()) {
-      blocks.requireNoneLeftBehind(before, network.endpoints(), effort);
-    }
+    blocks.requireNoneLeftBehind(before, network.endpoints(), effort);
     List<Move> moves = Move.between(before, network.endpoints(), effort);
     Optional<Blocks.Block> bypassed = blocks.findBypassed(plain.policy(), moves, fabric);
     if (bypassed.isPresent() && limits.choice() == PathLimits.Choice.BEST) {

@@ -1,0 +1,14 @@
+# A file that could not be checked didn't stop its folder (3-T84)
+<!-- topic: Bugs -->
+
+**Found by** a model reading the command line.
+
+**How it showed.** An invalid change got no answer to its dry run in time. The folder's other files were committed.
+
+**The cause.** Only a refusal as `INVALID` stopped a folder. It is the sibling of [3-T34](invalid-file-behind-a-conflict.md).
+
+**The fix.** An unknown outcome of any check stops it too, with exit code 4. A refusal now says that nothing has changed *in this run*, since a repeat may follow one that committed.
+
+**The test.** `ApplyLevelTest.aFileThatCannotBeCheckedStopsItsFolder`.
+
+**The cost.** One tenant that gets no answer for 30 s holds back the others of its folder.
