@@ -13,4 +13,10 @@
 
 **The test.** `AdoptionTest.whatGetsThereOnlyThroughTheTenantsOwnRouterIsFound`.
 
-**The cost.** One more walk for each pair of hosts and each router. A router whose endpoint has only its own address is not tried.
+**The cost.** One more walk for each pair of hosts and each router.
+
+## What is left
+
+A router whose endpoint has only its own address is not tried. **The flows can't show it.** Where they don't check sources, they are the same whether a host forwards or not,
+and `move` is right for the one and wrong for the other. Nor do they show which Ethernet address a host chooses, so hosts that may talk directly are taken to do so.
+`AdoptionTest.soIsWhatGetsThereThroughARouterWithOnlyItsOwnAddress` is expected to fail.

@@ -36,7 +36,7 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | An administrator's late call is carried out again after 64 MiB of other calls | not reached |
 | `cluster upgrade` misses an alarm of the controller that it has just upgraded | mended: [journal](upgrade-missed-an-alarm.md) |
 | `backup --to` stays with a controller that lacks room or dies | mended: [3-T56](backup-stayed-with-one-controller.md) |
-| `apply --request-id`, repeated across the raise, is sent as another change | not reached |
+| `apply --request-id`, repeated across the raise, is sent as another change | shown against a stand-in for the raise to level 6, and mended: [3-T85](repeat-across-the-raise.md) |
 | Hosts that an undo of `adopt` has cut off leak into another tenant by the old flows | mended: [3-T77](undo-forgot-new-attachments.md). No IP leaked, but ARP replies and other protocols could. Old flows that flood are not checked |
 | After an automatic rollback, `status TENANT ID` calls the undone version in force | mended, [journal](replaced-version-in-force.md) |
 | A commit's record that is delayed lands after `cluster hold` was answered | shown in a core only, and mended from level 8, [journal](commit-landed-under-a-hold.md) |
@@ -85,7 +85,10 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | A neighbour with a silent agent keeps its link to a removed switch open | no harm reproduced, on real processes: the link does stay open, but 0 of 10 packets of the collected version arrived, and the next version was not called in force until that agent was back |
 | A survey's cables, `Neighbour`, `Drain` and `Admit` are taken before the fence | no harm reproduced, in the agent's core: they are, but none writes an entry (`CablingChecksTest`) |
 | During an adoption, the agent's router advertisements reach tenants that are still on the old flows | mended, shown by a trace on Open vSwitch: [journal](back-cut-ipv6.md) |
-| `adopt back` leaves steering on an edge that the tenant has left | not reached. By reading, `adopt status` names the edge and `back --switch` clears it |
+| `adopt back` leaves steering on an edge that the tenant has left | reproduced on real processes, and mended: [3-T86](back-left-a-former-edge.md) |
+| A file whose dry run ends as unknown may be invalid, and its folder is applied | mended: [3-T84](unchecked-file-in-a-folder.md) |
+| A tenant's first file is not checked against its blocks | shown in a test, and mended: [3-T89](first-file-around-a-block.md) |
+| An adoption ignores the old bridge's fragment mode | shown by a trace on Open vSwitch, and open as [3-T70](adoption-misread-first-fragments.md#what-is-left) |
 | A file whose dry run ends in a conflict may be invalid too, and its folder is applied | mended, [3-T34](invalid-file-behind-a-conflict.md), and for one that is too large, [3-T73](invalid-file-behind-a-full-table.md) |
 | A tenant whose first commit is aborted stays charged to its token | mended, [3-T37](refused-tenant-kept-its-place.md) |
 | `plan --exit-code` gives 3 and not 8 for a change in JSON beside the file | only read: it does, since applying would be refused. The manual now says so |

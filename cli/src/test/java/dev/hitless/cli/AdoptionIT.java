@@ -242,6 +242,22 @@ class AdoptionIT {
     awaitIpv6Neighbour("52:54:00:00:01:02");
   }
 
+  @Test
+  void goingBackFreesAFormerEdgeUnlessAnotherTenantHasItsPlace() throws IOException {
+    startHitless();
+    prepare();
+    apply("shop.yaml", endpoints("shop", 1));
+    apply("lab.yaml", endpoints("lab", 2));
+    adopt("move", "shop", "lab", "--accept=different,unknown").succeeded();
+    apply("shop.yaml", endpoints("shop", 1).replaceAll("  h2.*\n", ""));
+    apply("lab.yaml", endpoints("lab", 2).replaceAll("  h2.*\n", ""));
+    apply("next.yaml", endpoints("next", 2).replaceAll("  h1.*\n", ""));
+
+    adopt("back", "shop", "lab", "--accept=different,unknown").succeeded();
+
+    assertThat(adopt("status").succeeded()).contains("shop: old\n", "next: moved");
+  }
+
   private void atLevel6OnlyStagesOfThatLevelAreStored() throws IOException {
     String asAtLevel6 = "--via=sed 's/ steer completed$/ steer finished/' | " + via;
     hitless("adopt", "complete", "--undo", asAtLevel6).succeeded();

@@ -1,5 +1,7 @@
 package dev.hitless.cli.adopt;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.hitless.cli.adopt.Steering.Place;
 import dev.hitless.cli.adopt.Steering.Steered;
 import dev.hitless.cli.output.Phrases;
@@ -16,8 +18,11 @@ import dev.hitless.policy.Policy;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.PolicyReader;
+import dev.hitless.wire.api.GetSwitchRequest;
+import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.PortStatus;
 import dev.hitless.wire.api.TenantPolicy;
+import dev.hitless.wire.api.TenantUse;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -30,6 +35,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -50,6 +56,8 @@ final class TenantMover {
   private final Map<SwitchId, FutureTask<Steering>> before = new ConcurrentHashMap<>();
   private final Map<String, Map<SwitchId, Map<Place, Steered>>> planned = new ConcurrentHashMap<>();
   private final Set<String> indivisible = ConcurrentHashMap.newKeySet();
+  private final Map<SwitchId, Set<Place>> attached = new ConcurrentHashMap<>();
+  private final Map<String, List<SwitchId>> asked = new ConcurrentHashMap<>();
   private boolean hasWritten;
 
   TenantMover(OperatorCommand command, SwitchShell shell, Stage goal) {
@@ -74,7 +82,54 @@ final class TenantMover {
                   tenant ->
                       TenantReport.orFailure(tenant, () -> check(tenant, old, links, accepted)))));
     }
-    return TenantReport.print(command, reports, hasWritten);
+    return TenantReport.print(
+        command, isToHitless() ? reports : withFormerEdges(fabric, reports), hasWritten);
+  }
+
+  private boolean isToHitless() {
+    return goal == Stage.MOVED || goal == Stage.FINISHED;
+  }
+
+  /**
+   * Gives back what those tenants have left on switches that their policies no longer name. Only
+   * the switches know that, and asking them all comes last, as one may be slow or dead.
+   */
+  private List<TenantReport> withFormerEdges(Fabric fabric, List<TenantReport> reports) {
+    Set<String> done =
+        reports.stream().filter(TenantReport::isDone).map(TenantReport::tenant).collect(toSet());
+    if (done.isEmpty()) {
+      return reports;
+    }
+    List<SwitchId> switches = fabric.switches().stream().map(Fabric.Switch::id).toList();
+    new Batches(command.err(), "switches read", switches.size()).map(switches, this::readOnce);
+    var unread = new ArrayList<String>();
+    for (SwitchId id : switches) {
+      try {
+        Steering there = reportOf(id);
+        if (!there.isComplete()) {
+          releaseLeftovers(
+              id,
+              there,
+              (tenant, _) ->
+                  done.contains(tenant) && !asked.getOrDefault(tenant, List.of()).contains(id));
+        }
+      } catch (SwitchShell.SwitchFailure e) {
+        unread.add(e.getMessage());
+      }
+    }
+    if (!unread.isEmpty()) {
+      command
+          .err()
+          .println(
+              Phrases.escaped(
+                  "warning: some switches were not asked whether they steer these tenants too: "
+                      + Phrases.some(unread)));
+    }
+    indivisible.clear();
+    Map<SwitchId, String> failures = steer(planned);
+    return reports.stream()
+        .map(each -> failuresOf(each, failures).isEmpty() ? each : outcome(each, failures))
+        .toList();
   }
 
   /** Needs no controller, since a switch knows whose each steered attachment is. */
@@ -105,7 +160,7 @@ final class TenantMover {
 
   private TenantReport check(
       String tenant, OldFabric old, WorkingFabric links, Set<Finding.Kind> accepted) {
-    boolean isToHitless = goal == Stage.MOVED || goal == Stage.FINISHED;
+    boolean isToHitless = isToHitless();
     TenantPolicy stored = command.session().policy(tenant, null, !isToHitless);
     Policy policy = PolicyReader.whole(ClusterSession.itemsOf(stored));
     // One that has been emptied or deleted may be steered anywhere.
@@ -134,8 +189,18 @@ final class TenantMover {
           || findings.stream().anyMatch(each -> each.kind() == Finding.Kind.UNKNOWN)) {
         indivisible.add(tenant);
       }
-      edges.forEach(
-          edge -> placesOf(tenant, policy, edge).forEach(place -> plan(tenant, edge, place)));
+      for (SwitchId edge : edges) {
+        Slice slice = policy.sliceOn(edge);
+        slice.attachments().forEach(each -> plan(tenant, edge, Place.of(each)));
+        if (!isToHitless) {
+          releaseLeftovers(
+              edge,
+              steeringOf(edge),
+              (whose, place) ->
+                  whose.equals(tenant) && !slice.hasAttachment(place.port(), place.vlan()));
+        }
+      }
+      asked.put(tenant, edges);
     }
     return report;
   }
@@ -173,20 +238,44 @@ final class TenantMover {
                     .map(steeringOf(edge)::stageOf));
   }
 
-  /** Also those that its policy has lost since they were steered. */
-  private Stream<Place> placesOf(String tenant, Policy policy, SwitchId edge) {
-    return Stream.concat(
-        policy.sliceOn(edge).attachments().stream().map(Place::of),
-        steeringOf(edge).places().entrySet().stream()
-            .filter(each -> each.getValue().tenant().equals(tenant))
-            .map(Map.Entry::getKey));
+  /** Hitless carries nothing where a tenant's attachment has gone, so nothing needs to return. */
+  private void releaseLeftovers(
+      SwitchId at, Steering there, BiPredicate<String, Place> isLeftOver) {
+    there
+        .places()
+        .forEach(
+            (place, steered) -> {
+              if (isLeftOver.test(steered.tenant(), place) && isVacant(at, place)) {
+                plan(at, place, new Steered(steered.tenant(), Stage.OLD));
+              }
+            });
+  }
+
+  /** Another tenant may have got a place since it was steered, and would be cut off. */
+  private boolean isVacant(SwitchId at, Place place) {
+    return !attached.computeIfAbsent(at, this::attachedOn).contains(place);
+  }
+
+  private Set<Place> attachedOn(SwitchId id) {
+    var request = GetSwitchRequest.newBuilder().setId(id.value()).build();
+    List<TenantUse> tenants =
+        command.session().call(OperatorGrpc.getGetSwitchMethod(), request).getTopTenantsList();
+    return Batches.inParallel(tenants, use -> AdoptionStatus.policyOf(command, use.getTenant()))
+        .stream()
+        .flatMap(policy -> policy.sliceOn(id).attachments().stream())
+        .map(Place::of)
+        .collect(toSet());
   }
 
   private void plan(String tenant, SwitchId at, Place place) {
+    plan(at, place, new Steered(tenant, steeringOf(at).stageOf(place).towards(goal)));
+  }
+
+  private void plan(SwitchId at, Place place, Steered to) {
     planned
-        .computeIfAbsent(tenant, _ -> new TreeMap<>())
+        .computeIfAbsent(to.tenant(), _ -> new TreeMap<>())
         .computeIfAbsent(at, _ -> new LinkedHashMap<>())
-        .put(place, new Steered(tenant, steeringOf(at).stageOf(place).towards(goal)));
+        .put(place, to);
   }
 
   private List<TenantReport> write(List<TenantReport> checked) {
@@ -205,6 +294,7 @@ final class TenantMover {
         checked.stream().map(each -> each.isDone() ? outcome(each, failures) : each).toList();
     planned.clear();
     before.clear();
+    attached.clear();
     return reports;
   }
 
@@ -243,9 +333,16 @@ final class TenantMover {
     return failures;
   }
 
+  private List<String> failuresOf(TenantReport tenant, Map<SwitchId, String> failures) {
+    return planned.getOrDefault(tenant.tenant(), Map.of()).keySet().stream()
+        .map(failures::get)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
   private TenantReport outcome(TenantReport checked, Map<SwitchId, String> failures) {
     Map<SwitchId, Map<Place, Steered>> plan = planned.getOrDefault(checked.tenant(), Map.of());
-    List<String> own = plan.keySet().stream().map(failures::get).filter(Objects::nonNull).toList();
+    List<String> own = failuresOf(checked, failures);
     return own.isEmpty()
         ? checked.in(
             Stage.summary(
@@ -269,13 +366,16 @@ final class TenantMover {
     return reading;
   }
 
-  private Steering steeringOf(SwitchId id) {
-    Steering steering;
+  private Steering reportOf(SwitchId id) {
     try {
-      steering = readOnce(id).get();
+      return readOnce(id).get();
     } catch (ExecutionException | InterruptedException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
     }
+  }
+
+  private Steering steeringOf(SwitchId id) {
+    Steering steering = reportOf(id);
     if (!steering.isPrepared()) {
       throw new SwitchShell.SwitchFailure(id, "it is not prepared. Run: hitless adopt prepare");
     } else if (steering.isComplete()) {

@@ -156,6 +156,43 @@ class AdoptionTest {
   }
 
   @Test
+  void soIsWhatGetsThereThroughARouterWithOnlyItsOwnAddress() {
+    Policy hosts =
+        compiled(
+            ENDPOINTS
+                + "  gate: {switch: a, port: 3, vlan: 10, mac: '52:54:00:00:00:03', addresses: [10.0.0.3]}");
+    String routed =
+        """
+        table=1,priority=10,ip,dl_dst=52:54:00:00:00:03 actions=output:3
+        in_port=3,udp,dl_dst=52:54:00:00:00:02 actions=output:49""";
+    List<Finding> findings = ImportedTenant.of(old(ON_A + routed), hosts).findings();
+
+    KnownBug.shows(
+        "3-T69",
+        "the way through the router",
+        () ->
+            assertThat(findings)
+                .as("the way through the router")
+                .anyMatch(each -> each.message().matches(".*by 10.0.0.1 .* to 10.0.0.2.*a:3.*")));
+  }
+
+  /** In the default fragment mode, the ports of a first fragment read as 0. */
+  @Test
+  void fragmentsThatPassADeniedPortAreFound() {
+    String denied =
+        "table=1,priority=7,udp,tp_dst=53 actions=drop\ntable=1,priority=6,udp actions=49";
+    List<Finding> findings = importOf(ON_A + denied).findings();
+
+    KnownBug.shows(
+        "3-T70",
+        "the first fragments",
+        () ->
+            assertThat(findings)
+                .as("the first fragments")
+                .anyMatch(each -> each.kind() == Finding.Kind.DIFFERENT));
+  }
+
+  @Test
   void theAddressOfARouterIsFound() {
     String routed =
         ON_A.replace(
