@@ -12,3 +12,11 @@
 **The test.** `OperatorIT.aBackupThatOneControllerCannotMakeIsFetchedFromAnother`.
 
 **The cost.** A ping every 5 s during a backup.
+
+## A disk that hangs (3-T93)
+
+**How it showed.** A model testing that fix suspected it. On real processes, the first controller's disk hung just after the call came. It answered every ping, and the command was still waiting after 100 s.
+
+**The fix.** The command also leaves a controller that is unready at three pings in a row, if one that it has yet to try is ready. So a backup that slows each disk in turn is still made by the last.
+
+**The test.** `HungBackupTest`.

@@ -13,19 +13,26 @@ import java.util.stream.Stream;
 /** An API whose answers a test writes itself. */
 abstract class FakeControllers extends OperatorGrpc.OperatorImplBase {
   final Finished answer(String... command) throws IOException {
-    Server server =
-        NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
-            .addService(this)
-            .build()
-            .start();
+    Server server = serve();
     try {
-      String address = "http://127.0.0.1:" + server.getPort();
+      String address = addressOf(server);
       return inProcess(
           Stream.concat(Stream.of(command), Stream.of("--controller", address))
               .toArray(String[]::new));
     } finally {
       server.shutdownNow();
     }
+  }
+
+  final Server serve() throws IOException {
+    return NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
+        .addService(this)
+        .build()
+        .start();
+  }
+
+  static String addressOf(Server server) {
+    return "http://127.0.0.1:" + server.getPort();
   }
 
   static <T> void reply(StreamObserver<T> answer, T message) {

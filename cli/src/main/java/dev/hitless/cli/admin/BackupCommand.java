@@ -2,7 +2,6 @@ package dev.hitless.cli.admin;
 
 import dev.hitless.cli.output.ProgressLine;
 import dev.hitless.cli.session.AdminCommand;
-import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.client.HitlessClient;
 import dev.hitless.ledger.raft.BackupFile;
@@ -105,8 +104,9 @@ public final class BackupCommand extends AdminCommand implements Runnable {
       throws IOException {
     var request = BackUpRequest.newBuilder().setForFetching(true).build();
     Backup backup =
-        ClusterSession.whileAnswering(
-            controller, controller.call(OperatorGrpc.getBackUpMethod(), request, PATIENCE));
+        session()
+            .whileAnswering(
+                controller, controller.call(OperatorGrpc.getBackUpMethod(), request, PATIENCE));
     String name = String.valueOf(Path.of(backup.getDirectory()).getFileName());
     String time = name.substring(0, name.indexOf('Z') + 1);
     Path file =

@@ -31,7 +31,9 @@ import io.grpc.MethodDescriptor;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -46,6 +48,9 @@ import org.jspecify.annotations.Nullable;
 /** Blocking calls to a cluster, for the length of one command. */
 public final class ClusterSession {
   private static final Duration PING_PERIOD = Duration.ofSeconds(5);
+  private static final int UNREADY_PINGS_BEFORE_LEAVING = 3;
+
+  private final Deque<URI> untried = new ArrayDeque<>();
   private final ClientSettings settings;
   private final HitlessClient client;
   private final Map<URI, HitlessClient> ofEach = new HashMap<>();
@@ -78,8 +83,10 @@ public final class ClusterSession {
     RuntimeException failure =
         CommandFailure.notSent("no controller is ready. See: hitless cluster status")
             .because(Problem.Reason.UNKNOWN);
-    for (URI address : settings.controllers()) {
-      try (var one = connectTo(address)) {
+    untried.clear();
+    untried.addAll(settings.controllers());
+    while (!untried.isEmpty()) {
+      try (var one = connectTo(untried.remove())) {
         if (isReady(one)) {
           work.run(one);
           return;
@@ -96,13 +103,30 @@ public final class ClusterSession {
     void run(HitlessClient controller) throws IOException;
   }
 
-  /** Waits for a long call only while its controller answers. */
-  public static <R> R whileAnswering(HitlessClient controller, CompletableFuture<R> call) {
+  /**
+   * Within {@link #atOneController}, waits for a long call only while its controller answers, and
+   * is ready or the best that is left. One whose disk hangs still answers.
+   */
+  public <R> R whileAnswering(HitlessClient controller, CompletableFuture<R> call) {
+    int unready = 0;
     while (call.copy().completeOnTimeout(null, PING_PERIOD.toMillis(), MILLISECONDS).join()
         == null) {
-      controller.call(OperatorGrpc.getPingMethod(), PingRequest.getDefaultInstance()).join();
+      Pong pong =
+          controller.call(OperatorGrpc.getPingMethod(), PingRequest.getDefaultInstance()).join();
+      unready = pong.getReady() ? 0 : unready + 1;
+      if (unready >= UNREADY_PINGS_BEFORE_LEAVING && untried.stream().anyMatch(this::isReady)) {
+        throw new CompletionException(
+            CommandFailure.notSent("the controller is no longer ready. See: hitless cluster status")
+                .because(Problem.Reason.UNKNOWN));
+      }
     }
     return call.join();
+  }
+
+  private boolean isReady(URI address) {
+    try (var one = connectTo(address)) {
+      return isReady(one);
+    }
   }
 
   private static boolean isReady(HitlessClient controller) {
