@@ -24,3 +24,4 @@
 **The cost.** One more sync for each commit, shared among those that arrive together.
 
 **What is left.** The manual promises that commits go on while no controller can write its audit files. So after a second the commit begins anyway, and a crash then loses the line: `aCommitThatIsBegunIsOnADiskThoughAllHang` is expected to fail. The line is on one disk only.
+So is `aDenialThatTheOnlyDiskRefusesIsInTheTrailLater`: a call must be denied whatever the disks do, and such an entry is only counted.

@@ -17,6 +17,7 @@ partial copy can lack the list too. The new manifest needs no new format, so eit
 harm a backup three times, and not once.
 
 **What can't be mended.** A backup that the release before made, and a snapshot that has lost its name, hold nothing that says how they
-should end. Take a new backup after the upgrade.
+should end. Take a new backup after the upgrade. `DiskFuzzTest.norIsOneThatHasLostItsName` shows it (3-T94), and is expected to fail.
+A new manifest for every snapshot would end that for future ones, at the cost of opening each. It was not built.
 
 **A second reader** found that the new manifest [could hide damage to the old one](damaged-backup.md), and mended that.

@@ -22,5 +22,5 @@ Adding a newcomer as a voter at once was not built. It would count before it has
 ## What it leaves
 
 - `ListenerVote`, which is now [`UnlistedVote`](unlisted-candidate.md), reaches Ratis's term and vote by reflection, so the test must pass before Ratis is upgraded.
-- If the leader and the controller that was asked both fail between the two steps, the newcomer is no member, and must be added again from an empty folder.
+- If the leader and the controller that was asked both fail between the two steps, the newcomer is no member until it is added again. It needs no empty folder for that (`MembershipTest`).
 - An `add` that was still under way could undo a `remove` of the same name, [until the list noted removals](add-undoes-remove.md).

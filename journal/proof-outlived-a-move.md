@@ -19,3 +19,5 @@ that any of them knows to have ended voids nothing.
 **The tests.** `IntactDiskTest.aProofIsVoidOnceItsMemberHasRunOnAnotherMachine` and `OutdatedMembersTest.aVoterThatMissedARebootVoidsNoLaterProof`.
 
 **The cost.** About 20 bytes for each lineage in a roll call, of 64 at most. Earlier releases neither state nor note lineages, so the note still expires after ten minutes.
+
+**What is left (L10).** Beside a voter of a release before 0.5.0 the proof still counts, and `IntactDiskTest.soItIsBesideAWitnessOfAnEarlyRelease` is expected to fail. To void every proof there would stop commits at each restart beside a dead voter, in the middle of an upgrade.

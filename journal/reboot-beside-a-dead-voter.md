@@ -11,3 +11,6 @@ a and b hold and have heard the same in both. In the second only one disk of thr
 **What failed for a reboot with notice.** [A witness of the clean stop](clean-stop.md) was built, and [lost a commit](outdated-stop.md), since the member can run again unseen. Lineages don't help: only c would know.
 
 **What we didn't do.** The leader could make a dead voter a listener, after which a and b are all the voters. But if a then dies and c returns, two of three run and can't commit, which the fault model promises.
+
+**A sibling.** A process that is killed after a new leader has cut its log, and before its next note, leaves a proof that names an entry which is gone. It then waits as after a reboot, and loses nothing.
+`IntactDiskTest.norDoesAKillJustAfterItsLogWasCut` writes such a note, and is expected to fail. To accept any log that ends in a later term was turned down: a disk from just before the cut can do so too.

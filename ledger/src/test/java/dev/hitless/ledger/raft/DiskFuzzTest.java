@@ -3,6 +3,7 @@ package dev.hitless.ledger.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import dev.hitless.knownbug.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -135,6 +136,25 @@ class DiskFuzzTest {
     var whole = new Notebook();
     ReplicatedLog.seed(snapshot, restored, whole::restore);
     withEachLossOfTheNewest(snapshot, done -> assertRefusedOrHas(whole.checksum(), snapshot, done));
+  }
+
+  /** Which states its files allow depends on when RocksDB has compacted. */
+  @Test
+  void norIsOneThatHasLostItsName() throws IOException {
+    cluster.rollBackDisk("c");
+    Path snapshot = Folders.list(cluster.disk("c").resolve("snapshots")).getLast();
+    Path renamed = Files.move(snapshot, snapshot.resolveSibling("renamed"));
+    Path restored = root.resolve("restored");
+    Folders.delete(restored);
+    var whole = new Notebook();
+    ReplicatedLog.seed(renamed, restored, whole::restore);
+
+    KnownBug.mayShow(
+        "3-T94",
+        "but was",
+        () ->
+            withEachLossOfTheNewest(
+                renamed, done -> assertRefusedOrHas(whole.checksum(), renamed, done)));
   }
 
   private interface Check {

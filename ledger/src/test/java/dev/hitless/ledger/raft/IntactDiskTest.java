@@ -10,11 +10,13 @@ import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.Promises;
 import dev.hitless.ledger.gate.StartPhase;
+import dev.hitless.wire.replication.MemberNote;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,7 +84,26 @@ class IntactDiskTest {
     cluster.stop(second);
     cluster.reboot(second);
 
-    Node rebooted = cluster.start(second);
+    assertNeedsNoForce(cluster.start(second));
+  }
+
+  /** Its note still names an entry that a new leader has just cut from its log. */
+  @Test
+  void norDoesAKillJustAfterItsLogWasCut() throws Exception {
+    cluster.crash(third);
+    cluster.node(leader).commit("first");
+    cluster.stop(second);
+    long nowMs = System.currentTimeMillis();
+    Promises left = memoryOf(second).read(nowMs).orElseThrow();
+    var cut = new LogPosition(left.entry().term(), left.entry().index() + 1_000);
+    memoryOf(second).write(new Promises(left.term(), cut), nowMs);
+
+    assertNeedsNoForce(cluster.start(second));
+    cluster.start(third);
+    assertThat(cluster.node(second).read()).containsExactly("first");
+  }
+
+  private static void assertNeedsNoForce(Node rebooted) {
     Throwable waiting =
         catchThrowable(
             () ->
@@ -136,6 +157,27 @@ class IntactDiskTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aProofIsVoidOnceItsMemberHasRunOnAnotherMachine(boolean witnessRestarts) throws Exception {
+    Node returned = moveAndReturn(witnessRestarts, note -> note);
+
+    eventually(
+        "it has heard the witness",
+        () -> returned.phase() != StartPhase.SHUT || !returned.log.parts.standing.gate().intact());
+    staysTrue("it waits", () -> returned.phase() == StartPhase.SHUT);
+    assertThat(cluster.start(leader).read()).containsExactly("early", "acknowledged");
+  }
+
+  /** A release before 0.5.0 notes no lineages. */
+  @Test
+  void soItIsBesideAWitnessOfAnEarlyRelease() throws Exception {
+    Node returned = moveAndReturn(true, note -> note.toBuilder().clearOthersLineages().build());
+
+    List<String> history = returned.read();
+
+    KnownBug.shows("L10", "acknowledged", () -> assertThat(history).contains("acknowledged"));
+  }
+
+  private Node moveAndReturn(boolean witnessRestarts, UnaryOperator<MemberNote> witnessKeeps)
+      throws Exception {
     cluster.node(second).commit("early");
     cluster.stop(second);
     Promises proof = memoryOf(second).read(System.currentTimeMillis()).orElseThrow();
@@ -151,6 +193,8 @@ class IntactDiskTest {
     cluster.crash(leader);
     if (witnessRestarts) {
       cluster.crash(third);
+      MemberMemory witness = cluster.memberMemoryOf(third);
+      witness.write(witnessKeeps.apply(witness.read()));
       cluster.start(third);
     }
     cluster.heal();
@@ -159,13 +203,7 @@ class IntactDiskTest {
     Files.move(firstDisk, disk);
     memoryOf(second).write(proof, System.currentTimeMillis());
     cluster.memberMemoryOf(second).write(note);
-    Node returned = cluster.start(second);
-
-    eventually(
-        "it has heard the witness",
-        () -> returned.phase() != StartPhase.SHUT || !returned.log.parts.standing.gate().intact());
-    staysTrue("it waits", () -> returned.phase() == StartPhase.SHUT);
-    assertThat(cluster.start(leader).read()).containsExactly("early", "acknowledged");
+    return cluster.start(second);
   }
 
   @Test

@@ -5,15 +5,19 @@ import static dev.hitless.ledger.raft.Cluster.staysTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hitless.ledger.gate.LogPosition;
+import dev.hitless.ledger.gate.MemberReport;
 import dev.hitless.ledger.gate.StartGate;
 import dev.hitless.ledger.gate.StartPhase;
 import dev.hitless.ledger.gate.Terms;
+import dev.hitless.ledger.gate.Voters;
 import dev.hitless.wire.replication.RollCallAnswer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -146,6 +150,25 @@ class LostHistoryTest {
 
     assertThat(Terms.haveASkipBetween(term, first)).isTrue();
     assertThat(Terms.skippedPast(term - 3_595_000, term)).isNotEqualTo(first);
+  }
+
+  @Test
+  void soDoesTheGateOfAMemberWhoseTermsAreAheadOfItsClock() {
+    long term = System.currentTimeMillis() + 3_600_000;
+    var voters = new Voters(Set.copyOf(ALL), Set.of());
+    var log = new LogPosition(term, 7);
+    List<MemberReport> roll =
+        ALL.stream()
+            .map(
+                name ->
+                    new MemberReport(name, StartPhase.SHUT, term, false, log, voters, false, false))
+            .toList();
+    var standing = new LocalMemberState("a", Duration.ofMillis(10), () -> true);
+
+    standing.onRollCall(roll.getFirst(), roll.subList(1, 3), true);
+
+    assertThat(standing.gate().phase()).isEqualTo(StartPhase.COLD_START);
+    assertThat(Terms.haveASkipBetween(term, standing.gate().termFloor())).isTrue();
   }
 
   @Test

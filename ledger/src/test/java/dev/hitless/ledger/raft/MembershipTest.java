@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.hitless.ledger.gate.StartPhase;
 import dev.hitless.wire.replication.RoleChange;
+import dev.hitless.wire.replication.RoleChange.Role;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -117,6 +118,31 @@ class MembershipTest {
               newcomer.log.parts.raft.division().getInfo().isFollower()
                   || newcomer.log.parts.raft.leads());
     }
+  }
+
+  @Test
+  void aPromotionThatWasBrokenOffBetweenItsStepsIsFinishedByAddingAgain() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      cluster.start("d");
+      cluster.node("a").log.add(cluster.newcomer("d"), false).join();
+      cluster.node("d").commit("before");
+      String leader = takeTheFirstStepOfAPromotion(cluster);
+      cluster.crash(leader);
+      cluster.start(leader).commit("between");
+
+      cluster.node(leader).log.add(cluster.newcomer("d"), true).join();
+
+      assertThat(cluster.node("d").read()).containsExactly("before", "between");
+      assertThat(cluster.leader().log.parts.raft.voters()).hasSize(4);
+    }
+  }
+
+  private static String takeTheFirstStepOfAPromotion(Cluster cluster) {
+    LocalRaft raft = cluster.leader().log.parts.raft;
+    MemberList now = raft.roster();
+    raft.changeMembers(now, now.with(now.find("d").orElseThrow(), Role.NONE), raft.removals())
+        .join();
+    return raft.name();
   }
 
   @Test

@@ -179,6 +179,22 @@ class AuditTrailTest {
   }
 
   @Test
+  void aDenialThatTheOnlyDiskRefusesIsInTheTrailLater(@TempDir Path folder) throws Exception {
+    List<ControllerSettings> settings = InProcessCluster.in(folder, List.of("c1"));
+    Path file = settings.getFirst().dataDirectory().resolve("audit/denials.jsonl");
+    Files.createDirectories(file);
+    try (var lone = new TestCluster(settings, _ -> {})) {
+      lone.api(0).as("").get("/v1/tenants/coveted").problem(401, "UNAUTHENTICATED");
+      await().atMost(TestCluster.PATIENCE).until(() -> lone.node(0).audit.lostCount() > 0);
+      Files.delete(file);
+
+      String trail = lone.api(0).get("/v1/audit").ok().toString();
+
+      KnownBug.mayShow("K28", "coveted", () -> assertThat(trail).contains("coveted"));
+    }
+  }
+
+  @Test
   void lostEntriesAreCopiedThoughAControllerIsDead(@TempDir Path folder) throws Exception {
     List<ControllerSettings> settings = InProcessCluster.in(folder, List.of("c1", "c2", "c3"));
     try (var three = new TestCluster(settings, _ -> {})) {
@@ -373,12 +389,20 @@ class AuditTrailTest {
     assertThat(outcomesOfCommit("stuck unanswered")).contains("CANCELLED").doesNotContain("BEGUN");
   }
 
+  /** One that took longer may have begun without its line, so it is not among the ten. */
   @Test
+  @Timeout(600)
   void aCommitIsWrittenDownBeforeItIsBegun() throws IOException {
-    for (int i = 0; i < 10; i++) {
-      admin.commit("prompt", "{'requestId': 'begun-%d', 'timeoutMs': 60000}".formatted(i)).ok();
+    for (int i = 0, checked = 0; checked < 10; i++) {
+      String id = "begun-%04d".formatted(i);
+      long began = System.nanoTime();
 
-      assertThat(Files.readString(files.resolve("begun.jsonl"))).contains("begun-" + i);
+      admin.commit("prompt", "{'requestId': '%s', 'timeoutMs': 60000}".formatted(id)).ok();
+
+      if (System.nanoTime() - began < AuditLog.MAX_BEGUN_WAIT.toNanos()) {
+        assertThat(files.resolve("begun.jsonl")).content().contains(id);
+        checked++;
+      }
     }
   }
 
