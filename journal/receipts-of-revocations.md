@@ -50,3 +50,13 @@ Agents keep 20,000, and still show 256 on a new stream. From level 9, a ledger t
 **What is left.** A revocation that reached half of the agents or fewer. Waiting for all would stop every operator's commits after a power cut beside one dead switch, against the promise that a commit waits for no switch that it leaves alone. That was not built.
 
 **A model broke the wait for half of the agents** by adding switches, which counted as heard. Only those of the start do now (`OldDisksTest.switchesThatAreAddedMeanwhileAreNoWitnesses`).
+
+## An emptied disk counted as a witness
+
+**Found by** reading. On real processes, two agents of three had lost their folders and tables, and a token whose revocation the old disks lacked got a 200.
+
+**The fix.** An agent notes the mark of its first survey, and shows it in its hello. From level 9 it counts only if the ledger had that mark when it started, or has given that history up. Otherwise it counts as neither heard nor silent.
+
+**The test.** `OldDisksTest.anAgentWhoseDiskIsNewerThanTheLedgerIsNoWitnessOfRevocations`. On real processes the token now gets a 503, and a 401 once the third agent is back.
+
+**The cost.** Where agents keep no disk through a power cut, one dead switch keeps all tokens but the first waiting until it is evicted.

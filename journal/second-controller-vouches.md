@@ -66,4 +66,18 @@ From level 9, a controller that is cut off and has no leader says so in its sign
 
 **The cost.** That wait, while any agent is silent. An agent that hears one controller asks for a signature every 3 s and not 5, and that controller's orders wait if none has come 2 s later.
 
-**What is left.** The wait allows a true controller 1.5 s to learn of the revocation or of its own cut. One that lags by more vouches for that much longer.
+## Controllers that lag
+
+**Found by** reading, and shown with real members and a real agent.
+
+**The cause.** The wait allows a true controller 1.5 s to learn of the revocation. One whose deciding thread or disk stood still went on sending signs of life, which vouched by its old list.
+And an agent notes the lowest revision at which a certificate was named. So a controller that had got only as far as a reinstatement undid the certificate's second revocation.
+
+**The fix.** From level 9, heartbeats carry the revision of the list's last change. A controller that hears of a later one than it has says that it is cut off, until it has caught up.
+An agent lets no list reinstate a certificate that another open stream names at a later revision.
+
+**Turned down,** on paper: taking every lag for a cut, since under overload all agents would ask for signatures at once. And keeping the highest revision on the agent's disk, since a restore takes revisions back.
+
+**The tests.** `AgentsHearOfRevocationsTest.aControllerThatLacksARevocationVouchesForNobodyUntilItHasToldOfIt` and `StolenControllerTest.twoControllersThatLagDoNotUndoItsSecondRevocation`.
+
+**The cost.** A few bytes in each heartbeat. Until it is revoked, a thief that claims a huge revision can make all agents ask for signatures.

@@ -31,13 +31,22 @@ The drill `old-disks` with seed 45013, which had failed, passes: 254 versions an
 **A changed check.** Seed 196 then failed the trial `FAILED_COMMITS`: a tenant with no edge had its only switch silent, all controllers restarted, and the trial demanded a commit. That is the very run in which the former known bug's test demands none,
 since nothing tells the two apart. A false answer is worse than a refusal, so the trial gives way, as it had for edges. It accepts `SWITCH_UNREACHABLE` when its own model says that the tenant has no edge and all its switches are silent. Its faults, timing and seeds are as they were.
 
+## Every agent in reach is a witness
+
+**The cause.** The one edge that a tenant waits for may have missed the lost commits, and only the switches that they changed had their mark. So one dead switch could hide them, while all others were heard.
+
+**A failed attempt** had a survey leave that mark in every switch's tables (`5262eb95`). Seed 27 of the simulation then broke `QUIET_HANDOVER`: the survey came seconds after the last commit, and replaced an entry during the agents' restart.
+
+**The fix.** From level 9, an owner that commits beside a silent or pinned edge tells the mark to every agent that it has surveyed, within a second and then at most every 5 s. The agent keeps it in a file (`WitnessFile`), and shows it in its hello.
+Nothing is written to the switch, and no commit waits. A ledger that lacks such a mark, and finds its seal true, treats it as the switch's own: it quarantines the switch and skips versions, and three hold the cluster. A release clears the file.
+
+**The tests.** `OldDisksTest.anAgentWhoseSwitchALostCommitLeftAloneShowsItIfAnEdgeMissedIt`, and `StolenControllerTest` for the file. On real processes, 0.5.0 gave version 2 out twice, and this gave 10,001. A start on current disks raised no alarm.
+
+**The cost.** While commits go on beside a silent edge, each owner sends each agent a message every 5 s, and the agent replaces a small file with no sync. That was not measured at full size.
+Old disks from before such a commit now hold the cluster, where they may have cost only a quarantine or two.
+
 ## What is left
 
-A repeated number has no fix. The mixing of packets has one, which is declined for its cost and was not built: after every cold start, each tenant could wait until all switches are heard or evicted.
+All agents that were in reach may be silent or have lost their files, the lost history may have ended before its mark was out, or the commit may have made a tenant or changed one with no edge.
+A repeated number then has no fix. The mixing of packets has one, which was not built: after every cold start, each tenant could wait until all switches are heard or evicted. That breaks the promise that a commit waits for no switch that it leaves alone.
 `OldDisksTest.noVersionIsUsedAgainBesideAWitnessThatMissedIt` is expected to fail.
-
-## A failed attempt: every switch in reach as a witness
-
-An owner that committed beside a silent or pinned edge surveyed all switches in reach, at most every 10 s, and they kept that survey's mark. No commit waited, and in the controllers' cores one dead switch could no longer hide the lost commit.
-But seed 27 of the simulation broke `QUIET_HANDOVER`: such a survey came seconds after the last commit, and replaced the mark's entry during the agents' restart. So it was taken out again.
-The code is in the commit "Let no single switch or agent vouch for old disks or a thief". Keeping that mark on the agent's disk would write no entry, and was not tried.

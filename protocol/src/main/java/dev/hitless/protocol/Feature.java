@@ -40,6 +40,10 @@ public enum Feature {
 
   /** Controllers ask for older receipts, and say when their list of revocations may be old. */
   ALL_RECEIPTS(FormatLevel.SIXTH_RELEASE),
+
+  /** Agents' disks keep the mark of a commit that an edge has missed, and show their own age. */
+  AGENTS_AS_WITNESSES(FormatLevel.SIXTH_RELEASE),
+
   /** That a commit is in force is recorded before it is said. */
   RECORDED_IN_FORCE(FormatLevel.SECOND_RELEASE),
 

@@ -44,6 +44,7 @@ import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.api.QueuedCommit;
 import dev.hitless.wire.ledger.AdminRecord;
@@ -201,6 +202,7 @@ public final class Controller {
     switch (applied) {
       case Applied.Advanced advanced -> {
         rollouts.onAdvanced(advanced);
+        switches.witnesses().onAdvanced(advanced, switches::isUp);
         administrator.onAdvanced(advanced.tenant());
       }
       case Applied.Reassigned _ -> {
@@ -329,6 +331,10 @@ public final class Controller {
 
   public boolean awaitsWitnessesOfRevocations() {
     return switches.witnesses().awaitsMostAgents();
+  }
+
+  public Mark markMissedByAnEdge() {
+    return switches.witnesses().missedByAnEdge();
   }
 
   public boolean ownsFirstShard() {

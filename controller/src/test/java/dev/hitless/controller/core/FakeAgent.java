@@ -34,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** An agent that applies writes to a map, and that a test can cut off or hold up. */
 final class FakeAgent {
@@ -42,6 +43,7 @@ final class FakeAgent {
   long epoch;
   long epochSeal;
   Mark mark = Mark.getDefaultInstance();
+  UnaryOperator<Hello.Builder> disk = UnaryOperator.identity();
   boolean connected;
   boolean declinesSurveys;
   boolean declinesWrites;
@@ -82,7 +84,7 @@ final class FakeAgent {
       hello.setHighest(Highest.getDefaultInstance());
     }
     return Report.newBuilder()
-        .setHello(hello.setEpoch(epoch).setEpochSeal(epochSeal).setMark(mark))
+        .setHello(disk.apply(hello).setEpoch(epoch).setEpochSeal(epochSeal).setMark(mark))
         .build();
   }
 

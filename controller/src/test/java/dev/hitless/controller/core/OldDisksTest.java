@@ -9,6 +9,8 @@ import dev.hitless.policy.Change;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.wire.agent.Mark;
+import dev.hitless.wire.agent.Witnessed;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Hold;
@@ -155,6 +157,68 @@ class OldDisksTest extends ThreeSwitches {
         "K2",
         "the next version",
         () -> assertThat(next.getVersion()).as("the next version").isNotEqualTo(lost.getVersion()));
+  }
+
+  @Test
+  void anAgentWhoseSwitchALostCommitLeftAloneShowsItIfAnEdgeMissedIt() {
+    MemoryStore old = bench.copyLedger();
+    Standing lost = commitWithoutEastAndTellCore();
+
+    startFrom(old, CORE, EAST);
+    Standing next = bench.await(submit(callOf(ACME, EAST, Stage.COMMITTED))).getCommitted();
+
+    assertThat(next.getVersion()).isGreaterThan(lost.getVersion());
+    assertThat(bench.ledger().quarantines().current()).containsOnlyKeys(CORE);
+  }
+
+  @Test
+  void whatItWasToldIsNothingAgainstCurrentDisksAndWhatItMadeUpNothingAgainstAny() {
+    commitWithoutEastAndTellCore();
+    var madeUp = Mark.newBuilder().setEpoch(1).setPosition(1 << 30).setSeal(1);
+    bench.agent(WEST).disk = hello -> hello.setWitnessed(Witnessed.newBuilder().setLatest(madeUp));
+
+    startFrom(bench.copyLedger(), WEST, CORE, EAST);
+
+    assertThat(bench.ledger().quarantines().current()).isEmpty();
+  }
+
+  @Test
+  void agentsAreToldOfNoCommitThatEveryEdgeHas() {
+    commitTo(ACME, WEST);
+
+    assertThat(marksForAgents()).isEmpty();
+  }
+
+  private Standing commitWithoutEastAndTellCore() {
+    bench.disconnect(EAST);
+    Standing made = bench.await(submit(callOf(ACME, WEST, Stage.COMMITTED))).getCommitted();
+    var told = Witnessed.newBuilder().setLatest(marksForAgents().getFirst());
+    bench.agent(CORE).disk = hello -> hello.setWitnessed(told);
+    return made;
+  }
+
+  private List<Mark> marksForAgents() {
+    return bench.controllers.values().stream()
+        .map(Controller::markMissedByAnEdge)
+        .filter(mark -> mark.getPosition() != 0)
+        .toList();
+  }
+
+  @Test
+  void anAgentWhoseDiskIsNewerThanTheLedgerIsNoWitnessOfRevocations() {
+    var before = Witnessed.newBuilder().setSince(bench.ledger().markForSwitches()).build();
+    MemoryStore old = bench.copyLedger();
+    commitNothing();
+    var after = Witnessed.newBuilder().setSince(bench.ledger().markForSwitches()).build();
+
+    for (Witnessed disk : List.of(Witnessed.getDefaultInstance(), after, before)) {
+      bench.agents.values().forEach(agent -> agent.epoch = 0);
+      List.of(CORE, EAST).forEach(id -> bench.agent(id).disk = hello -> hello.setWitnessed(disk));
+      startFrom(old, CORE, EAST);
+
+      assertThat(bench.controllers.values())
+          .allMatch(each -> each.awaitsWitnessesOfRevocations() != disk.equals(before));
+    }
   }
 
   @Test

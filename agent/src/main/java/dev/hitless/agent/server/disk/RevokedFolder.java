@@ -41,6 +41,7 @@ public final class RevokedFolder {
   private final ReceiptFolder receipts;
   private final VoterCountFile voters;
   private final ControllerListFile controllers;
+  private final WitnessFile witnessed;
   private boolean saving;
 
   /** Blocks while it reads the folder. */
@@ -49,6 +50,7 @@ public final class RevokedFolder {
     receipts = new ReceiptFolder(this.folder.resolve("receipts"), Receipts.MAX_KEPT);
     voters = new VoterCountFile(this.folder);
     controllers = new ControllerListFile(this.folder);
+    witnessed = new WitnessFile(this.folder);
     try {
       files().forEach(name -> revoked.merge(serialIn(name), revisionIn(name), Math::min));
     } catch (IOException e) {
@@ -66,6 +68,10 @@ public final class RevokedFolder {
 
   public ControllerListFile controllers() {
     return controllers;
+  }
+
+  public WitnessFile witnessed() {
+    return witnessed;
   }
 
   public ReceiptFolder receipts() {

@@ -6,6 +6,7 @@ import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Receipt;
 import dev.hitless.wire.agent.Reports;
+import dev.hitless.wire.agent.Revoked;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
@@ -14,8 +15,10 @@ import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +66,8 @@ final class ControllerConnection implements ControllerStream.Listener {
   private @Nullable SerialNumber certificate;
   private @Nullable SerialNumber lastRefused;
   private List<ControllerAddress> named = List.of();
+  private final Set<SerialNumber> namedRevoked = new HashSet<>();
+  private long revokedRevision;
 
   ControllerConnection(
       ControllerAddress address, ConnectionContext dialer, ControllerConnections owner) {
@@ -100,6 +105,19 @@ final class ControllerConnection implements ControllerStream.Listener {
 
   void setNamed(List<ControllerAddress> addresses) {
     named = addresses;
+  }
+
+  void noteRevoked(Revoked list, Set<SerialNumber> serials) {
+    if (list.getWhole() || list.getAsks()) {
+      namedRevoked.clear();
+    }
+    namedRevoked.addAll(serials);
+    revokedRevision = list.getRevision();
+  }
+
+  /** The certificates that the stream in use calls revoked, if its list is of a later revision. */
+  Set<SerialNumber> revokedAfter(long revision) {
+    return current != null && revokedRevision > revision ? namedRevoked : Set.of();
   }
 
   ControllerAddress address() {
@@ -235,6 +253,7 @@ final class ControllerConnection implements ControllerStream.Listener {
     hasChallengedEarly = false;
     certificate = call.certificate();
     named = List.of();
+    namedRevoked.clear();
     heard = false;
     call.sendSignOfLife(Reports.getDefaultInstance());
     // Before the hello, which ends a controller's doubt of its ledger.
@@ -333,9 +352,7 @@ final class ControllerConnection implements ControllerStream.Listener {
     if (orders.getOffersCount() > 0 && current != null) {
       owner.onOffer(current, orders.getOffersList());
     }
-    return orders.getOrdersCount() == 0 || closed
-        ? CompletableFuture.completedFuture(null)
-        : owner.emit(new Event.Received(stream, orders.getOrdersList()));
+    return closed ? CompletableFuture.completedFuture(null) : owner.deliver(stream, orders);
   }
 
   @Override

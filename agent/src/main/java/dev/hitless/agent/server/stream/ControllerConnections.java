@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.RelayChoice;
 import dev.hitless.agent.core.StallDetector;
+import dev.hitless.agent.server.disk.WitnessFile;
 import dev.hitless.trust.PackedSerials;
 import dev.hitless.trust.SerialNumber;
+import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Reports;
 import dev.hitless.wire.agent.Revoked;
@@ -13,6 +15,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -212,14 +215,15 @@ public final class ControllerConnections implements AutoCloseable {
   }
 
   public void send(long stream, List<Report> reports) {
-    Reports batch = Reports.newBuilder().addAllReports(reports).build();
+    Reports.Builder batch = Reports.newBuilder().addAllReports(reports);
     withCall(
         stream,
         call -> {
           if (!reports.isEmpty() && reports.getFirst().hasHello()) {
             vouching.onHello(reports.getFirst().getHello());
+            batch.getReportsBuilder(0).getHelloBuilder().setWitnessed(witnessed().get());
           }
-          call.send(batch);
+          call.send(batch.build());
           obeyWhatWaits();
         });
   }
@@ -246,6 +250,21 @@ public final class ControllerConnections implements AutoCloseable {
     return core.apply(event);
   }
 
+  /** What a controller that is obeyed has sent, on a direct stream or a relayed one. */
+  CompletableFuture<Void> deliver(long stream, Orders orders) {
+    if (orders.hasWitness()) {
+      witnessed().raise(orders.getWitness(), dialer.disk());
+    }
+    orders.getOrdersList().forEach(order -> witnessed().onOrder(order, dialer.disk()));
+    return orders.getOrdersCount() == 0
+        ? CompletableFuture.completedFuture(null)
+        : emit(new Event.Received(stream, orders.getOrdersList()));
+  }
+
+  private WitnessFile witnessed() {
+    return dialer.revoked().witnessed();
+  }
+
   /**
    * What a controller says of its own certificate doesn't count. A thief wouldn't say it, and one
    * that has been reinstated may not know yet.
@@ -259,10 +278,16 @@ public final class ControllerConnections implements AutoCloseable {
             .map(ControllerConnections::serialOf)
             .filter(each -> !each.equals(own))
             .collect(Collectors.toSet());
+    from.noteRevoked(list, serials);
     list.getReinstatedList()
         .forEach(
             each -> dialer.revoked().reinstate(serialOf(each.getSerial()), each.getRevision()));
-    dialer.revoked().learn(list.getRevision(), serials, list.getWhole(), dialer.disk());
+    // One that lags may be between a certificate's reinstatement and its next revocation.
+    var kept = new HashSet<>(serials);
+    if (list.getWhole() || list.getAsks()) {
+      links.values().forEach(link -> kept.addAll(link.revokedAfter(list.getRevision())));
+    }
+    dialer.revoked().learn(list.getRevision(), kept, list.getWhole(), dialer.disk());
     links.values().forEach(ControllerConnection::endIfRevoked);
     relays.forEach(RelayedConnection::endIfRevoked);
     if (list.getAsks()) {

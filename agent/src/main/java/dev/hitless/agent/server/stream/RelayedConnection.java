@@ -84,9 +84,9 @@ final class RelayedConnection implements ControllerStream.Listener {
       long waitNanos = MIN_HEAD_START.toNanos() + 2 * (System.nanoTime() - begunNanos);
       dialer.loop().schedule(this::useIfNeeded, waitNanos, TimeUnit.NANOSECONDS);
     }
-    return orders.getOrdersCount() == 0 || inUse().isEmpty()
+    return inUse().isEmpty()
         ? CompletableFuture.completedFuture(null)
-        : owner.emit(new Event.Received(stream, orders.getOrdersList()));
+        : owner.deliver(stream, orders);
   }
 
   private void useIfNeeded() {

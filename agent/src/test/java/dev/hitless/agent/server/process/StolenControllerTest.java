@@ -32,8 +32,11 @@ import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Receipt;
+import dev.hitless.wire.agent.Release;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Revoked;
+import dev.hitless.wire.agent.Survey;
+import dev.hitless.wire.agent.Witnessed;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -49,6 +52,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -257,6 +261,52 @@ class StolenControllerTest {
     revoked.learn(9, Set.of(), false, Runnable::run);
 
     assertThat(disk().contains(stolen)).isTrue();
+  }
+
+  @Test
+  void twoControllersThatLagDoNotUndoItsSecondRevocation() throws Exception {
+    startAgent();
+    Peer current = next("c1");
+    Peer lagging = next("c2");
+    SerialNumber twice = SerialNumber.parse("f1");
+    tell(current, revoked(9, twice));
+
+    tell(next("c3"), revoked(7, twice));
+    tell(lagging, revoked(8));
+    assertThat(disk().contains(twice)).isTrue();
+
+    tell(current, revoked(10));
+    tell(lagging, revoked(10));
+    assertThat(disk().contains(twice)).isFalse();
+  }
+
+  @Test
+  void theNextAgentShowsTheFirstAndTheNewestMarkThatItsDiskWasToldOfUntilARelease()
+      throws Exception {
+    List<Mark> marks =
+        LongStream.rangeClosed(1, 4)
+            .mapToObj(at -> mark.toBuilder().setPosition(at).build())
+            .toList();
+    ControllerConnections first = startAgent();
+    Peer before = next("c1");
+    assertThat(before.hello.hasWitnessed()).isTrue();
+    for (Mark each : marks.subList(0, 2)) {
+      var survey = Order.newBuilder().setSurvey(Survey.getDefaultInstance()).setMark(each);
+      tell(before, Orders.newBuilder().addOrders(survey));
+    }
+    tell(before, Orders.newBuilder().setWitness(marks.get(2)));
+    tell(before, Orders.newBuilder().setWitness(marks.get(1)));
+    first.close();
+
+    startAgent();
+    Peer after = next("c1");
+    assertThat(after.hello.getWitnessed())
+        .isEqualTo(Witnessed.newBuilder().setSince(marks.get(0)).setLatest(marks.get(2)).build());
+
+    var release = Order.newBuilder().setRelease(Release.getDefaultInstance()).setMark(marks.get(3));
+    tell(after, Orders.newBuilder().addOrders(release));
+    assertThat(disk().witnessed().get())
+        .isEqualTo(Witnessed.newBuilder().setSince(marks.get(3)).build());
   }
 
   @Test

@@ -497,7 +497,7 @@ public final class AgentSessions {
     if (replica.ledger().fabric().find(line.switchId).isPresent()
         && line.finding.stream()
             .noneMatch(found -> found.getReason() == Quarantine.Reason.OTHER_CLUSTER)) {
-      witnesses.onHeard(line.switchId);
+      witnesses.onHeard(line.switchId, line.hello);
     }
     // An epoch that is ahead says nothing against the tables.
     if (access == QuarantineRecorder.Access.ALL

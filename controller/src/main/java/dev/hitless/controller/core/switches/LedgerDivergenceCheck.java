@@ -19,7 +19,7 @@ final class LedgerDivergenceCheck {
    * since the agent spoke (rule 8), or a replica that lags would find the switch ahead.
    */
   static Optional<Quarantine> examine(Hello hello, Ledger ledger) {
-    Mark mark = hello.getMark();
+    Mark mark = markToJudge(hello, ledger);
     var epoch = new Epoch(hello.getEpoch());
     var found =
         Quarantine.newBuilder().setSwitch(hello.getSwitch()).setEpoch(epoch.value()).setMark(mark);
@@ -38,9 +38,13 @@ final class LedgerDivergenceCheck {
       found
           .setReason(Quarantine.Reason.UNKNOWN_MARK)
           .setEvidence(
-              "it was last written under record %s of epoch %s, which this ledger never had"
+              "%s record %s of epoch %s, which this ledger never had"
                   .formatted(
-                      Long.toUnsignedString(mark.getPosition()), new Epoch(mark.getEpoch())));
+                      mark.equals(hello.getMark())
+                          ? "it was last written under"
+                          : "its agent was told of",
+                      Long.toUnsignedString(mark.getPosition()),
+                      new Epoch(mark.getEpoch())));
       if (!ledger.quarantines().isGivenUp(mark)) {
         if (ledger.has(Feature.SAFE_RESTORE)) {
           found.setHighestVersion(hello.getHighest().getVersion());
@@ -66,6 +70,20 @@ final class LedgerDivergenceCheck {
               .build());
     }
     return Optional.empty();
+  }
+
+  /** That of the tables, unless only the agent's disk shows a loss. */
+  private static Mark markToJudge(Hello hello, Ledger ledger) {
+    Mark told = hello.getWitnessed().getLatest();
+    return isLost(told, ledger)
+            && !isLost(hello.getMark(), ledger)
+            && !ledger.disowns(told, new SwitchId(hello.getSwitch()))
+        ? told
+        : hello.getMark();
+  }
+
+  private static boolean isLost(Mark mark, Ledger ledger) {
+    return !ledger.marks().includes(mark) && !ledger.quarantines().isGivenUp(mark);
   }
 
   /** Whether the operator who ended that quarantine knew of all that has been found now. */

@@ -1,12 +1,15 @@
 package dev.hitless.controller.core.switches;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
+import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.Feature;
 import dev.hitless.wire.agent.Hello;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.peer.Unwitnessed;
 import java.util.Collection;
 import java.util.HashSet;
@@ -14,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Which switches have shown, since the cluster last started cold, that they saw no commit which the
@@ -42,7 +46,12 @@ public final class LedgerWitnesses {
   /** One that was added later has no receipt from before. */
   private final Set<SwitchId> atStart = new HashSet<>();
 
+  /** Nor has an agent whose disk was emptied since. It too matters only while some are unheard. */
+  private final SortedSet<SwitchId> emptied = new TreeSet<>();
+
   private boolean knowsFabric;
+  private long positionAtStart = Long.MAX_VALUE;
+  private Mark missed = Mark.getDefaultInstance();
 
   LedgerWitnesses(LedgerReplica replica) {
     this.replica = replica;
@@ -54,15 +63,52 @@ public final class LedgerWitnesses {
       return;
     }
     knowsFabric = true;
+    positionAtStart = replica.ledger().marks().newest().getPosition();
     replica.ledger().fabric().switches().forEach(on -> atStart.add(on.id()));
     atStart.stream().filter(id -> !heardEarly.contains(id)).forEach(unheard::add);
     heardEarly.clear();
     tidy();
   }
 
+  /**
+   * An edge that misses a commit would speak for old disks that lack it. So all agents are told of
+   * that commit, and any one that is heard then shows the loss.
+   */
+  public void onAdvanced(Applied.Advanced advanced, Predicate<SwitchId> isUp) {
+    Ledger ledger = replica.ledger();
+    if (ledger.has(Feature.AGENTS_AS_WITNESSES) && replica.owns(advanced.tenant())) {
+      Tenant tenant = ledger.tenantOrUnborn(advanced.tenant());
+      if (tenant.inForce().isBefore(tenant.version())
+          && (!tenant.pins().isEmpty()
+              || (!advanced.outcomes().isEmpty()
+                  && !tenant.committed().edges().stream().allMatch(isUp)))) {
+        missed = ledger.markForSwitches();
+      }
+    }
+  }
+
+  /** The mark that agents are to keep, or one of no record. */
+  public Mark missedByAnEdge() {
+    return missed;
+  }
+
   /** An agent of this cluster has shown its receipts, even if its switch is then quarantined. */
-  void onHeard(SwitchId id) {
+  void onHeard(SwitchId id, Hello hello) {
     disagreeing.add(id);
+    if ((!knowsFabric || unheard.contains(id)) && hasNewerDisk(hello)) {
+      emptied.add(id);
+    }
+  }
+
+  private boolean hasNewerDisk(Hello hello) {
+    Ledger ledger = replica.ledger();
+    Mark since = hello.getWitnessed().getSince();
+    boolean isOlder =
+        ledger.quarantines().isGivenUp(since)
+            || (ledger.marks().includes(since) && since.getPosition() <= positionAtStart);
+    return ledger.has(Feature.AGENTS_AS_WITNESSES)
+        && hello.hasWitnessed()
+        && !(hello.getWitnessed().hasSince() && isOlder);
   }
 
   /** The ledger has whatever that hello has shown. Returns whether that is news. */
@@ -84,6 +130,7 @@ public final class LedgerWitnesses {
     Set<String> stillUnheard = Set.copyOf(told.getUnheardList());
     boolean news = unheard.removeIf(id -> !stillUnheard.contains(id.value()));
     told.getBlankList().forEach(id -> blank.add(new SwitchId(id)));
+    told.getEmptiedList().forEach(id -> emptied.add(new SwitchId(id)));
     tidy();
     return news;
   }
@@ -97,6 +144,7 @@ public final class LedgerWitnesses {
   private void tidy() {
     if (knowsFabric && unheard.isEmpty()) {
       blank.clear();
+      emptied.clear();
     }
   }
 
@@ -105,6 +153,7 @@ public final class LedgerWitnesses {
     var told = Unwitnessed.newBuilder();
     unheard.forEach(id -> told.addUnheard(id.value()));
     blank.forEach(id -> told.addBlank(id.value()));
+    emptied.forEach(id -> told.addEmptied(id.value()));
     return told.build();
   }
 
@@ -147,7 +196,7 @@ public final class LedgerWitnesses {
   public boolean awaitsMostAgents() {
     long silent = awaitedWithAgents().stream().filter(id -> !disagreeing.contains(id)).count();
     return replica.ledger().fabric().switches().stream()
-            .filter(on -> atStart.contains(on.id()))
+            .filter(on -> atStart.contains(on.id()) && !emptied.contains(on.id()))
             .filter(on -> !unheard.contains(on.id()) || disagreeing.contains(on.id()))
             .limit(silent)
             .count()

@@ -38,6 +38,7 @@ import dev.hitless.trust.AdminToken;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.Revocations;
+import dev.hitless.wire.peer.Heartbeat;
 import io.micrometer.core.instrument.FunctionCounter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -298,7 +299,7 @@ public final class ControllerServer implements AutoCloseable {
               .agents()
               .offer(
                   offers.choose(health.routes(), System.nanoTime() / 1_000_000),
-                  health.tellsAgentsItIsCutOff());
+                  health.tellsAgentsItIsCutOff(parts.agents().sharedRevision()));
         });
     // An answer that is sent before the others have dialled back is lost, and costs a retry.
     long deadline = System.nanoTime() + MESH_PATIENCE.toNanos();
@@ -311,13 +312,17 @@ public final class ControllerServer implements AutoCloseable {
       decider.execute(follower::oweHoldIfNotAutomatic);
     }
     decider.connect(new EffectExecutor(decider, workers, parts, audit, scrapes.meters(), logger));
-    lane.start(parts.log(), parts.peers()::broadcast, onFatal);
+    lane.start(parts.log(), this::broadcast, onFatal);
     firstAdminWatch.start();
     lostRevocations.start();
     auditRecovery.start();
     health.started();
     joined = true;
     logger.info("serving on port {}", settings.listening().api().getPort());
+  }
+
+  private void broadcast(Heartbeat beat) {
+    parts.peers().broadcast(health.withRevokedRevision(beat, parts.agents().lastChangeRevision()));
   }
 
   /** A fixed delay, not a fixed rate: after a pause, checks in a burst would find all silent. */

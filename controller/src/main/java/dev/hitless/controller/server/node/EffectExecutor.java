@@ -110,6 +110,7 @@ final class EffectExecutor implements CoreLoop.Outside {
   private void observe(Controller core) {
     parts.health().setArrived(core.hasArrived());
     parts.health().setInTouch(core.isReady());
+    parts.agents().spread(core.markMissedByAnEdge());
     Ownership map = core.ledger().ownership();
     if (!map.epoch().equals(epoch)) {
       if (!epoch.equals(Epoch.NONE)) {

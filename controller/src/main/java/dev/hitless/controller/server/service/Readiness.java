@@ -9,7 +9,9 @@ import dev.hitless.controller.server.access.Principal;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.Feature;
+import dev.hitless.trust.Endorsement;
 import dev.hitless.wire.ledger.AbandonedRollback;
+import dev.hitless.wire.peer.Heartbeat;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -140,9 +142,23 @@ public final class Readiness {
     return verdict.get().of(id);
   }
 
-  /** Not one that is only busy, or overload would have every agent ask for signatures. */
-  public boolean tellsAgentsItIsCutOff() {
-    return Feature.ALL_RECEIPTS.isOnAt(level) && !hasLeader && verdict.get().isCutOff(self);
+  /**
+   * Whether it may lack a revocation, with its list at that revision. Not one that is only busy, or
+   * overload would have every agent ask for signatures.
+   */
+  public boolean tellsAgentsItIsCutOff(long revokedRevision) {
+    ClusterHealth now = verdict.get();
+    return (Feature.ALL_RECEIPTS.isOnAt(level) && !hasLeader && now.isCutOff(self))
+        || now.members().values().stream()
+            .filter(other -> other.silentMs() < Endorsement.LEASE.toMillis())
+            .anyMatch(other -> other.said().getRevokedRevision() > revokedRevision);
+  }
+
+  /** Lets the others see whether they lack a revocation. */
+  public Heartbeat withRevokedRevision(Heartbeat beat, long revision) {
+    return Feature.ALL_RECEIPTS.isOnAt(level)
+        ? beat.toBuilder().setRevokedRevision(revision).build()
+        : beat;
   }
 
   public PeerRoutes routes() {

@@ -11,6 +11,7 @@ import dev.hitless.trust.Identity;
 import dev.hitless.trust.PackedSerials;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Challenge;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Receipt;
@@ -51,6 +52,7 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
   private static final long MAX_SIGN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(1_025);
 
   private static final int MAX_SILENT_CHECKS = 3;
+  private static final Duration MIN_WITNESS_GAP = Duration.ofSeconds(5);
   private static final int MAX_RELAYS = 8;
   private static final int MAX_CHALLENGE_BYTES = 64;
   private static final Duration MIN_CHALLENGE_GAP = Duration.ofMillis(500);
@@ -72,6 +74,7 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
   private final Map<Long, CompletableFuture<Boolean>> handedOut = new ConcurrentHashMap<>();
   private volatile int level;
   private volatile boolean takesPieces;
+  private volatile boolean isSurveyed;
   private volatile String release = "";
   private volatile int startId;
   private volatile Map<String, String> relays = Map.of();
@@ -81,6 +84,8 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
       System.nanoTime() + ThreadLocalRandom.current().nextLong(MIN_SIGN_GAP_NANOS);
   private RevocationUpdate told = RevocationUpdate.NONE;
   private long nextChallengeNanos = System.nanoTime();
+  private Mark witnessed = Mark.getDefaultInstance();
+  private long nextWitnessNanos = System.nanoTime();
   private boolean claimed;
   private boolean greeted;
   private boolean ended;
@@ -196,7 +201,7 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
   /** Writes carry the sign of life. An agent that awaits admission takes nothing beside that. */
   void sendWithSign(Orders.Builder orders) {
     if (orders.getOrders(0).hasWrite()) {
-      orders.addAllOffers(port.signOfLife().getOffersList());
+      orders.mergeFrom(port.signOfLife());
       putOffNextSign();
     }
     send(orders.build());
@@ -204,6 +209,9 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
 
   void send(Orders orders) {
     unanswered.addAndGet(orders.getOrdersList().stream().filter(each -> each.getId() != 0).count());
+    if (!isSurveyed && orders.getOrdersList().stream().anyMatch(Order::hasSurvey)) {
+      isSurveyed = true;
+    }
     if (!takesPieces && orders.getOrdersList().stream().anyMatch(this::allowsPieces)) {
       takesPieces = true;
     }
@@ -357,6 +365,19 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
       end(Status.DEADLINE_EXCEEDED.withDescription("the agent has fallen silent"));
     } else {
       tellOfRevocations();
+      tellOfMissedCommit();
+    }
+  }
+
+  /**
+   * Only after a survey, or it could replace a mark that the ledger has yet to be compared with.
+   */
+  private void tellOfMissedCommit() {
+    Mark mark = port.toWitness();
+    if (isSurveyed && !mark.equals(witnessed) && System.nanoTime() - nextWitnessNanos >= 0) {
+      witnessed = mark;
+      nextWitnessNanos = System.nanoTime() + MIN_WITNESS_GAP.toNanos();
+      send(Orders.newBuilder().setWitness(mark).build());
     }
   }
 

@@ -13,6 +13,7 @@ import dev.hitless.trust.Identity;
 import dev.hitless.trust.Revocations;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Challenge;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.TurnAway;
 import io.grpc.Status;
@@ -73,7 +74,10 @@ public final class ConnectedAgents implements AutoCloseable {
   private volatile int voters;
   private volatile Orders signOfLife = Orders.getDefaultInstance();
   private volatile RevocationUpdate revoked = RevocationUpdate.NONE;
+  private volatile long sharedRevision;
+  private volatile long lastChangeRevision;
   private volatile Fabric fabric = Fabric.EMPTY;
+  private volatile Mark toWitness = Mark.getDefaultInstance();
   private long checkedParts;
 
   // Confined to the deciding thread.
@@ -134,7 +138,20 @@ public final class ConnectedAgents implements AutoCloseable {
    */
   public void shareRevocations(boolean whole, Map<SerialNumber, Long> reinstated) {
     everShared.addAll(revocations.list().serials());
-    revoked = revoked.next(revocations.list(), whole, whole ? Map.of() : reinstated);
+    RevocationUpdate before = revoked;
+    revoked = before.next(revocations.list(), whole, whole ? Map.of() : reinstated);
+    sharedRevision = revocations.list().revision();
+    lastChangeRevision = revoked == before ? lastChangeRevision : sharedRevision;
+  }
+
+  /** The revision up to which agents are told of all revocations. */
+  public long sharedRevision() {
+    return sharedRevision;
+  }
+
+  /** A controller that has yet to reach this revision may lack a revocation. */
+  public long lastChangeRevision() {
+    return lastChangeRevision;
   }
 
   /** A running ledger loses nothing. So if it lacks one of these, that has been reinstated. */
@@ -152,6 +169,15 @@ public final class ConnectedAgents implements AutoCloseable {
 
   RevocationUpdate revoked() {
     return revoked;
+  }
+
+  /** Has each agent told of that mark, at one of its next checks. */
+  public void spread(Mark mark) {
+    toWitness = mark;
+  }
+
+  Mark toWitness() {
+    return toWitness;
   }
 
   public void follow(Fabric newer) {
@@ -227,6 +253,8 @@ public final class ConnectedAgents implements AutoCloseable {
         link.check();
       }
       if (link.isSignDue(nowNanos)) {
+        // The sign may vouch for another controller, by the list that the agent has.
+        link.tellOfRevocations();
         link.sendSignOfLife();
       }
     }

@@ -118,6 +118,35 @@ class AgentsHearOfRevocationsTest {
     }
   }
 
+  @Test
+  void aControllerThatLacksARevocationVouchesForNobodyUntilItHasToldOfIt() throws Exception {
+    List<ControllerSettings> three =
+        InProcessCluster.in(folder.resolve("three"), List.of("a", "b", "c"));
+    try (var cluster = new TestCluster(three, _ -> {})) {
+      int lagging = cluster.node(2).parts.log().status().leader().equals(Optional.of("c")) ? 1 : 2;
+      settings = three.get(lagging);
+      var caughtUp = new CompletableFuture<Void>();
+      try {
+        holdDecidingThread(cluster.node(lagging), caughtUp);
+        await()
+            .atMost(TestCluster.PATIENCE)
+            .untilAsserted(() -> cluster.api(0).send("POST", REVOKED, "{'id': 'f1'}").ok());
+
+        await()
+            .atMost(TestCluster.PATIENCE)
+            .ignoreExceptions()
+            .until(() -> new Listener("spare").nextSign().getCutOff());
+      } finally {
+        caughtUp.complete(null);
+      }
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .ignoreExceptions()
+          .until(() -> !new Listener("spare").nextSign().getCutOff());
+      assertThat(describe(new Listener("spare").next())).isEqualTo("all [f1]");
+    }
+  }
+
   /** A node that has not been told to join is as one that warms up. */
   @Test
   void aControllerThatWarmsUpCountersignsAndTakesNoOtherPart() throws Exception {
@@ -433,6 +462,16 @@ class AgentsHearOfRevocationsTest {
           return orders.getCountersignature();
         }
       }
+    }
+
+    /** A stream's first message says nothing. */
+    Orders nextSign() throws Exception {
+      call.read();
+      Orders orders;
+      do {
+        orders = call.read();
+      } while (orders.hasRevoked() || orders.getControllersCount() + orders.getVoters() > 0);
+      return orders;
     }
 
     void readToTheEnd() throws Exception {
