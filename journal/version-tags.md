@@ -40,7 +40,7 @@ since nothing tells the two apart. A false answer is worse than a refusal, so th
 **The fix.** From level 9, an owner that commits beside a silent or pinned edge tells the mark to every agent that it has surveyed, within a second and then at most every 5 s. The agent keeps it in a file (`WitnessFile`), and shows it in its hello.
 Nothing is written to the switch, and no commit waits. A ledger that lacks such a mark, and finds its seal true, treats it as the switch's own: it quarantines the switch and skips versions, and three hold the cluster. A release clears the file.
 
-**The tests.** `OldDisksTest.anAgentWhoseSwitchALostCommitLeftAloneShowsItIfAnEdgeMissedIt`, and `StolenControllerTest` for the file. On real processes, 0.5.0 gave version 2 out twice, and this gave 10,001. A start on current disks raised no alarm.
+**The tests.** `OldDisksTest.anAgentWhoseSwitchALostCommitLeftAloneShowsItIfAnEdgeMissedIt`, `AgentsHearOfRevocationsTest` for the telling, and `StolenControllerTest` for the file. On real processes, 0.5.0 gave version 2 out twice, and this gave 10,001. A start on current disks raised no alarm.
 
 **The cost.** While commits go on beside a silent edge, each owner sends each agent a message every 5 s, and the agent replaces a small file with no sync. That was not measured at full size.
 Old disks from before such a commit now hold the cluster, where they may have cost only a quarantine or two.

@@ -82,8 +82,8 @@ final class LedgerDivergenceCheck {
         : hello.getMark();
   }
 
-  private static boolean isLost(Mark mark, Ledger ledger) {
-    return !ledger.marks().includes(mark) && !ledger.quarantines().isGivenUp(mark);
+  private static boolean isLost(Mark shown, Ledger ledger) {
+    return !ledger.marks().includes(shown) && !ledger.quarantines().isGivenUp(shown);
   }
 
   /** Whether the operator who ended that quarantine knew of all that has been found now. */

@@ -11,6 +11,7 @@ import dev.hitless.controller.server.service.RestoreHandler;
 import dev.hitless.controller.server.warmup.InProcessCluster;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.SwitchIdentity;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.trust.Authority;
@@ -24,6 +25,7 @@ import dev.hitless.wire.agent.Challenge;
 import dev.hitless.wire.agent.Claim;
 import dev.hitless.wire.agent.Countersignature;
 import dev.hitless.wire.agent.Hello;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Receipt;
 import dev.hitless.wire.agent.Report;
@@ -144,6 +146,38 @@ class AgentsHearOfRevocationsTest {
           .ignoreExceptions()
           .until(() -> !new Listener("spare").nextSign().getCutOff());
       assertThat(describe(new Listener("spare").next())).isEqualTo("all [f1]");
+    }
+  }
+
+  @Test
+  void anAgentIsAlsoToldTheMarkOfACommitThatAnEdgeHasMissed() throws Exception {
+    try (var cluster = new TestCluster(List.of(settings), _ -> {})) {
+      Rest admin = cluster.api(0);
+      Authority.in(settings.certificates()).issueAgents(List.of("dead"));
+      ManagedChannel edge = cluster.dial(settings.listening().agents(), Identity.agent("dead"));
+      TestCluster.keepPlaying("dead", edge);
+      String attach = "'put': {'attachments': [{'switch': 'dead', 'port': 1, 'vlan': 10}]}";
+      admin.commit("shop", "{'requestId': 'a', 'timeoutMs': 60000, " + attach + "}").ok();
+      admin
+          .send("POST", "/v1/fabric/edits", "{'putSwitches': [{'id': 'spare', 'capacity': 9}]}")
+          .ok();
+      edge.shutdownNow();
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(() -> !admin.get("/v1/switches/dead").ok().path("reachable").asBoolean());
+      long before = cluster.node(0).parts.desk().read(Ledger::markForSwitches).getPosition();
+
+      String drop =
+          "'put': {'rules': [{'switch': 'leaf-1', 'priority': 1, 'action': {'drop': true}}]}";
+      admin
+          .commit(
+              "shop", "{'requestId': 'b', 'timeoutMs': 60000, 'wait': 'COMMITTED', " + drop + "}")
+          .ok();
+
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .ignoreExceptions()
+          .until(() -> new Listener("spare").greetAndAwaitMark().getPosition() > before);
     }
   }
 
@@ -436,7 +470,16 @@ class AgentsHearOfRevocationsTest {
       return call.write(reports.build());
     }
 
-    void remember(SerialNumber... serials) throws Exception {
+    Mark greetAndAwaitMark() throws Exception {
+      greet();
+      Orders orders;
+      do {
+        orders = call.read();
+      } while (!orders.hasWitness());
+      return orders.getWitness();
+    }
+
+    private void greet() throws Exception {
       long number = SwitchIdentity.instanceFrom(id.hashCode());
       var hello =
           Hello.newBuilder()
@@ -444,6 +487,10 @@ class AgentsHearOfRevocationsTest {
               .setLevel(FormatLevel.SUPPORTED)
               .setClaim(Claim.newBuilder().setDatapathId(number).setInstance(number));
       write(Reports.newBuilder().addReports(Report.newBuilder().setHello(hello)));
+    }
+
+    void remember(SerialNumber... serials) throws Exception {
+      greet();
       assertThat(next().getAsks()).isTrue();
       write(
           Reports.newBuilder()

@@ -406,6 +406,20 @@ class AuditTrailTest {
     }
   }
 
+  @Test
+  void itWaitsItsWholeSecondForADiskThatHangs(@TempDir Path folder) throws Exception {
+    try (var lone = new TestCluster(folder, "c1")) {
+      lone.api(0).commit("shop", "{'requestId': 'warming', 'timeoutMs': 60000}").ok();
+      synchronized (lone.node(0).audit) {
+        long began = System.nanoTime();
+
+        lone.api(0).commit("shop", "{'requestId': 'patient', 'timeoutMs': 60000}").ok();
+
+        assertThat(System.nanoTime() - began).isGreaterThan(AuditLog.MAX_BEGUN_WAIT.toNanos());
+      }
+    }
+  }
+
   /** The log writes under its own lock, so holding that is a disk that hangs. */
   @Test
   void aCommitThatIsBegunIsOnADiskThoughAllHang(@TempDir Path folder) throws Exception {

@@ -80,7 +80,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** A loaded machine can make a stream fall silent, after which a real agent dials again too. */
-  private static void keepPlaying(String id, ManagedChannel channel) {
+  static void keepPlaying(String id, ManagedChannel channel) {
     Thread.startVirtualThread(
         () -> {
           while (!channel.isShutdown()) {
