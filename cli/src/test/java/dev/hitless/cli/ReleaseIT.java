@@ -34,6 +34,7 @@ class ReleaseIT {
             sed "s|/etc/hitless/||; s|/var/lib/||" opt/etc/controller.conf >controller.conf
             ./hitless controller --config controller.conf --check
             ls opt/systemd
+            (cd opt/proto; grep -rho 'hitless/v1/[a-z]*[.]proto' . | xargs ls >/dev/null)
             test -z "$(for each in hitless-*.tar.gz; do tar -tvzf "$each"; done | grep -v '^.......r')"
             ./hitless --help >/dev/null
             ./hitless switch --help >/dev/null
