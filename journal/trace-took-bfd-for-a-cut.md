@@ -14,3 +14,5 @@
 **The test.** `CablingChecksTest.aLinkThatAnswersThoughBfdHearsNothingIsToldApartFromACutOne`, for the agent's part.
 
 **The cost.** None. Until the link's next answer, within 2.4 s, the trace still says "Lost".
+
+**The other direction.** A model testing that fix found that a trace from the end without BFD still said "Lost", since only the other end reports the answer. `trace` now asks both. `TraceOfLinksTest` shows it.

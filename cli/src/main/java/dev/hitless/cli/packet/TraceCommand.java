@@ -184,20 +184,20 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
   /** The first on its way that an agent knows to carry nothing. */
   private Optional<String> brokenLink(PacketPath journey) {
     Map<Port, String> down = linksDown();
-    for (PacketPath.Stop stop : journey.stops().subList(0, journey.stops().size() - 1)) {
+    for (int next = 1; next < journey.stops().size(); next++) {
+      PacketPath.Stop stop = journey.stops().get(next - 1);
       if (!(stop.rule().orElseThrow().action() instanceof Action.Output(int port, _, _, _))) {
         continue;
       }
       String at = stop.in().switchId().value();
-      var request = GetSwitchRequest.newBuilder().setId(at).build();
-      String state =
-          session()
-              .call(OperatorGrpc.getGetSwitchMethod(), request)
-              .getLinksOrDefault(port, "unknown");
-      if (state.equals(LinkFaults.ANSWERS_WITHOUT_BFD)) {
-        continue;
+      var near = new Port(stop.in().switchId(), port);
+      String state = stateAt(near);
+      // Only the end that runs BFD says that the link answers all the same.
+      if (down.containsKey(near)
+          && !state.equals(LinkFaults.ANSWERS_WITHOUT_BFD)
+          && !stateAt(journey.stops().get(next).in()).equals(LinkFaults.ANSWERS_WITHOUT_BFD)) {
+        state = down.get(near);
       }
-      state = down.getOrDefault(new Port(stop.in().switchId(), port), state);
       if (state.equals("silent") || state.startsWith("closed") || state.startsWith("down")) {
         return Optional.of(
             "Lost after %s: its link on port %d is %s. See: hitless switch show %1$s"
@@ -205,6 +205,13 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
       }
     }
     return Optional.empty();
+  }
+
+  private String stateAt(Port end) {
+    var request = GetSwitchRequest.newBuilder().setId(end.switchId().value()).build();
+    return session()
+        .call(OperatorGrpc.getGetSwitchMethod(), request)
+        .getLinksOrDefault(end.number(), "unknown");
   }
 
   private static String ending(PacketPath journey) {
