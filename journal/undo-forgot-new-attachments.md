@@ -22,7 +22,9 @@
 **The fix.** The undo follows those frames from every attachment (`LeakCheck`). A switch from which they would reach another tenant stays complete, unless the operator gives `--accept different`.
 To steer them too would cut a tenant off that has gone back at only some switches, since its replies must take the way of the requests.
 
-**The test** is the same.
+A model testing it found that the undo also gives the old flows the places that a tenant has left, whose machines may be another tenant's by now. Those may reach no attachment at all.
+
+**The test** is the same, and `AdoptionIT.noUndoJoinsAPlaceThatATenantHasLeftToAnother`.
 
 **The cost.** The undo reads the old flows.
 

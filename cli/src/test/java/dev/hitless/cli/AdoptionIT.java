@@ -258,6 +258,20 @@ class AdoptionIT {
     assertThat(adopt("status").succeeded()).contains("shop: old\n", "next: moved");
   }
 
+  @Test
+  void noUndoJoinsAPlaceThatATenantHasLeftToAnother() throws IOException {
+    startHitless();
+    prepare();
+    apply("shop.yaml", endpoints("shop", 1));
+    adopt("finish", "shop", "--accept=different,uncarried").succeeded();
+    adopt("complete").succeeded();
+    hitless("delete", "shop", "--timeout=2m").succeeded();
+    apply("bank.yaml", endpoints("bank", 1).replaceAll("  h1.*\n", ""));
+
+    assertThat(adopt("complete", "--undo").exitedWith(6))
+        .contains("leaf-1 stays complete", "from leaf-1:1", "delivered at leaf-2:1");
+  }
+
   private void atLevel6OnlyStagesOfThatLevelAreStored() throws IOException {
     String asAtLevel6 = "--via=sed 's/ steer completed$/ steer finished/' | " + via;
     hitless("adopt", "complete", "--undo", asAtLevel6).succeeded();

@@ -13,6 +13,7 @@ import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.FormatLevel;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,12 +51,16 @@ final class CompletedPlaces {
     return tenant;
   }
 
-  private Optional<String> leakFrom(SwitchId id, Map<Place, Steered> places) {
+  /** A place that its tenant has left is nobody's, and may by now be another tenant's machine. */
+  private Optional<String> leakFrom(SwitchId id, Steering now) {
+    var tenants = new LinkedHashMap<Place, String>();
+    now.places().keySet().forEach(place -> tenants.put(place, ""));
+    bySwitch.getOrDefault(id, Map.of()).forEach((place, own) -> tenants.put(place, own.tenant()));
     Optional<String> leak;
     try {
       leak =
-          places.entrySet().stream()
-              .flatMap(each -> leaksFrom(id, each.getKey(), each.getValue().tenant()).stream())
+          tenants.entrySet().stream()
+              .flatMap(each -> leaksFrom(id, each.getKey(), each.getValue()).stream())
               .findFirst()
               .map(Finding::toString);
     } catch (SwitchShell.SwitchFailure | TooManyCasesException | InvalidPolicyException e) {
@@ -89,7 +94,7 @@ final class CompletedPlaces {
           now.isComplete()
               ? bySwitch.getOrDefault(id, Map.of())
               : Maps.filterValues(now.places(), each -> each.stage() == Stage.COMPLETED);
-      return (now.isComplete() ? leakFrom(id, places) : Optional.<String>empty())
+      return (now.isComplete() ? leakFrom(id, now) : Optional.<String>empty())
           .or(() -> shell.tell(id, Steering.request(places, storedAs)))
           .or(() -> shell.tell(id, "complete false"));
     } catch (SwitchShell.SwitchFailure e) {
