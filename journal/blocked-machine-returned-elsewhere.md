@@ -15,6 +15,9 @@
 new endpoint of the prefix would be refused for it. So the policy remembers which machines have left a blocked prefix (`Absence`), and only those are refused.
 Earlier files could tell that too, but they expire. A narrower copy of the block would go on stopping the machine after the block's deletion, so the note is a rule for IP protocol 0, which no packet reaches.
 
+**Blocks that name no source,** such as one of a port, follow a move, but left no note. A model testing the second mend found that. They now leave one too, with the port if they name it.
+A block that shields an endpoint on its own switch doesn't, since it stops the machine wherever that is (`FileCommitTest.aMachineThatWasLeftOutDoesNotReturnPastABlockOfItsPlace`).
+
 **The test.** `FileCommitTest.aBlockedMachineThatWasLeftOutDoesNotReturnElsewhere`, and the two after it.
 
 **The cost.** A block that was set in advance, for a machine that is new, gets that refusal too. Each absent machine takes one entry.

@@ -34,6 +34,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FileCommitTest {
@@ -524,5 +525,40 @@ class FileCommitTest {
 
     assertRefused(FILE, "c is added on leaf-9");
     apply(FILE.replace("leaf-9, port: 1", "leaf-0, port: 3"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0.0.0.0/0", "1, 10.0.0.3", "-1, 10.0.0.3"})
+  void aMachineThatWasLeftOutDoesNotReturnPastABlockOfItsPlace(int port, String target) {
+    var block = new Rule(60_000, towards(port, target), Action.DROP);
+    edit(new Change.Builder().put(LEAF, block));
+    List.of(WITHOUT_A, FILE, WITHOUT_A, WITHOUT_A).forEach(this::apply);
+
+    assertRefused(A_ELSEWHERE, "a is added on leaf-5");
+    apply(
+        WITHOUT_A.replace(
+            "rules:", "  d: {switch: leaf-5, port: 2, vlan: 7, address: 10.0.0.4}\nrules:"));
+
+    edit(new Change.Builder().put(new SwitchId("leaf-5"), block));
+    apply(A_ELSEWHERE);
+    assertThat(tenant.policy().sliceOn(LEAF).rules())
+        .filteredOn(Compiler::isBlock)
+        .containsExactly(block);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0.0.0.0/0", "-1, 10.0.0.2"})
+  void butItDoesBesideOneOfAnotherPortOrOneThatShieldsANeighbour(int port, String target) {
+    edit(new Change.Builder().put(LEAF, new Rule(60_000, towards(port, target), Action.DROP)));
+
+    apply(WITHOUT_A);
+    apply(A_ELSEWHERE);
+
+    assertThat(tenant.policy().sliceOn(new SwitchId("leaf-5")).attachmentCount()).isOne();
+  }
+
+  private static Match towards(int inPort, String target) {
+    return new Match(
+        inPort, Prefix.ANY, Prefix.parse(target), Match.ANY, Match.ANY, Match.ANY, Match.ANY);
   }
 }

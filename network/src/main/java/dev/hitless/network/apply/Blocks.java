@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,7 +39,7 @@ record Blocks(Policy policy, List<Block> all, List<Absence> absences) {
     for (SwitchId id : policy.switches()) {
       for (Rule rule : policy.sliceOn(id).rules()) {
         if (Absence.isNotedBy(rule)) {
-          absences.add(new Absence(id, rule.match().ipSrc()));
+          absences.add(Absence.notedBy(id, rule));
         } else if (Compiler.isBlock(rule)) {
           all.add(new Block(id, rule));
         }
@@ -55,10 +56,47 @@ record Blocks(Policy policy, List<Block> all, List<Absence> absences) {
         all,
         Stream.concat(
                 absences.stream(),
-                before.stream().map(old -> new Absence(old.switchId(), old.address())))
-            .filter(each -> !present.contains(each.address()) && isInABlockedPrefix(each, effort))
+                before.stream()
+                    .map(
+                        old -> new Absence(old.switchId(), old.attachment().port(), old.address())))
+            .filter(each -> !present.contains(each.address()))
+            .flatMap(each -> asNoted(each, after, effort).stream())
             .distinct()
             .toList());
+  }
+
+  private Optional<Absence> asNoted(Absence machine, List<Endpoint> after, Effort effort) {
+    List<Block> ofItsPlace = blocksOfPlace(machine, after, effort);
+    if (ofItsPlace.stream().anyMatch(block -> block.rule().match().inPort() != Match.ANY)) {
+      return Optional.of(machine);
+    }
+    return Optional.of(new Absence(machine.on(), Match.ANY, machine.address()))
+        .filter(_ -> !ofItsPlace.isEmpty() || isInABlockedPrefix(machine, effort));
+  }
+
+  /** They name no source. One that shields an endpoint at its own switch stops it anywhere. */
+  private List<Block> blocksOfPlace(Absence machine, List<Endpoint> after, Effort effort) {
+    effort.spend(STEPS_PER_COMPARISON * all.size());
+    var found = new ArrayList<Block>();
+    for (Block block : all) {
+      Match match = block.rule().match();
+      if (block.on().equals(machine.on())
+          && match.ipSrc().length() == 0
+          && match.version() == machine.address().version()
+          && (match.inPort() == Match.ANY
+              ? !isAllOn(block.on(), match.ipDst(), after, effort)
+              : match.inPort() == machine.port())) {
+        found.add(block);
+      }
+    }
+    return found;
+  }
+
+  private static boolean isAllOn(
+      SwitchId on, Prefix addresses, List<Endpoint> endpoints, Effort effort) {
+    effort.spend(2L * endpoints.size());
+    List<Endpoint> holders = endpoints.stream().filter(each -> has(each, addresses)).toList();
+    return !holders.isEmpty() && holders.stream().allMatch(each -> each.switchId().equals(on));
   }
 
   private boolean isInABlockedPrefix(Absence machine, Effort effort) {
@@ -179,13 +217,41 @@ record Blocks(Policy policy, List<Block> all, List<Absence> absences) {
           if (earlier.stream().noneMatch(old -> has(old, now.address()))
               && (stoppedAll || hasLeft(block.on(), now, effort))
               && !isStopped(now, match, effort)) {
-            throw new OverwriteException(
-                "%s is added on %s, where it may get around a block of its address: %s. Put that block there too, or write a deny for it in the file and delete the block"
-                    .formatted(now.name(), now.switchId(), block));
+            throw getsAround(now, "its address", block);
           }
         }
       }
     }
+    absences.forEach(machine -> requireStoppedOnReturn(machine, before, after, effort));
+  }
+
+  private void requireStoppedOnReturn(
+      Absence machine, List<Endpoint> before, List<Endpoint> after, Effort effort) {
+    effort.spend(2L * (before.size() + after.size()));
+    Predicate<Endpoint> hasIt =
+        each -> each.address().equals(machine.address()) || has(each, machine.address());
+    if (before.stream().anyMatch(hasIt)) {
+      // Its blocks follow a move.
+      return;
+    }
+    for (Endpoint now : after.stream().filter(hasIt).toList()) {
+      for (Block block : blocksOfPlace(machine, after, effort)) {
+        Match wanted = block.rule().match();
+        if (alikeAt(now, wanted, effort).stream()
+            .noneMatch(
+                each ->
+                    coversPortOf(now, each)
+                        && covers(each, partOf(now, machine.address()), wanted.ipDst()))) {
+          throw getsAround(now, "its last place", block);
+        }
+      }
+    }
+  }
+
+  private static OverwriteException getsAround(Endpoint now, String blocked, Block block) {
+    return new OverwriteException(
+        "%s is added on %s, where it may get around a block of %s: %s. Put that block there too, or write a deny for it in the file and delete the block"
+            .formatted(now.name(), now.switchId(), blocked, block));
   }
 
   private boolean hasLeft(SwitchId on, Endpoint machine, Effort effort) {
@@ -200,23 +266,26 @@ record Blocks(Policy policy, List<Block> all, List<Absence> absences) {
   }
 
   private boolean isStopped(Endpoint at, Match wanted, Effort effort) {
-    effort.spend(STEPS_PER_COMPARISON * all.size());
     Prefix source = wanted.ipSrc();
     Prefix target = wanted.ipDst();
-    List<Match> alike =
-        all.stream()
-            .filter(block -> block.on().equals(at.switchId()))
-            .map(block -> block.rule().match())
-            .filter(each -> each.version() == wanted.version())
-            .filter(
-                each -> each.equals(narrowed(wanted, each.inPort(), each.ipSrc(), each.ipDst())))
-            .toList();
+    List<Match> alike = alikeAt(at, wanted, effort);
     return (!has(at, source)
             || alike.stream()
                 .anyMatch(
                     each -> coversPortOf(at, each) && covers(each, partOf(at, source), target)))
         && (!has(at, target)
             || alike.stream().anyMatch(each -> covers(each, source, partOf(at, target))));
+  }
+
+  /** The blocks on its switch that differ from that one in their port and addresses at most. */
+  private List<Match> alikeAt(Endpoint at, Match wanted, Effort effort) {
+    effort.spend(STEPS_PER_COMPARISON * all.size());
+    return all.stream()
+        .filter(block -> block.on().equals(at.switchId()))
+        .map(block -> block.rule().match())
+        .filter(each -> each.version() == wanted.version())
+        .filter(each -> each.equals(narrowed(wanted, each.inPort(), each.ipSrc(), each.ipDst())))
+        .toList();
   }
 
   private static boolean covers(Match block, Prefix source, Prefix target) {
