@@ -88,6 +88,7 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | During an adoption, the agent's router advertisements reach tenants that are still on the old flows | mended, shown by a trace on Open vSwitch: [journal](back-cut-ipv6.md) |
 | `adopt back` leaves steering on an edge that the tenant has left | reproduced on real processes, and mended: [3-T86](back-left-a-former-edge.md) |
 | A file whose dry run ends as unknown may be invalid, and its folder is applied | mended: [3-T84](unchecked-file-in-a-folder.md) |
+| A change in JSON whose `source` is the last file counts as compiled | reproduced on real processes, and mended: [3-T87](source-passed-for-compiled.md). Open for a new file |
 | A tenant's first file is not checked against its blocks | shown in a test, and mended: [3-T89](first-file-around-a-block.md) |
 | An adoption ignores the old bridge's fragment mode | shown by a trace on Open vSwitch, and open as [3-T70](adoption-misread-first-fragments.md#what-is-left) |
 | A file whose dry run ends in a conflict may be invalid too, and its folder is applied | mended, [3-T34](invalid-file-behind-a-conflict.md), and for one that is too large, [3-T73](invalid-file-behind-a-full-table.md) |

@@ -3,6 +3,12 @@ package dev.hitless.network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.network.RandomNetwork.Host;
+import dev.hitless.network.apply.CompiledPolicies;
+import dev.hitless.network.compile.Compiler;
+import dev.hitless.network.compile.PathLimits;
+import dev.hitless.network.source.Network;
+import dev.hitless.network.source.NetworkException;
+import dev.hitless.network.source.NetworkReader;
 import dev.hitless.network.trace.Packet;
 import dev.hitless.network.trace.PacketPath;
 import dev.hitless.network.trace.PacketPath.Ending;
@@ -11,6 +17,7 @@ import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -82,6 +89,36 @@ class CompilerTest {
     Collections.shuffle(shuffled, random);
     var other = new RandomNetwork(shuffled, network.lines(), network.through(), network.avoid());
     assertThat(difference(network.yaml(), other.yaml()).edits()).isEmpty();
+  }
+
+  @Property(tries = 500, seed = "3", shrinking = ShrinkingMode.OFF)
+  void aPolicyComesFromItsFileWhicheverPathsItWasGiven(@ForAll Random random) {
+    String yaml = RandomNetwork.draw(random).yaml();
+    Network network = NetworkReader.read("net.yaml", yaml);
+    Policy policy = Clos.compile(yaml, Clos.WHOLE);
+    for (int round = 0; round < 3; round++) {
+      Fabric fabric =
+          Clos.draining(
+              Set.of(
+                  "core-" + random.nextInt(6),
+                  "agg-" + random.nextInt(12),
+                  "leaf-" + random.nextInt(24) + ":49"));
+      Set<Port> dead =
+          Set.of(
+              Clos.port("leaf-" + random.nextInt(Clos.LEAVES), 49 + random.nextInt(2)),
+              Clos.port("agg-" + random.nextInt(6), 49));
+      Change change;
+      try {
+        change = Compiler.compile(network, fabric, policy, PathLimits.lenient(dead, policy));
+      } catch (NetworkException _) {
+        // The drains have left it no way.
+        continue;
+      }
+      policy = policy.after(fabric.labels().applyTo(change), policy.version().plus(1));
+
+      assertThat(CompiledPolicies.comeFrom(yaml, policy, fabric)).as(yaml).isTrue();
+      assertThat(CompiledPolicies.comeFrom(yaml, policy, Clos.WHOLE)).as(yaml).isTrue();
+    }
   }
 
   @Test

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.work.JobScheduler;
+import dev.hitless.knownbug.KnownBug;
+import dev.hitless.ledger.state.Tenant;
 import dev.hitless.network.apply.CopyMark;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
@@ -12,6 +14,7 @@ import dev.hitless.policy.Match;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantId;
+import dev.hitless.policy.Version;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.Refusal;
@@ -206,6 +209,51 @@ class NetworkCommitTest {
     send(file("\"\\x").clearCompile());
 
     assertThat(send(file(FILE.replace("443", "80"))).getCommitted().getVersion()).isEqualTo(3);
+  }
+
+  @Test
+  void aChangeThatBringsTheLastFileAsItsSourceIsNotUndoneByTheNext() {
+    send(file(FILE));
+
+    assertThat(nextFileAfterADenyWithSource(FILE).getRefused().getMessage())
+        .contains("came from no network file");
+  }
+
+  @Test
+  void norIsOneThatBringsANewFile() {
+    send(file(FILE));
+
+    Answer next = nextFileAfterADenyWithSource(FILE.replace("443", "22"));
+
+    KnownBug.shows("3-T87", "refused", () -> assertThat(next.hasRefused()).as("refused").isTrue());
+  }
+
+  private Answer nextFileAfterADenyWithSource(String source) {
+    Call.Builder deny = put(SHOP, new Rule(1_990, Match.ALL, Action.DROP));
+    assertThat(send(deny.setProvenance(Provenance.newBuilder().setSource(source))).hasCommitted())
+        .isTrue();
+    return send(file(FILE.replace("443", "80")));
+  }
+
+  @Test
+  void aSavedPlanOfTheLastFileCountsAsCompiled() {
+    send(file(FILE));
+    send(put(SHOP, new Rule(1_990, Match.ALL, Action.DROP)));
+    Call.Builder overwriting = file(FILE).setKind(Call.Kind.VALIDATE);
+    overwriting.getCompileBuilder().setOverwrite(true);
+    Preview plan = send(overwriting).getPreview();
+    send(put(SHOP, BLOCK));
+    int version =
+        send(file(FILE).clearCompile().setChange(plan.getDifference())).getCommitted().getVersion();
+
+    Tenant shop = bench.ledger().tenantOrUnborn(SHOP);
+    assertThat(
+            bench
+                .ledger()
+                .archive()
+                .provenance(shop, new Version(version))
+                .map(Provenance::getSource))
+        .contains(FILE);
   }
 
   @Test

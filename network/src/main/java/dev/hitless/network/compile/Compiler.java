@@ -55,6 +55,13 @@ public final class Compiler {
         .anyMatch(rule -> rule.priority() < Priorities.DENY_THE_REST && rule.action().sendsOn());
   }
 
+  /** Whether the same network may compile without such a rule there, if it takes other paths. */
+  public static boolean isPartOfAPath(Rule rule, Fabric.Switch on) {
+    return rule.priority() < Priorities.DENY_THE_REST
+        && !rule.action().equals(Action.DROP)
+        && (rule.action().sendsOn() || on.links().containsKey(rule.match().inPort()));
+  }
+
   private static void addRules(
       Network network, IpVersion version, Forwarding forwarding, Entries policy, Effort effort) {
     Optional<StagePlan> stages =

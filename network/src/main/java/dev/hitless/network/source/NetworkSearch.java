@@ -19,9 +19,13 @@ public final class NetworkSearch {
     return spent >= STEPS;
   }
 
+  /** It is quick, and misses only a key that is spelt with escapes. */
+  public static boolean resemblesNetwork(String source) {
+    return source.contains("endpoints");
+  }
+
   public boolean isNetwork(String source) {
-    // Only an escape can spell the key otherwise.
-    if (!source.contains("endpoints") && !source.contains("\\")) {
+    if (!resemblesNetwork(source) && !source.contains("\\")) {
       return false;
     }
     var effort = new Effort(new SourceLocation(tenant, 1));

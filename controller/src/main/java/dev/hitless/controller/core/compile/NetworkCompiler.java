@@ -4,6 +4,8 @@ import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Blocker;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.network.apply.CompiledPolicies;
+import dev.hitless.network.apply.CopyMark;
 import dev.hitless.network.apply.FileCommit;
 import dev.hitless.network.apply.OverwriteException;
 import dev.hitless.network.apply.StoredFile;
@@ -12,6 +14,7 @@ import dev.hitless.network.compile.PathLimits;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.source.NetworkReader;
+import dev.hitless.network.source.NetworkSearch;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Policy;
@@ -105,6 +108,32 @@ public final class NetworkCompiler {
       throw new Refused(
           Refusal.Reason.INVALID, name + " could not be compiled. Please report this bug: " + bug);
     }
+  }
+
+  /** Whether it is a change in JSON whose source may be its tenant's last file. */
+  public static boolean mayRepeatFile(Call call, Policy base) {
+    return !call.hasCompile()
+        && !call.hasRollbackTo()
+        && base.version().value() > 0
+        && NetworkSearch.resemblesNetwork(call.getProvenance().getSource());
+  }
+
+  /**
+   * Such a change would pass for compiled, and the next file would undo it. So it keeps that source
+   * only if it is.
+   */
+  public static Provenance withTrueSource(
+      Provenance claimed, Policy result, Fabric fabric, TenantState state) {
+    boolean isTrue;
+    try {
+      isTrue =
+          !CopyMark.areAlike(claimed.getSource(), state.file())
+              || CompiledPolicies.comeFrom(state.file(), result, fabric);
+    } catch (RuntimeException _) {
+      // A bug in the compiler must not stop each owner in turn.
+      isTrue = false;
+    }
+    return isTrue ? claimed : claimed.toBuilder().clearSource().build();
   }
 
   /** As it is committed. */

@@ -141,6 +141,7 @@ sealed interface ResolvedChange {
     PackedChange change = call.getChange();
     if (call.hasRollbackTo()
         || call.hasCompile()
+        || NetworkCompiler.mayRepeatFile(call, base)
         || !budget.trySpend(
             (long) STEPS_PER_SWITCH * change.getEditsCount() + base.switches().size())) {
       return false;
@@ -212,8 +213,8 @@ sealed interface ResolvedChange {
   }
 
   /**
-   * The edits, examined only if an automatic rollback makes them. Only rollbacks and networks read
-   * the archive.
+   * The edits, examined only if an automatic rollback makes them. Only rollbacks, networks and
+   * changes that may repeat one read the archive.
    */
   static ResolvedChange of(Call call, Basis basis, Tenant tenant, Archive archive) {
     return of(call, basis, tenant, archive, () -> NetworkCompiler.stateOf(tenant, archive));
@@ -247,6 +248,10 @@ sealed interface ResolvedChange {
               : Validation.difference(basis.fabric(), basis.policy(), asked);
       PackedChange packed = pack(difference, call, provenance);
       Policy result = basis.policy().after(difference, basis.next());
+      if (NetworkCompiler.mayRepeatFile(call, basis.policy())) {
+        provenance =
+            NetworkCompiler.withTrueSource(provenance, result, basis.fabric(), state.get());
+      }
 
       // A slice remembers its flow entries, so the deciding thread needn't make them.
       difference.edits().keySet().forEach(id -> result.sliceOn(id).asFlows());
