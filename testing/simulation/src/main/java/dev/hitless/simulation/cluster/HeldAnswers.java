@@ -17,6 +17,7 @@ final class HeldAnswers {
   private final Map<Order, Long> receivedMicros = new IdentityHashMap<>();
   private final Map<Integer, Long> changedMicrosByTenant = new HashMap<>();
 
+  /** Without one whose stamp an unanswered write has too: the tables can't tell those apart. */
   private final Map<Integer, Order> lastWriteByTenant = new HashMap<>();
 
   /** When a write's own stamp reached the tables, if no later write of its tenant had come. */
@@ -28,7 +29,10 @@ final class HeldAnswers {
   void onOrder(Order order, long nowMicros) {
     if (order.hasWrite()) {
       int tenant = order.getWrite().getTenant();
-      Order before = lastWriteByTenant.put(tenant, order);
+      Order before = lastWriteByTenant.remove(tenant);
+      if (receivedMicros.keySet().stream().noneMatch(other -> stampAlike(other, order))) {
+        lastWriteByTenant.put(tenant, order);
+      }
       if (before != null
           && flippedMicros.remove(before) instanceof Long flipped
           && before.getEpoch() < order.getEpoch()
@@ -39,6 +43,12 @@ final class HeldAnswers {
     if (order.hasWrite() || order.hasSurvey()) {
       receivedMicros.put(order, nowMicros);
     }
+  }
+
+  private static boolean stampAlike(Order one, Order other) {
+    return one.hasWrite()
+        && one.getWrite().getTenant() == other.getWrite().getTenant()
+        && one.getWrite().getStamp().getVersion() == other.getWrite().getStamp().getVersion();
   }
 
   void onAdded(List<Flow> flows, long nowMicros) {
