@@ -24,3 +24,6 @@ where it now binds as any new port does. It forgets likewise now, and by itself 
 **Seed 1572** at `d9934316` broke `OLD_EPOCH_REJECTED`. A write reached the tables 11 ms before the next epoch came, and its answer was held for the flow cache. The judge dated it by its tenant's last change, which was the new owner's write.
 It now dates such a write by the arrival of its own stamp, if that was the tenant's last change before the newer write came.
 A second reader found a first form looser, which took any change in between. The next could be misled by an unanswered write with the same stamp, so such a write is now dated as before. `HeldAnswersTest` shows that.
+
+**Seed 88401257** at `7d8bc84c` broke `NO_COMMITTED_FLOW_REMOVED`. An agent answered a survey 3 ms after its switch had rebooted, before it could know. The judge took that answer to end the rebooted switch's wait for its guards.
+It now counts only a survey that follows the agent's next hello. With only the judge changed, that seed passes.

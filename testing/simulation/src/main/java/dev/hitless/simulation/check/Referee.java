@@ -45,6 +45,9 @@ public final class Referee implements Observer {
   private final Map<TenantId, TenantWatch> tenants = new TreeMap<>();
   private final Map<SwitchId, DriftWatch> drifts = new TreeMap<>();
   private final Set<SwitchId> lackingGuards = new HashSet<>();
+
+  /** Until its next hello, an agent's answers are about the tables that were lost. */
+  private final Set<SwitchId> unheardSinceLoss = new HashSet<>();
   private final Engine engine;
   private final Scenario scenario;
   private final LedgerWatch ledger;
@@ -322,6 +325,7 @@ public final class Referee implements Observer {
   public void tablesLost(SwitchId on, boolean remembered) {
     links.tablesLost(on);
     lackingGuards.add(on);
+    unheardSinceLoss.add(on);
     routes.tablesLost(on);
     proofs.tablesLost(on, remembered);
     tenants.values().forEach(tenant -> tenant.on(on).wipe(engine.nowMicros(), remembered));
@@ -360,6 +364,7 @@ public final class Referee implements Observer {
   @Override
   public void saidHello(SwitchId on, long epoch, long decidedMicros) {
     fence.saidHello(on, epoch, decidedMicros);
+    unheardSinceLoss.remove(on);
   }
 
   @Override
@@ -402,7 +407,9 @@ public final class Referee implements Observer {
     fence.answered(on, order, report, decidedMicros);
     collections.ran(on);
     if (report.hasSurveyed()) {
-      lackingGuards.remove(on);
+      if (!unheardSinceLoss.contains(on)) {
+        lackingGuards.remove(on);
+      }
       List<Integer> linkPorts = order.getSurvey().getLinkPortsList();
       var ports = new TreeSet<>(linkPorts);
       driftOn(on).wanted(BaseFlows.of(ports, ports, false));
