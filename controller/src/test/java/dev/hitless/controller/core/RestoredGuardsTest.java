@@ -155,6 +155,27 @@ class RestoredGuardsTest extends ThreeSwitches {
     assertThat(bench.agent(WEST).guards.getFirst().getTenantsList()).containsExactly(second, first);
   }
 
+  @Test
+  void aSwitchThatMayShowALostGuardIsNotReleasedUnheard() {
+    MemoryStore old = bench.copyLedger();
+    List.of(WEST, EAST).forEach(bench::disconnect);
+    add(guard("smb", 1));
+    bench.agent(CORE).mark = bench.ledger().markForSwitches();
+    bench.startFrom(old);
+    List.of(WEST, CORE, EAST).forEach(bench::connect);
+    bench.run(5_000);
+    bench.disconnect(CORE);
+    bench.run(1_000);
+    var release = ReleaseSwitches.newBuilder().addSwitches(CORE.value()).setOverwrite(true);
+
+    Answer answer = bench.await(bench.administer(AdminRecord.newBuilder().setRelease(release)));
+    bench.connect(CORE);
+    bench.run(5_000);
+
+    assertThat(bench.agent(CORE).guards).hasSize(1);
+    assertThat(answer.getRefused().getMessage()).contains(CORE.value(), "guards");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aGuardThatEndsDuringTheQuarantineIsNotLost(boolean expires) {

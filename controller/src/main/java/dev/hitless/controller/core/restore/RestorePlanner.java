@@ -208,12 +208,16 @@ public final class RestorePlanner {
    * Only the closed links of the switches that hold the rest of those commits stop its packets.
    */
   public Optional<String> objectionTo(ReleaseSwitches release) {
-    boolean givesUpCommits =
+    List<SwitchId> ofLostCommits =
         ledger.quarantines().current().values().stream()
             .filter(each -> each.getReason() == Quarantine.Reason.UNKNOWN_MARK)
-            .anyMatch(each -> release.getSwitchesList().contains(each.getSwitch()));
+            .map(Quarantine::getSwitch)
+            .filter(release.getSwitchesList()::contains)
+            .map(SwitchId::new)
+            .toList();
+    List<SwitchId> unread = ofLostCommits.stream().filter(id -> !hellos.containsKey(id)).toList();
     List<SwitchId> missing = unheard().stream().filter(id -> !ledger.distrusts(id)).toList();
-    if (!givesUpCommits) {
+    if (ofLostCommits.isEmpty()) {
       return Optional.empty();
     } else if (lostLevel().isPresent()) {
       return Optional.of(whyLevelIsLost(lostLevel().getAsInt()));
@@ -221,6 +225,10 @@ public final class RestorePlanner {
       return Optional.of(
           "nothing is heard from %s. Their packets may be of the lost commits too, and would reach other tenants. Bring their agents back, or close their links: hitless cluster hold, then hitless restore --confirm --without-unreachable"
               .formatted(named(missing)));
+    } else if (!unread.isEmpty()) {
+      return Optional.of(
+          "nothing is heard from %s. They may hold guards that the ledger has lost, which that would lift. Bring their agents back first"
+              .formatted(named(unread)));
     }
     return new LostGuards(hellos.values(), ledger)
         .found().stream()

@@ -48,6 +48,7 @@ public final class Referee implements Observer {
 
   /** Until its next hello, an agent's answers are about the tables that were lost. */
   private final Set<SwitchId> unheardSinceLoss = new HashSet<>();
+
   private final Engine engine;
   private final Scenario scenario;
   private final LedgerWatch ledger;
