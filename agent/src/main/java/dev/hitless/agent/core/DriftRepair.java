@@ -167,14 +167,9 @@ final class DriftRepair {
     return hold;
   }
 
-  /** Below their level, or without room for them, no guards can have come. */
+  /** Below their level, no guards can have come. */
   void awaitGuards() {
-    // A tenant that has a stamp has a row too.
-    long entries =
-        fixtures().stream().filter(flow -> flow.table() == PipelineLayout.STAMPS).count()
-            + tables.usage().versions();
-    if (Feature.PROVIDER_GUARDS.isOnAt(level)
-        && (capacity == 0 || entries + GuardEntries.DENYING_ALL.flows().size() <= capacity)) {
+    if (Feature.PROVIDER_GUARDS.isOnAt(level)) {
       hold.begin();
     }
   }

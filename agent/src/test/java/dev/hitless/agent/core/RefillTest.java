@@ -52,6 +52,17 @@ class RefillTest {
   }
 
   @Test
+  void norIfTheTablesAreFull() {
+    old.ask(Examples.survey(1, 2));
+    rig.reboot();
+
+    old.reconnected().settle();
+
+    assertThat(rig.tables.size(PipelineLayout.RULES)).isPositive();
+    assertThat(passes(0)).isFalse();
+  }
+
+  @Test
   void withNoControllerPacketsEnterSoonEvenUnderAnotherAgent() {
     rig.reboot();
     old.reconnected().settle();
