@@ -9,8 +9,11 @@
 
 **The fix.** No sweep runs from the report of a failure until the next look at the links. If that link is back by then, the next sweep covers every link, as after a handover.
 
-**The cost.** After such a failure, K37 applies for 12 s.
+That sweep at first drained each link of a detour only once, and could miss a frame that was held up twice. It now takes the detours' rounds backwards too, beside those of the shortest routes.
 
-**What is left.** A failure that neither end's agent reports stays unknown. And the whole sweep drains each link of a detour once, so it may miss a frame that is held up twice there.
+**The cost.** After such a failure, K37 applies for 12 s. A whole sweep has as many hops as the longest detour.
 
-**The test** is `QuietLinkTest.oneThatIsBackBeforeAnyPlanHasLeftFramesOnADetour`.
+**What is left.** A failure that neither end's agent reports stays unknown. Taking every link whose two agents were away for failed would bring K37 on at each upgrade of a batch of agents, and was not tried.
+`QuietLinkTest.soMayOneWhoseTwoAgentsWereAwayTogether` is expected to fail.
+
+**The tests** are `QuietLinkTest.oneThatIsBackBeforeAnyPlanHasLeftFramesOnADetour` and `SweepPlanTest.afterAWholeSweepSoDoesOneThatWasAnywhereOnADetour`.

@@ -79,6 +79,20 @@ class QuietLinkTest extends TwoSpines {
     assertThat(isCollectedEarly(5)).isTrue();
   }
 
+  @Test
+  void soMayOneWhoseTwoAgentsWereAwayTogether() {
+    bench.agent(UNUSED_LEAF).linkDelaysMs.put(TO_CORE, 5_000L);
+    bench.agent(CORE).linkDelaysMs.put(3, 5_000L);
+
+    List.of(CORE, EAST).forEach(bench::disconnect);
+    bench.run(500);
+    List.of(CORE, EAST).forEach(bench::connect);
+
+    boolean early = isCollectedEarly(3);
+    KnownBug.shows(
+        "3-T68", "collected early", () -> assertThat(early).as("collected early").isFalse());
+  }
+
   private void silenceTheUnusedLink() {
     bench.agent(UNUSED_LEAF).linkDelaysMs.remove(TO_CORE);
     bench.agent(CORE).linkDelaysMs.remove(3);

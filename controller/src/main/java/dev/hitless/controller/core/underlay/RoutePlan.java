@@ -199,6 +199,15 @@ public final class RoutePlan {
     return byLabel[label];
   }
 
+  /** Those of the other layers are the first so many. */
+  int detourRounds() {
+    return courses.entrySet().stream()
+        .filter(each -> each.getKey() >= KEYS_PER_LAYER)
+        .mapToInt(each -> each.getValue().size())
+        .max()
+        .orElse(0);
+  }
+
   /** Those of the first layer, in order. */
   List<Integer> shortestRounds() {
     int steps =

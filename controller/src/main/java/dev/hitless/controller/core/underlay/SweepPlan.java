@@ -37,7 +37,7 @@ final class SweepPlan {
   private final SortedMap<Integer, BitSet> held = new TreeMap<>();
 
   private final BitSet transit = new BitSet();
-  private final List<Map<SwitchId, List<Integer>>> hops = new ArrayList<>();
+  private final List<BitSet> hops = new ArrayList<>();
 
   /** Work for a worker. */
   SweepPlan(RoutePlan plan, BitSet sources, BitSet targets) {
@@ -55,7 +55,7 @@ final class SweepPlan {
 
   /** The links of each hop, as ports of the switches that are to ask. */
   List<Map<SwitchId, List<Integer>>> hops() {
-    return hops;
+    return hops.stream().map(arcs -> bySwitch(askingEnds(arcs))).toList();
   }
 
   /** For frames that earlier routes may have left in any link that is up, or in one of those. */
@@ -66,8 +66,32 @@ final class SweepPlan {
     var all = new SweepPlan(plan, nodes, graph.targets);
     var arcs = new BitSet();
     arcs.set(0, graph.firstArc[graph.nodeCount()]);
-    all.hops.addFirst(bySwitch(Stream.concat(all.askingEnds(arcs), stalled.stream())));
-    return all.hops;
+    all.addDetours();
+    return Stream.concat(
+            Stream.of(bySwitch(Stream.concat(all.askingEnds(arcs), stalled.stream()))),
+            all.hops().stream())
+        .toList();
+  }
+
+  /** A frame on a detour stays on it, so those rounds can run beside the others. */
+  private void addDetours() {
+    int hop = 0;
+    for (int round = plan.detourRounds() - 1; round >= 0; round--, hop++) {
+      var arcs = new BitSet();
+      for (int node = 1; node < graph.nodeCount(); node++) {
+        for (RouteTable.Run run : plan.routesOf(node).in(round)) {
+          for (int port : run.ports()) {
+            arcs.set(graph.arcAt(node, port));
+          }
+        }
+      }
+      if (hop < hops.size()) {
+        arcs.or(hops.get(hop));
+        hops.set(hop, arcs);
+      } else {
+        addHop(arcs);
+      }
+    }
   }
 
   /** If not, frames between them may be following routes that nobody knows. */
@@ -165,7 +189,7 @@ final class SweepPlan {
 
   private void addHop(BitSet arcs) {
     if (!arcs.isEmpty()) {
-      hops.add(bySwitch(askingEnds(arcs)));
+      hops.add(arcs);
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.RouteTable;
 import dev.hitless.policy.SwitchId;
 import java.util.BitSet;
 import java.util.List;
@@ -31,6 +32,23 @@ class SweepPlanTest {
               from ->
                   ends.stream()
                       .forEach(to -> follow(plan, sweep.hops(), fabric.labels().nameOf(from), to)));
+    }
+  }
+
+  @Test
+  void afterAWholeSweepSoDoesOneThatWasAnywhereOnADetour() {
+    for (Fabric fabric : List.of(Topologies.clos(2, 2, 2, 2), Topologies.torus(4))) {
+      RoutePlan plan = RoutePlan.of(Topologies.whole(fabric));
+      var hops = SweepPlan.hopsFromAnywhere(plan, Set.of());
+
+      for (int layer = 0; layer < RouteTable.LAYERS; layer++) {
+        for (Fabric.Switch from : fabric.switches()) {
+          for (Fabric.Switch to : fabric.switches()) {
+            int key = layer * RouteTable.KEYS_PER_LAYER + fabric.labels().of(to.id());
+            follow(plan, hops.subList(1, hops.size()), from.id(), key);
+          }
+        }
+      }
     }
   }
 
