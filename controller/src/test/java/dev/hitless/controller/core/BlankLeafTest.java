@@ -2,9 +2,10 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.RouteTable;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.peer.Stage;
 import org.junit.jupiter.api.Test;
@@ -30,8 +31,37 @@ class BlankLeafTest extends TwoSpines {
               bench.run(5_000);
             });
 
-    RouteTable now = bench.agent(WEST).routes;
-    KnownBug.shows("3-T79", "its routes", () -> assertThat(now).as("its routes").isEqualTo(before));
+    assertHasItsRoutesToEast(before);
+  }
+
+  @Test
+  void norIfATargetHasBeenAddedToWhichItGetsNoRouteOutOfTurn() {
+    var north = new SwitchId("north");
+    RouteTable before =
+        returnBlankAfter(
+            () -> {
+              putFabric(
+                  linked()
+                      .add(north, 100, false)
+                      .link(new Port(north, TO_CORE), new Port(CORE, 3), false));
+              bench.connect(north);
+              var change = new Change.Builder().put(EAST, towards(north));
+              assertCommitted(commit(change, Stage.COMMITTED));
+            });
+
+    assertHasItsRoutesToEast(before);
+    int label = bench.ledger().fabric().labels().of(north);
+    assertThat(bench.agent(WEST).routes.portsOf(label)).isEmpty();
+    bench.run(10_000);
+    assertThat(bench.agent(WEST).routes.portsOf(label)).isNotEmpty();
+  }
+
+  /** Its rules send nowhere else. */
+  private void assertHasItsRoutesToEast(RouteTable before) {
+    for (int layer = 0; layer < RouteTable.LAYERS; layer++) {
+      int key = layer * RouteTable.KEYS_PER_LAYER + bench.ledger().fabric().labels().of(EAST);
+      assertThat(bench.agent(WEST).routes.portsOf(key)).isNotEmpty().isEqualTo(before.portsOf(key));
+    }
   }
 
   /** Returns the routes that the leaf had. */

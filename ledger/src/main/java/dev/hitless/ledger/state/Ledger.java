@@ -38,6 +38,7 @@ import dev.hitless.wire.ledger.StoredOwnership;
 import dev.hitless.wire.ledger.TenantRecord;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -651,6 +652,11 @@ public final class Ledger {
   /** For the agent there, if the tenant's open wave adds an attachment on that switch. */
   public Optional<KnownPorts> portsBeside(Tenant tenant, SwitchId on) {
     return AttachedPorts.beside(tenant, on, this, tenants.on(on));
+  }
+
+  /** The labels towards which the committed rules of that switch send. */
+  public BitSet targetsOf(SwitchId id) {
+    return tenants.on(id).liveLabels(id, tenants.untidyOn(id));
   }
 
   /** Reads that slice alone. */

@@ -10,12 +10,14 @@ import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ReferenceArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /** What one switch should hold, summed over its tenants and kept up to date record by record. */
 final class SwitchTotals {
@@ -120,6 +122,20 @@ final class SwitchTotals {
   BitSet labels() {
     var labels = new BitSet();
     rulesByLabel.all().keySet().intStream().forEach(labels::set);
+    return labels;
+  }
+
+  /** Likewise of a live version, given the tenants that may have an open one here. */
+  BitSet liveLabels(SwitchId id, Stream<Tenant> untidy) {
+    var rules = new Int2LongOpenHashMap(rulesByLabel.all());
+    untidy.forEach(
+        tenant ->
+            entriesOnlyIn(
+                    tenant.sliceOn(id).rows(),
+                    LiveSlice.of(id, tenant.live(), tenant.committed()).rows())
+                .forEach(open -> open.forEachLabel(label -> rules.addTo(label, -1))));
+    var labels = new BitSet();
+    rules.keySet().intStream().filter(label -> rules.get(label) > 0).forEach(labels::set);
     return labels;
   }
 

@@ -150,14 +150,17 @@ public final class PlannedRoutes {
         .toList();
   }
 
-  /** Whether those lead to every target that these do. */
-  boolean reachNoFurtherThan(PlannedRoutes other) {
-    BitSet further = targets();
-    further.andNot(other.targets());
-    return further.isEmpty();
+  /** Of all rounds, those that lead to these labels. */
+  List<RouteTable.Run> towards(BitSet labels) {
+    var others = new BitSet();
+    others.set(0, RouteTable.KEYS_PER_LAYER);
+    others.andNot(labels);
+    var some = new PlannedRoutes(label);
+    some.addAllBut(others, this);
+    return some.finish(this).in(0, RoutePlan.CLEARING_ROUND);
   }
 
-  private BitSet targets() {
+  BitSet targets() {
     var targets = new BitSet();
     in(0, RoutePlan.CLEARING_ROUND).stream()
         .filter(run -> !run.ports().isEmpty())

@@ -10,6 +10,7 @@ import dev.hitless.policy.SwitchLabels;
 import dev.hitless.protocol.RouteOrders;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +23,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +65,7 @@ final class RouteWriter {
   private final AgentSessions sessions;
   private final Outbox out;
   private final Predicate<SwitchId> isWritable;
+  private final Function<SwitchId, BitSet> committedTargets;
   private final boolean clears;
   private final Map<SwitchId, Target> targets = new HashMap<>();
 
@@ -80,7 +83,7 @@ final class RouteWriter {
 
   private final SortedSet<SwitchId> unsent = new TreeSet<>();
 
-  /** Those that have been sent the whole plan out of turn, or may not be. */
+  /** Those that have been sent what they may of the plan out of turn. */
   private final Set<SwitchId> filledEarly = new HashSet<>();
 
   private @Nullable RoutePlan plan;
@@ -100,7 +103,9 @@ final class RouteWriter {
       Outbox out,
       List<SwitchId> labelled,
       Predicate<SwitchId> isWritable,
+      Function<SwitchId, BitSet> committedTargets,
       boolean clears) {
+    this.committedTargets = committedTargets;
     this.isWritable = isWritable;
     this.clears = clears;
     this.sessions = sessions;
@@ -210,10 +215,15 @@ final class RouteWriter {
           if (target(id).awaitsMore
               && routes.nextRound(round + 1) < RoutePlan.CLEARING_ROUND
               && isReady(id)
-              && filledEarly.add(id)
-              && target(id).served instanceof PlannedRoutes served
-              && routes.reachNoFurtherThan(served)) {
-            send(id, labels.of(id), routes.in(0, RoutePlan.CLEARING_ROUND), () -> {});
+              && filledEarly.add(id)) {
+            BitSet known = committedTargets.apply(id);
+            if (target(id).served instanceof PlannedRoutes served) {
+              known.or(served.targets());
+            }
+            List<RouteTable.Run> runs = routes.towards(known);
+            if (!runs.isEmpty()) {
+              send(id, labels.of(id), runs, () -> {});
+            }
           }
         });
   }

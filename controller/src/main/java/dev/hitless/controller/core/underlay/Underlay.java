@@ -21,6 +21,7 @@ import dev.hitless.wire.api.LinkStatus;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.peer.DrainUnderlay;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
@@ -192,11 +193,22 @@ public final class Underlay {
       ownedSince = ledger.ownership().since(0);
       writer =
           new RouteWriter(
-              sessions, out, ledger.fabric().labels().names(), this::isWritable, !servesRestore);
+              sessions,
+              out,
+              ledger.fabric().labels().names(),
+              this::isWritable,
+              this::committedTargetsOf,
+              !servesRestore);
       planned = null;
       sweeps.onUnknownRoutes();
       isPlanning = false;
     }
+  }
+
+  /** The plan may be older than the switch's removal. */
+  private BitSet committedTargetsOf(SwitchId id) {
+    Ledger ledger = replica.ledger();
+    return ledger.fabric().find(id).isPresent() ? ledger.targetsOf(id) : new BitSet();
   }
 
   private boolean isWritable(SwitchId id) {
