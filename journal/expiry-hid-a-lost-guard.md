@@ -14,4 +14,5 @@
 **A second model broke the first version.** A guard that was removed during a switch's quarantine passed for lost, and came back. One that has expired no longer does, and from level 9 the ledger remembers the last 256 that were removed
 (`aGuardThatEndsDuringTheQuarantineIsNotLost`).
 
-**The cost.** Below level 9 such a removed guard still comes back with the restore, and must be removed again.
+**What is left.** Below level 9 such a removed guard still comes back with the restore, and must be removed again. Those levels' stores can't change, and without a note it looks just like one that was lost.
+`RemovedGuardBelowLevel9Test` is expected to fail.

@@ -97,6 +97,9 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | An outdated fabric file changes a `datapathId` or a capacity without `--yes` | only read: it does. The manual asks for `--yes` only to remove something or end a drain |
 | The Java client loses or misreports outcomes under overload | not reproduced: about 31,000 commits in two runs, one with nine kills, stops and pauses |
 | Explicit paths move back at the next `apply` after an undrain or a repair; `rollback` returns to a dead link with no warning | not reached |
+| A newcomer's empty row takes the room that is kept for rollbacks | shown in a core, and mended from level 9: [3-T90](empty-row-took-kept-room.md) |
+| A rebooted switch with a full table holds no packets back for the guards | shown in the agent's core, and mended: [3-T91](full-switch-waited-for-no-guard.md) |
+| A rollback by hand is wrongly refused after a port was bound anew | mended where the interface is the same: [3-T92](renamed-interface-taken-for-another.md). Otherwise the manual says so |
 | An upgrade's restart erases the alarm that a tenant could not be rolled back | real by reading, and mended from level 9: [3-T62](restart-erased-a-failed-rollback.md) |
 | A restore compares guards' revisions across histories; with one controller it gives a lost guard its whole length again | the first is mended: [3-T65](expiry-hid-a-lost-guard.md). The second is so by design: [one clock must not cut a guard short](restore-shifted-a-guards-end.md) |
 | `cluster upgrade --all --resume` leaves out an agent whose switch has restarted | shown against a stand-in, and mended: [3-T57](resume-skipped-an-agent.md) |

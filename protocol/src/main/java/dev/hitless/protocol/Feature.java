@@ -183,6 +183,12 @@ public enum Feature {
   /** A switch that a tenant is new to gets an empty row even if no packets go there yet. */
   EMPTY_ROWS_EVERYWHERE(FormatLevel.SIXTH_RELEASE),
 
+  /** An empty row takes none of the room that is kept for rollbacks. */
+  EMPTY_ROWS_SPARE_ROLLBACKS(FormatLevel.SIXTH_RELEASE),
+
+  /** A write says what the ledger knows of ports that may have passed to another tenant. */
+  PASSED_PORTS(FormatLevel.SIXTH_RELEASE),
+
   /** A rollback brings a deleted tenant back, even to an empty version. */
   EMPTY_RETURNS(FormatLevel.SIXTH_RELEASE),
 

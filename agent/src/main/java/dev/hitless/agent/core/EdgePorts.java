@@ -15,6 +15,7 @@ import dev.hitless.policy.Attachment;
 import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.EdgePortList;
+import dev.hitless.wire.agent.KnownPorts;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Write;
 import java.util.ArrayList;
@@ -171,23 +172,33 @@ final class EdgePorts {
       decidedFor = null;
       var use = new PortUse(write, next.live());
       StoredBindings stored = bridge.bindings();
+      KnownPorts known = write.getKnownPorts();
       ports.removeIf(
           port ->
-              (use.isRefilled(port) || write.getRollsBack())
-                  && stored.awaitsRefill(port, write.getTenant()));
-      ports.removeIf(
-          port ->
-              !use.isPutBack(port) && !write.getKnownPorts().getRolledBackList().contains(port));
+              known.getRolledBackList().contains(port)
+                  ? write.getRollsBack()
+                      && stored.mayBeUnchanged(port)
+                      && !known.getPassedOnList().contains(port)
+                  : !use.isPutBack(port)
+                      || (use.isRefilled(port) && stored.awaitsRefill(port, write.getTenant())));
     }
     return ports;
   }
 
-  /** The ports at which that write gives its tenant an interface that only others have had. */
+  /**
+   * The ports at which that write gives its tenant an interface that only others have had. Where
+   * the switch has yet to note whose it is, the ledger's word counts.
+   */
   private Set<Integer> enteredAsStranger(InstalledSlice held, InstalledSlice next, Write write) {
     var ports = new TreeSet<Integer>();
-    if (bridge != null && isOn(bridge) && !bridge.bindings().tenants().isEmpty()) {
+    List<Integer> passedOn = write.getKnownPorts().getPassedOnList();
+    if (bridge != null
+        && isOn(bridge)
+        && !(bridge.bindings().tenants().isEmpty() && passedOn.isEmpty())) {
+      StoredBindings stored = bridge.bindings();
       for (Attachment claim : next.claims()) {
-        if (bridge.bindings().isAnothers(claim.port(), write.getTenant())
+        if ((stored.isAnothers(claim.port(), write.getTenant())
+                || (passedOn.contains(claim.port()) && !stored.keepsItsLast(claim.port())))
             && next.isCurrent(claim)) {
           ports.add(claim.port());
         }

@@ -65,6 +65,24 @@ class RestoredLinksTest extends ThreeSwitches {
   }
 
   @Test
+  void aSwitchThatWasLeftOutIsToldThatItsRefillOverwritesALostHistory() {
+    connect(WEST);
+    startByForce();
+    connect(EAST);
+    assertThat(accept(CORE).hasDone()).isTrue();
+    bench.runUntil(() -> !bench.ledger().quarantines().isHeld());
+    FakeAgent core = bench.agent(CORE);
+    core.slices.put(acme().number().value(), LOST_SLICE);
+
+    connect(CORE);
+    bench.runUntil(() -> !bench.ledger().distrusts(CORE));
+
+    assertThat(core.writes.getLast().getOverwritesHistory()).isTrue();
+    commit(new Change.Builder().put(CORE, rule(2)), Stage.IN_FORCE);
+    assertThat(core.writes.getLast().getOverwritesHistory()).isFalse();
+  }
+
+  @Test
   void aRestoreOpensNoLinkThatTheQuarantineHasClosed() {
     connect(WEST);
     returnAhead(CORE);

@@ -7,7 +7,11 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.agent.KnownPorts;
+import dev.hitless.wire.ledger.VacatedPorts;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -46,7 +50,44 @@ final class AttachedPorts {
         used.add(Attachment.portOf(place));
       }
     }
-    return Optional.of(known.addAllUsed(used).addAllReturning(returning).build());
+    var passedOn = new TreeSet<Integer>();
+    tenant.rollback().stream()
+        .flatMap(due -> due.window().getVacatedList().stream())
+        .filter(vacated -> vacated.getSwitch().equals(on.value()))
+        .forEach(vacated -> passedOn.addAll(vacated.getPortsList()));
+    passedOn.retainAll(Set.copyOf(known.getRolledBackList()));
+    if (!passedOn.isEmpty()) {
+      passedOn.retainAll(portsOfOthers(tenant, all));
+    }
+    return Optional.of(
+        known.addAllUsed(used).addAllReturning(returning).addAllPassedOn(passedOn).build());
+  }
+
+  /** The ports that a wave which is being committed leaves with no tenant. */
+  static List<VacatedPorts> vacatedBy(Wave wave, Tenant tenant, Tenants tenants) {
+    var all = new ArrayList<VacatedPorts>();
+    for (SwitchId on : wave.touched()) {
+      var ports = new TreeSet<Integer>();
+      tenant.committed().sliceOn(on).attachments().forEach(each -> ports.add(each.port()));
+      wave.result().sliceOn(on).attachments().forEach(each -> ports.remove(each.port()));
+      if (!ports.isEmpty()) {
+        ports.removeAll(portsOfOthers(tenant, tenants.on(on)));
+      }
+      if (!ports.isEmpty()) {
+        all.add(VacatedPorts.newBuilder().setSwitch(on.value()).addAllPorts(ports).build());
+      }
+    }
+    return all;
+  }
+
+  private static Set<Integer> portsOfOthers(Tenant tenant, SwitchTotals all) {
+    var ports = new HashSet<Integer>();
+    for (var each : Int2LongMaps.fastIterable(all.tenantsByPlace())) {
+      if (each.getLongValue() != tenant.number().value()) {
+        ports.add(Attachment.portOf(each.getIntKey()));
+      }
+    }
+    return ports;
   }
 
   private static boolean isLive(int place, Tenant holder, SwitchId on) {

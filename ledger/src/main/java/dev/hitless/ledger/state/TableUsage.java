@@ -141,9 +141,9 @@ public final class TableUsage {
     return false;
   }
 
-  /** Whether so many more rows would leave one spare. */
-  boolean hasRowsFor(Fabric.Switch on, int rows) {
-    return held[Table.VERSIONS.ordinal()] + rows < on.capacity();
+  /** Whether so many more rows would leave one spare, beside those that are kept. */
+  boolean hasRowsFor(Fabric.Switch on, int rows, TableCounts kept) {
+    return with(kept).held[Table.VERSIONS.ordinal()] + rows < on.capacity();
   }
 
   /**

@@ -134,11 +134,16 @@ final class TenantTransition {
   /** It costs a row and a write. No commit is refused for it. */
   private boolean getsEmptyRow(Tenant tenant, SwitchId id) {
     Fabric.Switch on = ledger.fabric().require(id);
+    SwitchTotals totals = tenants.on(id);
+    TableCounts kept =
+        ledger.has(Feature.EMPTY_ROWS_SPARE_ROLLBACKS)
+            ? totals.reservations.roomKeptFrom(tenant)
+            : new TableCounts();
     return ledger.has(Feature.EMPTY_ROWS)
         && !tenant.committed().switches().isEmpty()
         && (ledger.has(Feature.EMPTY_ROWS_EVERYWHERE)
             || tenant.committed().sendsTo(on, ledger.fabric()))
-        && tenants.on(id).room.hasRowsFor(on, 2);
+        && totals.room.hasRowsFor(on, 2, kept);
   }
 
   private Tenant commit(Tenant tenant, Wave wave) {
@@ -166,7 +171,9 @@ final class TenantTransition {
     }
     ledger.abandonedRollbacks().remove(tenant.id());
     tenants.stored.saveSlices(tenant.id(), wave.result(), wave.touched());
-    Tenant committed = tenant.committing(wave, ledger.fabric(), ledger.cutOffs(), this::windowOf);
+    Tenant committed =
+        tenant.committing(
+            wave, ledger.fabric(), ledger.cutOffs(), step -> windowOf(step, tenant, wave));
     var touched = new HashSet<>(wave.touched());
     for (SwitchId edge : wave.result().edges()) {
       if (!touched.contains(edge)) {
@@ -181,7 +188,7 @@ final class TenantTransition {
    * The next tick may come at once, so it doesn't count. This record may have been long on its way,
    * so from level 5 the agreed time is taken from the tenant's next one.
    */
-  private ConfirmWindow windowOf(Step step) {
+  private ConfirmWindow windowOf(Step step, Tenant tenant, Wave wave) {
     long lengthMs = step.getConfirmWithinMs();
     long agreedMs = !ledger.has(Feature.LATE_CONFIRM_WINDOW) ? envelope.getAgreedTimeMs() : 0;
     return ConfirmWindow.newBuilder()
@@ -190,6 +197,10 @@ final class TenantTransition {
         .setEndAgeMs(ageMs + LedgerClock.TICK_MS + lengthMs)
         .setShownEndMs(envelope.getTimeMs() + lengthMs)
         .addAllOvertaken(step.getOvertakenList())
+        .addAllVacated(
+            ledger.has(Feature.PASSED_PORTS)
+                ? AttachedPorts.vacatedBy(wave, tenant, tenants)
+                : List.of())
         .build();
   }
 

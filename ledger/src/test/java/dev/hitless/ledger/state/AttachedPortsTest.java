@@ -6,7 +6,12 @@ import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantId;
 import dev.hitless.wire.agent.KnownPorts;
+import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.ledger.Step;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AttachedPortsTest extends OneSwitchLedger {
   private static final Attachment SAME_PORT = new Attachment(1, 11, Attachment.NO_MAC);
@@ -40,6 +45,22 @@ class AttachedPortsTest extends OneSwitchLedger {
 
     assertThat(portsBeside(BOLT).getReturningList()).containsExactly(1);
     assertThat(portsBeside(BOLT).getRolledBackList()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPortHasPassedOnIfAnotherTenantCameOnlyAfterTheUnconfirmedCommit(boolean cameAfter) {
+    commit(ACME, "a", Slice.of(HOST, OTHER_PORT));
+    commit(BOLT, "b", cameAfter ? rules(1, 2) : Slice.of(SAME_PORT));
+    commitUnconfirmed(ACME, "c", rules(1, 2));
+    commit(BOLT, "d", Slice.of(SAME_PORT));
+    LedgerRecord.Builder rollback = begin(ACME, "e", Slice.of(HOST, OTHER_PORT)).toBuilder();
+    Step.Builder step = rollback.getTenantBuilder().getBeginBuilder().getStepsBuilder(0);
+    step.getProvenanceBuilder().setRollbackTo(1);
+
+    ledger.apply(rollback.build());
+
+    assertThat(portsBeside(ACME).getPassedOnList()).isEqualTo(cameAfter ? List.of(1) : List.of());
   }
 
   private KnownPorts portsBeside(TenantId tenant) {

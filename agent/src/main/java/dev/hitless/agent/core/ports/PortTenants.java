@@ -24,8 +24,17 @@ record PortTenants(String binding, Set<String> tenants) {
   /** Before a tenant that only a refill may bring back. Alone, it stands for any. */
   private static final String AWAITED = "?";
 
-  /** Of a port whose tenants nobody has noted. No interface has such a name. */
-  static final PortTenants UNKNOWN = new PortTenants("/", Set.of(AWAITED));
+  /** As that alone, while the port has its first interface since the bindings were lost. */
+  private static final String FORGOTTEN = "*";
+
+  /** No interface has such a name. */
+  private static final String UNNOTED = "/";
+
+  /** Of a port whose tenants nobody has noted. */
+  static final PortTenants UNKNOWN = new PortTenants(UNNOTED, Set.of(AWAITED));
+
+  /** Of one whose earlier interface is not known either, and may be the same. */
+  static final PortTenants LOST = new PortTenants(UNNOTED, Set.of(FORGOTTEN));
 
   static PortTenants parse(String note) {
     int at = note.indexOf('@');
@@ -46,14 +55,14 @@ record PortTenants(String binding, Set<String> tenants) {
     boolean someStays =
         arrival != Arrival.REUSED
             && !next.equals(PortBindings.IN_DOUBT)
-            && (tenants.contains(AWAITED) || attached.stream().anyMatch(this::awaitsRefill));
+            && (awaitsAny() || attached.stream().anyMatch(this::awaitsRefill));
     if (next.equals(binding) || (someStays && arrival == Arrival.RESTORED)) {
-      if (equals(UNKNOWN)) {
+      if (binding.equals(UNNOTED)) {
         return Optional.empty();
       }
       all.addAll(tenants);
     } else if (someStays) {
-      tenants.forEach(each -> all.add(each.startsWith(AWAITED) ? each : AWAITED + each));
+      tenants.forEach(each -> all.add(awaited(each)));
     }
     attached.forEach(tenant -> all.remove(AWAITED + tenant));
     return all.size() > MAX_TENANTS
@@ -61,9 +70,24 @@ record PortTenants(String binding, Set<String> tenants) {
         : Optional.of(all.stream().collect(joining(",", "", "@" + next)));
   }
 
+  private String awaited(String tenant) {
+    if (tenant.equals(FORGOTTEN)) {
+      return binding.equals(UNNOTED) || binding.equals(PortBindings.AWAITS) ? FORGOTTEN : AWAITED;
+    }
+    return tenant.startsWith(AWAITED) ? tenant : AWAITED + tenant;
+  }
+
   boolean awaitsRefill(int tenant) {
-    return Stream.of(Integer.toString(tenant), AWAITED + tenant, AWAITED)
-        .anyMatch(tenants::contains);
+    return awaitsAny()
+        || Stream.of(Integer.toString(tenant), AWAITED + tenant).anyMatch(tenants::contains);
+  }
+
+  private boolean awaitsAny() {
+    return tenants.contains(AWAITED) || mayBeUnchanged();
+  }
+
+  boolean mayBeUnchanged() {
+    return tenants.contains(FORGOTTEN);
   }
 
   boolean excludes(int tenant, String present) {

@@ -16,11 +16,12 @@ public final class PortUse {
     REUSED,
     /** More of its tenants may follow. */
     REFILLED,
-    /** Likewise, by the writes of a restore. */
+    /** Likewise, by a restore, or in place of a lost history. */
     RESTORED
   }
 
   private final boolean isRestore;
+  private final boolean overwritesHistory;
   private final boolean isCommit;
   private final boolean listsAll;
   private final Slice committed;
@@ -31,6 +32,7 @@ public final class PortUse {
 
   public PortUse(Write write, LiveSlice result) {
     isRestore = write.getKeepStamp() || write.getKeptStampsCount() > 0;
+    overwritesHistory = isRestore || write.getOverwritesHistory();
     isCommit = !write.getBackground() && !isRestore;
     listsAll = write.hasKnownPorts();
     used = Set.copyOf(write.getKnownPorts().getUsedList());
@@ -59,11 +61,11 @@ public final class PortUse {
   }
 
   public boolean isRefilled(int port) {
-    return !isRestore && isPutBack(port);
+    return !overwritesHistory && isPutBack(port);
   }
 
   public Arrival arrivalAt(int port) {
-    if (isRestore) {
+    if (overwritesHistory && isPutBack(port)) {
       return Arrival.RESTORED;
     }
     return isPutBack(port) || isUsed(port) ? Arrival.REFILLED : Arrival.REUSED;

@@ -63,15 +63,26 @@ public record StoredBindings(
     for (int port : inUse) {
       String binding = next.getOrDefault(port, PortBindings.AWAITS);
       served.compute(
-          port, (_, _) -> noteAfter(port, binding, arrivals.get(port), tenantsAt).orElse(null));
+          port,
+          (_, _) -> noteAfter(port, binding, ports, arrivals.get(port), tenantsAt).orElse(null));
     }
     return new StoredBindings(next, notes, served, newcomers);
   }
 
   private Optional<String> noteAfter(
-      int port, String binding, @Nullable Arrival arrival, IntFunction<Set<Integer>> tenantsAt) {
+      int port,
+      String binding,
+      PortBindings ports,
+      @Nullable Arrival arrival,
+      IntFunction<Set<Integer>> tenantsAt) {
+    boolean isRenamed =
+        arrival != Arrival.REUSED
+            && lastOf(port).equals(present.get(port))
+            && ports.serving(port).stream().anyMatch(each -> each.isCalled(lastOf(port)));
     boolean isRebound =
-        last.containsKey(port) ? !binding.equals(lastOf(port)) : arrival == Arrival.REFILLED;
+        last.containsKey(port)
+            ? !binding.equals(lastOf(port)) && !isRenamed
+            : arrival == Arrival.REFILLED;
     if (!isRebound && !tenants.containsKey(port)) {
       return Optional.empty();
     }
@@ -81,8 +92,13 @@ public record StoredBindings(
             && (!present.containsKey(port)
                 || binding.equals(PortBindings.AWAITS)
                 || attached.isEmpty());
-    return (tenants.containsKey(port) || changesHands ? tenantsOf(port) : PortTenants.UNKNOWN)
-        .noteAfter(binding, attached, arrival);
+    PortTenants before = tenantsOf(port);
+    if (isRenamed && before.binding().equals(lastOf(port))) {
+      before = new PortTenants(binding, before.tenants());
+    } else if (!tenants.containsKey(port) && !changesHands) {
+      before = last.containsKey(port) ? PortTenants.UNKNOWN : PortTenants.LOST;
+    }
+    return before.noteAfter(binding, attached, arrival);
   }
 
   /** With those releases made. */
@@ -100,6 +116,16 @@ public record StoredBindings(
   /** Whether that tenant may only have been missing from the tables when the port was bound. */
   public boolean awaitsRefill(int port, int tenant) {
     return tenantsOf(port).awaitsRefill(tenant);
+  }
+
+  /** Whether the port's note is there only because the bindings were lost. */
+  public boolean mayBeUnchanged(int port) {
+    return tenantsOf(port).mayBeUnchanged();
+  }
+
+  /** Whether the port's last interface is known, and it has been given no other since. */
+  public boolean keepsItsLast(int port) {
+    return last.containsKey(port) && lastOf(port).equals(present.getOrDefault(port, lastOf(port)));
   }
 
   private PortTenants tenantsOf(int port) {

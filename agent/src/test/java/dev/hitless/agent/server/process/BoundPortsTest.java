@@ -29,6 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** On a real Open vSwitch, whose tenant has host 1 on the interface till, and host 2 on port 2. */
 @Timeout(300)
@@ -643,6 +645,92 @@ class BoundPortsTest {
     assertThat(peer.ask(rollback).join().hasWritten()).isTrue();
 
     assertThat(exits("till", 2)).containsExactly("vault");
+  }
+
+  @Test
+  void itClosesOneThatHasBeenBoundByHandSince() throws Exception {
+    shareThePortThatTenant7ThenLeaves();
+    bindLodgerByHand();
+
+    rollBackAutomatically(rollingBack().addUsed(2));
+
+    assertShutOut("lodger");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andOneThatPassedToAnotherTenantBeforeTheDatabaseWasLost(boolean overtakesTheRefill)
+      throws Exception {
+    plug("lodger", "ofport_request=2");
+    if (!overtakesTheRefill) {
+      refill(8, Slice.of(attachment(2, 30)));
+    }
+
+    rollBackAutomatically(rollingBack().addUsed(2).addPassedOn(2));
+
+    assertShutOut("lodger");
+  }
+
+  @Test
+  void aRollbackByHandGetsAnInterfaceThatHasOnlyBeenGivenAnId() throws Exception {
+    shareThePortThatTenant7ThenLeaves();
+    vsctl("set interface vault external_ids:iface-id=host-17");
+    await().atMost(Site.PATIENCE).until(() -> port().getInterface().contains("host-17"));
+    surveyAt(FormatLevel.THIRD_RELEASE);
+
+    writeAfter(7, 2, settled(3, SLICE), rollingBack().addUsed(2).addPassedOn(2));
+
+    assertThat(exits("till", 2)).containsExactly("vault");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theRefillOfASwitchThatARestoreHasLeftOutServesNoStranger(boolean isBoundByHand)
+      throws Exception {
+    if (isBoundByHand) {
+      shareThePortThatTenant7ThenLeaves();
+      bindLodgerByHand();
+    } else {
+      plug("lodger", "ofport_request=2");
+      refill(8, Slice.of(attachment(2, 30)));
+    }
+
+    overwrite(7, SLICE);
+
+    assertShutOut("lodger");
+  }
+
+  @Test
+  void itBringsAllOfAPortsTenantsBackToANewDatabase() throws Exception {
+    plug("vault", "ofport_request=2");
+    overwrite(8, Slice.of(attachment(2, 30)));
+
+    overwrite(7, SLICE);
+
+    assertThat(exits("till", 2)).containsExactly("vault");
+  }
+
+  private void shareThePortThatTenant7ThenLeaves() throws IOException {
+    plug("vault");
+    commit(1, SLICE);
+    awaitState(State.UP);
+    attachTenant8(1);
+    commit(2, Slice.of(attachment(1, 20)));
+    surveyAt(FormatLevel.THIRD_RELEASE);
+  }
+
+  private void rollBackAutomatically(KnownPorts.Builder ports) {
+    Order.Builder rollback = write(1, 7, settled(3, SLICE));
+    rollback.getWriteBuilder().setKnownPorts(ports).setRollsBack(true);
+    assertThat(peer.ask(rollback).join().hasWritten()).isTrue();
+    surveyAt(FormatLevel.THIRD_RELEASE);
+  }
+
+  private void overwrite(int tenant, Slice slice) {
+    Order.Builder refill = write(1, tenant, settled(9, slice));
+    refill.getWriteBuilder().setBackground(true).setOverwritesHistory(true);
+    assertThat(peer.ask(refill).join().hasWritten()).isTrue();
+    surveyAt(FormatLevel.THIRD_RELEASE);
   }
 
   private void moveTheInterfaceThatTenant8HasLeft() throws IOException {

@@ -6,6 +6,7 @@ import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.ledger.state.Blocker;
+import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Pin;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
@@ -15,6 +16,7 @@ import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.DigestKeys;
+import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.agent.Declined;
 import dev.hitless.wire.agent.ListSlices;
@@ -231,9 +233,18 @@ final class SliceWriter {
         SliceWrites.describe(tenant.number(), next, held, target.key)
             .setCommitted(SliceWrites.nameOf(tenant.stamp()))
             .setRollsBack(ConfirmTimer.isRollingBack(tenant))
+            .setOverwritesHistory(mayHoldLostHistory(target.id))
             .setBackground(target.isSuspect() && !tenant.isUnfinished());
     replica.ledger().portsBeside(tenant, target.id).ifPresent(write::setKnownPorts);
     return write.build();
+  }
+
+  /** An eviction distrusts a switch too, but loses no commit. */
+  private boolean mayHoldLostHistory(SwitchId id) {
+    Ledger ledger = replica.ledger();
+    return ledger.has(Feature.PASSED_PORTS)
+        && ledger.distrusts(id)
+        && !ledger.cutOffs().contains(id);
   }
 
   private void send(SliceProgress target, Round round) {

@@ -1,0 +1,47 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.knownbug.KnownBug;
+import dev.hitless.ledger.store.MemoryStore;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.ReleaseSwitches;
+import dev.hitless.wire.peer.Stage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RemovedGuardBelowLevel9Test extends ThreeSwitches {
+  @Override
+  int level() {
+    return FormatLevel.FIFTH_RELEASE;
+  }
+
+  @Test
+  void aGuardThatIsRemovedDuringAQuarantineIsNotLost() {
+    var add = AdminRecord.newBuilder();
+    add.getAddGuardBuilder().setName("smb").addDenyBuilder().setIpProto(Match.TCP);
+    assertThat(bench.await(bench.administer(add)).hasDone()).isTrue();
+    bench.run(100);
+    MemoryStore old = bench.copyLedger();
+    Change change = new Change.Builder().put(CORE, rule(1)).build(false);
+    bench.await(submit(Bench.commitOf(new TenantId("bank"), "lost", change, Stage.IN_FORCE)));
+    bench.startFrom(old);
+    List.of(WEST, CORE, EAST).forEach(bench::connect);
+    bench.run(60_000);
+    var remove = AdminRecord.newBuilder().setRemoveGuard("smb");
+    assertThat(bench.await(bench.administer(remove)).hasDone()).isTrue();
+
+    var release = ReleaseSwitches.newBuilder().addSwitches(CORE.value()).setOverwrite(true);
+    String refusal =
+        bench
+            .await(bench.administer(AdminRecord.newBuilder().setRelease(release)))
+            .getRefused()
+            .getMessage();
+
+    KnownBug.shows("3-T65", "would lift the guard smb", () -> assertThat(refusal).isEmpty());
+  }
+}
