@@ -37,3 +37,6 @@ One with an empty disk is admitted just for that. The word passes no fence, so i
 **The cost.** A switch that was removed so before a backup, and added again after it, is emptied when the restore of that backup has finished, unless it is first added again.
 
 **What it broke at first.** A model testing it had a serving switch emptied during a restore's hold, and by a mistyped `switch replace` long after its return. A held cluster now empties nothing, and a removal is forgotten once its hardware has had its place back.
+
+**A regression,** found on real processes by a model testing the core. Controllers on old disks, from while the switch was out, emptied it although it had since been added again.
+The word now goes only to an agent whose hello has a mark of this ledger's history, or of one that a restore has given up (`RemovedSwitchTest.norIfItHasBeenWrittenByCommitsThatTheLedgerHasLost`).

@@ -27,3 +27,5 @@ A second reader found a first form looser, which took any change in between. The
 
 **Seed 88401257** at `7d8bc84c` broke `NO_COMMITTED_FLOW_REMOVED`. An agent answered a survey 3 ms after its switch had rebooted, before it could know. The judge took that answer to end the rebooted switch's wait for its guards.
 It now counts only a survey that follows the agent's next hello. With only the judge changed, that seed passes.
+
+**Seed 129 with `--finale OLD_DISKS`** at `7d8bc84c` broke `SETTLES`. The old disks had lost a raise of the level, and the release was [rightly refused](release-lifted-a-guard.md). The simulated operator now raises the level again, as the refusal says.

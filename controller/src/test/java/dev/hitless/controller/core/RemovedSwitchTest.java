@@ -8,6 +8,7 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchIdentity;
 import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.ledger.AdminRecord;
@@ -115,6 +116,23 @@ class RemovedSwitchTest extends ThreeSwitches {
 
     KnownBug.shows(
         "K33", "old rules", () -> assertThat(bench.agent(EAST).slices).as("old rules").isEmpty());
+  }
+
+  @Test
+  void norIfItHasBeenWrittenByCommitsThatTheLedgerHasLost() {
+    removeEastAsPoweredOff();
+    FakeAgent east = withOwnTables(EAST);
+    Mark newest = bench.ledger().markForSwitches();
+    east.mark = newest.toBuilder().setRecordHash(newest.getRecordHash() + 1).build();
+
+    bench.connect(EAST, Report.newBuilder().setClaim(east.claim).build());
+    bench.run(1_000);
+    bench.connect(EAST);
+    bench.run(1_000);
+
+    assertThat(east.verdicts)
+        .anyMatch(Order::hasTurnAway)
+        .noneMatch(order -> order.getTurnAway().hasEmptyAsOf());
   }
 
   private FakeAgent withOwnTables(SwitchId id) {

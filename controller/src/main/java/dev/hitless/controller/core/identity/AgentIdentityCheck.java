@@ -273,11 +273,12 @@ public final class AgentIdentityCheck {
       claimant.lastRefusal = refusal.get().getMessage();
       out.emit(new Effect.AgentTurnedAway(claimant.stream, refusal.get()));
       TurnAway.Builder word = refusal.get().toBuilder();
-      if (ClaimRefusals.wasSaidToBeOff(claimant, replica.ledger())) {
+      boolean wasOff = ClaimRefusals.wasSaidToBeOff(claimant, replica.ledger());
+      if (wasOff && claimant.isMaster()) {
         word.setEmptyAsOf(replica.ledger().markForSwitches());
       }
       tell(claimant, Order.newBuilder().setTurnAway(word));
-      if (word.hasEmptyAsOf() && !claimant.isMaster()) {
+      if (wasOff && !claimant.isMaster()) {
         admit(claimant); // Only a master can empty it. Its hello is turned away in turn.
       }
     }

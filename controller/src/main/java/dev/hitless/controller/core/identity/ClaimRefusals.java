@@ -5,6 +5,7 @@ import dev.hitless.ledger.state.SwitchBinding;
 import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchIdentity;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.TurnAway;
 import dev.hitless.wire.agent.TurnAway.Reason;
 import java.util.Optional;
@@ -75,7 +76,10 @@ final class ClaimRefusals {
   /** Whether its tables may still forward by rules that the ledger has taken for gone. */
   static boolean wasSaidToBeOff(AgentClaim claimant, Ledger ledger) {
     SwitchId id = claimant.switchId;
+    // In a history that the ledger has lost, it may have been added again. A claim has no mark.
+    Mark mark = claimant.report.getHello().getMark();
     if (ledger.quarantines().isHeld()
+        || !(ledger.marks().includes(mark) || ledger.quarantines().isGivenUp(mark))
         || claimant.hasAnothersTables
         || !claimant.cluster().equals(ledger.clusterId())) {
       return false;

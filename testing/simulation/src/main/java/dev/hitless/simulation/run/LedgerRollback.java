@@ -31,6 +31,8 @@ import java.util.TreeMap;
 /** The whole ledger goes back in time, under switches that keep what they were written. */
 record LedgerRollback(
     Cluster cluster, Referee referee, Operators operators, Administrator administrator) {
+  private static final int RAISES = 10;
+
   /** Longer than a stream's end takes to be noticed, and the agents to be waited for. */
   private static final long NOTICE_MICROS = 10 * SECOND;
 
@@ -179,6 +181,10 @@ record LedgerRollback(
           engine.runUntil(this::areAllHeard, NOTICE_MICROS / 2),
           () -> "the controllers are back, and an agent has not dialled them");
       watch.giveUp();
+      for (int turn = 0; turn < RAISES && hasLostLevel(); turn++) {
+        administrator.raiseLevelIfLost();
+        engine.runFor(NOTICE_MICROS / RAISES);
+      }
       administrator.release(watch.ledger().quarantines().current().keySet(), true);
       Check.SETTLES.require(
           engine.runUntil(() -> areTrusted(watch), 2 * NOTICE_MICROS),
@@ -192,6 +198,12 @@ record LedgerRollback(
     return cluster.runningControllers().stream()
         .map(ControllerProcess::core)
         .allMatch(core -> core.unheardSwitches().stream().allMatch(core.ledger()::distrusts));
+  }
+
+  /** That refuses it too, and says to raise the level again. */
+  private boolean hasLostLevel() {
+    return cluster.runningControllers().stream()
+        .anyMatch(process -> process.core().lostLevel().isPresent());
   }
 
   private static boolean areTrusted(RollbackWatch watch) {
