@@ -111,5 +111,13 @@ A real agent made 40 flips on 3.1.0, under 3,000 packets a second in 500 flows, 
 With the other tenant at 3,000 a second, the first two had 485 and 0 that went back, and lost nothing.
 So where the cache is otherwise left alone, the cure drops other tenants' packets at each commit, against the fourth promise, and it is not used. On the kernel datapath a purge has also [aborted the daemon](no-purge.md).
 
-**What is left** is those datapaths, and a pass that ends in the moment before the flip, or another bridge's agent that puts the limit back then. The test named above now runs where the agent waits.
+**What is left** is those datapaths, a pass that ends in the moment before the flip, and a flip that has waited half a second for its turn. The test named above now runs where the agent waits.
 `OpenVswitchCacheTest.whereTheCacheIsEmptiedAnywayCachedFlowsChangeWithTheStamp` has the fix, which costs a flip six calls to the daemon.
+
+### Two flips at once
+
+**Found by** a model reading that fix. A flip is answered before its limit is put back, and the limit is the whole daemon's. So the end of one flip could give the cache back in the middle of the next, by the same agent or another bridge's.
+`CacheEmptierTest` holds two flips in that order on a real daemon, and the second ran with a limit of 7,000 in place of 0.
+
+Flips now take turns, by a lock in Open vSwitch's database (`DatabaseLock`), which reaches other processes and ends with its holder. A lock on a file would need a folder that all agents may write to, and their unit gives them none.
+It costs each such flip a call to the database. While that or the lock's holder is paused, each flip waits half a second, and then goes on as before.

@@ -25,8 +25,14 @@ record CacheEmptier(JsonRpc control, String datapath) {
    * Lets all packets see that change at once. {@link #empty} must follow. The daemon raises the
    * limit again after each pass over the cache, so an agent that dies here leaves it without one
    * for no longer.
+   *
+   * @param turn keeps another flip from putting the limit back meanwhile
    */
-  void keepEmptyFor(Runnable change) throws IOException {
+  void keepEmptyFor(Runnable change, DatabaseLock turn) throws IOException, InterruptedException {
+    turn.holdFor(() -> keepEmptyFor(change));
+  }
+
+  private void keepEmptyFor(Runnable change) throws IOException {
     List<String> limits = limitsOfDatapaths();
     if (limits.size() != 1) {
       change.run();
@@ -40,7 +46,7 @@ record CacheEmptier(JsonRpc control, String datapath) {
       control.call(FLUSH, datapath);
       change.run();
     } finally {
-      // With 0, another bridge's agent is doing the same, and knows the limit.
+      // With 0, an agent that was paused here knows the limit.
       if (!limits.getFirst().equals("0")) {
         control.call(SET_LIMIT, limits.getFirst());
       }

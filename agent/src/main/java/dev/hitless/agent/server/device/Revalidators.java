@@ -38,6 +38,7 @@ final class Revalidators implements AutoCloseable {
 
   private static final Pattern NUMBER = Pattern.compile("[0-9]{1,9}");
   private static final Duration POLL_PERIOD = Duration.ofMillis(3);
+  private static final Duration LONGEST_FLIP = Duration.ofMillis(500);
 
   private final Path controlSocket;
   private final BridgeSettings bridge;
@@ -68,10 +69,11 @@ final class Revalidators implements AutoCloseable {
     // The change is answered at once, and the cache is given back meanwhile.
     var made = new CompletableFuture<Void>();
     Runnable making = () -> made.complete(change.get().join());
+    var turn = new DatabaseLock(bridge.database(), "hitless_flip", LONGEST_FLIP);
     var _ =
         converse(
                 control -> {
-                  new CacheEmptier(control, bridge.datapath()).keepEmptyFor(making);
+                  new CacheEmptier(control, bridge.datapath()).keepEmptyFor(making, turn);
                   return true;
                 })
             .exceptionally(made::completeExceptionally);
