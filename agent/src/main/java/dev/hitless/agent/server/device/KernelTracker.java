@@ -31,6 +31,20 @@ record KernelTracker(Path settings) {
     change(
         settings.resolve("netfilter/nf_conntrack_max"),
         most -> most == 0 ? most : Math.max(most, CONNECTIONS_PER_BUCKET * read(buckets)));
+    widenStores();
+  }
+
+  /** The table is the whole machine's, but each network namespace has its own stores. */
+  void widenStoresIn(NetworkNamespace namespace) {
+    if (!namespace.run(this::widenStores)) {
+      log.warn(
+          "some tenants' fragments can stop those of the others, since the agent may not enter {}."
+              + " Run it in Open vSwitch's network namespace",
+          namespace.file());
+    }
+  }
+
+  private void widenStores() {
     for (String size :
         List.of("ipv4/ipfrag_high_thresh", "netfilter/nf_conntrack_frag6_high_thresh")) {
       change(settings.resolve(size), bytes -> Math.max(bytes, LEAST_BYTES));

@@ -35,6 +35,7 @@ final class OpenVswitch implements Vendor {
   private final BridgeSettings bridge;
   private final Revalidators revalidators;
   private final ZoneLimits zoneLimits;
+  private final String daemonPid;
   private final AtomicBoolean hasWidenedStore = new AtomicBoolean();
   private final ZoneClaims claims;
   private final FragmentStore fragments;
@@ -56,7 +57,9 @@ final class OpenVswitch implements Vendor {
       BridgeWatch watch,
       LinkResets resets,
       CompletableFuture<Void> restartEnded,
-      ZoneLimits zoneLimits) {
+      ZoneLimits zoneLimits,
+      String daemonPid) {
+    this.daemonPid = daemonPid;
     this.resets = resets;
     this.restartEnded = restartEnded;
     this.zoneLimits = zoneLimits;
@@ -124,7 +127,8 @@ final class OpenVswitch implements Vendor {
           watch,
           resets,
           restartEnded,
-          new ZoneLimits(control, bridge.datapath()));
+          new ZoneLimits(control, bridge.datapath()),
+          pid);
     } catch (IOException e) {
       throw new UnfitSwitchException(
           ("can't reach Open vSwitch's db.sock and control socket (%s), which the agent needs to"
@@ -209,6 +213,8 @@ final class OpenVswitch implements Vendor {
   private void widenKernelStore() {
     if (!hasWidenedStore.getAndSet(true)) {
       KernelTracker.OF_THIS_MACHINE.widen();
+      NetworkNamespace.ofOther(daemonPid, "ovs-vswitchd")
+          .ifPresent(KernelTracker.OF_THIS_MACHINE::widenStoresIn);
     }
   }
 

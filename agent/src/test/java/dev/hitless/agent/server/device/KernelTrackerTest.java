@@ -1,10 +1,12 @@
 package dev.hitless.agent.server.device;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,5 +33,27 @@ class KernelTrackerTest {
     new KernelTracker(settings).widen();
 
     assertThat(most).hasContent(Integer.toString(96 * 32_768));
+  }
+
+  @Test
+  void theStoresOfTheDaemonsOwnNetworkNamespaceAreWidened() throws IOException {
+    String time = "/proc/sys/net/ipv4/ipfrag_time";
+    List<String> own = Files.readAllLines(Path.of(time));
+    Process daemon =
+        new ProcessBuilder("unshare", "--net", "sh", "-c", "echo; read _; cat " + time).start();
+    try (var said = daemon.inputReader()) {
+      assumeTrue(said.readLine() != null, "this takes the right to make network namespaces");
+      String pid = Long.toString(daemon.pid());
+      assertThat(NetworkNamespace.ofOther(pid, "ovs-vswitchd")).isEmpty();
+
+      KernelTracker.OF_THIS_MACHINE.widenStoresIn(
+          NetworkNamespace.ofOther(pid, "sh").orElseThrow());
+
+      daemon.getOutputStream().close();
+      assertThat(said.readLine()).isEqualTo("5");
+      assertThat(Files.readAllLines(Path.of(time))).isEqualTo(own);
+    } finally {
+      daemon.destroyForcibly();
+    }
   }
 }
