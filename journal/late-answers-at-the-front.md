@@ -28,4 +28,14 @@ A compressed commit gets a 503 if its token is having two other large ones read 
 - **A controller that starts on starved cores is still late.** [Seed 2902 fails again](runs/lab-runs.md#while-the-audit-trail-and-the-apis-front-were-mended), with six calls that got no answer. The two that it printed were at a controller
   that was ending a start of 80 s. That was not traced. The timers that end a call run on its own thread, so one that doesn't get on is late: `aCommitIsAnsweredByItsDeadlineThoughItsOwnThreadDoesNotGetOn` is expected to fail.
 
+**A timer on the connection's thread was tried** for the last two. It skimmed `timeoutMs`, and ended the call with a 503 at 0.6 s past it. That mends the test of the stuck thread. A controller that had just started then shared one core, at a low priority, with busy loops.
+All commits had a `timeoutMs` of 200, in one run each:
+
+| | without the timer | with it |
+|---|---|---|
+| Eight small commits | up to 1.7 s late | up to 1.0 s late |
+| One of 200,000 rules, sent three times | 503, `TIMED_OUT`, `TIMED_OUT`, 2.0 to 5.2 s late | 503 each time, 1.4 to 1.5 s late |
+
+So the answers were still late, since that thread starves too, and the huge commit never learnt its outcome. The timer also cuts off the 2 s that a refusal gets to be recorded. It was not kept.
+
 **A second reader** read the change, and tried no large body. With all three controllers' `begun.jsonl` hanging, commits with a `timeoutMs` of 2,000 got their 503 within 2.5 s.
