@@ -38,7 +38,7 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | `cluster upgrade` misses an alarm of the controller that it has just upgraded | mended: [journal](upgrade-missed-an-alarm.md) |
 | `backup --to` stays with a controller that lacks room or dies | mended: [3-T56](backup-stayed-with-one-controller.md). So is one whose disk hangs (3-T93), shown on real processes |
 | `apply --request-id`, repeated across the raise, is sent as another change | shown against a stand-in for the raise to level 6, and mended: [3-T85](repeat-across-the-raise.md). On real processes, repeats across the raise to level 9 made no version |
-| Hosts that an undo of `adopt` has cut off leak into another tenant by the old flows | mended: [3-T77](undo-forgot-new-attachments.md). No IP leaked, but ARP replies and other protocols could. Old flows that flood are not checked |
+| Hosts that an undo of `adopt` has cut off leak into another tenant by the old flows | mended: [3-T77](undo-forgot-new-attachments.md). No IP leaked, but ARP replies and other protocols could. `NORMAL` is not checked |
 | After an automatic rollback, `status TENANT ID` calls the undone version in force | mended, [journal](replaced-version-in-force.md) |
 | A commit's record that is delayed lands after `cluster hold` was answered | shown in a core only, and mended from level 8, [journal](commit-landed-under-a-hold.md) |
 | A rollback that brings back a `towards` rule is declined while its dead target has no route | shown in the agent's core only, and mended, [journal](rollback-waited-for-a-route.md) |

@@ -26,6 +26,9 @@ A model testing it found that the undo also gives the old flows the places that 
 
 **The test** is the same, and `AdoptionIT.noUndoJoinsAPlaceThatATenantHasLeftToAnother`.
 
-**The cost.** The undo reads the old flows.
+**Floods.** The first mend stopped where a flow makes copies. It now follows each, also those of `FLOOD` and of groups (`AdoptionTest.oldFlowsThatTakeArpRepliesToAnotherTenantAreFoundEvenIfTheyFlood`).
 
-**What is left.** Flows that flood, or ask the old controller, are not followed. No fix was tried. `AdoptionTest.oldFlowsThatTakeArpRepliesToAnotherTenantAreFoundEvenIfTheyFlood` is expected to fail.
+**The cost.** The undo reads the old flows. A flood is taken to use every link, whatever spanning tree the bridges run. In a large fabric that can be too much work, and the switch then stays complete.
+
+**What is left.** No dump says what `NORMAL` or the old controller will do. To hold every switch that has such a flow would refuse the undo in most fabrics, where nothing leaks.
+`AdoptionTest.soIsWhatTheBridgeForwardsByItself` is expected to fail.

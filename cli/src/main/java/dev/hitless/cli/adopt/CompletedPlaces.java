@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,10 @@ final class CompletedPlaces {
             old,
             new Port(id, place.port()),
             place.vlan(),
+            at ->
+                bySwitch.getOrDefault(at, Map.of()).keySet().stream()
+                    .map(Place::port)
+                    .collect(Collectors.toSet()),
             (to, vlan) ->
                 bySwitch.getOrDefault(to.switchId(), Map.of()).get(new Place(to.number(), vlan))
                         instanceof Steered other

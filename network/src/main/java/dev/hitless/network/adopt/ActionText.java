@@ -141,7 +141,7 @@ final class ActionText {
       case "in_port" -> new OldAction.TurnBack();
       case "controller" -> new OldAction.Unsupported("leaves the verdict to the old controller");
       case "normal" -> new OldAction.Unsupported("leaves the verdict to the bridge's MAC learning");
-      case "flood", "all" -> new OldAction.Unsupported("floods, which no rule does");
+      case "flood", "all" -> new OldAction.Flood();
       default -> new OldAction.Unsupported("outputs to a port that no attachment can have");
     };
   }

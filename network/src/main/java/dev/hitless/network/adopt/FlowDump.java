@@ -109,7 +109,7 @@ public final class FlowDump {
             .map(ActionText::read)
             .toList();
     if (group.group(2).equals("all") && buckets.size() > 1) {
-      buckets = List.of(List.of(new OldAction.Unsupported("sends several copies by its group")));
+      buckets = List.of(List.of(new OldAction.Copies(buckets)));
     }
     groups.put(
         ValueText.number(group.group(1), Integer.SIZE),

@@ -2,20 +2,28 @@ package dev.hitless.network.adopt;
 
 import dev.hitless.network.adopt.OldWalk.Branch;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.SwitchId;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 
 /** Finds where the old flows would take the frames that are not steered to another tenant. */
 public final class LeakCheck {
   private LeakCheck() {}
 
   /**
-   * For the frames that enter at that port and VLAN. A flow that floods is not followed.
+   * For the frames that enter at that port and VLAN.
    *
+   * @param edgePorts those of a switch that have attachments
    * @param isAnothers whether a port and VLAN are another tenant's attachment
    */
   public static List<Finding> of(
-      OldFabric old, Port port, int vlan, BiPredicate<Port, Integer> isAnothers) {
+      OldFabric old,
+      Port port,
+      int vlan,
+      Function<SwitchId, Set<Integer>> edgePorts,
+      BiPredicate<Port, Integer> isAnothers) {
     var sets = new PacketSets();
     int requests =
         sets.and(
@@ -24,7 +32,8 @@ public final class LeakCheck {
     Header frame = HostAddress.frameAt(port, vlan);
     var findings = new Findings(sets);
     for (Branch branch :
-        OldWalk.of(old, sets, port.switchId(), frame, sets.minus(PacketSets.ALL, steered))) {
+        OldWalk.ofAllCopies(
+            old, sets, port.switchId(), frame, sets.minus(PacketSets.ALL, steered), edgePorts)) {
       if (branch.fate() instanceof Fate.Delivered to && isAnothers.test(to.port(), to.vlan())) {
         findings.add(
             Finding.Kind.DIFFERENT,

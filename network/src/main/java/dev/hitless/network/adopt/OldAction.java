@@ -1,5 +1,7 @@
 package dev.hitless.network.adopt;
 
+import java.util.List;
+
 /** One action of another controller's flow, as far as it bears on a verdict. */
 sealed interface OldAction {
   /** Consecutive bits of a field. */
@@ -32,6 +34,11 @@ sealed interface OldAction {
   record LookUp(int table) implements OldAction {}
 
   record Group(long id) implements OldAction {}
+
+  record Flood() implements OldAction {}
+
+  /** Each bucket gets a copy. */
+  record Copies(List<List<OldAction>> buckets) implements OldAction {}
 
   /** The reason completes "this flow". */
   record Unsupported(String reason) implements OldAction {}

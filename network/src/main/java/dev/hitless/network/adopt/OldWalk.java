@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,16 +94,35 @@ final class OldWalk {
   private final Set<Arrival> arrivals = new HashSet<>();
   private int work;
 
-  private OldWalk(OldFabric old, PacketSets sets) {
+  /** The edge ports that count in a flood. Null if a walk ends where a flow makes copies. */
+  private final @Nullable Function<SwitchId, Set<Integer>> edgePorts;
+
+  private OldWalk(
+      OldFabric old, PacketSets sets, @Nullable Function<SwitchId, Set<Integer>> edgePorts) {
+    this.edgePorts = edgePorts;
     this.old = old;
     this.sets = sets;
   }
 
   static List<Branch> of(
       OldFabric old, PacketSets sets, SwitchId entry, Header header, int packets) {
-    var walk = new OldWalk(old, sets);
-    walk.lookUp(new Position(entry, old.dumpOf(entry), header, packets), 0, null);
-    return walk.branches;
+    return new OldWalk(old, sets, null).from(entry, header, packets);
+  }
+
+  /** The same, with a branch for each copy. Of a flood's, only links and those ports get one. */
+  static List<Branch> ofAllCopies(
+      OldFabric old,
+      PacketSets sets,
+      SwitchId entry,
+      Header header,
+      int packets,
+      Function<SwitchId, Set<Integer>> edgePorts) {
+    return new OldWalk(old, sets, edgePorts).from(entry, header, packets);
+  }
+
+  private List<Branch> from(SwitchId entry, Header header, int packets) {
+    lookUp(new Position(entry, old.dumpOf(entry), header, packets), 0, null);
+    return branches;
   }
 
   private void lookUp(Position from, int table, @Nullable Todo then) {
@@ -219,6 +240,21 @@ final class OldWalk {
       case OldAction.PushVlan() when vlanOf(here.header) == Attachment.UNTAGGED -> {
         return take(here, new OldAction.Write(MatchText.taggedWith(0)), rest);
       }
+      case OldAction.Flood() when edgePorts != null -> {
+        var ports = new TreeSet<>(edgePorts.apply(here.at));
+        ports.addAll(old.fabric().require(here.at).links().keySet());
+        return ports.stream().allMatch(port -> take(here, new OldAction.Output(port), rest));
+      }
+      case OldAction.Copies(var buckets) when edgePorts != null -> {
+        runEach(here, flow, buckets);
+        return true;
+      }
+      case OldAction.Group(long id) when edgePorts != null -> {
+        runEach(here, flow, here.dump.buckets(id));
+        return true;
+      }
+      case OldAction.Flood() -> giveUp(here, flow, "floods, which no rule does");
+      case OldAction.Copies _ -> giveUp(here, flow, "sends several copies by its group");
       case OldAction.Copy _, OldAction.OutputTo _ ->
           giveUp(here, flow, "copies from a header, which no rule does");
       case OldAction.PushVlan() -> giveUp(here, flow, "adds a second VLAN tag, which no rule does");
@@ -226,13 +262,13 @@ final class OldWalk {
       case OldAction.LookUp(int table) -> lookUp(here, table, rest);
       case OldAction.Group _ when hasActions(rest) ->
           giveUp(here, flow, "goes on after a group, which no rule does");
-      case OldAction.Group(long id) ->
-          here.dump
-              .buckets(id)
-              .forEach(
-                  bucket -> run(here.narrowedTo(here.packets), new Todo(flow, bucket, 0, null)));
+      case OldAction.Group(long id) -> runEach(here, flow, here.dump.buckets(id));
     }
     return false;
+  }
+
+  private void runEach(Position here, OldFlow flow, List<List<OldAction>> buckets) {
+    buckets.forEach(bucket -> run(here.narrowedTo(here.packets), new Todo(flow, bucket, 0, null)));
   }
 
   private static boolean hasActions(@Nullable Todo todo) {
@@ -240,7 +276,16 @@ final class OldWalk {
   }
 
   private boolean send(Position here, OldFlow flow, int port) {
-    if (here.sent != null) {
+    if (edgePorts != null) {
+      // A copy goes its way at once, as a later action may be one that can't be followed.
+      spend(1);
+      if (port >= 1 && port <= Port.HIGHEST) {
+        Position copy = here.narrowedTo(here.packets);
+        copy.sent = new Sent(flow, port, here.header, here.setDscp);
+        leave(copy);
+      }
+      return true;
+    } else if (here.sent != null) {
       giveUp(here, flow, "sends several copies, which no rule does");
     } else if (port < 1 || port > Port.HIGHEST) {
       giveUp(here, flow, "outputs to a port that no attachment can have");

@@ -18,11 +18,13 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Validation;
 import dev.hitless.policy.Version;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdoptionTest {
   private static final SwitchId A = new SwitchId("a");
@@ -54,18 +56,49 @@ class AdoptionTest {
       priority=8,dl_vlan=10,dl_dst=52:54:00:00:00:02 actions=pop_vlan,output:1
       """;
 
-  @Test
-  void oldFlowsThatTakeArpRepliesToAnotherTenantAreFoundEvenIfTheyFlood() {
-    assertThat(leaksToPort2By("output:2")).isNotEmpty();
-
-    List<Finding> flooded = leaksToPort2By("FLOOD");
-
-    KnownBug.shows("3-T77", "not to be empty", () -> assertThat(flooded).isNotEmpty());
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "output:2",
+        "FLOOD",
+        "output:3,output:2",
+        "output:2,CONTROLLER:65535",
+        "group:1",
+        "group:2,output:2"
+      })
+  void oldFlowsThatTakeArpRepliesToAnotherTenantAreFoundEvenIfTheyFlood(String actions) {
+    assertThat(leaksTo(new Port(A, 2), actions)).isNotEmpty();
+    assertThat(leaksTo(new Port(A, 2), "mod_vlan_vid:11," + actions)).isEmpty();
   }
 
-  private static List<Finding> leaksToPort2By(String action) {
-    var old = new OldFabric(FABRIC, id -> FlowDump.read(id + ".flows", "arp actions=" + action));
-    return LeakCheck.of(old, new Port(A, 1), 10, (to, _) -> to.equals(new Port(A, 2)));
+  @Test
+  void aFloodIsFollowedOverLinksThatFormALoop() {
+    assertThat(leaksTo(new Port(B, 2), "FLOOD")).isNotEmpty();
+    assertThat(leaksTo(new Port(B, 4), "FLOOD")).isEmpty();
+  }
+
+  @Test
+  void soIsWhatTheBridgeForwardsByItself() {
+    List<Finding> learnt = leaksTo(new Port(A, 2), "NORMAL");
+
+    KnownBug.shows("3-T77", "not to be empty", () -> assertThat(learnt).isNotEmpty());
+  }
+
+  /** The other tenant has VLAN 10 there. */
+  private static List<Finding> leaksTo(Port other, String actions) {
+    String flows =
+        """
+        group_id=1,type=all,bucket=actions=output:3,bucket=actions=output:2
+        group_id=2,type=select,bucket=actions=output:3
+        arp actions=%s"""
+            .formatted(actions);
+    var old = new OldFabric(FABRIC, id -> FlowDump.read(id + ".flows", flows));
+    return LeakCheck.of(
+        old,
+        new Port(A, 1),
+        10,
+        _ -> Set.of(1, 2, 3),
+        (to, vlan) -> to.equals(other) && vlan == 10);
   }
 
   @Test
