@@ -26,6 +26,7 @@ The tests are `CarrierCountsTest.oneThatAnswersDuringTheTakeoverIsNeverClosed` a
 A first version asked earlier and never waited. It passed in the core, and did nothing on real processes, where only a master hears answers.
 
 A slower answer still finds the link closed. Until it comes, that link looks just like one to a silent host, so a long wait for it is a leak, and a leak counts as worse.
+No limit of that wait is right for both: the agent sees the same count and the same silence in the two cases, for as long as the link holds the question.
 `CarrierCountsTest.aWholeLinkThatAnswersOnlyAfterTheTakeoverLosesNothing` is expected to fail.
 
 ## What is left
@@ -40,6 +41,20 @@ with an entry that outputs only to a live port:
 | A host that sends every frame back | **passes** |
 
 So BFD proves nothing about the far end, and by reasoning, a session that is quick enough to stop a leak drops the packets of a whole link that holds them for a moment, which may be for 10 s. It was not built.
+
+Two more ways were tried by hand, between two such daemons, once each. Neither stops the first 10 s of the leak, and nothing can that waits for silence, since a whole link may hold its frames for that long.
+
+| the link's output needs | leak to a silent host | far daemon paused: drops after | own daemon paused for 14 s |
+|---|---|---|---|
+| A live port, with the underlay's BFD of 20 ms | none seen | **10 ms** | **drops for about 5 s afterwards** |
+| A live port, with BFD of 4 s | 11 s | 9.5 s | **drops for about 5 s afterwards** |
+| An entry that expires after 12 s, and that each of the [turned BFD packets](blank-spine-draws-traffic.md) learns anew | 12 s | 12 s | no drop |
+
+A port has one bit of liveness, so a slow session can't run beside the underlay's, and it drops packets of a whole link. The third way has neither fault, and would bound the leak. It was **not built**, and is the one to try next. What it still needs:
+
+- `hitless-restart-ovs` turns its sessions off for up to two minutes, so the entry would expire during an upgrade that now loses nothing.
+- The agent takes an entry that it didn't write for drift, and the built-in switch has no time-outs and no learning.
+- It covers only links with turned BFD, and neither the host's forged frames nor, by reasoning, a host that sends frames back.
 
 ## A move during `hitless-restart-ovs`
 

@@ -12,7 +12,7 @@ The agent then expects the new port, if it is named itself and the record is new
 
 The word is not signed. Whatever is on a cable can already give the right answer to a question, so a signature would keep nobody out.
 
-**The tests.** `MovedLinksTest`.
+**The tests.** `MovedLinksTest`, whose first fails without the fix. On real processes and Open vSwitch, with a leaf's agent cut off, 10 of 10 packets crossed the moved link 6 s later, and none on 0.5.0.
 
 **The cost.** Two more frames for each question over such a link.
 

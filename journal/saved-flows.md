@@ -86,6 +86,14 @@ Two ways were tried by hand, on a dummy bridge of version 3.1 with the real `ovs
 The second is safe for the agent's packets, but was not built. Every write would first need a transaction of the database and a token that was never used, and a bridge has some 240 spare tables, which belong to other programs.
 Voiding a token only when an agent starts would need the expiry too, and would still run out of tables.
 
-The token could also be a port whose liveness the closed latch tests. That too costs a transaction for each write, and was not built.
+**A patch port as the token** was then tried the same way, with a few entries that stood in for the agent's. The closed latch passes a packet only if the port with the token's number is live, and a write first gives that port another number.
+
+| saved flows | an allowed packet | another program's table | a denied first fragment of ICMP, by its trace |
+|---|---|---|---|
+| Right | passes | is back | **passes** |
+| Stale | is dropped | is back | is dropped |
+
+So the token works, and needs no spare table. But a restart also loses the fragment mode and the meters, and nobody has watched the carriers. Right flows would leak until an agent is back, unless the latch dealt with each of those.
+One change of the number took 37 ms with `ovs-vsctl`, and each write would wait for one. It was not built into the agent.
 
 So the switch stays dark. `OpenVswitchTest.savedFlowsThatAreRightForwardWhileTheAgentIsDown` shows it, and is expected to fail.

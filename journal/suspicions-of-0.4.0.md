@@ -79,7 +79,7 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | An interface that asks for a number which a serving one has left is served while the agent is down | reproduced on a real Open vSwitch, and open as [3-T21](numbers-in-service-are-pinned.md) |
 | Deleting a serving interface and adding another in one transaction leaks a few packets through cached flows | not reached; seen earlier with no agent, and named under 3-T21 |
 | A rollback binds to a last interface that is gone, so a replacement with `ofport_request` stays dark | not reached; by the code it is so, as the manual says, and the port is reported missing |
-| An agent that dies during the wait for guards leaves a rebooted switch closed until the next agent | not reached on real processes; `RefillTest` shows the next agent opening it |
+| An agent that dies during the wait for guards leaves a rebooted switch closed until the next agent | reproduced on real processes, as the fault model allows for a reboot: 0 of 5 packets passed with no agent. The next one opened it in 1 s, and in 2.2 s with every controller dead |
 | A paused agent writes older rules over saved flows after a successor with another data folder | reproduced on a real Open vSwitch with blank tables, and mended there: [3-T15](running-agent-leaves-switch-dark.md#a-successor-that-left-no-trace). Open on the built-in switch |
 | A successor looks only once for a dead predecessor | mended: [it looks every second](dead-agent-waited-its-turn.md). Shown with real agents in one process |
 | Hidden in-band flows, or a mirror with an `output_port`, carry packets past the rules | the mirror is mended: [3-T76](mirror-into-a-vlan.md). On real processes hidden flows appeared only if another program turned in-band control on while the agent was down, and the next agent removed them. That is a case of K9 |

@@ -34,8 +34,11 @@ so the trial `DEAD_SWITCH` now aims at it. The simulation has no check of the fi
   To wait in both would break the promise that an unchanged switch is not waited for. With a live agent the same goes for a report that is on its way, and no answer can speak for a write that comes after it.
   So the review's script still fails, before and after: 9 and 8 of 40 answers were followed by a denied packet under a stranger who deletes without pause, and 5 of 5 with the agent down. `KnownInForceBugsTest` has the latter.
   Waiting was tried later, by making every silent switch with a slice pending. That test then passed, and six of `SwitchInDoubtTest` failed, in which a silent switch that is right or evicted must hold nothing up.
-  So for a write that was made earlier, beside a dead agent, a fix exists and is declined for its cost: a spine of the underlay has no slice, so every commit would wait for every spine's agent.
-  For a later write there is none, since `IN_FORCE` speaks of all later packets. Only keeping other writers out would do, and Open vSwitch lets root write whatever an agent's role is.
+  It was built again and run on real processes, with the agent of a sound spine dead. A commit that changed only a leaf stayed `COMMITTED`, pending that spine, where it is now `IN_FORCE`.
+  That breaks the promise that a commit doesn't wait for a switch that it leaves alone, and by the two runs above every such fix must. It is not even whole: a spine of the underlay has no slice, so every commit would have to wait for every spine's agent.
+  For a later write no wait helps, since `IN_FORCE` speaks of all later packets.
+- **Keeping other writers out** would make the second run impossible, and was tried on Open vSwitch 3.1. A role binds only its own connection. A `flow_limit` of 0 stops no deletion. Moving the bridge's socket away stops `ovs-ofctl`, also for reading,
+  but one change of the fail mode in the database still empties every table.
 - **What was recorded stands.** A version that was in force before the sign came [is not taken back](in-force-recorded-first.md).
 - **Traffic between a removed switch's own ports** passes no other switch.
 

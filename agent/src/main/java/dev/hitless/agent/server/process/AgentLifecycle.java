@@ -5,7 +5,6 @@ import dev.hitless.agent.server.device.Device;
 import dev.hitless.agent.server.device.UnfitSwitchException;
 import dev.hitless.agent.server.disk.FenceFile;
 import dev.hitless.agent.server.metrics.Sample;
-import dev.hitless.openflow.flow.RoleState;
 import io.netty.channel.EventLoop;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -52,6 +51,7 @@ final class AgentLifecycle {
   private final EventLoop loop;
   private final TakeoverQueue turnstile;
   private final Runnable onFinished;
+  private final Predecessor predecessor;
   private AgentSettings assignment;
   private Agent agent;
   private @Nullable SwitchSession session;
@@ -76,6 +76,7 @@ final class AgentLifecycle {
     this.loop = turnstile.loop();
     this.turnstile = turnstile;
     this.onFinished = onFinished;
+    predecessor = new Predecessor(this.assignment.fence(), facilities.disk());
     agent = new Agent(assignment.id());
   }
 
@@ -138,26 +139,9 @@ final class AgentLifecycle {
   }
 
   private CompletableFuture<Boolean> isUntended(Device device) {
-    if (hasServed) {
-      return CompletableFuture.completedFuture(true);
-    }
-    FenceFile fence = assignment.fence();
-    return device
-        .generation()
-        .thenCompose(
-            last ->
-                last == RoleState.NO_GENERATION
-                    ? CompletableFuture.completedFuture(true)
-                    : CompletableFuture.supplyAsync(() -> hasDied(last, fence), facilities.disk()));
-  }
-
-  /** The takeover reads the disk again, and says what is wrong with it. */
-  private static boolean hasDied(long generation, FenceFile fence) {
-    try {
-      return fence.isAbandonedAt(generation);
-    } catch (IOException unknown) {
-      return false;
-    }
+    return hasServed
+        ? CompletableFuture.completedFuture(true)
+        : device.generation().thenCompose(predecessor::isGone);
   }
 
   private void succeedWhenReady(SwitchSession fresh) {
@@ -177,28 +161,12 @@ final class AgentLifecycle {
               if (hears) {
                 return takeOver(fresh);
               }
-              predecessorMayHear().thenAcceptAsync(stays -> onPredecessor(fresh, stays), loop);
+              predecessor
+                  .mayHearAController()
+                  .thenAcceptAsync(stays -> onPredecessor(fresh, stays), loop);
               return CompletableFuture.completedFuture(null);
             },
             loop);
-  }
-
-  private CompletableFuture<Boolean> predecessorMayHear() {
-    FenceFile fence = assignment.fence();
-    return CompletableFuture.supplyAsync(() -> hasRunningPredecessor(fence), facilities.disk())
-        .thenCompose(
-            runs ->
-                runs
-                    ? fence.hearingSocket().mayHearAController()
-                    : CompletableFuture.completedFuture(false));
-  }
-
-  private static boolean hasRunningPredecessor(FenceFile fence) {
-    try {
-      return fence.otherAgents().stream().anyMatch(name -> name > 0);
-    } catch (IOException unknown) {
-      return false;
-    }
   }
 
   private void onPredecessor(SwitchSession fresh, boolean mayHear) {

@@ -239,17 +239,34 @@ class AgentServerTest {
         .until(() -> fresh.stateOf(Site.ID) == AgentLifecycle.State.SERVING);
   }
 
+  @Test
+  void norDoesItTakeASwitchThatRestartsWhileItWaits() throws Exception {
+    site.startAgent(openflow);
+    site.surveyed(4, CAPACITY);
+    AgentServer fresh = startRefusedAgentAndSeeItWait();
+
+    switches.execute(new Command.OnSwitch(Command.SwitchVerb.POWER_OFF, Site.ID.value())).join();
+    switches.execute(new Command.OnSwitch(Command.SwitchVerb.POWER_ON, Site.ID.value())).join();
+
+    site.surveyed(4, CAPACITY);
+    assertWaits(fresh);
+  }
+
   private AgentServer startRefusedAgentAndSeeItWait() throws IOException {
     Socket deaf = site.own(new Socket());
     deaf.bind(new InetSocketAddress("127.0.0.1", 0));
     AgentServer fresh =
         site.startAgent(openflow, List.of(new ControllerAddress("127.0.0.1", deaf.getLocalPort())));
+    assertWaits(fresh);
+    return fresh;
+  }
+
+  private void assertWaits(AgentServer fresh) {
     await()
         .atMost(Site.PATIENCE)
         .during(Duration.ofSeconds(4))
         .failFast(() -> site.witnessed().contains("demoted"))
         .until(() -> fresh.stateOf(Site.ID) == AgentLifecycle.State.STARTING);
-    return fresh;
   }
 
   @Test
