@@ -55,7 +55,7 @@ Agents keep 20,000, and still show 256 on a new stream. From level 9, a ledger t
 
 **Found by** reading. On real processes, two agents of three had lost their folders and tables, and a token whose revocation the old disks lacked got a 200.
 
-**The fix.** An agent notes the mark of its first survey, and shows it in its hello. From level 9 it counts only if the ledger had that mark when it started, or has given that history up. Otherwise it counts as neither heard nor silent.
+**The fix.** An agent syncs the mark of its first survey to its disk, and shows it in its hello. From level 9 it counts only if the ledger had that mark when it started, or has given that history up. Otherwise it counts as neither heard nor silent.
 
 **The test.** `OldDisksTest.anAgentWhoseDiskIsNewerThanTheLedgerIsNoWitnessOfRevocations`. On real processes the token now gets a 503, and a 401 once the third agent is back.
 

@@ -1,9 +1,8 @@
 package dev.hitless.agent.server.disk;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -21,13 +20,11 @@ import org.slf4j.LoggerFactory;
 public final class ControllerListFile {
   private static final Logger log = LoggerFactory.getLogger(ControllerListFile.class);
 
-  private final Path folder;
   private final Path file;
   private volatile List<String> lines = List.of();
 
   /** Blocks while it reads the file. */
   ControllerListFile(Path folder) {
-    this.folder = folder;
     file = folder.resolve("controllers");
     try {
       lines = Files.readAllLines(file);
@@ -52,22 +49,10 @@ public final class ControllerListFile {
   }
 
   private synchronized void save() {
-    // An old agent and its successor may both be writing.
-    Path draft = folder.resolve("controllers-" + ProcessHandle.current().pid());
     try {
-      Files.createDirectories(folder);
-      force(Files.write(draft, lines));
-      Files.move(draft, file, ATOMIC_MOVE);
-      force(folder);
-      force(folder.resolve(".."));
+      SmallFiles.replaceDurably(file, (String.join("\n", lines) + "\n").getBytes(UTF_8));
     } catch (IOException e) {
       log.warn("Can't write {}: {}", file, e.toString());
-    }
-  }
-
-  private static void force(Path path) throws IOException {
-    try (var channel = FileChannel.open(path)) {
-      channel.force(true);
     }
   }
 }

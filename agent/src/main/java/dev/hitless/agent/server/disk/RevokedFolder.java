@@ -41,7 +41,7 @@ public final class RevokedFolder {
   private final ReceiptFolder receipts;
   private final VoterCountFile voters;
   private final ControllerListFile controllers;
-  private final WitnessFile witnessed;
+  private final WitnessFiles witnessed;
   private boolean saving;
 
   /** Blocks while it reads the folder. */
@@ -50,7 +50,7 @@ public final class RevokedFolder {
     receipts = new ReceiptFolder(this.folder.resolve("receipts"), Receipts.MAX_KEPT);
     voters = new VoterCountFile(this.folder);
     controllers = new ControllerListFile(this.folder);
-    witnessed = new WitnessFile(this.folder);
+    witnessed = new WitnessFiles(this.folder);
     try {
       files().forEach(name -> revoked.merge(serialIn(name), revisionIn(name), Math::min));
     } catch (IOException e) {
@@ -70,7 +70,7 @@ public final class RevokedFolder {
     return controllers;
   }
 
-  public WitnessFile witnessed() {
+  public WitnessFiles witnessed() {
     return witnessed;
   }
 

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.RelayChoice;
 import dev.hitless.agent.core.StallDetector;
-import dev.hitless.agent.server.disk.WitnessFile;
+import dev.hitless.agent.server.disk.WitnessFiles;
 import dev.hitless.trust.PackedSerials;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Orders;
@@ -261,7 +261,7 @@ public final class ControllerConnections implements AutoCloseable {
         : emit(new Event.Received(stream, orders.getOrdersList()));
   }
 
-  private WitnessFile witnessed() {
+  private WitnessFiles witnessed() {
     return dialer.revoked().witnessed();
   }
 
