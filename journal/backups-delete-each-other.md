@@ -14,3 +14,11 @@
 **The test.** `EarlierBackupsTest.runsThatOverlapDoNotDeleteEachOthersBackups`.
 
 **The cost.** Runs that overlap leave a file too many until the next.
+
+## The drafts of killed runs (3-T96)
+
+**How it showed.** A model testing backups suspected it. On real processes, a run that was killed while it verified left a hidden draft and an unpacked copy, which no later run deleted. They could fill the folder's disk.
+
+**The fix.** With `--keep`, a run first deletes those that have not changed for a day. A newer one may be that of a run under way.
+
+**The test.** `EarlierBackupsTest.onlyTheDraftsOfRunsThatWereKilledLongAgoAreDeleted`.

@@ -97,6 +97,9 @@ public final class BackupCommand extends AdminCommand implements Runnable {
       throw CommandFailure.notSent(folder + " is no folder that you can write to");
     }
     var earlier = isFolder ? EarlierBackups.in(folder) : new EarlierBackups(folder, List.of());
+    if (keep != null) {
+      earlier.deleteAbandonedDrafts();
+    }
     session().atOneController(controller -> fetchFrom(controller, to, earlier));
   }
 

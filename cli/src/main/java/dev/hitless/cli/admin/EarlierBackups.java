@@ -1,5 +1,7 @@
 package dev.hitless.cli.admin;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import dev.hitless.ledger.raft.BackupFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +25,12 @@ record EarlierBackups(Path folder, List<Saved> backups) {
       DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss.SSS'Z'");
   private static final Pattern NAME =
       Pattern.compile("hitless-(\\d{8}T\\d{6}\\.\\d{3}Z)(?:-([0-9a-f]{16}-\\d+))?\\.zip");
+
+  private static final Pattern DRAFT =
+      Pattern.compile("\\.(\\d{8}T\\d{6}\\.\\d{3}Z\\.fetching|verifying\\d+)");
+
+  /** No run that is still under way has left its draft alone for so long. */
+  private static final Duration ABANDONED_AFTER = Duration.ofDays(1);
 
   /** Releases before 0.4 put no history in the name. */
   record Saved(Path file, String time, Optional<String> history) {}
@@ -76,6 +84,25 @@ record EarlierBackups(Path folder, List<Saved> backups) {
       }
     }
     return spared;
+  }
+
+  /** What runs that were killed have left, each part as large as a backup. */
+  void deleteAbandonedDrafts() throws IOException {
+    long longAgoMs = System.currentTimeMillis() - ABANDONED_AFTER.toMillis();
+    try (Stream<Path> files = Files.list(folder)) {
+      files
+          .filter(file -> DRAFT.matcher(String.valueOf(file.getFileName())).matches())
+          .filter(file -> file.toFile().lastModified() < longAgoMs)
+          .forEach(EarlierBackups::deleteIfPossible);
+    }
+  }
+
+  private static void deleteIfPossible(Path draft) {
+    try {
+      MoreFiles.deleteRecursively(draft, RecursiveDeleteOption.ALLOW_INSECURE);
+    } catch (IOException _) {
+      // Another run is deleting it, or it is another user's. Neither must stop this backup.
+    }
   }
 
   private Optional<String> historyInside(Path file) {

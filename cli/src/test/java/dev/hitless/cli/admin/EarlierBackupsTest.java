@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +40,24 @@ class EarlierBackupsTest {
     Path last = backUp(4, history, 1);
 
     assertThat(newestFirst()).containsExactly(last, ours, unnamed);
+  }
+
+  @Test
+  void onlyTheDraftsOfRunsThatWereKilledLongAgoAreDeleted() throws IOException {
+    Path unpacked = Files.createDirectory(folder.resolve(".verifying123"));
+    Files.createFile(unpacked.resolve("CURRENT"));
+    Path draft = Files.createFile(folder.resolve("." + day(1) + ".fetching"));
+    Path notes = Files.createFile(folder.resolve(".notes"));
+    Path whole = backUp(2, OURS, 1);
+    for (Path each : List.of(unpacked, draft, notes, whole)) {
+      Files.setLastModifiedTime(each, FileTime.fromMillis(0));
+    }
+    Path underWay = Files.createFile(folder.resolve("." + day(3) + ".fetching"));
+
+    EarlierBackups.in(folder).deleteAbandonedDrafts();
+
+    assertThat(folder.toFile().listFiles())
+        .containsExactlyInAnyOrder(notes.toFile(), whole.toFile(), underWay.toFile());
   }
 
   @Test
