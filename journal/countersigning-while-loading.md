@@ -23,7 +23,7 @@ Also, the others hang up on a starting controller every 1.5 s, and that ended th
 **The rerun.** 5 and 18 were refused in two runs, and no agent logged that it lacked a voucher. The seed still fails: most of those commits had waited through slow restarts, and then met a switch that was down. The second run also dropped 46 probes (U7).
 
 **Cost.** While it loads, a controller takes the other voters' word for what is revoked, as its ledger port already does. So it can sign for a certificate whose revocation no voter that answers has applied yet, or admits to,
-and that no earlier roll call told it of. That ends when it has loaded. A signature then takes up to a second if a voter is silent. There is none while the leader itself is still loading.
+and that no earlier roll call told it of. That ends when it has loaded, and is a case of K12 (`RevocationPollTest.norDoesAThiefThatSaysItLeads`). An honest leader beside a dead voter says just the same. A signature then takes up to a second if a voter is silent. There is none while the leader itself is still loading.
 
 **Turned down**, by reasoning: signing by the controller's own list, which may be from an old disk; and searching the log that is yet to be applied, which needs a second reader of records beside the ledger.
 

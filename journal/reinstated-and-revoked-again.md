@@ -13,7 +13,7 @@ whose revisions are lower, couldn't reinstate it even after the hold.
 
 **Tests.** `AgentsHearOfRevocationsTest.whatIsReinstatedDuringAHoldStaysSo` and `StolenControllerTest.aRestoredLedgerThatHasRevokedItAgainCanReinstateItAtALowerRevision` each fail without the fix.
 
-**Cost.** If a certificate is revoked, reinstated and revoked again, two controllers that lag at the first and the second step make an agent forget it until it is next told of it.
+**Cost.** If a certificate is revoked, reinstated and revoked again, two controllers that lag at the first and the second step make an agent forget it, [unless it also hears one that does not](second-controller-vouches.md#controllers-that-lag).
 
 **That left** a controller that starts later in the same hold. It had not seen the certificate on the list, and revoked it again. Agents also refused a reinstated controller until the hold ended.
 

@@ -16,7 +16,7 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | `AuditRecovery` copies nothing beside a dead controller, or no cancellations | mended: [3-D1](audit-on-one-disk.md) |
 | `ClusterHandler.member` answers 404 from a list that lags | not reproduced: by the code it catches up first |
 | `force-start --accept-risk` without a majority stays armed | mended: [it lapses](forced-start-stayed-armed.md). Shown in a test with real members |
-| The store relies on something that RocksDB doesn't promise | not reached: `RocksStore` and `SnapshotStore` were read, but not RocksDB's source. Of Ratis 3.3.0 only elections, votes and the storing of terms were read |
+| The store relies on something that RocksDB doesn't promise | not reproduced: `RocksStoreTest` and `PowerLossTest` find checkpoints whole and durable. Of RocksDB's source only the making of a checkpoint was read, not at the pinned version: it syncs the new folder and not its parent, which `SnapshotStore` does. Of Ratis 3.3.0 only elections, votes and the storing of terms were read |
 | A kill between the cutting of a log and the next note voids a true proof | reproduced with real members and a note as that kill leaves it. It loses nothing, and is open as a case of [K38](reboot-beside-a-dead-voter.md) |
 | A controller is kept down by a full disk whose `live-N` it would itself delete | mended: [journal](live-store-kept-a-start-down.md). Shown with a real member and a huge reserve |
 | After a restore, an empty founder with `--join` left in its settings blocks a cold start | not reproduced on real processes: beside two founders that were filled from the backup, all three became ready |
@@ -25,11 +25,11 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | A lone voter with a zeroed sector and a damaged note serves without commits; stale bytes make a torn write look like damage | the first is mended: [journal](damaged-note-of-a-lone-voter.md). The second was only read: it stops the start, and loses nothing |
 | A failure between the two steps of a promotion leaves the newcomer no member | reproduced with real members, and harmless: [adding it again](promoting-a-member.md) makes it a voter, with its folder as it is |
 | A restart behind a one-way cut shuts the leader out | reproduced with real members: one that restarts and can't dial the leader stays out, as behind a cut of both ways. The other two went on committing, and it caught up when the cut ended |
-| A data folder has no cluster label for about a second; an early commit meets an unsynced name or a change of members | only read: the label is synced while the entry that names the cluster is applied, so a folder without one has applied no commit. `entryToOffer` makes no offer during a change of members. Neither was run |
+| A data folder has no cluster label for about a second; an early commit meets an unsynced name or a change of members | only read: the label is synced while the entry that names the cluster is applied, so a folder without one has applied no commit. `entryToOffer` makes no offer during a change of members. `PowerLossTest` and `ChangingMembersUnderFaultsTest` pass, but aim at neither moment |
 | An administrator's change that got a 503 for want of a majority takes effect when the majority returns | mended: [withdrawal](decided-in-time-lands-late.md) |
 | A token whose revocation found no agent, and was never repeated, gets no receipt and comes back with a restore | mended: [receipts](receipts-of-revocations.md) |
 | Under an operator's hold on old disks, an admin token whose revocation was lost can end the hold | mended while no agent is heard: [receipts](receipts-of-revocations.md). Otherwise it is K11 |
-| A controller that is loading, or is cut off from the ledger, vouches for a revoked one | mended for one that is cut off or lags: [K12](second-controller-vouches.md#controllers-that-lag). One that loads takes no agent's stream, and asks the others before it signs (`AgentsHearOfRevocationsTest`) |
+| A controller that is loading, or is cut off from the ledger, vouches for a revoked one | mended for one that is cut off or lags: [K12](second-controller-vouches.md#controllers-that-lag). One that loads takes no agent's stream, but [signs on the others' word](countersigning-while-loading.md), which is open as a case of K12 |
 | Two lagging controllers make an agent forget a certificate's second revocation | shown with a real agent and stand-ins for the controllers, and mended: [K12](second-controller-vouches.md#controllers-that-lag) |
 | An agent with an emptied disk counts as a witness of revocations | reproduced on real processes, and mended from level 9: [K11](receipts-of-revocations.md#an-emptied-disk-counted-as-a-witness) |
 | Releasing switches after a start from old disks lets the cluster run below their format level | shown in the cores, and mended with the guards that it lifted: [3-T55](release-lifted-a-guard.md) |
@@ -37,6 +37,9 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | An administrator's late call is carried out again after 64 MiB of other calls | so by design: `AdminCallOutcomesTest` shows the oldest outcome forgotten, and the manual states that bound. A call with `Hitless-Deadline` is not begun after it. Not run on real processes |
 | `cluster upgrade` misses an alarm of the controller that it has just upgraded | mended: [journal](upgrade-missed-an-alarm.md) |
 | `backup --to` stays with a controller that lacks room or dies | mended: [3-T56](backup-stayed-with-one-controller.md). So is one whose disk hangs (3-T93), shown on real processes |
+| A killed `backup --to` leaves drafts that `--keep` never deletes | reproduced on real processes, and mended: [3-T96](backups-delete-each-other.md) |
+| An old clean stop vouches for a member that has since lost its disk | not reproduced with real members: a clean stop no longer vouches for anything (`CleanStopTest`) |
+| A fabric with some 300,000 other links stops each controller that is asked | only read: [a patch of over 56 MiB is refused](record-over-the-limit.md) |
 | `apply --request-id`, repeated across the raise, is sent as another change | shown against a stand-in for the raise to level 6, and mended: [3-T85](repeat-across-the-raise.md). On real processes, repeats across the raise to level 9 made no version |
 | Hosts that an undo of `adopt` has cut off leak into another tenant by the old flows | mended: [3-T77](undo-forgot-new-attachments.md). No IP leaked, but ARP replies and other protocols could. `NORMAL` is not checked |
 | After an automatic rollback, `status TENANT ID` calls the undone version in force | mended, [journal](replaced-version-in-force.md) |
