@@ -56,6 +56,7 @@ public final class LinkFaults {
       case UNPROVEN -> "closed: unproven";
       case BFD_DOWN -> "down: BFD hears nothing";
       case MISWIRED -> "closed: miswired";
+      case DISTRUSTED -> "closed: distrusted";
       case NO_CARRIER -> "down: no carrier";
       case UNKNOWN, UNRECOGNIZED -> "unknown";
     };

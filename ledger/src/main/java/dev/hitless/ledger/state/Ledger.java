@@ -826,6 +826,11 @@ public final class Ledger {
     return administration.distrusted().contains(switchId);
   }
 
+  /** Whether that end's switch is to send nothing over its link, and take nothing from it. */
+  public boolean closes(Port end, Fabric.LinkEnd link) {
+    return distrusts(link.peer().switchId()) || keepsClosed(end);
+  }
+
   /** Whether a quarantine has closed this end of a link, and the restore is yet to finish. */
   public boolean keepsClosed(Port port) {
     return administration.keepsClosed(port);

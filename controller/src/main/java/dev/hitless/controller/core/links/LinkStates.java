@@ -3,6 +3,7 @@ package dev.hitless.controller.core.links;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
+import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
@@ -157,7 +158,27 @@ public final class LinkStates {
   }
 
   public LinkSnapshot snapshot() {
-    return new LinkSnapshot(replica.ledger().fabric(), Set.copyOf(heard), down());
+    Fabric fabric = replica.ledger().fabric();
+    SortedMap<Port, State> down = down();
+    for (SwitchId id : heard) {
+      closedByLedger(id)
+          .forEach(
+              (port, link) -> down.putIfAbsent(nameOf(new Port(id, port), link), State.DISTRUSTED));
+    }
+    return new LinkSnapshot(fabric, Set.copyOf(heard), down);
+  }
+
+  /** Its agent reports no fault of these. A hold keeps the order from reaching it. */
+  public Map<Integer, Fabric.LinkEnd> closedByLedger(SwitchId id) {
+    Ledger ledger = replica.ledger();
+    var closed = new HashMap<Integer, Fabric.LinkEnd>();
+    if (!ledger.quarantines().isHeld()) {
+      ledger.fabric().find(id).ifPresent(on -> closed.putAll(on.links()));
+      closed
+          .entrySet()
+          .removeIf(link -> !ledger.closes(new Port(id, link.getKey()), link.getValue()));
+    }
+    return closed;
   }
 
   /** Links that are silent or miswired have alarms of their own, and every link starts unproven. */

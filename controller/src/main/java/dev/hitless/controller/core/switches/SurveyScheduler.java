@@ -105,9 +105,8 @@ public final class SurveyScheduler {
         .setRevision(ledger.surveyRevision())
         .addAllLinkPorts(
             spec.links().entrySet().stream()
-                .filter(link -> !ledger.distrusts(link.getValue().peer().switchId()))
+                .filter(link -> !ledger.closes(new Port(switchId, link.getKey()), link.getValue()))
                 .map(Map.Entry::getKey)
-                .filter(port -> !ledger.keepsClosed(new Port(switchId, port)))
                 .toList())
         .addAllCables(
             provesLinks(ledger)

@@ -13,11 +13,13 @@ import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.LinkFaults;
 import dev.hitless.wire.agent.Echo;
 import dev.hitless.wire.agent.Echoed;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.api.EvictSwitchRequest;
+import dev.hitless.wire.api.LinkStatus;
 import dev.hitless.wire.api.ReplaceSwitchRequest;
 import dev.hitless.wire.api.SwitchList;
 import dev.hitless.wire.api.SwitchStatus;
@@ -84,6 +86,11 @@ final class SwitchHandler {
               link ->
                   status.putLinks(
                       link.getPort(), CablingReports.describe(link, echoed.getCabling(), fabric)));
+    }
+    for (int port : desk.peek(core -> core.links().closedByLedger(id)).keySet()) {
+      if (status.getLinksOrDefault(port, "").startsWith("proven")) {
+        status.putLinks(port, LinkFaults.describe(LinkStatus.State.DISTRUSTED));
+      }
     }
     Paging.slicesOn(desk, id)
         .filter(slice -> caller.sees(slice.getKey().value()))
