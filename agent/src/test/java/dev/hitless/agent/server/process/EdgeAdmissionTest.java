@@ -15,6 +15,7 @@ import static dev.hitless.agent.server.process.Edge.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.Bits;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.frame.Arp;
@@ -28,6 +29,7 @@ import dev.hitless.policy.Slice;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -106,6 +108,27 @@ class EdgeAdmissionTest {
     edge.send(2, Arp.request(VLAN, MAC, address(2), address(1)));
 
     assertThat(edge.takeFrom(2)).anyMatch(frame -> isArp(frame, Field.ARP_REPLY));
+  }
+
+  @Test
+  void aHostThatIsLearntGetsItsWholeBurstOfAnswers() throws IOException {
+    edge.raise();
+    edge.commit(LEARNING);
+    edge.ovs.appctl("time/stop");
+    byte[] request = Arp.request(VLAN, MAC, address(2), address(1));
+    var answers = new ArrayList<Bits>();
+    for (int round = 0; round < 20; round++) {
+      edge.send(2, Collections.nCopies(40, request).toArray(byte[][]::new));
+      edge.takeFrom(2).stream()
+          .filter(frame -> isArp(frame, Field.ARP_REPLY))
+          .forEach(answers::add);
+    }
+
+    assertThat(answers).isNotEmpty();
+    KnownBug.shows(
+        "3-T103",
+        "answers",
+        () -> assertThat(answers.size()).as("answers").isGreaterThanOrEqualTo(800));
   }
 
   @Test
