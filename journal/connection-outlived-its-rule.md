@@ -15,7 +15,7 @@
 
 **The third fix** is for TCP that a tracker first meets by its server, where an open rule gave no hint. The packet's own ports give one: clients pick theirs from 32,768 on.
 
-- A segment from such a port to a lower one turns an unmarked connection, whether it passes as an open rule's reply or as its request. So the connection is cut with its own rule, and outlasts its server's.
+- A segment from such a port to a lower one turns an unmarked connection if an open rule allows it as a request, also where it passes as a reply. So the connection is cut with its own rule, and outlasts its server's.
 - A rule that names a port from 32,768 on [overrules the tracker](reply-turned-a-right-guess.md) again, for a segment that also comes from one.
 - The exception for moves turns nothing that goes from a lower port to such a one.
 - From level 9, an edge learns nothing from such a segment that leaves by a link. If both switches had lost a connection and the server spoke first, the server's switch kept its wrong guess for good, and cut the connection with the server's rule.
@@ -24,17 +24,17 @@
 
 **The tests.** `ConnectionOpenersTest.aConnectionIsCutWithItsRuleThoughItsServerMayOpenOthers` and `aServersSwitchLearnsAConnectionFromTheClientThoughTheServerSpokeFirst`, `TurningTest`, and `GuessedConnectionsTest`, which puts compiled files on a real tracker.
 
-**The cost.** A cached flow of TCP may also be keyed by SYN and ACK, and by its ports' highest bits. A switch with open rules takes up to six more entries, three more during a move, and up to one for each endpoint that they reach, if any of those is its own.
-The third fix cuts one kind of connection that used to go on: from a port below 32,768 to one above, under an open rule, once its server's switch has only a guess. We took that for rarer and milder than the leak.
-At level 6 no connection has a mark, so there it also cut those that the switch saw open, as a second model suspected and a real tracker showed. Files compile to these guesses only from level 7.
+**The cost.** A cached flow of TCP may also be keyed by SYN and ACK, and by its ports' highest bits. A switch with open rules takes up to five more entries, three more during a move, more for each such rule and each deny above it if it also answers one, and up to one for each endpoint that they reach, if any of those is its own.
+The third fix turns one kind of connection wrongly: from a port below 32,768 to one above, under open rules in both directions, if it has no mark. It then goes with its server's rule. We took that for rarer and milder than the leak.
+Files compile to these guesses only from level 7, since no connection has a mark below it. At first they also [turned replies that no rule allowed as requests](guess-cut-an-old-connection.md).
 
 ## What is left
 
 After a loss, a client on port 20 that sends to port 50,051 under an open rule is the same packets under the same rules as a server on port 20 whose client has lost its rule. No switch can pass the one and cut the other.
 
 - Where both ports are on one side of 32,768 and no rule names one, and for UDP, whoever speaks first counts as the client.
-- If the rule went before the client had sent again, its first segment passes, and turns the connection. Rules can't see the mark, so they can't drop just that one.
+- If the rule went before the client had sent again, its segments pass as replies for as long as its server may send to it.
 - UDP between fixed ports whose remaining rule is open is cut, until it has been silent for a minute.
 - In a file with more groups than one run holds, some open rules' replies turn nothing.
 
-Three cases of `GuessedConnectionsTest`, and `ConnectionOpenersTest.aConnectionThatWasPickedUpFromItsServerIsCutWithItsRuleToo`, are expected to fail.
+Two cases of `GuessedConnectionsTest`, and `ConnectionOpenersTest.aConnectionThatWasPickedUpFromItsServerIsCutWithItsRuleToo`, are expected to fail.

@@ -6,6 +6,7 @@ import dev.hitless.network.compile.StagePlan.Kind;
 import dev.hitless.network.compile.StagePlan.Part;
 import dev.hitless.network.compile.StagePlan.Step;
 import dev.hitless.network.source.Network.Endpoint;
+import dev.hitless.network.source.Service;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Action.NextStage;
 import dev.hitless.policy.Condition;
@@ -13,6 +14,7 @@ import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -79,7 +81,7 @@ final class TurningRules {
     doubting =
         asking.stream()
             .findFirst()
-            .filter(first -> first.steps().stream().anyMatch(this::overrulesTracker))
+            .filter(first -> first.steps().stream().anyMatch(this::mayTurnAnOpenReply))
             .filter(first -> parts.stream().anyMatch(part -> hasOpenRepliesFor(part, first)));
   }
 
@@ -112,9 +114,6 @@ final class TurningRules {
   void add() {
     if (hasOpenReplies) {
       put(Priorities.UNDECIDED, stageOfOpenReplies(), Match.ALL, PASS);
-      if (guessesByPorts) {
-        put(Priorities.NO_REPLY, stageOfOpenReplies(), TCP_REQUEST, TURN);
-      }
       doubting.ifPresent(this::addOpenReplies);
     }
     if (requests.isEmpty()) {
@@ -175,25 +174,62 @@ final class TurningRules {
                 put(Priorities.DESTINATION_GROUPS + to.length(), stage, boundFor(to, TCP), action));
   }
 
-  /** Such a reply passes either way. It turns if the first rule that covers it names its port. */
+  /**
+   * Such a reply passes either way. It turns if the first rule that covers it names its port, or is
+   * open and borne out by the ports. To turn one that no rule allows would cut its connection.
+   */
   private void addOpenReplies(Part part) {
     put(Priorities.UNDECIDED, stageOfOpenReplies(), Match.ALL, PASS);
     int priority = Priorities.UNDECIDED;
     Action below = PASS;
+    var guesses = new ArrayList<Match>();
     for (Step step : part.steps().reversed()) {
+      Match sides = part.sidesOf(step.clause(), regions.version());
+      if (!step.isOpen() && !guesses.isEmpty()) {
+        addGuesses(guesses, ++priority);
+        below = TURN;
+      }
+      requestsOf(step).ifPresent(ports -> guesses.add(sides.and(ports)));
       Action action = overrulesTracker(step) ? TURN : PASS;
       if (action.equals(PASS) && (step.namesServer() || priority == Priorities.UNDECIDED)) {
         continue;
       }
       priority += action.equals(below) ? 0 : 1;
       below = action;
-      Match covered =
-          part.sidesOf(step.clause(), regions.version()).and(step.clause().service().conditions());
+      Match covered = sides.and(step.clause().service().conditions());
       if (action.equals(TURN) && mayHaveBeenPicked(step)) {
         covered = covered.and(List.of(ofClient(MatchField.SRC_PORT)));
       }
       put(priority, stageOfOpenReplies(), covered.and(MISTAKEN.wide()), action);
     }
+    addGuesses(guesses, priority + 1);
+  }
+
+  /** Those of open steps in a row share a priority. */
+  private void addGuesses(List<Match> guesses, int priority) {
+    guesses.forEach(guess -> put(priority, stageOfOpenReplies(), guess, TURN));
+    guesses.clear();
+  }
+
+  private boolean mayTurnAnOpenReply(Step step) {
+    return overrulesTracker(step) || requestsOf(step).isPresent();
+  }
+
+  /** The part of {@link #TCP_REQUEST} that an open step allows. */
+  private Optional<List<Condition>> requestsOf(Step step) {
+    Service service = step.clause().service();
+    if (!guessesByPorts
+        || !step.isOpen()
+        || (service.protocol() != Match.ANY && service.protocol() != Match.TCP)
+        || service.dstPort() >= Match.FIRST_PORT_OF_CLIENTS) {
+      return Optional.empty();
+    }
+    Condition ports = ofServer(MatchField.DST_PORT);
+    if (service.dstPort() != Match.ANY) {
+      long last = Math.min(ports.last(), service.dstPort() + service.morePorts());
+      ports = new Condition(MatchField.DST_PORT, service.dstPort(), last);
+    }
+    return Optional.of(TCP.and(List.of(ofClient(MatchField.SRC_PORT), ports)).conditions());
   }
 
   /**

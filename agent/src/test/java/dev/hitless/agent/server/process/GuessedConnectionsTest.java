@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A network file's rules on a real tracker, which first meets a connection by its server. */
 @Timeout(300)
@@ -90,7 +91,8 @@ class GuessedConnectionsTest {
     boolean first = clientSends(ACK);
 
     assertThat(serverSends(ACK)).isTrue();
-    assertThat(clientSends(ACK)).isFalse();
+    boolean next = clientSends(ACK);
+    KnownBug.shows("3-N2", "the next", () -> assertThat(next).as("the next").isFalse());
     KnownBug.shows("3-N2", "the first", () -> assertThat(first).as("the first").isFalse());
   }
 
@@ -120,8 +122,23 @@ class GuessedConnectionsTest {
     assertThat(goesOn()).isTrue();
 
     apply(INWARDS);
-    boolean withNeither = goesOn();
-    KnownBug.shows("3-N2", "neither", () -> assertThat(withNeither).as("with neither").isTrue());
+    assertThat(goesOn()).as("with neither").isTrue();
+  }
+
+  /** A connection from before level 7 has no mark either. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{allow: {from: server, to: client, protocol: udp}}",
+        "{allow: {from: server, to: client, protocol: tcp, ports: 21000-65535}}",
+        "{deny: {from: server, to: client, protocol: tcp, ports: 20000}}, " + OUTWARDS
+      })
+  void portsTurnNoReplyThatIsNotAllowedAsARequest(String others) throws IOException {
+    clientPort = 20_000;
+    serverPort = 50_051;
+    apply(INWARDS, others);
+
+    assertThat(goesOn()).isTrue();
   }
 
   private boolean goesOn() throws IOException {
