@@ -10,4 +10,7 @@
 **The fix.** Routes to a switch on which no tenant has anything don't count, since it drops whatever is sent there. A sender's last path still does. With only that, the script still failed.
 So if such a switch drains, its own routes count only while some other switch routes over it.
 
+**A second model broke that.** A leaf that only a pending rollback needed counted as unused, so all its ways together were called safe, and the rollback lost every packet. What is kept for a rollback now counts as use
+(`DrainViewTest.soDoThoseToOneThatOnlyARollbackNeeds`).
+
 **The tests.** `DrainViewTest.routesToASwitchCountOnlyWhileATenantHasSomethingThere`, and the one after it.

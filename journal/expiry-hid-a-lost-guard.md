@@ -15,4 +15,4 @@
 (`aGuardThatEndsDuringTheQuarantineIsNotLost`).
 
 **What is left.** Below level 9 such a removed guard still comes back with the restore, and must be removed again. Those levels' stores can't change, and without a note it looks just like one that was lost.
-`RemovedGuardBelowLevel9Test` is expected to fail.
+`KnownBugsBelowLevel9Test.aGuardThatIsRemovedDuringAQuarantineIsNotLost` is expected to fail.

@@ -26,7 +26,7 @@ The agent can't tell whether that is the same one, so from level 9 the ledger no
 The writes to a switch that may hold a lost history say so, and count as a restore's.
 We first meant to say that of every distrusted switch, but an evicted one with a new database would then get no note, and a later restore could leak there.
 
-**The tests.** Those of `BoundPortsTest`, from `aRestoreServesNoInterfaceThatAnotherTenantHasBroughtToThePort` on, `AttachedPortsTest` and `RestoredLinksTest.aSwitchThatWasLeftOutIsToldThatItsRefillOverwritesALostHistory`.
+**The tests.** Those of `BoundPortsTest`, from `aRestoreServesNoInterfaceThatAnotherTenantHasBroughtToThePort` on, `AttachedPortsTest` and `RestoredLinksTest.aSwitchThatWasLeftOutIsToldThatItsRefillOverwritesALostHistory`, which is expected to fail in `KnownBugsBelowLevel9Test`.
 
 **The cost.** A third key for each port that has changed hands, and a transaction when a tenant joins such a port. If the host loses power just before that, the port may have to be bound by hand.
 An automatic rollback closes a shared port that was bound by hand during its window, and one that another tenant joined then if the database was lost too. A commit with a window reads all attachments of each switch on which it leaves a port.

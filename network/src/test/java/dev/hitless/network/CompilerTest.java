@@ -19,6 +19,7 @@ import dev.hitless.policy.Match;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.Validation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -170,7 +171,9 @@ class CompilerTest {
     Fabric drained = Clos.draining(Set.of("core-0", "core-1", "core-2", "core-3"));
 
     assertThat(plain.switches()).hasToString("[leaf-0, leaf-9]");
-    assertThat(plain.differenceTo(Clos.compile(PAIR.formatted("acme"), drained)).edits()).isEmpty();
+    Change again =
+        Compiler.compile(NetworkReader.read("net.yaml", PAIR.formatted("acme")), drained, plain);
+    assertThat(Validation.check(drained, plain, again).edits()).isEmpty();
     assertThat(
             Clos.compile(PAIR.formatted("acme") + "paths: {through: core-2}", Clos.WHOLE)
                 .switches())

@@ -505,6 +505,64 @@ class FileCommitTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"explicit: true", "explicit: true, throughOneOf: [core-0, core-1]"})
+  void anExplicitPathStaysWhereADrainHasPutIt(String paths) {
+    String text = FILE.replace("explicit: true", paths);
+    apply(text);
+    fabric = Clos.draining(Set.of(core().value()));
+    recompile();
+
+    fabric = Clos.WHOLE;
+
+    assertChangesNothing(text);
+  }
+
+  @Test
+  void soDoesOneThatHasGoneAroundADeadLink() {
+    dead = Set.of(uplinkInUse());
+    apply(FILE);
+
+    dead = Set.of();
+
+    assertChangesNothing(FILE);
+  }
+
+  @Test
+  void aVersionThatComesBackGoesAroundALinkThatHasDiedSince() {
+    Port uplink = uplinkInUse();
+    dead = Set.of(uplink);
+
+    Policy back = after(Drains.reroute(tenant, fabric, lenient(), same -> same).orElseThrow());
+
+    assertThat(back.sliceOn(LEAF).sendsTo(port -> port == uplink.number())).isFalse();
+  }
+
+  private Port uplinkInUse() {
+    return new Port(LEAF, tenant.policy().sliceOn(LEAF).sendsTo(port -> port == 49) ? 49 : 50);
+  }
+
+  @Test
+  void onlyATenantThatIsBehindADrainAlreadyMayHaveTheUnderlayCrossIt() {
+    fabric = Clos.draining(Set.of("leaf-5:49", "leaf-5:50"));
+    String text = FILE.replace("explicit: true", "explicit: false");
+    String behind = adding("leaf-5", "10.0.0.4", text);
+    assertThatThrownBy(() -> applyToTheUnderlay(behind))
+        .hasMessageContaining("avoided, draining or down");
+
+    Fabric draining = fabric;
+    fabric = Clos.WHOLE;
+    applyToTheUnderlay(behind);
+    fabric = draining;
+
+    applyToTheUnderlay(behind.replace("leaf-9", "leaf-8"));
+  }
+
+  private void applyToTheUnderlay(String text) {
+    fabric = fabric.labelled(SwitchLabels.NONE);
+    apply(text);
+  }
+
   @Test
   void aLeafThatIsCutOffPutsNoOtherPathOntoADeadLink() {
     String text = FILE.replace("leaf-0, port: 2", "leaf-1, port: 2");

@@ -189,6 +189,9 @@ public enum Feature {
   /** A write says what the ledger knows of ports that may have passed to another tenant. */
   PASSED_PORTS(FormatLevel.SIXTH_RELEASE),
 
+  /** A rollback on other paths gives its ports their last interfaces, like any other. */
+  REROUTED_ROLLBACKS(FormatLevel.SIXTH_RELEASE),
+
   /** A rollback brings a deleted tenant back, even to an empty version. */
   EMPTY_RETURNS(FormatLevel.SIXTH_RELEASE),
 

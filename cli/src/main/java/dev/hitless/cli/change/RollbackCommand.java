@@ -108,21 +108,23 @@ public final class RollbackCommand extends OperatorCommand implements Runnable {
         .findFirst();
   }
 
-  /** A version whose paths have been drained since comes back as its network, on other paths. */
+  /** A version whose paths drain or are down comes back as its network, on other paths. */
   private record Detour(Change policy, String file, boolean undoesNothing) {}
 
   private Optional<Detour> detourTo(int target, @Nullable Integer latest) {
     Fabric fabric = session().fabric();
-    if (fabric.switches().stream().noneMatch(Drains::touch)) {
+    Set<Port> dead =
+        session().linksDown().getLinksList().stream()
+            .map(link -> FabricSpecs.port(link.getA()))
+            .collect(Collectors.toSet());
+    // Below that level, other paths would cost the ports their interfaces.
+    if ((dead.isEmpty() || !session().has(Feature.REROUTED_ROLLBACKS))
+        && fabric.switches().stream().noneMatch(Drains::touch)) {
       return Optional.empty();
     }
     var past = new VersionHistory(session(), tenant);
     TenantState then = past.stateAt(target);
     TenantState now = past.stateAt(latest);
-    Set<Port> dead =
-        session().linksDown().getLinksList().stream()
-            .map(link -> FabricSpecs.port(link.getA()))
-            .collect(Collectors.toSet());
     var limits = PathLimits.lenient(dead, now.policy());
     return Drains.reroute(then, fabric, limits, this::atItsLevel)
         .map(
@@ -141,13 +143,14 @@ public final class RollbackCommand extends OperatorCommand implements Runnable {
   private CommitRequest.Builder backTo(int target, Optional<Detour> detour) {
     var request =
         CommitRequest.newBuilder().setTenant(tenant).setComment("roll back to version " + target);
-    return detour
-        .map(
-            way ->
-                request
-                    .setPut(PolicyWriter.difference(way.policy()).getPut())
-                    .setReplace(true)
-                    .setSource(way.file()))
-        .orElseGet(() -> request.setRollbackTo(target));
+    detour.ifPresent(
+        way ->
+            request
+                .setPut(PolicyWriter.difference(way.policy()).getPut())
+                .setReplace(true)
+                .setSource(way.file()));
+    return detour.isEmpty() || session().has(Feature.REROUTED_ROLLBACKS)
+        ? request.setRollbackTo(target)
+        : request;
   }
 }

@@ -3,10 +3,14 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.underlay.DrainView;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.TenantId;
 import dev.hitless.wire.agent.Cabling;
+import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Stage;
 import java.util.List;
 import java.util.Set;
@@ -38,6 +42,28 @@ class DrainViewTest extends TwoSpines {
     assertCommitted(commit(new Change.Builder().put(SPINE, rule(1)), Stage.IN_FORCE));
 
     assertThat(views()).allMatch(view -> view.reachableTargets().get(spine));
+  }
+
+  @Test
+  void soDoThoseToOneThatOnlyARollbackNeeds() {
+    var leaving = new Change.Builder().delete(EAST, HOST);
+    assertCommitted(bench.await(submit(call(leaving, Stage.COLLECTED).setConfirmWithinMs(60_000))));
+    assertThat(bench.ledger().use(EAST).attachments()).isZero();
+
+    int east = bench.ledger().fabric().labels().of(EAST);
+    assertThat(views()).allMatch(view -> view.reachableTargets().get(east));
+  }
+
+  @Test
+  void whatDrainsTakesNoNewTenantByATowardsRule() {
+    putFabric(
+        linked().put(CORE, 100, true, DatapathId.NONE).put(SPINE, 100, true, DatapathId.NONE));
+    Change change = new Change.Builder().put(WEST, towards(EAST)).build(false);
+
+    Answer answer =
+        bench.await(submit(Bench.commitOf(new TenantId("bank"), "new", change, Stage.COMMITTED)));
+
+    KnownBug.shows("3-T99", "taken", () -> assertThat(answer.hasCommitted()).as("taken").isFalse());
   }
 
   @Test

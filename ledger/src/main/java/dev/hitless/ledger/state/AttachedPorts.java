@@ -100,7 +100,10 @@ final class AttachedPorts {
   }
 
   private static Stream<Slice> rolledBackBy(Wave wave, SwitchId on, Ledger ledger) {
-    var rollbacks = wave.steps().stream().filter(step -> step.getProvenance().hasRollbackTo());
+    var rollbacks =
+        wave.steps().stream()
+            .filter(
+                step -> step.getProvenance().hasRollbackTo() || step.getProvenance().getRerouted());
     return wave.steps().size() == 1
         ? rollbacks.map(_ -> wave.result().sliceOn(on))
         : rollbacks

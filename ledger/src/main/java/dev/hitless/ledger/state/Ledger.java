@@ -654,6 +654,13 @@ public final class Ledger {
     return AttachedPorts.beside(tenant, on, this, tenants.on(on));
   }
 
+  /** Whether no live or open version, and no rollback, has a rule or an attachment there. */
+  public boolean isUnused(SwitchId id) {
+    SwitchTotals totals = tenants.on(id);
+    return use(id).heldRules() + use(id).attachments() == 0
+        && totals.reservations.room().mostHeld() == 0;
+  }
+
   /** The labels towards which the committed rules of that switch send. */
   public BitSet targetsOf(SwitchId id) {
     return tenants.on(id).liveLabels(id, tenants.untidyOn(id));

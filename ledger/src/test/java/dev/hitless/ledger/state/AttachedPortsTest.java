@@ -63,6 +63,17 @@ class AttachedPortsTest extends OneSwitchLedger {
     assertThat(portsBeside(ACME).getPassedOnList()).isEqualTo(cameAfter ? List.of(1) : List.of());
   }
 
+  @Test
+  void aRollbackOnOtherPathsBringsItsPortsBackToo() {
+    LedgerRecord.Builder rollback = begin(ACME, "a", Slice.of(HOST)).toBuilder();
+    Step.Builder step = rollback.getTenantBuilder().getBeginBuilder().getStepsBuilder(0);
+    step.getProvenanceBuilder().setRerouted(true);
+
+    ledger.apply(rollback.build());
+
+    assertThat(portsBeside(ACME).getRolledBackList()).containsExactly(1);
+  }
+
   private KnownPorts portsBeside(TenantId tenant) {
     return ledger.portsBeside(ledger.tenantOrUnborn(tenant), LEAF).orElseThrow();
   }

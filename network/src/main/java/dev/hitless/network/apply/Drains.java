@@ -7,8 +7,10 @@ import dev.hitless.network.source.NetworkReader;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.Slice;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** Finds what a policy has on switches and links that drain. */
@@ -25,16 +27,26 @@ public final class Drains {
         || slice.sendsTo(port -> on.links().containsKey(port) && on.links().get(port).draining());
   }
 
+  private static boolean sendsOver(Set<Port> links, Slice slice, Fabric.Switch on) {
+    return slice.sendsTo(
+        port ->
+            on.links().get(port) instanceof Fabric.LinkEnd link
+                && (links.contains(link.peer()) || links.contains(new Port(on.id(), port))));
+  }
+
   /**
-   * The same network and blocks, on the best paths that there are. Empty if the policy needs no
-   * other paths, or can't be given any.
+   * The same network and blocks, on the best paths that there are. Empty if the policy uses nothing
+   * that drains or is down, or can't be given other paths.
    */
   public static Optional<Change> reroute(
       TenantState then, Fabric fabric, PathLimits limits, UnaryOperator<Network> atItsLevel) {
     Policy policy = then.policy();
     if (policy.switches().stream()
         .flatMap(id -> fabric.find(id).stream())
-        .noneMatch(on -> areUsedBy(policy.sliceOn(on.id()), on))) {
+        .noneMatch(
+            on ->
+                areUsedBy(policy.sliceOn(on.id()), on)
+                    || sendsOver(limits.deadLinks(), policy.sliceOn(on.id()), on))) {
       return Optional.empty();
     }
     try {

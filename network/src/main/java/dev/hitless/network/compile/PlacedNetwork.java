@@ -35,6 +35,7 @@ record PlacedNetwork(Routes routes, Optional<SwitchId> waypoint, boolean usesUnd
             network.tenant(),
             avoided,
             hasNoChoice ? PathLimits.strict(Set.of()) : limits,
+            attached,
             network.usesUnderlay());
     return new PlacedNetwork(
         routes, waypoint(network, fabric, routes, limits), network.usesUnderlay());
@@ -76,7 +77,8 @@ record PlacedNetwork(Routes routes, Optional<SwitchId> waypoint, boolean usesUnd
                 id -> edges.stream().filter(edge -> !routes.hasLivePath(edge, id)).count())
             .thenComparing(id -> fabric.require(id).draining())
             .thenComparing(
-                id -> !edges.stream().allMatch(edge -> routes.hasUndrainedPath(edge, id)));
+                id -> !edges.stream().allMatch(edge -> routes.hasUndrainedPath(edge, id)))
+            .thenComparing(id -> !network.usesUnderlay() && !limits.isInUse(id));
     SwitchId best = Collections.min(usable, bestFirst);
     return Optional.of(
         routes.pick(usable.stream().filter(id -> bestFirst.compare(id, best) == 0).toList()));

@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One tenant's shortest paths. Among equal next hops the one with the highest hash wins (rendezvous
- * hashing), so tenants spread evenly, and losing a hop moves only the paths that used it. What
- * drains counts as very long, and a link that is down as longer still.
+ * hashing), so tenants spread evenly, and losing a hop moves only the paths that used it. But a
+ * path that the tenant has goes first, so none moves back when the hop returns. What drains counts
+ * as very long, and a link that is down as longer still.
  */
 final class Routes {
   /** A link, in the direction of travel. */
@@ -34,11 +35,13 @@ final class Routes {
   private final long tenantHash;
   private final LinkGraph graph;
   private final PathLimits limits;
+  private final Policy present;
   private final boolean usesUnderlay;
   private final BitSet besideDeadLink = new BitSet();
   private final BitSet avoided = new BitSet();
   private final BitSet crossable = new BitSet();
   private final Map<SwitchId, Tree> trees = new HashMap<>();
+  private final Map<SwitchId, BitSet> outputs = new HashMap<>();
 
   /** The paths to one switch. */
   private final class Tree {
@@ -46,6 +49,9 @@ final class Routes {
     final long hash;
     final long[] distances = new long[graph.nodes().size()];
     final @Nullable Hop[] chosen = new Hop[distances.length];
+
+    /** The switches from which the tenant sends over every link of some shortest path. */
+    final BitSet routed = new BitSet();
 
     Tree(SwitchId target) {
       root = graph.numberOf(target);
@@ -71,6 +77,25 @@ final class Routes {
           }
         }
       }
+      findRouted();
+    }
+
+    private void findRouted() {
+      routed.set(root);
+      for (var next = new ArrayDeque<>(List.of(root)); !next.isEmpty(); ) {
+        int at = next.remove();
+        LinkGraph.Node node = graph.nodes().get(at);
+        for (int link = 0; link < node.peers().length; link++) {
+          int peer = node.peers()[link];
+          if (!routed.get(peer)
+              && distances[peer] != UNREACHED
+              && sendsFrom(node.links().get(link).hop().in())
+              && distanceBy(at, node, link) == distances[peer]) {
+            routed.set(peer);
+            next.add(peer);
+          }
+        }
+      }
     }
 
     /** The length of a path that takes that link, and goes on from the end with that number. */
@@ -93,7 +118,10 @@ final class Routes {
       long highest = Long.MIN_VALUE;
       for (int link = 0; link < node.peers().length; link++) {
         int peer = node.peers()[link];
-        if (distances[peer] < distances[from] && distanceBy(peer, node, link) == distances[from]) {
+        if (distances[peer] < distances[from]
+            && distanceBy(peer, node, link) == distances[from]
+            && (!routed.get(from)
+                || (routed.get(peer) && sendsFrom(node.links().get(link).hop().out())))) {
           long rank = rank(hash, node.links().get(link).name());
           if (chosen[from] == null || rank > highest) {
             highest = rank;
@@ -108,6 +136,7 @@ final class Routes {
   /**
    * A path may begin or end at a switch that drains.
    *
+   * @param present what the tenant has now
    * @param usesUnderlay the underlay crosses whatever drains, if it must
    */
   Routes(
@@ -115,7 +144,9 @@ final class Routes {
       TenantId tenant,
       Set<SwitchId> toAvoid,
       PathLimits limits,
+      Policy present,
       boolean usesUnderlay) {
+    this.present = present;
     tenantHash = absorb(0, tenant + " ");
     graph = LinkGraph.of(fabric);
     this.limits = limits;
@@ -149,8 +180,7 @@ final class Routes {
     LinkGraph.Link link = node.links().get(index);
     List<Port> ends = List.of(link.hop().out(), link.hop().in());
     boolean isDead = ends.stream().anyMatch(limits.deadLinks()::contains);
-    boolean isInUse =
-        usesUnderlay || ends.stream().anyMatch(end -> sendsFrom(limits.routed(), end));
+    boolean isInUse = usesUnderlay || ends.stream().anyMatch(this::sendsFrom);
     if ((link.draining() && !isInUse) || (isDead && limits.choice() == PathLimits.Choice.SOUND)) {
       return UNREACHED;
     } else if (limits.keepsPaths()) {
@@ -159,16 +189,38 @@ final class Routes {
     return 1 + (link.draining() ? DRAINING : 0) + (!isDead ? 0 : isInUse ? DEAD : 2 * DEAD);
   }
 
-  private static boolean sendsFrom(Policy policy, Port port) {
-    return policy.sliceOn(port.switchId()).sendsTo(number -> number == port.number());
+  private boolean sendsFrom(Port port) {
+    return outputs.computeIfAbsent(port.switchId(), this::outputsOf).get(port.number());
+  }
+
+  private BitSet outputsOf(SwitchId id) {
+    var ports = new BitSet();
+    limits.routed().sliceOn(id).forEachOutput(ports::set);
+    return ports;
   }
 
   boolean mayCross(SwitchId id) {
     return crossable.get(graph.numberOf(id));
   }
 
+  /** What drains takes no new tenant by way of the underlay either. */
   boolean connects(SwitchId from, SwitchId to) {
-    return distance(from, to) != UNREACHED;
+    return distance(from, to) != UNREACHED
+        && (!usesUnderlay || !needsWhatDrains(from, to) || isOnWhatDrains());
+  }
+
+  private boolean needsWhatDrains(SwitchId from, SwitchId to) {
+    return distance(from, to) % DEAD >= DRAINING;
+  }
+
+  private boolean isOnWhatDrains() {
+    List<Fabric.Switch> used =
+        graph.nodes().stream()
+            .map(LinkGraph.Node::spec)
+            .filter(on -> !present.sliceOn(on.id()).isEmpty())
+            .toList();
+    return used.stream()
+        .anyMatch(on -> on.draining() || needsWhatDrains(on.id(), used.getFirst().id()));
   }
 
   boolean hasLivePath(SwitchId from, SwitchId to) {

@@ -21,14 +21,14 @@ import java.util.stream.Collectors;
  * where they are while their link is down, and are needed again after a stall.
  *
  * @param dead the links that have been down for longer, by {@linkplain LinkStates#nameOf name}
- * @param unused the switches on which no tenant has a rule or an attachment
+ * @param unused the switches on which no tenant or rollback has a rule or an attachment
  */
 public record DrainView(Fabric fabric, Set<Port> dead, Set<Port> down, Set<SwitchId> unused) {
   public static DrainView of(Ledger ledger, Set<Port> dead, Set<Port> down) {
     Set<SwitchId> unused =
         ledger.fabric().switches().stream()
             .map(Fabric.Switch::id)
-            .filter(id -> ledger.use(id).heldRules() + ledger.use(id).attachments() == 0)
+            .filter(ledger::isUnused)
             .collect(Collectors.toSet());
     return new DrainView(ledger.fabric(), dead, down, unused);
   }

@@ -92,6 +92,9 @@ final class CommitRequests {
       return Optional.of("a network needs format level " + Feature.COMPILED_NETWORKS.since());
     } else if (request.getDeleteTenant() && !Feature.DELETED_TENANTS.isOnAt(level)) {
       return Optional.of("deleteTenant needs format level " + Feature.DELETED_TENANTS.since());
+    } else if (isRerouted(request) && !Feature.REROUTED_ROLLBACKS.isOnAt(level)) {
+      return Optional.of(
+          "rollbackTo with replace needs format level " + Feature.REROUTED_ROLLBACKS.since());
     }
     return PolicyReader.fieldAbove(level, request.getPut())
         .or(() -> PolicyReader.fieldAbove(level, request.getDelete()));
@@ -146,6 +149,10 @@ final class CommitRequests {
     require(request.getRollbackTo() >= 0, "rollbackTo is beyond any version");
     if (request.getDeleteTenant()) {
       describeDeletion(call, request);
+    } else if (isRerouted(request)) {
+      call.setChange(PackedChanges.packWithinLimit(change))
+          .getProvenanceBuilder()
+          .setRerouted(true);
     } else if (request.hasRollbackTo()) {
       require(
           !request.hasPut() && !request.hasDelete() && !request.getReplace(),
@@ -169,6 +176,11 @@ final class CommitRequests {
         .setComment(request.getComment())
         .setSource(request.getSource());
     NetworkRequests.describe(call, request);
+  }
+
+  /** The caller has compiled that version's file onto other paths. */
+  private static boolean isRerouted(CommitRequest request) {
+    return request.hasRollbackTo() && request.getReplace() && !request.getSource().isEmpty();
   }
 
   /** Version 0 is the tenant before it existed. */

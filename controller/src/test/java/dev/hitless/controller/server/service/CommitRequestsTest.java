@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.JsonFormat;
 import dev.hitless.controller.server.access.Principal;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.peer.Call;
 import java.util.HashSet;
@@ -65,6 +66,19 @@ class CommitRequestsTest {
 
     assertThat(call.getMalformed()).isNotEmpty();
     assertThat(call.getProvenance().getAuthor()).isEqualTo("admin");
+  }
+
+  @Test
+  void aRollbackMayBringOtherPathsOnceTheLevelIsRaised() {
+    var request = CommitRequest.newBuilder().setTenant("acme").setRollbackTo(1).setReplace(true);
+    request.setSource("tenant: acme");
+
+    Call call = CommitRequests.of(Principal.FIRST_ADMIN, request.build(), SUPPORTED);
+
+    assertThat(call.getProvenance().getRerouted()).isTrue();
+    assertThat(call.hasRollbackTo() || call.getProvenance().hasRollbackTo()).isFalse();
+    String below = CommitRequests.of(Principal.FIRST_ADMIN, request.build(), 8).getMalformed();
+    KnownBug.shows("3-T98", "needs format level 9", () -> assertThat(below).isEmpty());
   }
 
   /** The first release can't read such a rule. */

@@ -14,10 +14,28 @@ import dev.hitless.wire.peer.Stage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class RemovedGuardBelowLevel9Test extends ThreeSwitches {
+class KnownBugsBelowLevel9Test extends ThreeSwitches {
   @Override
   int level() {
     return FormatLevel.FIFTH_RELEASE;
+  }
+
+  @Test
+  void aSwitchThatWasLeftOutIsToldThatItsRefillOverwritesALostHistory() {
+    bench.startFrom(bench.copyLedger());
+    bench.run(15_000);
+    startByForce();
+    List.of(WEST, CORE).forEach(bench::connect);
+    bench.run(1_000);
+    assertThat(accept(EAST).hasDone()).isTrue();
+    bench.runUntil(() -> !bench.ledger().quarantines().isHeld());
+    bench.agent(EAST).slices.put(acme().number().value(), RestoredUnderlayTest.LOST_SLICE);
+
+    bench.connect(EAST);
+    bench.runUntil(() -> !bench.ledger().distrusts(EAST));
+
+    boolean told = bench.agent(EAST).writes.getLast().getOverwritesHistory();
+    KnownBug.shows("3-T23", "told", () -> assertThat(told).as("told").isTrue());
   }
 
   @Test
