@@ -10,3 +10,6 @@
 **The fix,** from format level 9. A rollback to a version at which the tenant existed says so in its step, whether it is automatic or not.
 
 **The test.** `RollbackTest.anEmptyTenantWhoseDeletionIsNotConfirmedComesBack`.
+
+**A gap,** found by a model testing the operator's tools: `hitless rollback` without `--to` passed over a deletion that changed no policy, and exited with 1. It now goes back to such a tenant's oldest version (`ManyTenantsIT.aDeletedTenantThatWasEmptyIsRolledBackToo`).
+The version before would not do, since a repeated deletion makes a version too.

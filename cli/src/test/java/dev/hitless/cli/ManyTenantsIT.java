@@ -216,6 +216,18 @@ class ManyTenantsIT {
   }
 
   @Test
+  void aDeletedTenantThatWasEmptyIsRolledBackToo() throws IOException {
+    apply(lab.write("nil.json", "{\"tenant\": \"nil\"}")).succeeded();
+    lab.run("delete nil --timeout 2m").succeeded();
+    lab.run("delete nil --timeout 2m").succeeded();
+
+    lab.run("rollback nil --timeout 2m").succeeded();
+
+    assertThat(lab.json("get nil").path("deleted").asBoolean()).isFalse();
+    lab.run("delete nil --timeout 2m").succeeded();
+  }
+
+  @Test
   void anOutdatedFabricFileRemovesNothingUnasked() {
     String file = " -f " + ExampleLab.EXAMPLES.resolve("fabric.json");
     lab.run("fabric drain fw-2").succeeded();

@@ -14,6 +14,7 @@ import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.PolicyWriter;
 import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.TenantPolicy;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -57,9 +58,10 @@ public final class RollbackCommand extends OperatorCommand implements Runnable {
           made -> requestThatMade(made, IntStream.of(target), past));
       return;
     }
-    int latest = session().summary(tenant, null).getVersion();
+    TenantPolicy now = session().summary(tenant, null);
     CommitRequest.Builder request =
-        undoing(latest, past)
+        undoing(now.getVersion(), past)
+            .or(() -> reviving(now, past))
             .orElseThrow(
                 () ->
                     CommandFailure.notSent(
@@ -74,6 +76,14 @@ public final class RollbackCommand extends OperatorCommand implements Runnable {
           return requestThatMade(made, past.beforeEachChangeUpTo(base), past)
               .map(first -> first.setBaseVersion(base));
         });
+  }
+
+  /** For a tenant that was always empty, whose deletion has changed no policy. */
+  private Optional<CommitRequest.Builder> reviving(TenantPolicy now, VersionHistory past) {
+    return now.getDeleted()
+        ? past.oldest()
+            .map(first -> backTo(first, Optional.empty()).setBaseVersion(now.getVersion()))
+        : Optional.empty();
   }
 
   /** It is read from the history, since drains may have begun or ended since. */

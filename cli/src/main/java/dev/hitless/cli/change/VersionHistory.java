@@ -11,6 +11,7 @@ import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.TenantHistory;
 import dev.hitless.wire.api.TenantPolicy;
 import dev.hitless.wire.api.VersionInfo;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,6 +35,11 @@ public record VersionHistory(ClusterSession session, String tenant) {
             each -> each.getVersion() <= version && each.getPutCount() + each.getDeleteCount() > 0)
         .filter(each -> !each.getRequestId().startsWith(MOVED_BY_DRAIN))
         .mapToInt(each -> versionBefore(each.getVersion()));
+  }
+
+  /** Of those that are kept. */
+  Optional<Integer> oldest() {
+    return newestFirst().map(VersionInfo::getVersion).min(Integer::compare);
   }
 
   /** Empty unless that version was made by {@code rollbackTo}. */
