@@ -56,11 +56,15 @@ class Scenario:
         self._step("commits again", lambda: None)
         by_tenant = self._guest.call("stop_traffic")
         if self._serves_hosts:
-            self._try_known_bug()
+            self._try_known_bugs()
         return Record(self._steps, by_tenant, self._guest.call("aborts"))
 
-    def _try_known_bug(self) -> None:
-        """Fragments expire, so in a slow guest it may not show."""
+    def _try_known_bugs(self) -> None:
+        """Fragments expire, so in a slow guest theirs may not show."""
+        if self._guest.call("learns_an_association"):
+            print("Known bug 3-T80 did not show in this run. If it is fixed, make its loss a fault.")
+        else:
+            print("Known bug 3-T80 showed, as expected: SCTP's data got no acknowledgement in mid-stream.")
         if not self._guest.call("fragments_are_isolated"):
             raise RuntimeError("a few thousand lone fragments of one tenant cost another a large reply")
         self._guest.call("shrink_fragment_store")

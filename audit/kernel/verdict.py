@@ -21,10 +21,7 @@ def faults(record: Record) -> list[str]:
             # A tenant's own commit changes its path, and so may reorder its packets.
             keeps_order = tenant == plan.NEIGHBOUR.name and not step.refills_cache
             for column in ("lost", "mixed", "stale", *["reordered"] * keeps_order):
-                # A purge of the cache reorders 3 to 4%.
-                if column == "reordered" and 0 < counts[column] < counts["sent"] / 100:
-                    print(f"Known bug 3-T83 showed: {step.name}: {counts[column]} datagrams of {tenant} reordered")
-                elif counts[column] != 0:
+                if counts[column] != 0:
                     found.append(f"{step.name}: {counts[column]} datagrams of {tenant} {column}")
             if counts["sent"] == 0:
                 found.append(f"{step.name}: {tenant} sent no datagram")

@@ -10,6 +10,7 @@ from pathlib import Path
 from .. import plan
 from ..plan import Json
 from ..processes import PATIENCE_S, run, wait_until
+from .associations import data_is_acknowledged
 from .fragments import large_reply_survives_a_flood
 from .hosts import Host
 from .neighbour import Neighbour
@@ -28,6 +29,9 @@ def _has_bridges() -> bool:
 class Machine:
     def __init__(self) -> None:
         run(OVS_CTL, "start", "--system-id=random")
+        # A pass over the cache that takes half of this makes the next delete flows, and so reorder (3-T83).
+        # Whenever QEMU is kept waiting, one would take the default's 250 ms.
+        run("ovs-vsctl", "set", "Open_vSwitch", ".", "other_config:max-revalidator=8000")
         self._hosts = wire("system", (*plan.TENANTS, plan.GROUPED))
         # At the agents' own pace, the underlay's BFD would take all of an emulated guest's time.
         for end in (end for ends in plan.LINKS for end in ends):
@@ -103,6 +107,9 @@ class Machine:
         # Its count of lost packets is of those that the daemon was too slow to be asked about.
         print(run("ovs-dpctl", "show", "--statistics"), flush=True)
         return {name: traffic.stop() for name, traffic in self._traffic.items()}
+
+    def learns_an_association(self) -> bool:
+        return data_is_acknowledged(self._hosts[plan.NEIGHBOUR])
 
     def fragments_are_isolated(self) -> bool:
         return large_reply_survives_a_flood(self._hosts[plan.NEIGHBOUR], self._hosts[plan.COMMITTER])

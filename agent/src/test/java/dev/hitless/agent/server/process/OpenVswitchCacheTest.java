@@ -11,6 +11,7 @@ import static dev.hitless.agent.Examples.settled;
 import static dev.hitless.agent.Examples.survey;
 import static dev.hitless.agent.Examples.tagged;
 import static dev.hitless.agent.Examples.writeAfter;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -20,6 +21,7 @@ import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.server.device.Device;
 import dev.hitless.agent.server.device.SwitchAddress;
 import dev.hitless.agent.server.process.FakeController.Peer;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
@@ -39,6 +41,7 @@ import dev.hitless.wire.agent.Report;
 import io.netty.channel.EventLoopGroup;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
@@ -107,6 +110,38 @@ class OpenVswitchCacheTest {
     pass(edge, frame(20, 0));
 
     assertThat(ovs.appctl("dpctl/show")).contains("hit:10 missed:1 ");
+  }
+
+  /** On the kernel datapath, later packets can overtake the one that misses. */
+  @Test
+  void aNeighboursCachedFlowOutlivesAWriteAfterASlowPass() throws Exception {
+    Device device = connect();
+    stampAll(device, 1);
+    pass(edge, frame(20, 0));
+    pass(edge, frame(20, 0));
+    ovs.appctl("revalidator/wait");
+    ovs.appctl("revalidator/wait");
+    ovs.appctl("revalidator/pause");
+    Thread.sleep(A_WHILE);
+    stepToNextPass();
+
+    var stranger = new Flow(PipelineLayout.RULES, 1, 8, FlowMatch.ANY, List.of());
+    device.apply(new Effect.Apply(List.of(FlowMod.add(stranger)), List.of())).join();
+    ovs.appctl("revalidator/resume");
+    ovs.appctl("revalidator/wait");
+
+    String cached = ovs.appctl("dpctl/dump-flows");
+    KnownBug.mayShow("3-T83", "to contain", () -> assertThat(cached).contains("in_port(1)"));
+  }
+
+  /** In one message, so that hardly ever a pass fits between the two. */
+  private void stepToNextPass() throws IOException {
+    String call = "{\"id\": 0, \"method\": \"revalidator/%s\", \"params\": []}";
+    try (var control = SocketChannel.open(UnixDomainSocketAddress.of(ovs.controlSocket()))) {
+      control.write(UTF_8.encode(call.formatted("resume") + call.formatted("pause")));
+      control.shutdownOutput();
+      Channels.newInputStream(control).readAllBytes();
+    }
   }
 
   @ParameterizedTest
