@@ -65,12 +65,12 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | A TCP fragment at offset 1 overwrites the flags, so that an opening passes `replies: stateless` | not reproduced: ten forged pairs of fragments, overlapping or with a first one of 8 bytes, brought a Linux host no segment in user space, while an honest pair did. Linux discards overlaps itself, and no other system was tried |
 | While Open vSwitch has lost the fragment mode `nx-match`, a first fragment of ICMP gets the verdict of an echo reply | reproduced, and open as a case of K9: after a foreign `set-frags`, 4 of 50 denied pings arrived before the agent had set the mode again. No entry can tell them from an echo reply's |
 | Tracked datagrams of IPv6, or of over 32 fragments, are lost across a link | mended: [3-N7](tracker-loses-fragments.md). 20 of 20 echoes of 65,000 bytes passed in each version, on one switch and across a spine |
-| 3-N1 to 3-N4 show on the kernel datapath | not reproduced for 3-N1, 3-N2 and 3-R2, [with Linux hosts in the guest](kernel-guest.md#tracked-connections). 3-N4 across two switches was not reached |
+| 3-N1 to 3-N4 show on the kernel datapath | not reproduced for 3-N1, 3-N2 and 3-R2, [with Linux hosts in the guest](kernel-guest.md#tracked-connections). Nor for 3-N4 across two of its switches: 20 of 20 requests of UDP were answered, and TCP that was picked up from its server outlasted the other direction's rule |
 | A client with a second place on its server's switch loses all UDP replies when tracking is turned on | reproduced on real processes, and open as a case of 3-N2: under a rule with no port, 4 of 5 exchanges whose server spoke first got no more replies. Under one that names it, each lost one |
 | The kernel's tracker takes up no SCTP from a DATA chunk, and no TCP with `nf_conntrack_tcp_loose=0` | reproduced in the guest, and open as [3-T80](kernel-learns-no-connection.md) |
 | Eight tenants at their limit of connections fill Linux's default table | mended: [3-T75](tenants-filled-linuxs-table.md) |
 | A write of thousands of attachments' addresses is one bundle, and stops user-space forwarding | shown in the agent's core, and open as a case of [S3](large-bundles.md#what-is-left) |
-| A refill sets the opener's bit in a series from before the raise | not reached on real processes. By the code it does, if the agent has lost its tables too. It harms only packets for an edge that has been silent since before level 7, and holds a later row than theirs |
+| A refill sets the opener's bit in a series from before the raise | reproduced on real processes, and mended from level 9: [3-T104](refill-named-openers-too-early.md) |
 | The purge of an old user-space datapath aborts a daemon that also has kernel bridges | not reproduced: 150 purges of the guest's kernel datapath under one flooding flow aborted nothing. It had no user-space bridge, and [an earlier study](no-purge.md) saw aborts. `upcall/enable-megaflows`, which stops the threads first, lost 285 of 56,047 packets, and is not used |
 | A port can't be closed to a stranger when table 6 has reached its `flow_limit` | mended, [3-T39](full-table-kept-a-port-open.md) |
 | A port's next machine stays dark if the agent restarts between adding its attachment and removing the old one | mended, [3-T40](restart-forgot-a-newcomer.md) |

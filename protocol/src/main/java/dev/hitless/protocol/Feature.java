@@ -156,6 +156,9 @@ public enum Feature {
   /** An edge learns no TCP connection from a segment that leaves it with the ports of a reply. */
   CLIENTS_GUESSED_BY_PORTS(FormatLevel.SIXTH_RELEASE),
 
+  /** A write says whether a silent switch may hold a failed commit of its tenant. */
+  SILENT_LEFTOVERS(FormatLevel.SIXTH_RELEASE),
+
   /** Open vSwitch has an entry that drops a host's frames with two VLAN tags. */
   NO_SECOND_TAGS(FormatLevel.FOURTH_RELEASE),
 

@@ -100,8 +100,13 @@ final class EntryForms {
     return isRaised && hasMarks;
   }
 
-  /** For the slice with that stamp, which takes the place of the one that is held. */
-  EntryForm after(InstalledSlice held, Stamp stamp) {
+  /**
+   * For the slice with that stamp, which takes the place of the one that is held.
+   *
+   * @param mayBeMisread whether a switch from before the raise may have a later row. To a blank
+   *     switch, a series from before the raise looks like a new one
+   */
+  EntryForm after(InstalledSlice held, Stamp stamp, boolean mayBeMisread) {
     if (!isCurrent()) {
       return EntryForm.EARLIER;
     }
@@ -110,7 +115,7 @@ final class EntryForms {
     boolean named =
         held instanceof InstalledSlice.Intact intact && intact.placement().form().namesOpeners();
     EntryForm latest = passesFragments() ? EntryForm.PASSING_FRAGMENTS : EntryForm.NAMING_OPENERS;
-    return beginsSeries || named ? latest : EntryForm.CURRENT;
+    return (beginsSeries && !mayBeMisread) || named ? latest : EntryForm.CURRENT;
   }
 
   /** Those of the earlier form come and go with the zones, as the release before expects. */

@@ -222,7 +222,8 @@ final class OrderBatch {
         held.place(
                 desired.get(), settings.key(), Feature.HIDDEN_OLD_ENTRIES.isOnAt(settings.level()))
             .inZone(zone.getAsInt())
-            .inForm(upkeep.forms().after(held, desired.get().stamp()));
+            .inForm(
+                upkeep.forms().after(held, desired.get().stamp(), write.getHasSilentLeftovers()));
     InstalledSlice next = InstalledSlice.of(placement);
     Optional<Report.Builder> refusal =
         admit(tenant, next, settings.capacity())

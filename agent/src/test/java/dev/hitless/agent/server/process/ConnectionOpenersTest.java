@@ -229,6 +229,17 @@ class ConnectionOpenersTest {
   }
 
   @Test
+  void aRefillNamesNoOpenerWhileASilentSwitchMayMisreadIt() throws IOException {
+    edge.raise();
+
+    edge.commitBesideASilentLeftover(allowing(1, 9));
+    assertThat(namesItsOpener(datagram(1, 9))).isFalse();
+
+    edge.commit(allowing(1, 9));
+    assertThat(namesItsOpener(datagram(1, 9))).isTrue();
+  }
+
+  @Test
   void whatCachedFlowsNeedOutlastsTheLastTrackedVersion() throws IOException {
     edge.raise();
     edge.commit(allowing(1, 2));

@@ -50,6 +50,7 @@ final class SliceWriter {
   private static final class Round {
     int unanswered;
     boolean waited;
+    boolean hasSilentLeftovers;
   }
 
   private final LedgerReplica replica;
@@ -222,7 +223,7 @@ final class SliceWriter {
     return pin != null && !pin.isWidened();
   }
 
-  private Write writeFor(SliceProgress target) {
+  private Write writeFor(SliceProgress target, Round round) {
     var held = new ArrayList<Slice>();
     if (!target.needsWhole()) {
       // Every live version was prepared before it was committed, so a healthy switch has them all.
@@ -233,10 +234,16 @@ final class SliceWriter {
         SliceWrites.describe(tenant.number(), next, held, target.key)
             .setCommitted(SliceWrites.nameOf(tenant.stamp()))
             .setRollsBack(ConfirmTimer.isRollingBack(tenant))
+            .setHasSilentLeftovers(round.hasSilentLeftovers)
             .setOverwritesHistory(mayHoldLostHistory(target.id))
             .setBackground(target.isSuspect() && !tenant.isUnfinished());
     replica.ledger().portsBeside(tenant, target.id).ifPresent(write::setKnownPorts);
     return write.build();
+  }
+
+  private boolean hasSilentLeftovers() {
+    return replica.ledger().has(Feature.SILENT_LEFTOVERS)
+        && !tenant.leftovers().stream().allMatch(sessions::isUp);
   }
 
   /** An eviction distrusts a switch too, but loses no commit. */
@@ -248,7 +255,10 @@ final class SliceWriter {
   }
 
   private void send(SliceProgress target, Round round) {
-    Write write = writeFor(target);
+    if (round.unanswered == 0) {
+      round.hasSilentLeftovers = hasSilentLeftovers();
+    }
+    Write write = writeFor(target, round);
     if (target.needsWhole()) {
       LiveSlice.Size size = target.desired().size();
       out.count(CoreCounters.Name.ENTRIES_SENT_WHOLE, size.rules() + size.attachments());
