@@ -12,7 +12,7 @@ which costs a plain bridge nothing.
 Two tenants each keep ping, a TCP connection and numbered datagrams going between two Linux hosts. One of them commits a new path and a new DSCP mark again and again. The last switch rewrites the mark if it is not its own version's, which shows a mix,
 and each datagram names the version that was in force when it left. The hosts' interface counters show any lost packet, also one that TCP sent again.
 
-The committing tenant's datagrams may be reordered, since their path changes. The neighbour's may not, but for the moments at which the cache is empty anyway.
+The committing tenant's datagrams may be reordered, since their path changes. The neighbour's may not, but for the moments at which the cache is empty anyway. So that [no stall of the guest](bystander-reordered.md) deletes cached flows, its daemon takes only a pass of 4 s for a slow one.
 
 ## Restarting Open vSwitch
 

@@ -9,7 +9,15 @@
 
 **The fix.** From level 7 a closed port's packets pass the tenant's entry, as a renumbered port's do, and are dropped in table 7. In user space the agent's zones keep half-open entries for 120 s (`ZoneTimeouts`).
 
-**What is left.** A client that stays silent for longer is still forgotten. A time-out of hours would let a few unanswered SYNs a second fill the zone. Open vSwitch's source shows that lengthening only `tcp_syn_recv` would spare those, but not SYNs with forged sources, which are answered.
+**What is left.** A client that stays silent for longer is still forgotten. We tried time-outs of two hours on a real tracker, with its clock moved on:
+
+| longer | a reply after an hour's silence | a new connection, after an hour of 10 SYNs a second that were answered and not completed |
+|---|---|---|
+| neither | dropped | got its reply, beside 600 entries |
+| `tcp_syn_recv` | passed if the client had sent twice | got none: the zone was full |
+| that and `tcp_syn_sent` | passed | got none |
+
+So the cure lets a trickle of forged SYNs stop all of a tenant's new connections on a switch. Lengthening them only during a move is no better. By Open vSwitch's source, a second place also keeps a connection that its client has closed for that long, so ordinary traffic would fill its zone.
 
 **The test.** `ConnectionOpenersTest.aPortLearnsItsConnectionsBeforeItsInterfaceComes` and `aSecondPlaceRemembersARequestForOverAMinute`. `aSecondPlaceRemembersARequestForAnHour` is expected to fail.
 
