@@ -9,6 +9,8 @@
 
 **The fix.** An unknown outcome of any check stops it too, with exit code 4. A refusal now says that nothing has changed *in this run*, since a repeat may follow one that committed.
 
-**The test.** `ApplyLevelTest.aFileThatCannotBeCheckedStopsItsFolder`.
+An invalid file also passed for a repeat if its request id had made *any* version of that tenant. The command now sends it, which changes nothing under a used id, and believes the cluster's fingerprint.
+
+**The tests.** `ApplyLevelTest.aFileThatCannotBeCheckedStopsItsFolder` and `ManyTenantsIT.aFileThatWasMadeInvalidStopsItsFolderUnderAUsedId`.
 
 **The cost.** One tenant that gets no answer for 30 s holds back the others of its folder.

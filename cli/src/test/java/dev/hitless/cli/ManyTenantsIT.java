@@ -351,6 +351,18 @@ class ManyTenantsIT {
   }
 
   @Test
+  void aFileThatWasMadeInvalidStopsItsFolderUnderAUsedId(@TempDir Path folder) throws IOException {
+    Files.writeString(folder.resolve("spoilt.yaml"), network("spoilt", 291));
+    apply(folder, "--request-id=used").succeeded();
+    Files.writeString(
+        folder.resolve("spoilt.yaml"), network("spoilt", 291).replace("leaf-2", "leaf-99"));
+    Files.writeString(folder.resolve("joiner.yaml"), network("joiner", 292));
+
+    assertThat(apply(folder, "--request-id=used").exitedWith(REFUSED)).contains("leaf-99");
+    lab.run("get joiner").exitedWith(REFUSED);
+  }
+
+  @Test
   void eachTenantOfAFolderMayMakeWayForTheNext(@TempDir Path folder) throws IOException {
     for (int shift = 0; shift <= 1; shift++) {
       for (int i = 0; i < 5; i++) {

@@ -152,9 +152,7 @@ final class BatchApply {
               PolicyReader.read(request.getPut(), request.getDelete(), request.getReplace()));
         }
         blocked.add(request.getTenant());
-      } else if (reason != Problem.Reason.INVALID
-          || Submission.versionMadeBy(session, request.getTenant(), request.getRequestId())
-              .isEmpty()) {
+      } else if (reason != Problem.Reason.INVALID || !wasCommitted(request.getTenant())) {
         throw e;
       }
       return false;
@@ -180,15 +178,34 @@ final class BatchApply {
         "applied",
         (item, result) -> {
           if (!blocked.contains(item.tenant())) {
-            CommitRequest request = requestOf(item.tenant());
-            batch.commit(request, result);
-            if (result.getProblem().getReason() == Problem.Reason.REQUEST_ID_REUSED) {
-              repeat
-                  .of(request)
-                  .ifPresent(first -> batch.commit(options.complete(first), result.clearProblem()));
-            }
+            send(item.tenant(), result);
           }
         });
+  }
+
+  private void send(String tenant, TenantResult.Builder result) {
+    CommitRequest request = requestOf(tenant);
+    batch.commit(request, result);
+    if (result.getProblem().getReason() == Problem.Reason.REQUEST_ID_REUSED) {
+      repeat
+          .of(request)
+          .ifPresent(first -> batch.commit(options.complete(first), result.clearProblem()));
+    }
+  }
+
+  /**
+   * Sending it changes nothing once its id has made a version, and tells if that was this change.
+   */
+  private boolean wasCommitted(String tenant) {
+    if (Submission.versionMadeBy(session, tenant, requestOf(tenant).getRequestId()).isEmpty()) {
+      return false;
+    }
+    var outcome = TenantResult.newBuilder();
+    send(tenant, outcome);
+    if (outcome.getResult() == Result.UNKNOWN) {
+      throw CommandFailure.of(outcome.getProblem());
+    }
+    return outcome.getResult() == Result.COMMITTED;
   }
 
   /** A file's own id wins, or a repeat under the made-up one would commit it again. */
