@@ -23,6 +23,7 @@
 To steer them too would cut a tenant off that has gone back at only some switches, since its replies must take the way of the requests.
 
 A model testing it found that the undo also gives the old flows the places that a tenant has left, whose machines may be another tenant's by now. Those may reach no attachment at all.
+Nor may a place that only the old flows name, all of whose frames they get, unless that attachment's tenant alone has the port.
 
 **The test** is the same, and `AdoptionIT.noUndoJoinsAPlaceThatATenantHasLeftToAnother`.
 
@@ -30,5 +31,5 @@ A model testing it found that the undo also gives the old flows the places that 
 
 **The cost.** The undo reads the old flows. A flood is taken to use every link, whatever spanning tree the bridges run. In a large fabric that can be too much work, and the switch then stays complete.
 
-**What is left.** No dump says what `NORMAL` or the old controller will do. To hold every switch that has such a flow would refuse the undo in most fabrics, where nothing leaks.
+**What is left.** No dump says what `NORMAL` or the old controller will do, nor which ports there are that no flow names. To hold every switch that has such a flow would refuse the undo in most fabrics, where nothing leaks.
 `AdoptionTest.soIsWhatTheBridgeForwardsByItself` is expected to fail.

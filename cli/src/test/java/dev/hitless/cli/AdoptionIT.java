@@ -360,6 +360,11 @@ class AdoptionIT {
         .contains("leaf-1 stays complete", "from leaf-1:2", "delivered at leaf-1:1");
     assertThat(trace("in_port=2,arp,arp_op=2")).contains("bridge(\"hitless\")");
     fabric.ofctl("leaf-1", "--strict del-flows br0 priority=200,in_port=2,arp");
+
+    String neverSteered = "priority=200,in_port=2,dl_vlan=77,ip";
+    fabric.ofctl("leaf-1", "add-flow br0 " + neverSteered + ",actions=strip_vlan,output:1");
+    assertThat(adopt("complete", "--undo").exitedWith(6)).contains("leaf-1 stays complete", "77");
+    fabric.ofctl("leaf-1", "--strict del-flows br0 " + neverSteered);
   }
 
   private void aTrackedTenantIsNotLeftHalfMoved() {

@@ -13,10 +13,12 @@ import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.FormatLevel;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -52,16 +54,37 @@ final class CompletedPlaces {
     return tenant;
   }
 
-  /** A place that its tenant has left is nobody's, and may by now be another tenant's machine. */
-  private Optional<String> leakFrom(SwitchId id, Steering now) {
+  /**
+   * A place that its tenant has left is nobody's, and may by now be another tenant's machine. So is
+   * one that only the old flows know, unless a single tenant has its port.
+   */
+  private Optional<String> leakFrom(OldFabric old, SwitchId id, Steering now) {
     var tenants = new LinkedHashMap<Place, String>();
+    var ofPorts = new HashMap<Integer, String>();
     now.places().keySet().forEach(place -> tenants.put(place, ""));
-    bySwitch.getOrDefault(id, Map.of()).forEach((place, own) -> tenants.put(place, own.tenant()));
+    bySwitch
+        .getOrDefault(id, Map.of())
+        .forEach(
+            (place, own) -> {
+              tenants.put(place, own.tenant());
+              ofPorts.merge(
+                  place.port(), own.tenant(), (one, other) -> one.equals(other) ? one : "");
+            });
+    Set<Place> steered = Set.copyOf(tenants.keySet());
     Optional<String> leak;
     try {
+      LeakCheck.forEachNamedPlace(
+          old,
+          id,
+          (port, vlan) ->
+              tenants.putIfAbsent(new Place(port, vlan), ofPorts.getOrDefault(port, "")));
       leak =
           tenants.entrySet().stream()
-              .flatMap(each -> leaksFrom(id, each.getKey(), each.getValue()).stream())
+              .flatMap(
+                  each ->
+                      leaksFrom(
+                          old, id, each.getKey(), steered.contains(each.getKey()), each.getValue())
+                          .stream())
               .findFirst()
               .map(Finding::toString);
     } catch (SwitchShell.SwitchFailure | TooManyCasesException | InvalidPolicyException e) {
@@ -73,21 +96,21 @@ final class CompletedPlaces {
                 .formatted(id, why));
   }
 
-  private List<Finding> leaksFrom(SwitchId id, Place place, String tenant) {
-    return old == null
-        ? List.of()
-        : LeakCheck.of(
-            old,
-            new Port(id, place.port()),
-            place.vlan(),
-            at ->
-                bySwitch.getOrDefault(at, Map.of()).keySet().stream()
-                    .map(Place::port)
-                    .collect(Collectors.toSet()),
-            (to, vlan) ->
-                bySwitch.getOrDefault(to.switchId(), Map.of()).get(new Place(to.number(), vlan))
-                        instanceof Steered other
-                    && !other.tenant().equals(tenant));
+  private List<Finding> leaksFrom(
+      OldFabric old, SwitchId id, Place place, boolean isSteered, String tenant) {
+    return LeakCheck.of(
+        old,
+        new Port(id, place.port()),
+        place.vlan(),
+        isSteered,
+        at ->
+            bySwitch.getOrDefault(at, Map.of()).keySet().stream()
+                .map(Place::port)
+                .collect(Collectors.toSet()),
+        (to, vlan) ->
+            bySwitch.getOrDefault(to.switchId(), Map.of()).get(new Place(to.number(), vlan))
+                    instanceof Steered other
+                && !other.tenant().equals(tenant));
   }
 
   /** Says what went wrong, if anything did. The switch then stays complete. */
@@ -99,7 +122,7 @@ final class CompletedPlaces {
           now.isComplete()
               ? bySwitch.getOrDefault(id, Map.of())
               : Maps.filterValues(now.places(), each -> each.stage() == Stage.COMPLETED);
-      return (now.isComplete() ? leakFrom(id, now) : Optional.<String>empty())
+      return (now.isComplete() && old != null ? leakFrom(old, id, now) : Optional.<String>empty())
           .or(() -> shell.tell(id, Steering.request(places, storedAs)))
           .or(() -> shell.tell(id, "complete false"));
     } catch (SwitchShell.SwitchFailure e) {

@@ -120,6 +120,10 @@ public final class FlowDump {
     return file;
   }
 
+  Stream<OldFlow> flows() {
+    return tables.values().stream().flatMap(OldTable::flows);
+  }
+
   /** Highest priority first. All that match some packet with that header are among them. */
   List<OldFlow> candidates(int table, Header header) {
     OldTable flows = tables.get(table);

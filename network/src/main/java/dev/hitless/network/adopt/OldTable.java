@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** One table of a dump, indexed so that a tenant's packets don't meet all other tenants' flows. */
 final class OldTable {
@@ -60,6 +61,10 @@ final class OldTable {
     var masks = new ArrayList<FieldBits>();
     flow.match().forEach(bits -> masks.add(new FieldBits(bits.field(), 0, bits.mask())));
     byBits.computeIfAbsent(masks, _ -> new SameBits()).flows.add(flow);
+  }
+
+  Stream<OldFlow> flows() {
+    return byBits.values().stream().flatMap(same -> same.flows.stream());
   }
 
   /** Any thread may ask, once all flows are added. */

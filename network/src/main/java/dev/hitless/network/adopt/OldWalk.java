@@ -333,7 +333,7 @@ final class OldWalk {
     }
   }
 
-  private static int vlanOf(Header header) {
+  static int vlanOf(Header header) {
     long tag = header.value(HeaderField.VLAN_TCI);
     return (tag & HeaderField.VLAN_PRESENT) == 0
         ? Attachment.UNTAGGED

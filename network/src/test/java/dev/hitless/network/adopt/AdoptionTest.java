@@ -97,6 +97,7 @@ class AdoptionTest {
         old,
         new Port(A, 1),
         10,
+        true,
         _ -> Set.of(1, 2, 3),
         (to, vlan) -> to.equals(other) && vlan == 10);
   }
