@@ -29,3 +29,16 @@ A second reader found a first form looser, which took any change in between. The
 It now counts only a survey that follows the agent's next hello. With only the judge changed, that seed passes.
 
 **Seed 129 with `--finale OLD_DISKS`** at `7d8bc84c` broke `SETTLES`. The old disks had lost a raise of the level, and the release was [rightly refused](release-lifted-a-guard.md). The simulated operator now raises the level again, as the refusal says.
+
+## 13,546 fresh seeds at `7d8bc84c`
+
+Nine of those from 88400001 on failed. One is above, and two were [a bug](link-closed-at-the-raise.md). With only its judge changed, each mended seed passes on that build.
+
+| seed | check | the cause | the fix |
+|---|---|---|---|
+| 88410933 | `COLLECTED_IS_TRUE` | A switch rebooted, and was removed and entered again while still blank. Its agent put back a row, with no stamp and behind closed links | That row counts as stale, as it does if the reboot follows the removal |
+| 88405870 | `FOREIGN_WRITE_MENDED` | A flush took the entries that closed three links, which then answered. The judge asked which had answered only when a controller was heard | It asks before each verdict |
+| 88413542 | `TENANT_ISOLATION` | In `InterfaceTrial` an operator bound a port twice in a row. The trial didn't know whether the agent had seen the first binding | It lets the agent settle in between |
+| 88409601 | `FOREIGN_WRITE_MENDED` | Saved flows put back the routes over two links, which then answered, so the agent wanted just those | **None.** The judge doesn't know which routes are wanted |
+| 88402906 | `SETTLES` | After a cold start the only edge that could show the disks to be current was silent. A commit got 503s for 25 s, where the trial allows only a refusal | **None.** Why it was not refused is not traced |
+| 88408546 | `SETTLES` | Commits were still being made 30 s after the faults, which fits the backlog of 5300359 | **None** |

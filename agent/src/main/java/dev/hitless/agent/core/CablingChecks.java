@@ -193,9 +193,10 @@ final class CablingChecks {
   /**
    * The fixtures are about to be written for this survey.
    *
-   * @param openPorts the links that the tables have so far
+   * @param openSoFar the links that the tables have so far
    */
-  void adopt(SwitchSettings settings, List<Integer> openPorts) {
+  void adopt(SwitchSettings settings, List<Integer> openSoFar) {
+    List<Integer> openPorts = openSoFar.stream().filter(settings.linkPorts()::contains).toList();
     Map<Integer, Long> farEnds = settings.farEnds();
     surveyed |= !farEnds.isEmpty();
     bfd.adopt(settings);

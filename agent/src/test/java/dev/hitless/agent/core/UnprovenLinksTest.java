@@ -22,6 +22,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The same tests after a raise to format level 6, and what that level adds. */
 class UnprovenLinksTest extends CablingChecksTest {
@@ -49,11 +51,15 @@ class UnprovenLinksTest extends CablingChecksTest {
     assertThat(told().getUnplaced()).isFalse();
   }
 
-  @Test
-  void aLinkThatWasOnlyExpectedAtTheRaiseMustAnswer() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLinkThatWasOnlyExpectedAtTheRaiseMustAnswer(boolean wasOpenUntilThen) {
     var cable = Cable.newBuilder().setPort(7).setFarEnd(WRONG.address());
     Order.Builder expecting = survey(1, RIGHT);
     expecting.getSurveyBuilder().setLevel(FormatLevel.SECOND_RELEASE).addCables(cable);
+    if (wasOpenUntilThen) {
+      expecting.getSurveyBuilder().addLinkPorts(7);
+    }
     Order.Builder raising = survey(2, RIGHT);
     raising.getSurveyBuilder().addCables(cable);
     Order.Builder opening = survey(3, RIGHT);

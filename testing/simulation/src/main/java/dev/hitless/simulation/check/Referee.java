@@ -391,6 +391,7 @@ public final class Referee implements Observer {
 
   @Override
   public void hadTimeToMend(SwitchId on, long micros) {
+    driftOn(on).proven(port -> proofs.hasAnswered(new Port(on, port)));
     driftOn(on).hadTime(micros);
     if (hasOneHistory()) {
       proofs.hadTime(on, micros);

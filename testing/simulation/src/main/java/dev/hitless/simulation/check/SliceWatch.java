@@ -31,6 +31,7 @@ final class SliceWatch {
   private final BitSet keptAway = new BitSet();
   private List<SliceWatch> behindClosedLinks = List.of();
   private Set<Flow> rowsLostWhileDisowned = Set.of();
+  private Set<Flow> rowsRemembered = Set.of();
   private IntPredicate isShutOutFrom = _ -> false;
   private int newestShown;
   private int inForce;
@@ -67,6 +68,7 @@ final class SliceWatch {
       // The agent puts back what it remembers, also if the switch has been entered meanwhile.
       disowned |= !holding.rows().isEmpty() && rowsLostWhileDisowned.containsAll(holding.rows());
       rowsLostWhileDisowned = Set.of();
+      rowsRemembered = Set.of();
     }
   }
 
@@ -74,7 +76,8 @@ final class SliceWatch {
   void wipe(long nowMicros, boolean remembered) {
     noteStamping(nowMicros);
     if (!remembered || holding.flowCount() > 0) {
-      rowsLostWhileDisowned = remembered && disowned ? Set.copyOf(holding.rows()) : Set.of();
+      rowsRemembered = remembered ? Set.copyOf(holding.rows()) : Set.of();
+      rowsLostWhileDisowned = disowned ? rowsRemembered : Set.of();
     }
     holding.clear();
     blank = true;
@@ -123,6 +126,7 @@ final class SliceWatch {
   void noteOutsideFabric() {
     noteEvicted();
     disowned = true;
+    rowsLostWhileDisowned = rowsRemembered;
   }
 
   /** A slice that is there on entry stays stale until it has been removed. */

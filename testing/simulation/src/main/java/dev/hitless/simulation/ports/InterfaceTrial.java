@@ -155,6 +155,9 @@ public final class InterfaceTrial {
 
   private void giveAway(int port, String name) {
     if (meant.containsKey(port) && !meant.containsValue(name)) {
+      if (hadMoved.containsValue(meant.get(port))) {
+        settle(); // Or it can't be told whether the agent has seen the binding that ends here.
+      }
       engine.note(this, () -> "an operator gives port %d to %s".formatted(port, name));
       meant.put(port, name);
       bridge.bindings.put(port, name);
