@@ -19,11 +19,12 @@
 
 **The cause.** It could not tell its own fault from an outage of the controllers, during which an upgrade must still work.
 
-**The fix.** An agent that hears no controller when its turn comes asks the one that holds a lock in the data folder (`HearingSocket`). It waits, and asks again, for as long as that one hears a controller.
-One that hears none, has died, or gives no answer in 5 s is replaced as before. Once it has said yes, it gets 10 s to say so again, also after a restart of the switch (`Predecessor`).
-Or the new agent, which may wait for days, would take the switch at the first such gap. A stream now counts only once its controller has sent something.
+**The fix.** An agent that hears no controller when its turn comes asks the one that holds a lock in the data folder (`Predecessor`, `HearingSocket`). One that hears none either, has died, or gives no answer in 5 s is replaced as before.
+Otherwise the new agent waits until it hears a controller or that one ends, and exits if a third takes the switch. A stream now counts only once its controller has sent something.
 
-**The tests.** `AgentServerTest.anAgentThatReachesNoControllerOustsOnlyOneThatHearsNoneEither`, and the one after it. Both fail without the fix.
+**A model broke the first version,** which asked again every second. A mistyped agent outlived its correction, and took the switch at the controllers' next outage. And after going back to 0.5.0, the socket's stale file passed for an agent that hears none.
+
+**The tests.** `AgentServerTest.anAgentThatReachesNoControllerOustsNoWorkingOneEvenInALaterOutage`, and the four after it.
 On real processes, 0.5.0 ousted the old agent and refused a commit. Now the commit is made, and with all controllers dead an upgrade still takes 3 s.
 
 **The cost.** One more socket for each agent. An agent from before 0.6.0 can't be asked, so its upgrade waits while all controllers are down. A new agent with another data folder finds nobody to ask, and an upgrade needs the same one.

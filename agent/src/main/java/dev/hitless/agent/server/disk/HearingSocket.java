@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +23,7 @@ public record HearingSocket(Path path) {
     return SuccessorListener.start(path, out -> out.write(hears.get().get() ? YES : 0));
   }
 
-  /** Of an agent that runs. One with no socket, as before 0.6.0, may. Never fails. */
+  /** Of an agent that runs. One that does not listen, as before 0.6.0, may. Never fails. */
   public CompletableFuture<Boolean> mayHearAController() {
     var answer = new CompletableFuture<Boolean>();
     Thread asking = Thread.startVirtualThread(() -> answer.complete(ask()));
@@ -36,8 +35,8 @@ public record HearingSocket(Path path) {
   private boolean ask() {
     try (var predecessor = SocketChannel.open(UnixDomainSocketAddress.of(path))) {
       return Channels.newInputStream(predecessor).read() == YES;
-    } catch (IOException notServing) {
-      return Files.notExists(path);
+    } catch (IOException cantSay) {
+      return true;
     }
   }
 }

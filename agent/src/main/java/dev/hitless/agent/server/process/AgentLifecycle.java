@@ -35,7 +35,7 @@ final class AgentLifecycle {
 
   enum State {
     STARTING,
-    /** For a controller to admit it. */
+    /** For a controller to admit it, or to be heard at all. */
     WAITING,
     SERVING,
     STOPPED,
@@ -161,21 +161,28 @@ final class AgentLifecycle {
               if (hears) {
                 return takeOver(fresh);
               }
-              predecessor
-                  .mayHearAController()
-                  .thenAcceptAsync(stays -> onPredecessor(fresh, stays), loop);
+              predecessor.advise().thenAcceptAsync(advice -> follow(advice, fresh), loop);
               return CompletableFuture.completedFuture(null);
             },
             loop);
   }
 
-  private void onPredecessor(SwitchSession fresh, boolean mayHear) {
-    if (!mayHear) {
-      turnstile.enter(() -> takeOver(fresh), fresh::replyCount);
-    } else if (fresh.awaitsItsTurn()) {
-      complain(
-          "this agent hears no controller, so it leaves the old one serving. Check --controller and --certificates");
-      loop.schedule(() -> succeedWhenReady(fresh), LOOK_AGAIN_MS, TimeUnit.MILLISECONDS);
+  private void follow(Predecessor.Advice advice, SwitchSession fresh) {
+    if (!fresh.awaitsItsTurn()) {
+      return;
+    }
+    switch (advice) {
+      case TAKE_OVER -> turnstile.enter(() -> takeOver(fresh), fresh::replyCount);
+      case WAIT -> {
+        state = State.WAITING;
+        complain(
+            "this agent hears no controller, so it leaves the old one serving. Check --controller and --certificates");
+        loop.schedule(() -> succeedWhenReady(fresh), LOOK_AGAIN_MS, TimeUnit.MILLISECONDS);
+      }
+      case LEAVE -> {
+        stop();
+        yieldSwitch();
+      }
     }
   }
 

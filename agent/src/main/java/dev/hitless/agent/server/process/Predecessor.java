@@ -3,22 +3,29 @@ package dev.hitless.agent.server.process;
 import dev.hitless.agent.server.disk.FenceFile;
 import dev.hitless.openflow.flow.RoleState;
 import java.io.IOException;
-import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 
 /**
  * What a new agent can learn of the one that has its switch, through their data folder. If that
  * can't be read, the takeover reads it again and says what is wrong. Thread-safe.
  */
 final class Predecessor {
-  /** Time enough to dial the controllers again, to refill a switch, or to hand it to a third. */
-  private static final Duration GAP = Duration.ofSeconds(10);
+  /** What a new agent is to do while it hears no controller. */
+  enum Advice {
+    TAKE_OVER,
+    WAIT,
+    /** A third agent has taken the switch meanwhile. */
+    LEAVE
+  }
 
   private final FenceFile fence;
   private final Executor disk;
-  private volatile boolean hasHeard;
-  private volatile long gapBeganNanos;
+
+  /** Those to which the switch was left. The fault was this agent's, so no later outage counts. */
+  private volatile Set<Long> leftTo = Set.of();
 
   Predecessor(FenceFile fence, Executor disk) {
     this.fence = fence;
@@ -29,30 +36,32 @@ final class Predecessor {
   CompletableFuture<Boolean> isGone(long generation) {
     if (generation != RoleState.NO_GENERATION) {
       return CompletableFuture.supplyAsync(() -> hasDied(generation), disk);
-    } else if (!hasHeard) {
-      return CompletableFuture.completedFuture(true);
     }
-    // The switch has restarted, and the agent that it was left to is about to come back.
-    gapBeganNanos = System.nanoTime();
-    return CompletableFuture.supplyAsync(() -> !runs(), disk);
+    // The switch has restarted. An agent that it was left to is about to come back.
+    return leftTo.isEmpty()
+        ? CompletableFuture.completedFuture(true)
+        : CompletableFuture.supplyAsync(() -> running().isEmpty(), disk);
   }
 
-  /** Whether it runs, and may hear a controller now or did a moment ago. */
-  CompletableFuture<Boolean> mayHearAController() {
-    return CompletableFuture.supplyAsync(this::runs, disk)
-        .thenCompose(
-            runs ->
-                runs
-                    ? fence.hearingSocket().mayHearAController().thenApply(this::orDidLately)
-                    : CompletableFuture.completedFuture(false));
+  CompletableFuture<Advice> advise() {
+    return CompletableFuture.supplyAsync(this::running, disk).thenCompose(this::adviseBeside);
   }
 
-  private boolean orDidLately(boolean hears) {
-    if (hears) {
-      gapBeganNanos = System.nanoTime();
-      hasHeard = true;
+  private CompletableFuture<Advice> adviseBeside(Set<Long> running) {
+    if (running.isEmpty()) {
+      return CompletableFuture.completedFuture(Advice.TAKE_OVER);
+    } else if (!leftTo.isEmpty()) {
+      return CompletableFuture.completedFuture(
+          leftTo.containsAll(running) ? Advice.WAIT : Advice.LEAVE);
     }
-    return hasHeard && System.nanoTime() - gapBeganNanos < GAP.toNanos();
+    return fence
+        .hearingSocket()
+        .mayHearAController()
+        .thenApply(
+            hears -> {
+              leftTo = hears ? running : Set.of();
+              return hears ? Advice.WAIT : Advice.TAKE_OVER;
+            });
   }
 
   private boolean hasDied(long generation) {
@@ -64,11 +73,11 @@ final class Predecessor {
   }
 
   /** An agent that left no name holds no lock, and may be long dead. */
-  private boolean runs() {
+  private Set<Long> running() {
     try {
-      return fence.otherAgents().stream().anyMatch(name -> name > 0);
+      return fence.otherAgents().stream().filter(name -> name > 0).collect(Collectors.toSet());
     } catch (IOException unknown) {
-      return false;
+      return Set.of();
     }
   }
 }

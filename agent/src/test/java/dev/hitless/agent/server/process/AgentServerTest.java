@@ -12,6 +12,7 @@ import dev.hitless.agent.core.Event;
 import dev.hitless.agent.server.device.Device;
 import dev.hitless.agent.server.device.SwitchAddress;
 import dev.hitless.agent.server.disk.FenceFile;
+import dev.hitless.agent.server.disk.HearingSocket;
 import dev.hitless.agent.server.disk.RevokedFolder;
 import dev.hitless.agent.server.process.FakeController.Peer;
 import dev.hitless.agent.server.stream.ConnectionContext;
@@ -214,29 +215,65 @@ class AgentServerTest {
   }
 
   @Test
-  void anAgentThatReachesNoControllerOustsOnlyOneThatHearsNoneEither() throws Exception {
-    AgentServer old = site.startAgent(openflow);
+  void anAgentThatReachesNoControllerOustsNoWorkingOneEvenInALaterOutage() throws Exception {
+    site.startAgent(openflow);
     site.surveyed(4, CAPACITY);
+    AgentServer fresh = startRefusedAgentAndSeeItWait();
 
-    startRefusedAgentAndSeeItWait();
     site.controller.close();
+
+    assertWaits(fresh);
+  }
+
+  @Test
+  void itLeavesOnceAThirdHasTheSwitch() throws Exception {
+    site.startAgent(openflow);
+    site.surveyed(4, CAPACITY);
+    AgentServer deaf = startRefusedAgentAndSeeItWait();
+
+    AgentServer third = site.startAgent(openflow);
+
+    assertThat(deaf.awaitFinished()).isTrue();
+    awaitServing(third);
+  }
+
+  @Test
+  void itReplacesOneThatHearsNoControllerEither() throws Exception {
+    AgentServer first = site.startAgent(openflow);
+    site.surveyed(4, CAPACITY);
+    first.stop(Site.ID);
+    AgentServer old = site.startAgent(openflow, List.of());
+    awaitServing(old);
+    await().atMost(Site.PATIENCE).until(() -> !hearingSocket().mayHearAController().join());
+
+    site.startAgent(openflow, List.of());
 
     assertThat(old.awaitFinished()).isTrue();
   }
 
+  /** After going back, the socket's file is there and nobody listens. */
   @Test
   void besideOneOfAnEarlierReleaseItWaitsUntilThatEnds() throws Exception {
     AgentServer old = site.startAgent(openflow);
     site.surveyed(4, CAPACITY);
-    Path socket = new FenceFile(folder.resolve("disk")).hearingSocket().path();
+    Path socket = hearingSocket().path();
     await().atMost(Site.PATIENCE).until(() -> Files.deleteIfExists(socket));
+    Files.createFile(socket);
 
     AgentServer fresh = startRefusedAgentAndSeeItWait();
     old.stop(Site.ID);
 
+    awaitServing(fresh);
+  }
+
+  private HearingSocket hearingSocket() {
+    return new FenceFile(folder.resolve("disk")).hearingSocket();
+  }
+
+  private static void awaitServing(AgentServer agent) {
     await()
         .atMost(Site.PATIENCE)
-        .until(() -> fresh.stateOf(Site.ID) == AgentLifecycle.State.SERVING);
+        .until(() -> agent.stateOf(Site.ID) == AgentLifecycle.State.SERVING);
   }
 
   @Test
@@ -257,7 +294,10 @@ class AgentServerTest {
     deaf.bind(new InetSocketAddress("127.0.0.1", 0));
     AgentServer fresh =
         site.startAgent(openflow, List.of(new ControllerAddress("127.0.0.1", deaf.getLocalPort())));
-    assertWaits(fresh);
+    await()
+        .atMost(Site.PATIENCE)
+        .failFast(() -> site.witnessed().contains("demoted"))
+        .until(() -> fresh.stateOf(Site.ID) == AgentLifecycle.State.WAITING);
     return fresh;
   }
 
@@ -266,7 +306,7 @@ class AgentServerTest {
         .atMost(Site.PATIENCE)
         .during(Duration.ofSeconds(4))
         .failFast(() -> site.witnessed().contains("demoted"))
-        .until(() -> fresh.stateOf(Site.ID) == AgentLifecycle.State.STARTING);
+        .until(() -> fresh.stateOf(Site.ID) == AgentLifecycle.State.WAITING);
   }
 
   @Test
