@@ -38,11 +38,11 @@ class KernelTrackerTest {
   @Test
   void theStoresOfTheDaemonsOwnNetworkNamespaceAreWidened() throws IOException {
     String time = "/proc/sys/net/ipv4/ipfrag_time";
-    List<String> own = Files.readAllLines(Path.of(time));
-    Process daemon =
-        new ProcessBuilder("unshare", "--net", "sh", "-c", "echo; read _; cat " + time).start();
+    String script = "echo 30 > $0 && echo && { read line; cat $0; }";
+    Process daemon = new ProcessBuilder("unshare", "--net", "sh", "-c", script, time).start();
     try (var said = daemon.inputReader()) {
-      assumeTrue(said.readLine() != null, "this takes the right to make network namespaces");
+      assumeTrue(said.readLine() != null, "this takes the right to set up a network namespace");
+      List<String> own = Files.readAllLines(Path.of(time));
       String pid = Long.toString(daemon.pid());
       assertThat(NetworkNamespace.ofOther(pid, "ovs-vswitchd")).isEmpty();
 
