@@ -3,7 +3,7 @@
 
 **Found by** a model reading [the empty rows](in-the-way-of-other-commits.md). It was shown in a core, and not on real processes.
 
-**How it showed.** Three tenants had left a nearly full switch unconfirmed. A fourth came to it with a commit that waited for a paused switch, and one of the three rollbacks waited as long.
+**How it showed.** Three tenants had left a nearly full switch unconfirmed. A fourth came to it with a commit that waited for a paused switch, and all three rollbacks waited for it.
 
 **The cause.** A commit is admitted without its empty row, which it gets if the table has room. That test ignored the rows that are kept for rollbacks.
 

@@ -53,13 +53,18 @@ class RefillTest {
 
   @Test
   void norIfTheTablesAreFull() {
-    old.ask(Examples.survey(1, 2));
+    Order.Builder survey = Examples.survey(1, 2);
+    survey.getSurveyBuilder().setRevision(2);
+    old.ask(survey);
     rig.reboot();
+    Rig.Running agent = old.reconnected();
 
-    old.reconnected().settle();
+    agent.settle();
 
-    assertThat(rig.tables.size(PipelineLayout.RULES)).isPositive();
     assertThat(passes(0)).isFalse();
+    agent.missControllers();
+    agent.settle();
+    assertThat(passes(0)).isTrue();
   }
 
   @Test
