@@ -9,6 +9,7 @@ Where the underlay is in use, the drain rightly names that leaf, but took the fi
 **The cause.** The compiler let the underlay cross whatever drains, for a new tenant as for one that is there.
 
 **The fix.** Only a tenant that is on or behind something that drains gets such a path. Any other is refused, as with explicit paths.
+At first that also refused a tenant with a waypoint whose other way was only down, so a flap of BFD could stop its file (`anyMayAroundALinkThatIsDown`).
 
 **What we didn't do.** Calling no such spine safe would keep the last spine of an empty fabric for ever.
 

@@ -81,7 +81,7 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | After Open vSwitch's database is lost, an agent that has heard no controller binds ports by number | not reproduced: a real Open vSwitch was restarted with its bindings erased under such an agent, and the port stayed closed (`BoundPortsTest`). Not tried with saved flows |
 | An interface that asks for a number which a serving one has left is served while the agent is down | reproduced on a real Open vSwitch, and open as [3-T21](numbers-in-service-are-pinned.md) |
 | Deleting a serving interface and adding another in one transaction leaks a few packets through cached flows | not reached; seen earlier with no agent, and named under 3-T21 |
-| A rollback binds to a last interface that is gone, so a replacement with `ofport_request` stays dark | not reached; by the code it is so, as the manual says, and the port is reported missing |
+| A rollback binds to a last interface that is gone, so a replacement with `ofport_request` stays dark | so it does on real processes, as the manual says: asking for the number is no proof of whose it is. `status` names the port and the command, which mended it |
 | An agent that dies during the wait for guards leaves a rebooted switch closed until the next agent | reproduced on real processes, as the fault model allows for a reboot: 0 of 5 packets passed with no agent. The next one opened it in 1 s, and in 2.2 s with every controller dead |
 | A paused agent writes older rules over saved flows after a successor with another data folder | reproduced on a real Open vSwitch with blank tables, and mended there: [3-T15](running-agent-leaves-switch-dark.md#a-successor-that-left-no-trace). Open on the built-in switch |
 | A successor looks only once for a dead predecessor | mended: [it looks every second](dead-agent-waited-its-turn.md). Shown with real agents in one process |

@@ -558,6 +558,17 @@ class FileCommitTest {
     applyToTheUnderlay(behind.replace("leaf-9", "leaf-8"));
   }
 
+  @Test
+  void anyMayAroundALinkThatIsDown() {
+    fabric = Clos.draining(Set.of("leaf-5:49"));
+    dead = Set.of(Clos.port("leaf-5", 50));
+
+    applyToTheUnderlay(
+        adding("leaf-5", "10.0.0.4", FILE.replace("explicit: true", "through: core-2")));
+
+    assertThat(tenant.policy().sliceOn(new SwitchId("leaf-5")).usesUnderlay()).isTrue();
+  }
+
   private void applyToTheUnderlay(String text) {
     fabric = fabric.labelled(SwitchLabels.NONE);
     apply(text);

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,11 @@ final class Routes {
   private final BitSet crossable = new BitSet();
   private final Map<SwitchId, Tree> trees = new HashMap<>();
   private final Map<SwitchId, BitSet> outputs = new HashMap<>();
+  private final Supplier<Routes> withNoDeadLink;
+  private @Nullable Routes whole;
+
+  /** False until it has been found out. */
+  private boolean mayCrossDrains;
 
   /** The paths to one switch. */
   private final class Tree {
@@ -147,6 +153,9 @@ final class Routes {
       Policy present,
       boolean usesUnderlay) {
     this.present = present;
+    withNoDeadLink =
+        () ->
+            new Routes(fabric, tenant, toAvoid, PathLimits.strict(Set.of()), present, usesUnderlay);
     tenantHash = absorb(0, tenant + " ");
     graph = LinkGraph.of(fabric);
     this.limits = limits;
@@ -203,10 +212,22 @@ final class Routes {
     return crossable.get(graph.numberOf(id));
   }
 
-  /** What drains takes no new tenant by way of the underlay either. */
+  /** What drains takes no new tenant by way of the underlay either, except around a dead link. */
   boolean connects(SwitchId from, SwitchId to) {
     return distance(from, to) != UNREACHED
-        && (!usesUnderlay || !needsWhatDrains(from, to) || isOnWhatDrains());
+        && (!usesUnderlay || !needsWhatDrains(from, to) || whole().mayTake(from, to));
+  }
+
+  private Routes whole() {
+    if (whole == null) {
+      whole = limits.deadLinks().isEmpty() ? this : withNoDeadLink.get();
+    }
+    return whole;
+  }
+
+  private boolean mayTake(SwitchId from, SwitchId to) {
+    mayCrossDrains = mayCrossDrains || (needsWhatDrains(from, to) && isOnWhatDrains());
+    return mayCrossDrains || !needsWhatDrains(from, to);
   }
 
   private boolean needsWhatDrains(SwitchId from, SwitchId to) {
