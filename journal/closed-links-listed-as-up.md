@@ -8,7 +8,9 @@
 **The cause.** The states came only from the faults that agents report. An agent sees no fault in a link that it was told to close.
 
 **The fix.** The list, and so `trace` and `plan`, and `switch show` also ask the ledger which ends it has closed, by the rule that makes the surveys. Such a link is `closed: distrusted`.
-The metric `hitless_links_down` still counts only faults. During a hold no order reaches a switch, so these links are then listed by their cables alone.
+The metric `hitless_links_down` still counts only faults.
+
+**A regression,** found by a model testing that fix: a link between two quarantined switches was called closed, though neither gets the order. An end now counts only once its hello, or a survey that it has taken, shows it closed.
 
 **The test.** `ClosedLinksTest`.
 

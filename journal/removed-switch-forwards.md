@@ -40,3 +40,5 @@ One with an empty disk is admitted just for that. The word passes no fence, so i
 
 **A regression,** found on real processes by a model testing the core. Controllers on old disks, from while the switch was out, emptied it although it had since been added again.
 The word now goes only to an agent whose hello has a mark of this ledger's history, or of one that a restore has given up (`RemovedSwitchTest.norIfItHasBeenWrittenByCommitsThatTheLedgerHasLost`).
+
+That mend in turn spared a switch that was removed from its quarantine for such a mark, as the next model found. The removal now keeps that mark, and the word goes to a hello that has it (`unlessItWasRemovedFromItsQuarantineForThose`).

@@ -2,8 +2,12 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.wire.api.LinkStatus;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Setting;
 import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +25,21 @@ class ClosedLinksTest extends TwoSpines {
     bench.connect(EAST);
     bench.runUntil(() -> !bench.ledger().distrusts(EAST));
     assertThat(statesOfLinksDown()).isEmpty();
+  }
+
+  @Test
+  void oneBetweenTwoQuarantinedSwitchesStaysOpenAndIsNotListed() {
+    MemoryStore old = bench.copyLedger();
+    List.of(EAST, SPINE).forEach(bench::disconnect);
+    bench.await(
+        bench.administer(AdminRecord.newBuilder().setSetting(Setting.newBuilder().setKey("lost"))));
+    List.of(WEST, CORE).forEach(id -> bench.agent(id).mark = bench.ledger().markForSwitches());
+    bench.startFrom(old);
+    List.of(EAST, SPINE, WEST, CORE).forEach(bench::connect);
+    bench.runUntil(() -> bench.ledger().distrusts(WEST) && bench.ledger().distrusts(CORE));
+
+    assertThat(statesOfLinksDown()).hasSize(2);
+    assertThat(bench.agent(WEST).openLinks).contains(TO_CORE);
   }
 
   private Collection<LinkStatus.State> statesOfLinksDown() {

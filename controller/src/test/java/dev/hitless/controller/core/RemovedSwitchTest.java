@@ -3,6 +3,7 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.knownbug.KnownBug;
+import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
@@ -16,8 +17,10 @@ import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.ReplaceHardware;
 import dev.hitless.wire.ledger.Resume;
+import dev.hitless.wire.ledger.Setting;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Stage;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RemovedSwitchTest extends ThreeSwitches {
@@ -108,6 +111,35 @@ class RemovedSwitchTest extends ThreeSwitches {
     assertThat(east.verdicts)
         .anyMatch(Order::hasTurnAway)
         .noneMatch(order -> order.getTurnAway().hasEmptyAsOf());
+  }
+
+  @Test
+  void unlessItWasRemovedFromItsQuarantineForThose() {
+    MemoryStore old = bench.copyLedger();
+    List.of(WEST, CORE).forEach(bench::disconnect);
+    bench.await(
+        bench.administer(AdminRecord.newBuilder().setSetting(Setting.newBuilder().setKey("lost"))));
+    Mark lost = bench.ledger().markForSwitches();
+    bench.agent(EAST).mark = lost;
+    bench.startFrom(old);
+    List.of(WEST, CORE, EAST).forEach(bench::connect);
+    bench.runUntil(() -> bench.ledger().quarantines().current().containsKey(EAST));
+    bench.disconnect(EAST);
+    Change withoutEast = new Change.Builder().put(WEST, HOST).build(true);
+    bench.await(submit(Bench.commitOf(ACME, "leave", withoutEast, Stage.COMMITTED)));
+    bench.await(bench.administer(AdminRecord.newBuilder().setEvict(EAST.value())));
+    bench.run(5_000);
+    Fabric rest = new Fabric.Builder().add(WEST, 100, false).add(CORE, 100, false).build();
+    var removal = PutFabric.newBuilder().setFabric(FabricSpecs.write(rest)).setPoweredOff(true);
+    assertThat(
+            bench.await(bench.administer(AdminRecord.newBuilder().setPutFabric(removal))).hasDone())
+        .isTrue();
+    FakeAgent east = withOwnTables(EAST);
+
+    bench.connect(EAST);
+    bench.run(1_000);
+
+    assertThat(east.verdicts.getLast().getTurnAway().getEmptyAsOf()).isEqualTo(lost);
   }
 
   @Test

@@ -462,7 +462,7 @@ final class AdminState {
       }
       poweredOff.forgetReturned(bindings);
       if (put.getPoweredOff() && Feature.REMEMBERED_REMOVALS.isOnAt(level)) {
-        poweredOff.add(removed, bindings);
+        poweredOff.add(removed, bindings, quarantines);
       }
       evicted.removeAll(removed);
       evictedAtRaise.removeAll(removed);

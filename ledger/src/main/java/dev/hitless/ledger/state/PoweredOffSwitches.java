@@ -2,6 +2,8 @@ package dev.hitless.ledger.state;
 
 import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.agent.Mark;
+import dev.hitless.wire.ledger.Quarantine;
 import dev.hitless.wire.ledger.RemovedHardware;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -20,12 +22,31 @@ public final class PoweredOffSwitches {
   }
 
   public boolean includes(SwitchId id, DatapathId datapath) {
-    return oldestFirst.contains(hardware(id, datapath));
+    return oldestFirst.stream().anyMatch(each -> is(each, id, datapath));
   }
 
-  void add(Collection<SwitchId> removed, SwitchBindings bindings) {
-    new TreeSet<>(removed)
-        .forEach(id -> oldestFirst.addLast(hardware(id, bindings.of(id).datapath())));
+  /** Whether that switch was known to have that mark of lost commits when it was removed. */
+  public boolean knewOf(SwitchId id, Mark mark) {
+    return oldestFirst.stream()
+        .anyMatch(
+            each ->
+                each.getSwitch().equals(id.value())
+                    && each.hasLostMark()
+                    && each.getLostMark().equals(mark));
+  }
+
+  void add(Collection<SwitchId> removed, SwitchBindings bindings, Quarantines quarantines) {
+    for (SwitchId id : new TreeSet<>(removed)) {
+      DatapathId datapath = bindings.of(id).datapath();
+      var hardware =
+          RemovedHardware.newBuilder().setSwitch(id.value()).setDatapathId(datapath.value());
+      if (quarantines.current().get(id) instanceof Quarantine why
+          && why.getReason() == Quarantine.Reason.UNKNOWN_MARK) {
+        hardware.setLostMark(why.getMark());
+      }
+      forget(id, datapath);
+      oldestFirst.addLast(hardware.build());
+    }
     while (oldestFirst.size() > MAX_REMEMBERED) {
       oldestFirst.removeFirst();
     }
@@ -41,7 +62,7 @@ public final class PoweredOffSwitches {
   }
 
   void forget(SwitchId id, DatapathId datapath) {
-    oldestFirst.remove(hardware(id, datapath));
+    oldestFirst.removeIf(each -> is(each, id, datapath));
   }
 
   void load(List<RemovedHardware> stored) {
@@ -52,10 +73,7 @@ public final class PoweredOffSwitches {
     return List.copyOf(oldestFirst);
   }
 
-  private static RemovedHardware hardware(SwitchId id, DatapathId datapath) {
-    return RemovedHardware.newBuilder()
-        .setSwitch(id.value())
-        .setDatapathId(datapath.value())
-        .build();
+  private static boolean is(RemovedHardware hardware, SwitchId id, DatapathId datapath) {
+    return hardware.getSwitch().equals(id.value()) && hardware.getDatapathId() == datapath.value();
   }
 }

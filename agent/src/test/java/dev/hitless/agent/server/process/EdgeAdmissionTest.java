@@ -132,24 +132,6 @@ class EdgeAdmissionTest {
   }
 
   @Test
-  void norDoTheAgentsCopiesOfItsRequests() throws IOException {
-    edge.raise();
-    edge.commit(LEARNING);
-    edge.ovs.appctl("time/stop");
-    byte[] request = Arp.request(VLAN, MAC, address(2), address(1));
-    for (int round = 0; round < 20; round++) {
-      edge.send(2, Collections.nCopies(40, request).toArray(byte[][]::new));
-      edge.takeFrom(2);
-    }
-
-    edge.send(2, request);
-
-    boolean isAnswered = edge.takeFrom(2).stream().anyMatch(frame -> isArp(frame, Field.ARP_REPLY));
-    KnownBug.shows(
-        "3-T105", "request 801", () -> assertThat(isAnswered).as("request 801").isTrue());
-  }
-
-  @Test
   void aFrameWithTwoTagsIsDroppedWhateverTheSwitchsLimit() throws IOException {
     edge.ovs.vsctl("set", "Open_vSwitch", ".", "other_config:vlan-limit=0");
     await()

@@ -11,6 +11,7 @@ import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.SwitchBinding;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Admit;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.TurnAway;
@@ -275,7 +276,10 @@ public final class AgentIdentityCheck {
       TurnAway.Builder word = refusal.get().toBuilder();
       boolean wasOff = ClaimRefusals.wasSaidToBeOff(claimant, replica.ledger());
       if (wasOff && claimant.isMaster()) {
-        word.setEmptyAsOf(replica.ledger().markForSwitches());
+        Mark own = claimant.report.getHello().getMark();
+        // One of lost commits may be ahead of the ledger's newest.
+        boolean isLost = replica.ledger().poweredOff().knewOf(claimant.switchId, own);
+        word.setEmptyAsOf(isLost ? own : replica.ledger().markForSwitches());
       }
       tell(claimant, Order.newBuilder().setTurnAway(word));
       if (wasOff && !claimant.isMaster()) {

@@ -79,7 +79,9 @@ final class ClaimRefusals {
     // In a history that the ledger has lost, it may have been added again. A claim has no mark.
     Mark mark = claimant.report.getHello().getMark();
     if (ledger.quarantines().isHeld()
-        || !(ledger.marks().includes(mark) || ledger.quarantines().isGivenUp(mark))
+        || !(ledger.marks().includes(mark)
+            || ledger.quarantines().isGivenUp(mark)
+            || ledger.poweredOff().knewOf(id, mark))
         || claimant.hasAnothersTables
         || !claimant.cluster().equals(ledger.clusterId())) {
       return false;

@@ -47,6 +47,8 @@ public final class LinkStates {
 
   private final Map<SwitchId, Set<Integer>> downOnlyByBfd = new HashMap<>();
 
+  private final Map<SwitchId, List<Integer>> openLinks = new HashMap<>();
+
   private final Set<Port> justFailed = new HashSet<>();
 
   private long changes;
@@ -93,6 +95,7 @@ public final class LinkStates {
   /** The other end's agent goes on reporting the link. */
   public void onLost(SwitchId id) {
     heard.remove(id);
+    openLinks.remove(id);
     changes += withholdingBfd.remove(id) ? 1 : 0;
     alarming.remove(id);
     downOnlyByBfd.remove(id);
@@ -168,16 +171,20 @@ public final class LinkStates {
     return new LinkSnapshot(fabric, Set.copyOf(heard), down);
   }
 
-  /** Its agent reports no fault of these. A hold keeps the order from reaching it. */
+  /** As its hello shows them, or a survey that it has taken. */
+  public void onOpenLinks(SwitchId id, List<Integer> ports) {
+    openLinks.put(id, ports);
+  }
+
+  /** Its agent reports no fault of these. A hold or a quarantine may keep the order from it. */
   public Map<Integer, Fabric.LinkEnd> closedByLedger(SwitchId id) {
     Ledger ledger = replica.ledger();
     var closed = new HashMap<Integer, Fabric.LinkEnd>();
-    if (!ledger.quarantines().isHeld()) {
-      ledger.fabric().find(id).ifPresent(on -> closed.putAll(on.links()));
-      closed
-          .entrySet()
-          .removeIf(link -> !ledger.closes(new Port(id, link.getKey()), link.getValue()));
-    }
+    ledger.fabric().find(id).ifPresent(on -> closed.putAll(on.links()));
+    closed
+        .entrySet()
+        .removeIf(link -> !ledger.closes(new Port(id, link.getKey()), link.getValue()));
+    closed.keySet().removeAll(openLinks.getOrDefault(id, List.of()));
     return closed;
   }
 

@@ -104,7 +104,7 @@ public final class AgentSessions {
             this,
             underlay,
             id -> Optional.ofNullable(lines.get(id)).filter(line -> line.open));
-    surveys = new SurveyScheduler(replica, out, this::send, onFindings);
+    surveys = new SurveyScheduler(replica, out, this::send, linkStates, onFindings);
   }
 
   public SwitchState stateOf(SwitchId switchId) {
@@ -331,6 +331,7 @@ public final class AgentSessions {
     lines.put(line.switchId, line);
     byStream.put(stream, line);
     readBeforeWriting(line, hello);
+    linkStates.onOpenLinks(line.switchId, hello.getLinkPortsList());
     onCabling(line, hello.getCabling());
   }
 

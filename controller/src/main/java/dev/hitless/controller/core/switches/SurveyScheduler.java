@@ -3,6 +3,7 @@ package dev.hitless.controller.core.switches;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
+import dev.hitless.controller.core.links.LinkStates;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.Epoch;
@@ -72,6 +73,7 @@ public final class SurveyScheduler {
   private final LedgerReplica replica;
   private final Outbox out;
   private final Sender sender;
+  private final LinkStates links;
   private final Consumer<Findings> onFindings;
   private final LinkedHashSet<AgentSession> due = new LinkedHashSet<>();
   private final LinkedHashSet<AgentSession> declined = new LinkedHashSet<>();
@@ -91,7 +93,13 @@ public final class SurveyScheduler {
   /** Of the guards that had been sent to all, when last none was due. */
   private long sentGuardsRevision;
 
-  SurveyScheduler(LedgerReplica replica, Outbox out, Sender sender, Consumer<Findings> onFindings) {
+  SurveyScheduler(
+      LedgerReplica replica,
+      Outbox out,
+      Sender sender,
+      LinkStates links,
+      Consumer<Findings> onFindings) {
+    this.links = links;
     this.out = out;
     this.replica = replica;
     this.sender = sender;
@@ -234,6 +242,7 @@ public final class SurveyScheduler {
           if (answer.isPresent()
               && answer.get().getSurveyed().getDigestsCount() == survey.getShardCount()) {
             line.declinedSurveys = 0;
+            links.onOpenLinks(line.switchId, survey.getLinkPortsList());
             onFindings.accept(
                 new Findings(
                     line.switchId,
