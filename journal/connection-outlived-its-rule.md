@@ -37,4 +37,4 @@ After a loss, a client on port 20 that sends to port 50,051 under an open rule i
 - UDP between fixed ports whose remaining rule is open is cut, until it has been silent for a minute.
 - In a file with more groups than one run holds, some open rules' replies turn nothing.
 
-Two cases of `GuessedConnectionsTest`, and `ConnectionOpenersTest.aConnectionThatWasPickedUpFromItsServerIsCutWithItsRuleToo`, are expected to fail.
+Three cases of `GuessedConnectionsTest`, and `ConnectionOpenersTest.aConnectionThatWasPickedUpFromItsServerIsCutWithItsRuleToo`, are expected to fail.

@@ -141,6 +141,19 @@ class GuessedConnectionsTest {
     assertThat(goesOn()).isTrue();
   }
 
+  @Test
+  void misleadingPortsTieNoConnectionToItsServersRule() throws IOException {
+    clientPort = 20_000;
+    serverPort = 50_051;
+    apply(INWARDS, OUTWARDS);
+    assertThat(goesOn()).isTrue();
+    apply(INWARDS);
+
+    boolean passed = goesOn();
+
+    KnownBug.shows("3-N2", "afterwards", () -> assertThat(passed).as("afterwards").isTrue());
+  }
+
   private boolean goesOn() throws IOException {
     return clientSends(ACK) && serverSends(ACK) && clientSends(ACK) && serverSends(ACK);
   }
