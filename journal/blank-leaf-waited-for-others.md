@@ -15,5 +15,6 @@ Now it gets those to the targets that it had, and to those that its committed ru
 **The cost.** One more order for each such switch and plan. A frame that is sent to it as a last resort may now go on, or go round until its time to live ends, where it was dropped.
 
 **What is left.** The other switches' routes to it, and its opening for transit, still wait for the rounds. That matters if their old routes no longer lead there.
+Writing those out of turn could make loops for frames that now arrive. `BlankLeafTest.norDoTheRoutesToItOverALinkThatWasDownBefore` is expected to fail.
 
 **The tests** are `BlankLeafTest`, and the load's fault `blank-leaf`.

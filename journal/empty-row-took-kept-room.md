@@ -9,6 +9,6 @@
 
 **The fix.** From level 9 it counts them. Earlier levels give the row only where packets go already, and can't change.
 
-**The test** is `KeptRowsTest`.
+**The test** is `KeptRowsTest`. `KeptRowsBelowLevel9Test` is expected to fail.
 
 **The cost.** On such a switch a failed first commit can stop one that begins to send there (K14).

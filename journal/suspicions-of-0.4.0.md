@@ -103,6 +103,8 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | A drained switch that is an unused leaf's only path is called safe to unplug | shown on real processes while nothing uses the underlay. Files no longer put a tenant behind it: [3-T99](new-tenant-behind-a-drain.md) |
 | A newcomer's empty row takes the room that is kept for rollbacks | shown in a core, and mended from level 9: [3-T90](empty-row-took-kept-room.md) |
 | A guard that a restore widens by a tenant's other number overfills a table | not reproduced on real processes: guards of 54 entries on a capacity of 42 were all in force, and a new tenant committed. The table has room for all guards beyond its capacity |
+| A lagging controller's survey lifts a guard at an agent that has just restarted | only read: a controller makes its copy of the ledger current before its first order on a new stream |
+| A restore drains too little for a lost policy that crosses one link twice; a link with queues by DSCP lets the draining frame overtake packets | not reached |
 | A rebooted switch with a full table holds no packets back for the guards | shown in the agent's core, and mended: [3-T91](full-switch-waited-for-no-guard.md) |
 | A rollback by hand is wrongly refused after a port was bound anew | mended where the interface is the same: [3-T92](renamed-interface-taken-for-another.md). Otherwise the manual says so |
 | An upgrade's restart erases the alarm that a tenant could not be rolled back | real by reading, and mended from level 9: [3-T62](restart-erased-a-failed-rollback.md) |

@@ -2,12 +2,14 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.RouteTable;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.peer.Stage;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A leaf has restarted blank, and its hosts can send nothing until it has routes. */
@@ -54,6 +56,25 @@ class BlankLeafTest extends TwoSpines {
     assertThat(bench.agent(WEST).routes.portsOf(label)).isEmpty();
     bench.run(10_000);
     assertThat(bench.agent(WEST).routes.portsOf(label)).isNotEmpty();
+  }
+
+  @Test
+  void norDoTheRoutesToItOverALinkThatWasDownBefore() {
+    say(CORE, Cabling.newBuilder().addBfdDown(1));
+    bench.run(5_000);
+    int west = bench.ledger().fabric().labels().of(WEST);
+    assertThat(bench.agent(CORE).routes.portsOf(west)).doesNotContain(1);
+    returnBlankAfter(() -> {});
+
+    say(CORE, Cabling.newBuilder());
+    say(WEST, Cabling.newBuilder().addBfdDown(TO_SPINE));
+    bench.disconnect(SPINE);
+    bench.run(2_500);
+
+    List<Integer> ports = bench.agent(CORE).routes.portsOf(west);
+    KnownBug.shows("3-T79", "the way", () -> assertThat(ports).as("the way").contains(1));
+    bench.run(30_000);
+    assertThat(bench.agent(CORE).routes.portsOf(west)).contains(1);
   }
 
   /** Its rules send nowhere else. */
