@@ -27,5 +27,7 @@ The first agent then put its older rules back. A successor with another folder c
 
 **The cost.** A takeover reads the database once more, and writes it while it reads its disk.
 
+**A note that could not be written** kept the predecessor's name, as a model saw by reading. The serving agent would then have dropped its memory at the next restart of Open vSwitch, and needed a controller. It now tries again every second, and replaces only that name (`MasterNoteTest.theNoteIsWrittenOnceItDoes`).
+
 **What is left.** A successor of an earlier release leaves no name, nor does one whose database takes no write: at first that stopped its takeover, as a model found with a full disk (`MasterNoteTest`). Nor does the built-in switch keep anything across a reboot, so there this looks just like one lost disk, after which the memory is needed.
 `SuccessorTest.norIfTheSwitchKeepsNoNoteAndTheDiskWasEmptiedBeforeAndAfter` is expected to fail.

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,13 +13,15 @@ import org.slf4j.LoggerFactory;
  * Names a bridge's last agent in Open vSwitch's database. Unlike the master's role, that outlasts a
  * restart, and unlike a data folder, all agents of the bridge share it.
  */
-final class MasterNote {
+final class MasterNote implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(MasterNote.class);
   private static final String IDS = "external_ids";
   private static final String KEY = "hitless-agent";
+  private static final long RETRY_MS = 1_000;
 
   private final BridgeSettings bridge;
   private volatile String found = "";
+  private volatile boolean closed;
 
   MasterNote(BridgeSettings bridge) {
     this.bridge = bridge;
@@ -41,8 +44,9 @@ final class MasterNote {
   /** An agent that has found its name writes nothing, so no pause lets it hide a successor's. */
   CompletableFuture<?> name(long agent) {
     String name = Long.toString(agent);
+    String before = found;
     List<List<?>> naming = List.of(Ovsdb.delete(IDS, KEY), Ovsdb.insert(IDS, KEY, name));
-    return found.equals(name)
+    return before.equals(name)
         ? CompletableFuture.completedFuture(null)
         : transact(Ovsdb.mutate("Bridge", Ovsdb.named(bridge.name()), naming))
             .exceptionally(
@@ -51,8 +55,32 @@ final class MasterNote {
                   // agent.
                   log.warn(
                       "Can't note the agent of bridge {}: {}", bridge.name(), failure.getMessage());
+                  replaceLater(before, name);
                   return List.of();
                 });
+  }
+
+  /** Or this agent would later take its predecessor for a successor. A third's name stays. */
+  private void replaceLater(String before, String name) {
+    List<List<?>> replacing =
+        List.of(Ovsdb.delete(IDS, Ovsdb.pair(KEY, before)), Ovsdb.insert(IDS, KEY, name));
+    CompletableFuture.delayedExecutor(RETRY_MS, TimeUnit.MILLISECONDS)
+        .execute(
+            () -> {
+              if (!closed) {
+                transact(Ovsdb.mutate("Bridge", Ovsdb.named(bridge.name()), replacing))
+                    .exceptionally(
+                        _ -> {
+                          replaceLater(before, name);
+                          return List.of();
+                        });
+              }
+            });
+  }
+
+  @Override
+  public void close() {
+    closed = true;
   }
 
   private CompletableFuture<List<Ovsdb.Row>> transact(Map<String, ?> operation) {

@@ -290,6 +290,7 @@ final class OpenVswitch implements Vendor {
   @Override
   public void close() {
     watch.close();
+    master.close();
     fragments.close();
     revalidators.close();
   }
