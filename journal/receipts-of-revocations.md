@@ -60,3 +60,6 @@ Agents keep 20,000, and still show 256 on a new stream. From level 9, a ledger t
 **The test.** `OldDisksTest.anAgentWhoseDiskIsNewerThanTheLedgerIsNoWitnessOfRevocations`. On real processes the token now gets a 503, and a 401 once the third agent is back.
 
 **The cost.** Where agents keep no disk through a power cut, one dead switch keeps all tokens but the first waiting until it is evicted.
+
+**A model testing this** started the controllers once more. The emptied agents had noted a survey of the first start, and now counted. Surveys now say when tokens are still waiting, and agents don't note those.
+Another read that removing a switch which had been heard made tokens wait again, in a running cluster. It counts all the same now (`OldDisksTest.aWitnessThatIsRemovedFromTheFabricStillCounts`).

@@ -32,6 +32,8 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | A controller that is loading, or is cut off from the ledger, vouches for a revoked one | mended for one that is cut off or lags: [K12](second-controller-vouches.md#controllers-that-lag). One that loads takes no agent's stream, but [signs on the others' word](countersigning-while-loading.md), which is open as a case of K12 |
 | Two lagging controllers make an agent forget a certificate's second revocation | shown with a real agent and stand-ins for the controllers, and mended: [K12](second-controller-vouches.md#controllers-that-lag) |
 | An agent with an emptied disk counts as a witness of revocations | reproduced on real processes, and mended from level 9: [K11](receipts-of-revocations.md#an-emptied-disk-counted-as-a-witness) |
+| Removing a switch that was heard makes tokens wait again | shown in a core, and mended: [journal](receipts-of-revocations.md#an-emptied-disk-counted-as-a-witness) |
+| The asking for older receipts ends early, and tokens are let in | not reproduced on real processes, with 900 revocations and four starts. By the code it does if an agent takes over 2 s for a page, which is a case of K11 |
 | Releasing switches after a start from old disks lets the cluster run below their format level | shown in the cores, and mended with the guards that it lifted: [3-T55](release-lifted-a-guard.md) |
 | A renamed partial snapshot is restored as an earlier state | reproduced with a real member's snapshot, and open as [3-T94](partial-backup.md) |
 | An administrator's late call is carried out again after 64 MiB of other calls | so by design: `AdminCallOutcomesTest` shows the oldest outcome forgotten, and the manual states that bound. A call with `Hitless-Deadline` is not begun after it. Not run on real processes |

@@ -38,7 +38,9 @@ since nothing tells the two apart. A false answer is worse than a refusal, so th
 **A failed attempt** had a survey leave that mark in every switch's tables (`5262eb95`). Seed 27 of the simulation then broke `QUIET_HANDOVER`: the survey came seconds after the last commit, and replaced an entry during the agents' restart.
 
 **The fix.** From level 9, an owner that commits beside a silent or pinned edge tells the mark to every agent that it has surveyed, within a second and then at most every 5 s. The agent keeps it in a file (`WitnessFiles`), and shows it in its hello.
-Nothing is written to the switch, and no commit waits. A ledger that lacks such a mark, and finds its seal true, treats it as the switch's own: it quarantines the switch and skips versions, and three hold the cluster. A release clears the file.
+Nothing is written to the switch, and no commit waits. A ledger that lacks such a mark, and finds its seal true, quarantines the switch and skips versions, and three hold the cluster. A release clears the file.
+
+**What we got wrong.** Such a switch was at first distrusted too. A model testing the fix had two of them heard before the rest, and a tenant that no lost commit had touched lost every packet. Their tables are the ledger's, so their links now stay open (`Quarantine.only_told`).
 
 **The tests.** `OldDisksTest.anAgentWhoseSwitchALostCommitLeftAloneShowsItIfAnEdgeMissedIt`, `AgentsHearOfRevocationsTest` for the telling, and `StolenControllerTest` for the file. On real processes, 0.5.0 gave version 2 out twice, and this gave 10,001. A start on current disks raised no alarm.
 

@@ -44,6 +44,7 @@ final class FakeAgent {
   long epochSeal;
   Mark mark = Mark.getDefaultInstance();
   UnaryOperator<Hello.Builder> disk = UnaryOperator.identity();
+  boolean wasDated;
   boolean connected;
   boolean declinesSurveys;
   boolean declinesWrites;
@@ -121,6 +122,7 @@ final class FakeAgent {
     }
     switch (order.getKindCase()) {
       case SURVEY -> {
+        wasDated |= !order.getSurvey().getAwaitsReceipts();
         key = DigestKeys.read(order.getSurvey().getDigestKey());
         openLinks = order.getSurvey().getLinkPortsList();
         guards = order.getSurvey().getGuards().getGuardsList();

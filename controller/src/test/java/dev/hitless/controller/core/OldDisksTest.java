@@ -11,6 +11,7 @@ import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Witnessed;
+import dev.hitless.wire.api.FabricSpec;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Hold;
@@ -169,6 +170,8 @@ class OldDisksTest extends ThreeSwitches {
 
     assertThat(next.getVersion()).isGreaterThan(lost.getVersion());
     assertThat(bench.ledger().quarantines().current()).containsOnlyKeys(CORE);
+    assertThat(bench.ledger().distrusts(CORE)).as("its sound tables are distrusted").isFalse();
+    assertThat(bench.agent(EAST).openLinks).isNotEmpty();
   }
 
   @Test
@@ -213,11 +216,15 @@ class OldDisksTest extends ThreeSwitches {
 
     for (Witnessed disk : List.of(Witnessed.getDefaultInstance(), after, before)) {
       bench.agents.values().forEach(agent -> agent.epoch = 0);
+      bench.agent(CORE).wasDated = false;
       List.of(CORE, EAST).forEach(id -> bench.agent(id).disk = hello -> hello.setWitnessed(disk));
       startFrom(old, CORE, EAST);
 
       assertThat(bench.controllers.values())
           .allMatch(each -> each.awaitsWitnessesOfRevocations() != disk.equals(before));
+      assertThat(bench.agent(CORE).wasDated)
+          .as("it may count at the next start")
+          .isEqualTo(disk.equals(before));
     }
   }
 
@@ -241,6 +248,23 @@ class OldDisksTest extends ThreeSwitches {
     administer(AdminRecord.newBuilder().setPutFabric(PutFabric.newBuilder().setFabric(larger)));
 
     assertThat(bench.controllers.values()).allMatch(Controller::awaitsWitnessesOfRevocations);
+  }
+
+  @Test
+  void aWitnessThatIsRemovedFromTheFabricStillCounts() {
+    var larger = FabricSpecs.write(bench.ledger().fabric()).toBuilder();
+    FabricSpec smaller = larger.build();
+    var extra = new SwitchId("extra");
+    larger.addSwitchesBuilder().setId(extra.value()).setCapacity(10);
+    administer(AdminRecord.newBuilder().setPutFabric(PutFabric.newBuilder().setFabric(larger)));
+    bench.connect(extra);
+    bench.run(1_000);
+    startFrom(bench.copyLedger(), EAST, extra);
+    assertThat(bench.controllers.values()).noneMatch(Controller::awaitsWitnessesOfRevocations);
+
+    administer(AdminRecord.newBuilder().setPutFabric(PutFabric.newBuilder().setFabric(smaller)));
+
+    assertThat(bench.controllers.values()).noneMatch(Controller::awaitsWitnessesOfRevocations);
   }
 
   @Test

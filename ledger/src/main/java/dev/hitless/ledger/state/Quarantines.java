@@ -101,7 +101,9 @@ public final class Quarantines {
   /** Whether its switch is not in quarantine, or only for a lesser reason. */
   public boolean isGraver(Quarantine found) {
     Quarantine known = current.get(new SwitchId(found.getSwitch()));
-    return known == null || known.getReasonValue() < found.getReasonValue();
+    return known == null
+        || known.getReasonValue() < found.getReasonValue()
+        || (known.getOnlyTold() && holdsUnknownRules(found));
   }
 
   /** Whether it shows only a history that an operator has since given up for this one. */
@@ -140,7 +142,7 @@ public final class Quarantines {
 
   /** Whether its tables may hold rows of a history that is not this ledger's. */
   static boolean holdsUnknownRules(Quarantine quarantine) {
-    return quarantine.getReason() != Quarantine.Reason.EPOCH_AHEAD;
+    return quarantine.getReason() != Quarantine.Reason.EPOCH_AHEAD && !quarantine.getOnlyTold();
   }
 
   void add(List<Quarantine> found, int agreeing, Fabric fabric, long timeMs) {

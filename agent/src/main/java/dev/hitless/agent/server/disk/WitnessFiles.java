@@ -60,7 +60,8 @@ public final class WitnessFiles {
 
   /** A release gives up the history that the switch has seen, and so the one that its agent has. */
   public void onOrder(Order order, Executor disk) {
-    if (order.hasRelease() || (order.hasSurvey() && !witnessed.hasSince())) {
+    boolean dates = order.hasSurvey() && !order.getSurvey().getAwaitsReceipts();
+    if (order.hasRelease() || (dates && !witnessed.hasSince())) {
       Witnessed.Builder next = order.hasRelease() ? Witnessed.newBuilder() : witnessed.toBuilder();
       witnessed = next.setSince(order.getMark()).build();
       disk.execute(() -> save(true));

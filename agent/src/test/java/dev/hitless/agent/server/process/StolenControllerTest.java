@@ -290,6 +290,11 @@ class StolenControllerTest {
     ControllerConnections first = startAgent();
     Peer before = next("c1");
     assertThat(before.hello.hasWitnessed()).isTrue();
+    var doubting = Survey.newBuilder().setAwaitsReceipts(true);
+    tell(
+        before,
+        Orders.newBuilder()
+            .addOrders(Order.newBuilder().setSurvey(doubting).setMark(marks.get(3))));
     for (Mark each : marks.subList(0, 2)) {
       var survey = Order.newBuilder().setSurvey(Survey.getDefaultInstance()).setMark(each);
       tell(before, Orders.newBuilder().addOrders(survey));

@@ -269,6 +269,9 @@ public final class AgentSessions {
   }
 
   private void send(AgentSession line, Order.Builder order, Consumer<Optional<Report>> then) {
+    if (order.hasSurvey() && witnesses.isEmptiedAndAwaiting(line.switchId)) {
+      order.getSurveyBuilder().setAwaitsReceipts(true);
+    }
     line.awaited.put(++lastOrderId, then);
     out.emit(
         new Effect.TellAgent(

@@ -37,12 +37,11 @@ final class LedgerDivergenceCheck {
     if (!ledger.marks().includes(mark)) {
       found
           .setReason(Quarantine.Reason.UNKNOWN_MARK)
+          .setOnlyTold(!mark.equals(hello.getMark()))
           .setEvidence(
               "%s record %s of epoch %s, which this ledger never had"
                   .formatted(
-                      mark.equals(hello.getMark())
-                          ? "it was last written under"
-                          : "its agent was told of",
+                      found.getOnlyTold() ? "its agent was told of" : "it was last written under",
                       Long.toUnsignedString(mark.getPosition()),
                       new Epoch(mark.getEpoch())));
       if (!ledger.quarantines().isGivenUp(mark)) {
@@ -75,7 +74,8 @@ final class LedgerDivergenceCheck {
   /** That of the tables, unless only the agent's disk shows a loss. */
   private static Mark markToJudge(Hello hello, Ledger ledger) {
     Mark told = hello.getWitnessed().getLatest();
-    return isLost(told, ledger)
+    return ledger.has(Feature.AGENTS_AS_WITNESSES)
+            && isLost(told, ledger)
             && !isLost(hello.getMark(), ledger)
             && !ledger.disowns(told, new SwitchId(hello.getSwitch()))
         ? told

@@ -137,7 +137,10 @@ public final class LedgerWitnesses {
 
   /** The fabric may have changed. */
   void follow() {
-    unheard.removeIf(id -> replica.ledger().fabric().find(id).isEmpty());
+    List<SwitchId> removed =
+        unheard.stream().filter(id -> replica.ledger().fabric().find(id).isEmpty()).toList();
+    removed.forEach(unheard::remove);
+    removed.forEach(atStart::remove);
     tidy();
   }
 
@@ -195,12 +198,17 @@ public final class LedgerWitnesses {
   /** Whether a lost revocation may have reached most agents, and none that has been heard. */
   public boolean awaitsMostAgents() {
     long silent = awaitedWithAgents().stream().filter(id -> !disagreeing.contains(id)).count();
-    return replica.ledger().fabric().switches().stream()
-            .filter(on -> atStart.contains(on.id()) && !emptied.contains(on.id()))
-            .filter(on -> !unheard.contains(on.id()) || disagreeing.contains(on.id()))
+    return atStart.stream()
+            .filter(id -> !emptied.contains(id))
+            .filter(id -> !unheard.contains(id) || disagreeing.contains(id))
             .limit(silent)
             .count()
         < silent;
+  }
+
+  /** Whether that agent's disk must stay no witness, at the next start too. */
+  boolean isEmptiedAndAwaiting(SwitchId id) {
+    return emptied.contains(id) && (!knowsFabric || awaitsMostAgents());
   }
 
   public boolean isAwaited(SwitchId id) {

@@ -45,7 +45,9 @@ public final class QuarantineMessages {
                   + id;
           case UNKNOWN_MARK ->
               "The ledger may have lost commits, so look for newer disks of the controllers first."
-                  + " To give up what only this switch holds: hitless switch release --overwrite "
+                  + (quarantine.getOnlyTold()
+                      ? " This switch holds none of them. To go on: hitless switch release "
+                      : " To give up what only this switch holds: hitless switch release --overwrite ")
                   + id;
           case OTHER_CLUSTER ->
               "Check which switch its agent is connected to. To erase the other cluster's rules:"
