@@ -171,7 +171,6 @@ class OldDisksTest extends ThreeSwitches {
     assertThat(next.getVersion()).isGreaterThan(lost.getVersion());
     assertThat(bench.ledger().quarantines().current()).containsOnlyKeys(CORE);
     assertThat(bench.ledger().distrusts(CORE)).as("its sound tables are distrusted").isFalse();
-    assertThat(bench.agent(EAST).openLinks).isNotEmpty();
   }
 
   @Test

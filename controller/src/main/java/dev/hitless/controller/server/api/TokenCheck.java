@@ -107,8 +107,9 @@ final class TokenCheck {
   private void requireWitnessed() {
     if (tokens.isUnwitnessed()) {
       throw ProblemException.askElsewhere(
-          "no agent has been heard since all controllers started, and only an agent can show that"
-              + " their disks have lost a revocation. Only the first admin token works until one is");
+          "too few agents have been heard since all controllers started, and only agents can show"
+              + " that their disks have lost a revocation. Only the first admin token works until"
+              + " half of those that kept their disks are heard");
     }
   }
 
