@@ -13,4 +13,4 @@ So if such a switch drains, its own routes count only while some other switch ro
 **A second model broke that.** A leaf that only a pending rollback needed counted as unused, so all its ways together were called safe, and the rollback lost every packet. What is kept for a rollback now counts as use
 (`DrainViewTest.soDoThoseToOneThatOnlyARollbackNeeds`).
 
-**The tests.** `DrainViewTest.routesToASwitchCountOnlyWhileATenantHasSomethingThere`, and the one after it.
+**The tests.** `DrainViewTest.routesToASwitchCountOnlyWhileATenantHasSomethingThere`, and the one after it. Both were seen to fail without the fix.

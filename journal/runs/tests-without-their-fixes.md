@@ -16,3 +16,4 @@ A model took each fix out, and ran its tests. Every one below then failed, and n
 | 3-T76 | The judging of a mirror's port, and the mark of a link with an address of its own | `OpenVswitchTest.aMirrorIsRemovedOnceItsPortIsATenantsAndOneToAFreePortStays`, and the test after it |
 | 3-T76 | The removal of a former link's BFD key | `aFormerLinkThatNeverRanBfdNoLongerPassesForOne` |
 | 3-T77 | The undo's check for leaks | `AdoptionIT.noStepThatGoesWrongOrIsUndoneCutsATenantOff` |
+| 3-T81 | The agent's word that a link answers without BFD | `CablingChecksTest.aLinkThatAnswersThoughBfdHearsNothingIsToldApartFromACutOne` |
