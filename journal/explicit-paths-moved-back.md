@@ -7,9 +7,9 @@
 
 **The cause.** Among equal hops only the tenant's hash chose.
 
-**The fix.** A shortest path that the tenant already sends over goes first, and the hash chooses among those. So does its waypoint, if its paths are explicit.
-Preferring each link that is in use would have been simpler, but would pile a tenant's new paths onto its old links.
+**What failed.** Commit `5cdb9149` let a shortest path go first if the tenant already sent over each of its links. Two models then showed that this is no fixed point: the paths of a new endpoint can complete another for an old one.
+The file that was in force then differed again for 13 of 40 tenants, and beside a block it was refused. That was worse, and was taken out. A fix must know each target's present path, which the compiled rules don't name.
 
-**The tests.** `FileCommitTest.anExplicitPathStaysWhereADrainHasPutIt` and the one after it.
+**What is left.** All of it. The move loses no packet.
 
-**The cost.** A spine that returns, or is added, gets explicit paths only as tenants come or grow, or by `recompile`.
+**The tests.** `FileCommitTest.anExplicitPathStaysWhereADrainHasPutIt` and the one after it are expected to fail.

@@ -8,12 +8,13 @@ Where the underlay is in use, the drain rightly names that leaf, but took the fi
 
 **The cause.** The compiler let the underlay cross whatever drains, for a new tenant as for one that is there.
 
-**The fix.** Only a tenant that is on or behind something that drains gets such a path. Any other is refused, as with explicit paths.
-At first that also refused a tenant with a waypoint whose other way was only down, so a flap of BFD could stop its file (`anyMayAroundALinkThatIsDown`).
+**The fix.** A new tenant's file is refused if it needs such a path, as with explicit paths, unless its other way is only down.
+
+**What failed.** At first every tenant was refused whose own switches didn't need the drained way already. One that lay wholly behind it could then not move its hosts off one by one, which looks just like growing into the drained part.
 
 **What we didn't do.** Calling no such spine safe would keep the last spine of an empty fabric for ever.
 
-**The test** is `FileCommitTest.onlyATenantThatIsBehindADrainAlreadyMayHaveTheUnderlayCrossIt`.
+**The tests** are `FileCommitTest.noNewTenantHasTheUnderlayCrossWhatDrains` and the two after it.
 
-**What is left.** A `towards` rule that comes from no file is taken whatever drains. A refusal of those was not tried: it takes a search of the fabric in each commit's validation, and the simulation's trials of the underlay commit across drains on purpose.
+**What is left.** So a tenant that exists may grow there. And a `towards` rule that comes from no file is taken whatever drains. A refusal of those was not tried: it takes a search of the fabric in each commit's validation, and the simulation's trials of the underlay commit across drains on purpose.
 `DrainViewTest.whatDrainsTakesNoNewTenantByATowardsRule` is expected to fail.

@@ -13,4 +13,6 @@
 
 **The cost.** `rollback` always reads the links that are down, and two policies while there are any. One on other paths that is repeated by its request id across the raise is refused as another change.
 
-**What is left.** Below level 9 both stay, as the ledger can't note it there. Rules without a file, and an automatic rollback, come back exactly as they were.
+**A second model** emptied a tenant by `rollbackTo` with `replace` and `source` but no `put`, which is now refused again. The version that such a request names is not looked up: it does what its `put` says.
+
+**What is left.** A tenant on the underlay returns to its old `throughOneOf` waypoint, though that one's links are down or drain (`FileCommitTest.soDoesOneOnTheUnderlayWhoseWaypointIsCutOff` is expected to fail). Below level 9 both bugs stay, as the ledger can't note it there. Rules without a file, and an automatic rollback, come back exactly as they were.

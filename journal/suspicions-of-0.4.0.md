@@ -101,8 +101,8 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | `plan --exit-code` gives 3 and not 8 for a change in JSON beside the file | only read: it does, since applying would be refused. The manual now says so |
 | An outdated fabric file changes a `datapathId` or a capacity without `--yes` | only read: it does. The manual asks for `--yes` only to remove something or end a drain |
 | The Java client loses or misreports outcomes under overload | not reproduced: about 31,000 commits in two runs, one with nine kills, stops and pauses |
-| Explicit paths move back at the next `apply` after an undrain or a repair; `rollback` returns to a dead link with no warning | shown on real processes, and mended: [3-T97](explicit-paths-moved-back.md), and from level 9 [3-T98](rollback-on-other-paths.md) |
-| A drained switch that is an unused leaf's only path is called safe to unplug | shown on real processes while nothing uses the underlay. Files no longer put a tenant behind it: [3-T99](new-tenant-behind-a-drain.md) |
+| Explicit paths move back at the next `apply` after an undrain or a repair; `rollback` returns to a dead link with no warning | shown on real processes. The first is open as [3-T97](explicit-paths-moved-back.md), and the second mended from level 9: [3-T98](rollback-on-other-paths.md) |
+| A drained switch that is an unused leaf's only path is called safe to unplug | shown on real processes while nothing uses the underlay. Files no longer put a new tenant behind it: [3-T99](new-tenant-behind-a-drain.md) |
 | A newcomer's empty row takes the room that is kept for rollbacks | shown in a core, and mended from level 9: [3-T90](empty-row-took-kept-room.md) |
 | A guard that a restore widens by a tenant's other number overfills a table | not reproduced on real processes: guards of 54 entries on a capacity of 42 were all in force, and a new tenant committed. The table has room for all guards beyond its capacity |
 | A lagging controller's survey lifts a guard at an agent that has just restarted | only read: a controller makes its copy of the ledger current before its first order on a new stream |

@@ -515,7 +515,7 @@ class FileCommitTest {
 
     fabric = Clos.WHOLE;
 
-    assertChangesNothing(text);
+    KnownBug.shows("3-T97", "Expecting empty", () -> assertChangesNothing(text));
   }
 
   @Test
@@ -525,7 +525,7 @@ class FileCommitTest {
 
     dead = Set.of();
 
-    assertChangesNothing(FILE);
+    KnownBug.shows("3-T97", "Expecting empty", () -> assertChangesNothing(FILE));
   }
 
   @Test
@@ -538,28 +538,46 @@ class FileCommitTest {
     assertThat(back.sliceOn(LEAF).sendsTo(port -> port == uplink.number())).isFalse();
   }
 
+  @Test
+  void soDoesOneOnTheUnderlayWhoseWaypointIsCutOff() {
+    applyToTheUnderlay(FILE.replace("explicit: true", "throughOneOf: [core-0, core-1]"));
+    dead =
+        fabric.require(core()).links().values().stream()
+            .map(Fabric.LinkEnd::peer)
+            .collect(Collectors.toSet());
+
+    var paths = Drains.reroute(tenant, fabric, lenient(), same -> same);
+
+    KnownBug.shows("3-T98", "other paths", () -> assertThat(paths).as("other paths").isPresent());
+  }
+
   private Port uplinkInUse() {
     return new Port(LEAF, tenant.policy().sliceOn(LEAF).sendsTo(port -> port == 49) ? 49 : 50);
   }
 
   @Test
-  void onlyATenantThatIsBehindADrainAlreadyMayHaveTheUnderlayCrossIt() {
-    fabric = Clos.draining(Set.of("leaf-5:49", "leaf-5:50"));
-    String text = FILE.replace("explicit: true", "explicit: false");
-    String behind = adding("leaf-5", "10.0.0.4", text);
-    assertThatThrownBy(() -> applyToTheUnderlay(behind))
+  void noNewTenantHasTheUnderlayCrossWhatDrains() {
+    tenant = TenantState.NEW;
+    fabric = Clos.draining(Set.of("leaf-9:49", "leaf-9:50"));
+
+    assertThatThrownBy(() -> applyToTheUnderlay(FILE.replace("explicit: true", "explicit: false")))
         .hasMessageContaining("avoided, draining or down");
-
-    Fabric draining = fabric;
-    fabric = Clos.WHOLE;
-    applyToTheUnderlay(behind);
-    fabric = draining;
-
-    applyToTheUnderlay(behind.replace("leaf-9", "leaf-8"));
   }
 
   @Test
-  void anyMayAroundALinkThatIsDown() {
+  void oneThatIsWhollyBehindItMayMoveItsHostsOffOneByOne() {
+    String text = FILE.replace("explicit: true", "explicit: false");
+    applyToTheUnderlay(text.replace("leaf-9, port: 1", "leaf-0, port: 3"));
+    fabric = Clos.draining(Set.of("leaf-0:49", "leaf-0:50"));
+
+    applyToTheUnderlay(text);
+
+    assertThat(tenant.policy().sliceOn(LEAF).usesUnderlay()).isTrue();
+  }
+
+  @Test
+  void aNewOneMayCrossItAroundALinkThatIsDown() {
+    tenant = TenantState.NEW;
     fabric = Clos.draining(Set.of("leaf-5:49"));
     dead = Set.of(Clos.port("leaf-5", 50));
 

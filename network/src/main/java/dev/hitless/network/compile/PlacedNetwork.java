@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 
 /** A network checked against a fabric: the routes open to it, and the switch that it must cross. */
@@ -29,14 +30,21 @@ record PlacedNetwork(Routes routes, Optional<SwitchId> waypoint, boolean usesUnd
     network.throughOneOf().forEach(named -> require(fabric, named.id(), named.line()));
     // Without a waypoint, a tenant on the underlay has no choice that a dead link could alter.
     boolean hasNoChoice = network.usesUnderlay() && network.throughOneOf().isEmpty();
+    // What drains takes no new tenant by way of the underlay either, except around a dead link.
+    BiPredicate<SwitchId, SwitchId> mayJoin = (_, _) -> true;
+    if (network.usesUnderlay() && attached.switches().isEmpty()) {
+      mayJoin =
+          new Routes(fabric, network.tenant(), avoided, PathLimits.strict(Set.of()), true, mayJoin)
+              ::hasUndrainedPath;
+    }
     var routes =
         new Routes(
             fabric,
             network.tenant(),
             avoided,
             hasNoChoice ? PathLimits.strict(Set.of()) : limits,
-            attached,
-            network.usesUnderlay());
+            network.usesUnderlay(),
+            mayJoin);
     return new PlacedNetwork(
         routes, waypoint(network, fabric, routes, limits), network.usesUnderlay());
   }
@@ -77,8 +85,7 @@ record PlacedNetwork(Routes routes, Optional<SwitchId> waypoint, boolean usesUnd
                 id -> edges.stream().filter(edge -> !routes.hasLivePath(edge, id)).count())
             .thenComparing(id -> fabric.require(id).draining())
             .thenComparing(
-                id -> !edges.stream().allMatch(edge -> routes.hasUndrainedPath(edge, id)))
-            .thenComparing(id -> !network.usesUnderlay() && !limits.isInUse(id));
+                id -> !edges.stream().allMatch(edge -> routes.hasUndrainedPath(edge, id)));
     SwitchId best = Collections.min(usable, bestFirst);
     return Optional.of(
         routes.pick(usable.stream().filter(id -> bestFirst.compare(id, best) == 0).toList()));

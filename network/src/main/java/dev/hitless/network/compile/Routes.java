@@ -16,14 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One tenant's shortest paths. Among equal next hops the one with the highest hash wins (rendezvous
- * hashing), so tenants spread evenly, and losing a hop moves only the paths that used it. But a
- * path that the tenant has goes first, so none moves back when the hop returns. What drains counts
- * as very long, and a link that is down as longer still.
+ * hashing), so tenants spread evenly, and losing a hop moves only the paths that used it. What
+ * drains counts as very long, and a link that is down as longer still.
  */
 final class Routes {
   /** A link, in the direction of travel. */
@@ -36,18 +35,12 @@ final class Routes {
   private final long tenantHash;
   private final LinkGraph graph;
   private final PathLimits limits;
-  private final Policy present;
   private final boolean usesUnderlay;
+  private final BiPredicate<SwitchId, SwitchId> mayJoin;
   private final BitSet besideDeadLink = new BitSet();
   private final BitSet avoided = new BitSet();
   private final BitSet crossable = new BitSet();
   private final Map<SwitchId, Tree> trees = new HashMap<>();
-  private final Map<SwitchId, BitSet> outputs = new HashMap<>();
-  private final Supplier<Routes> withNoDeadLink;
-  private @Nullable Routes whole;
-
-  /** False until it has been found out. */
-  private boolean mayCrossDrains;
 
   /** The paths to one switch. */
   private final class Tree {
@@ -55,9 +48,6 @@ final class Routes {
     final long hash;
     final long[] distances = new long[graph.nodes().size()];
     final @Nullable Hop[] chosen = new Hop[distances.length];
-
-    /** The switches from which the tenant sends over every link of some shortest path. */
-    final BitSet routed = new BitSet();
 
     Tree(SwitchId target) {
       root = graph.numberOf(target);
@@ -83,25 +73,6 @@ final class Routes {
           }
         }
       }
-      findRouted();
-    }
-
-    private void findRouted() {
-      routed.set(root);
-      for (var next = new ArrayDeque<>(List.of(root)); !next.isEmpty(); ) {
-        int at = next.remove();
-        LinkGraph.Node node = graph.nodes().get(at);
-        for (int link = 0; link < node.peers().length; link++) {
-          int peer = node.peers()[link];
-          if (!routed.get(peer)
-              && distances[peer] != UNREACHED
-              && sendsFrom(node.links().get(link).hop().in())
-              && distanceBy(at, node, link) == distances[peer]) {
-            routed.set(peer);
-            next.add(peer);
-          }
-        }
-      }
     }
 
     /** The length of a path that takes that link, and goes on from the end with that number. */
@@ -124,10 +95,7 @@ final class Routes {
       long highest = Long.MIN_VALUE;
       for (int link = 0; link < node.peers().length; link++) {
         int peer = node.peers()[link];
-        if (distances[peer] < distances[from]
-            && distanceBy(peer, node, link) == distances[from]
-            && (!routed.get(from)
-                || (routed.get(peer) && sendsFrom(node.links().get(link).hop().out())))) {
+        if (distances[peer] < distances[from] && distanceBy(peer, node, link) == distances[from]) {
           long rank = rank(hash, node.links().get(link).name());
           if (chosen[from] == null || rank > highest) {
             highest = rank;
@@ -142,20 +110,17 @@ final class Routes {
   /**
    * A path may begin or end at a switch that drains.
    *
-   * @param present what the tenant has now
    * @param usesUnderlay the underlay crosses whatever drains, if it must
+   * @param mayJoin whether two switches may have a path that needs what drains
    */
   Routes(
       Fabric fabric,
       TenantId tenant,
       Set<SwitchId> toAvoid,
       PathLimits limits,
-      Policy present,
-      boolean usesUnderlay) {
-    this.present = present;
-    withNoDeadLink =
-        () ->
-            new Routes(fabric, tenant, toAvoid, PathLimits.strict(Set.of()), present, usesUnderlay);
+      boolean usesUnderlay,
+      BiPredicate<SwitchId, SwitchId> mayJoin) {
+    this.mayJoin = mayJoin;
     tenantHash = absorb(0, tenant + " ");
     graph = LinkGraph.of(fabric);
     this.limits = limits;
@@ -189,7 +154,8 @@ final class Routes {
     LinkGraph.Link link = node.links().get(index);
     List<Port> ends = List.of(link.hop().out(), link.hop().in());
     boolean isDead = ends.stream().anyMatch(limits.deadLinks()::contains);
-    boolean isInUse = usesUnderlay || ends.stream().anyMatch(this::sendsFrom);
+    boolean isInUse =
+        usesUnderlay || ends.stream().anyMatch(end -> sendsFrom(limits.routed(), end));
     if ((link.draining() && !isInUse) || (isDead && limits.choice() == PathLimits.Choice.SOUND)) {
       return UNREACHED;
     } else if (limits.keepsPaths()) {
@@ -198,50 +164,17 @@ final class Routes {
     return 1 + (link.draining() ? DRAINING : 0) + (!isDead ? 0 : isInUse ? DEAD : 2 * DEAD);
   }
 
-  private boolean sendsFrom(Port port) {
-    return outputs.computeIfAbsent(port.switchId(), this::outputsOf).get(port.number());
-  }
-
-  private BitSet outputsOf(SwitchId id) {
-    var ports = new BitSet();
-    limits.routed().sliceOn(id).forEachOutput(ports::set);
-    return ports;
+  private static boolean sendsFrom(Policy policy, Port port) {
+    return policy.sliceOn(port.switchId()).sendsTo(number -> number == port.number());
   }
 
   boolean mayCross(SwitchId id) {
     return crossable.get(graph.numberOf(id));
   }
 
-  /** What drains takes no new tenant by way of the underlay either, except around a dead link. */
   boolean connects(SwitchId from, SwitchId to) {
     return distance(from, to) != UNREACHED
-        && (!usesUnderlay || !needsWhatDrains(from, to) || whole().mayTake(from, to));
-  }
-
-  private Routes whole() {
-    if (whole == null) {
-      whole = limits.deadLinks().isEmpty() ? this : withNoDeadLink.get();
-    }
-    return whole;
-  }
-
-  private boolean mayTake(SwitchId from, SwitchId to) {
-    mayCrossDrains = mayCrossDrains || (needsWhatDrains(from, to) && isOnWhatDrains());
-    return mayCrossDrains || !needsWhatDrains(from, to);
-  }
-
-  private boolean needsWhatDrains(SwitchId from, SwitchId to) {
-    return distance(from, to) % DEAD >= DRAINING;
-  }
-
-  private boolean isOnWhatDrains() {
-    List<Fabric.Switch> used =
-        graph.nodes().stream()
-            .map(LinkGraph.Node::spec)
-            .filter(on -> !present.sliceOn(on.id()).isEmpty())
-            .toList();
-    return used.stream()
-        .anyMatch(on -> on.draining() || needsWhatDrains(on.id(), used.getFirst().id()));
+        && (hasUndrainedPath(from, to) || mayJoin.test(from, to));
   }
 
   boolean hasLivePath(SwitchId from, SwitchId to) {

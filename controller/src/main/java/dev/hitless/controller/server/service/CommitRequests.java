@@ -180,7 +180,10 @@ final class CommitRequests {
 
   /** The caller has compiled that version's file onto other paths. */
   private static boolean isRerouted(CommitRequest request) {
-    return request.hasRollbackTo() && request.getReplace() && !request.getSource().isEmpty();
+    return request.getRollbackTo() > 0
+        && request.getPut().getRulesCount() > 0
+        && request.getReplace()
+        && !request.getSource().isEmpty();
   }
 
   /** Version 0 is the tenant before it existed. */

@@ -72,6 +72,15 @@ class CommitRequestsTest {
   void aRollbackMayBringOtherPathsOnceTheLevelIsRaised() {
     var request = CommitRequest.newBuilder().setTenant("acme").setRollbackTo(1).setReplace(true);
     request.setSource("tenant: acme");
+    assertThat(CommitRequests.of(Principal.FIRST_ADMIN, request.build(), SUPPORTED).getMalformed())
+        .contains("stands in place of");
+    request
+        .getPutBuilder()
+        .addRulesBuilder()
+        .setSwitch("s")
+        .setPriority(1)
+        .getActionBuilder()
+        .setOutput(49);
 
     Call call = CommitRequests.of(Principal.FIRST_ADMIN, request.build(), SUPPORTED);
 
