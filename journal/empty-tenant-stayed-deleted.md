@@ -12,4 +12,4 @@
 **The test.** `RollbackTest.anEmptyTenantWhoseDeletionIsNotConfirmedComesBack`.
 
 **A gap,** found by a model testing the operator's tools: `hitless rollback` without `--to` passed over a deletion that changed no policy, and exited with 1. It now goes back to such a tenant's oldest version (`ManyTenantsIT.aDeletedTenantThatWasEmptyIsRolledBackToo`).
-The version before would not do, since a repeated deletion makes a version too.
+The version before would not do, since a repeated deletion makes a version too. The next model found that this rollback could not be repeated by its id, which it now can.

@@ -221,7 +221,9 @@ class ManyTenantsIT {
     lab.run("delete nil --timeout 2m").succeeded();
     lab.run("delete nil --timeout 2m").succeeded();
 
-    lab.run("rollback nil --timeout 2m").succeeded();
+    String first = lab.run("rollback nil --timeout 2m --request-id revive").succeeded();
+    assertThat(lab.run("rollback nil --timeout 2m --request-id revive").succeeded())
+        .isEqualTo(first);
 
     assertThat(lab.json("get nil").path("deleted").asBoolean()).isFalse();
     lab.run("delete nil --timeout 2m").succeeded();

@@ -62,6 +62,7 @@ public final class RollbackCommand extends OperatorCommand implements Runnable {
     CommitRequest.Builder request =
         undoing(now.getVersion(), past)
             .or(() -> reviving(now, past))
+            .or(() -> repeating(past))
             .orElseThrow(
                 () ->
                     CommandFailure.notSent(
@@ -84,6 +85,20 @@ public final class RollbackCommand extends OperatorCommand implements Runnable {
         ? past.oldest()
             .map(first -> backTo(first, Optional.empty()).setBaseVersion(now.getVersion()))
         : Optional.empty();
+  }
+
+  /** Once such a tenant is back, only the request's id shows that there was something to undo. */
+  private Optional<CommitRequest.Builder> repeating(VersionHistory past) {
+    return options
+        .givenRequestId()
+        .flatMap(id -> Submission.versionMadeBy(session(), tenant, id))
+        .flatMap(
+            made ->
+                past.oldest()
+                    .map(
+                        first ->
+                            backTo(first, Optional.empty())
+                                .setBaseVersion(past.versionBefore(made))));
   }
 
   /** It is read from the history, since drains may have begun or ended since. */
