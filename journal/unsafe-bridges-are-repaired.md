@@ -20,3 +20,6 @@ The reproduction now shows no leak in any of its three cases, and two alarms.
 
 **A stray that was put back (U11).** Until its first survey an agent took every entry of no tenant for a fixture, and restored one that an operator deleted, 3 times of 3.
 Deleting unknown entries instead would damage a later release's tables after a downgrade. So they stay while they are there, and are forgotten once they are gone. It came back 0 times of 3.
+
+**A race in its test.** `theFloodingThatAnotherFailModeBringsIsUndone` once waited in vain for a repair, on a busy machine. The agent had undone the setting before the daemon read it, so no table was cleared.
+Pausing the daemon meanwhile gave the same failure. The test now repeats the change until the daemon has acted on it, and demands the right mode and flows after each.

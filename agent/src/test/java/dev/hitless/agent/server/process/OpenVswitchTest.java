@@ -918,13 +918,24 @@ class OpenVswitchTest {
     site.startAgent(ovs.openflow());
     site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
     Set<String> right = flows();
-    ovs.vsctl("set-fail-mode", "br0", "standalone");
 
-    await().atMost(Site.PATIENCE).until(() -> ovs.vsctl("get-fail-mode", "br0").contains("secure"));
-    await().atMost(Site.PATIENCE).until(() -> flows().equals(right));
+    // A slow daemon may read the change and its undoing together, and then clears no table.
     await()
         .atMost(Site.PATIENCE)
-        .until(() -> site.witnessed().stream().anyMatch(line -> line.startsWith("repaired")));
+        .pollInSameThread()
+        .until(
+            () -> {
+              ovs.vsctl("set-fail-mode", "br0", "standalone");
+              awaitSecureModeWith(right);
+              return site.witnessed().stream().anyMatch(line -> line.startsWith("repaired"));
+            });
+
+    awaitSecureModeWith(right);
+  }
+
+  private void awaitSecureModeWith(Set<String> right) {
+    await().atMost(Site.PATIENCE).until(() -> ovs.vsctl("get-fail-mode", "br0").contains("secure"));
+    await().atMost(Site.PATIENCE).until(() -> flows().equals(right));
   }
 
   @Test
