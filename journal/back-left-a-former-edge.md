@@ -9,6 +9,7 @@
 
 **The fix.** Once those are steered, it asks every switch, and frees the places that the tenant has left. They don't become `returning`, since hitless carries nothing there.
 A place that another tenant has attached since is left alone, also on a present edge, where `back` used to take it from that tenant. `move` and `finish` no longer touch places that were left.
+A model testing that found that an operator's token doesn't see the other tenant. So a dry run of attaching the place must not end in a conflict either.
 
 **What we didn't do.** The history could name former edges, but it is trimmed.
 

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.hitless.cli.ForeignFabric.Namespace;
 import dev.hitless.knownbug.KnownBug;
+import dev.hitless.lab.JsonFiles;
 import dev.hitless.lab.Waiting;
 import dev.hitless.lab.hosts.HostsTour;
 import dev.hitless.lab.process.Ports;
@@ -256,6 +257,14 @@ class AdoptionIT {
     adopt("back", "shop", "lab", "--accept=different,unknown").succeeded();
 
     assertThat(adopt("status").succeeded()).contains("shop: old\n", "next: moved");
+
+    Finished made = hitless("token", "create", "ana", "--role=operator", "--tenant=lab", "-o=json");
+    Path secret = scratch.resolve("ana.token");
+    Files.writeString(secret, JsonFiles.MAPPER.readTree(made.out()).get("secret").asText());
+    hitlessWith(secret, "adopt", "back", "lab", "--accept=different,unknown", "--via=" + via)
+        .succeeded();
+
+    assertThat(adopt("status").succeeded()).contains("next: moved");
   }
 
   @Test
@@ -602,11 +611,15 @@ class AdoptionIT {
   }
 
   private Finished hitless(String... words) {
+    return hitlessWith(scratch.resolve("pki/admin.token"), words);
+  }
+
+  private Finished hitlessWith(Path token, String... words) {
     Stream<String> cluster =
         Stream.of(
             "--controller=127.0.0.1:" + ports.getFirst(),
             "--ca=" + scratch.resolve("pki/ca.pem"),
-            "--token-file=" + scratch.resolve("pki/admin.token"));
+            "--token-file=" + token);
     return Finished.inProcess(Stream.concat(Stream.of(words), cluster).toArray(String[]::new));
   }
 

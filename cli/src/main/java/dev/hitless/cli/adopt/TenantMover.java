@@ -13,14 +13,19 @@ import dev.hitless.network.adopt.ArpCheck;
 import dev.hitless.network.adopt.Comparison;
 import dev.hitless.network.adopt.Finding;
 import dev.hitless.network.adopt.OldFabric;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.PolicyReader;
+import dev.hitless.protocol.PolicyWriter;
+import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.GetSwitchRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.PortStatus;
+import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.TenantPolicy;
 import dev.hitless.wire.api.TenantUse;
 import java.util.ArrayList;
@@ -32,6 +37,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -245,15 +251,36 @@ final class TenantMover {
         .places()
         .forEach(
             (place, steered) -> {
-              if (isLeftOver.test(steered.tenant(), place) && isVacant(at, place)) {
+              if (isLeftOver.test(steered.tenant(), place)
+                  && isVacant(at, place, steered.tenant())) {
                 plan(at, place, new Steered(steered.tenant(), Stage.OLD));
               }
             });
   }
 
   /** Another tenant may have got a place since it was steered, and would be cut off. */
-  private boolean isVacant(SwitchId at, Place place) {
-    return !attached.computeIfAbsent(at, this::attachedOn).contains(place);
+  private boolean isVacant(SwitchId at, Place place, String tenant) {
+    return !attached.computeIfAbsent(at, this::attachedOn).contains(place)
+        && !isRefusedAsTaken(at, place, tenant);
+  }
+
+  /** An operator's token sees no other tenants, but its dry run meets their attachments. */
+  private boolean isRefusedAsTaken(SwitchId at, Place place, String tenant) {
+    var attaching =
+        new Change.Builder().put(at, new Attachment(place.port(), place.vlan(), Attachment.NO_MAC));
+    var dryRun =
+        CommitRequest.newBuilder()
+            .setTenant(tenant)
+            .setValidateOnly(true)
+            .setPut(PolicyWriter.difference(attaching.build(false)).getPut());
+    try {
+      command.session().call(OperatorGrpc.getCommitMethod(), dryRun.build());
+      return false;
+    } catch (CompletionException e) {
+      CommandFailure failure =
+          CommandFailure.from(e).filter(known -> known.exit() == Exit.REFUSED).orElseThrow(() -> e);
+      return failure.problem().getReason() == Problem.Reason.CONFLICT;
+    }
   }
 
   private Set<Place> attachedOn(SwitchId id) {
