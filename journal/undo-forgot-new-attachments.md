@@ -23,7 +23,7 @@
 To steer them too would cut a tenant off that has gone back at only some switches, since its replies must take the way of the requests.
 
 A model testing it found that the undo also gives the old flows the places that a tenant has left, whose machines may be another tenant's by now. Those may reach no attachment at all.
-Nor may a place that only the old flows name, all of whose frames they get, unless that attachment's tenant alone has the port.
+Nor may a place that only the old flows name, all of whose frames they get, unless that attachment's tenant alone has the port. A port that the bridge no longer has is passed over.
 
 **The test** is the same, and `AdoptionIT.noUndoJoinsAPlaceThatATenantHasLeftToAnother`.
 

@@ -374,6 +374,9 @@ class AdoptionIT {
     fabric.ofctl("leaf-1", "add-flow br0 " + neverSteered + ",actions=strip_vlan,output:1");
     assertThat(adopt("complete", "--undo").exitedWith(6)).contains("leaf-1 stays complete", "77");
     fabric.ofctl("leaf-1", "--strict del-flows br0 " + neverSteered);
+
+    // The bridge has no such port, so this holds back no later undo.
+    fabric.ofctl("leaf-1", "add-flow br0 priority=200,in_port=7,actions=output:1");
   }
 
   private void aTrackedTenantIsNotLeftHalfMoved() {

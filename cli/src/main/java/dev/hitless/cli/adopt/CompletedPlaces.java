@@ -80,6 +80,10 @@ final class CompletedPlaces {
               tenants.putIfAbsent(new Place(port, vlan), ofPorts.getOrDefault(port, "")));
       leak =
           tenants.entrySet().stream()
+              .filter(
+                  each ->
+                      steered.contains(each.getKey())
+                          || now.mayHavePort().test(each.getKey().port()))
               .flatMap(
                   each ->
                       leaksFrom(

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -18,13 +19,15 @@ import java.util.regex.Pattern;
  *
  * @param wrongFlows how many steering flows are missing, altered or left over
  * @param neighbours as of its preparation; empty if it is not prepared, or was by 0.3.0
+ * @param mayHavePort true of all, if its script is of a release that doesn't say
  */
 record Steering(
     boolean isPrepared,
     boolean isComplete,
     int wrongFlows,
     Map<Place, Steered> places,
-    Optional<List<SwitchId>> neighbours) {
+    Optional<List<SwitchId>> neighbours,
+    IntPredicate mayHavePort) {
   private static final Pattern PLACE =
       Pattern.compile(
           "(?m)^at-(\\d{1,5})-(\\d{1,4}) ([a-z0-9-]+)\\.(moved|finished|completed|returning|moved-again)$");
@@ -53,6 +56,7 @@ record Steering(
     }
     Matcher wrong = WRONG.matcher(report);
     boolean isPrepared = wrong.find();
+    Optional<String> ports = lines.stream().filter(line -> line.startsWith("ports .")).findAny();
     return new Steering(
         isPrepared,
         lines.contains("complete true"),
@@ -68,7 +72,8 @@ record Steering(
                         .omitEmptyStrings()
                         .splitToStream(line.group(1))
                         .map(SwitchId::new)
-                        .toList()));
+                        .toList()),
+        port -> ports.isEmpty() || ports.get().contains("." + port + "."));
   }
 
   static String request(Map<Place, Steered> changes) {
