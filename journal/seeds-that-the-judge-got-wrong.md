@@ -38,7 +38,7 @@ Nine of those from 88400001 on failed. One is above, and two were [a bug](link-c
 |---|---|---|---|
 | 88410933 | `COLLECTED_IS_TRUE` | A switch rebooted, and was removed and entered again while still blank. Its agent put back a row, with no stamp and behind closed links | That row counts as stale, as it does if the reboot follows the removal |
 | 88405870 | `FOREIGN_WRITE_MENDED` | A flush took the entries that closed three links, which then answered. The judge asked which had answered only when a controller was heard | It asks before each verdict |
-| 88413542 | `TENANT_ISOLATION` | In `InterfaceTrial` an operator bound a port twice in a row. The trial didn't know whether the agent had seen the first binding | It lets the agent settle in between |
+| 88413542 | `TENANT_ISOLATION` | In `InterfaceTrial` an operator bound a port twice in a row. The trial didn't know whether the agent had seen the first binding | It allows both outcomes: the port stays in doubt, or binds to the free interface that has its number. A first mend let the agent settle, which a second reader found easier |
 | 88409601 | `FOREIGN_WRITE_MENDED` | Saved flows put back the routes over two links, which then answered, so the agent wanted just those | **None.** The judge doesn't know which routes are wanted |
 | 88402906 | `SETTLES` | After a cold start the only edge that could show the disks to be current was silent. A commit got 503s for 25 s, where the trial allows only a refusal | **None.** Why it was not refused is not traced |
 | 88408546 | `SETTLES` | Commits were still being made 30 s after the faults, which fits the backlog of 5300359 | **None** |

@@ -1,6 +1,7 @@
 package dev.hitless.cli;
 
 import static dev.hitless.cli.Finished.inProcess;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.protocol.Problems;
@@ -14,6 +15,7 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,15 +29,19 @@ class HungBackupTest {
       throws IOException {
     Server first = new Controller().serve();
     Server next = new Controller().serve();
+    Server last = new Controller().serve();
     try {
-      String both = FakeControllers.addressOf(first) + "," + FakeControllers.addressOf(next);
+      // One is passed over if its ping is late, as a cold client's first may be.
+      String all =
+          Stream.of(first, next, last).map(FakeControllers::addressOf).collect(joining(","));
 
-      var ended = inProcess("backup", "--to", folder.toString(), "--controller", both);
+      var ended = inProcess("backup", "--to", folder.toString(), "--controller", all);
 
       assertThat(ended.exitedWith(3)).contains("the next was asked");
     } finally {
       first.shutdownNow();
       next.shutdownNow();
+      last.shutdownNow();
     }
   }
 

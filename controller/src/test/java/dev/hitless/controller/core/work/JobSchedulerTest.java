@@ -7,6 +7,7 @@ import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.core.event.Outbox;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.TenantId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -83,6 +84,18 @@ class JobSchedulerTest {
 
     finishOldest();
     assertThat(running.getLast().result()).isEqualTo("long");
+  }
+
+  @Test
+  void norDoThreeTokensHoldUpALongJob() {
+    keepBusy("first", "second", "third");
+    submitWithAttempt("long", false);
+    finishNewest();
+
+    KnownBug.shows(
+        "3-A5",
+        "running",
+        () -> assertThat(running).as("running").anyMatch(job -> "long".equals(job.result())));
   }
 
   @Test

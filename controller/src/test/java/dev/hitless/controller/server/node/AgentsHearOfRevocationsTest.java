@@ -121,6 +121,7 @@ class AgentsHearOfRevocationsTest {
   }
 
   @Test
+  @Timeout(300)
   void aControllerThatLacksARevocationVouchesForNobodyUntilItHasToldOfIt() throws Exception {
     List<ControllerSettings> three =
         InProcessCluster.in(folder.resolve("three"), List.of("a", "b", "c"));
@@ -145,11 +146,17 @@ class AgentsHearOfRevocationsTest {
           .atMost(TestCluster.PATIENCE)
           .ignoreExceptions()
           .until(() -> !new Listener("spare").nextSign().getCutOff());
-      assertThat(describe(new Listener("spare").next())).isEqualTo("all [f1]");
+      String firstList =
+          await()
+              .atMost(TestCluster.PATIENCE)
+              .ignoreExceptions()
+              .until(() -> describe(new Listener("spare").next()), _ -> true);
+      assertThat(firstList).isEqualTo("all [f1]");
     }
   }
 
   @Test
+  @Timeout(300)
   void anAgentIsAlsoToldTheMarkOfACommitThatAnEdgeHasMissed() throws Exception {
     try (var cluster = new TestCluster(List.of(settings), _ -> {})) {
       Rest admin = cluster.api(0);

@@ -50,6 +50,9 @@ public final class InterfaceTrial {
   /** By port, the interface that served it under another number when its attachment went. */
   private final Map<Integer, String> hadMoved = new TreeMap<>();
 
+  /** Those of them whose interface another port has had so briefly that the agent may not know. */
+  private final Set<Integer> mayBeForgotten = new HashSet<>();
+
   /** The numbers that the tables may still serve as they did. */
   private final Set<Integer> inService = new HashSet<>();
 
@@ -133,6 +136,7 @@ public final class InterfaceTrial {
     settle();
     String holder = bridge.interfaces.get(port);
     String former = meant.remove(port);
+    boolean mayBindHolder = mayBeForgotten.remove(port) && holder != null && isFree(holder);
     if (former == null) {
       String last = hadMoved.remove(port);
       boolean inDoubt = last != null && isFree(last);
@@ -144,6 +148,13 @@ public final class InterfaceTrial {
     version++;
     excused = true;
     write(false);
+    agent.settle();
+    if (mayBindHolder
+        && former == null
+        && holder != null
+        && holder.equals(bridge.bindings.get(port))) {
+      meant.put(port, holder);
+    }
     settle();
     Check.SETTLES.require(
         bridge.bindings.equals(meant), () -> bridge.bindings + " is stored for " + meant);
@@ -155,9 +166,12 @@ public final class InterfaceTrial {
 
   private void giveAway(int port, String name) {
     if (meant.containsKey(port) && !meant.containsValue(name)) {
-      if (hadMoved.containsValue(meant.get(port))) {
-        settle(); // Or it can't be told whether the agent has seen the binding that ends here.
-      }
+      hadMoved.forEach(
+          (left, last) -> {
+            if (last.equals(meant.get(port))) {
+              mayBeForgotten.add(left);
+            }
+          });
       engine.note(this, () -> "an operator gives port %d to %s".formatted(port, name));
       meant.put(port, name);
       bridge.bindings.put(port, name);
