@@ -17,6 +17,6 @@ What was left in the store then made the agent [ban the tenant's fragments](frag
 
 **What is left.** A datagram with a short middle fragment is never whole in the tracker, which looks nothing up for a fragment, and no action can change a fragment's length or flags. So it is lost. A reply of 90 fragments lost 14, which queued behind spent copies. An MTU of 1,100 gives no datagram over 64.
 
-**The test.** `TrackedFragmentsTest`. Its tests of a short middle fragment and of 90 fragments are expected to fail, and so is `ConnectionTrackingTest.anAllowedDatagramPassesThoughAFragmentInItsMiddleIsShort`, for rules in JSON.
+**The test.** `TrackedFragmentsTest`. Its tests of a short middle fragment are expected to fail, and so is `ConnectionTrackingTest.anAllowedDatagramPassesThoughAFragmentInItsMiddleIsShort`, for rules in JSON. None shows the loss above 64 fragments: on its ports, 30 datagrams of 90 all passed.
 
 **The cost.** Each fragment passes the tracker once more. Table 7 has 10 more fixtures, and two entries for each tracked tenant.

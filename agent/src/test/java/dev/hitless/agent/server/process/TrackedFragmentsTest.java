@@ -99,17 +99,6 @@ class TrackedFragmentsTest {
   }
 
   @Test
-  void soDoThoseOfAReplyOfNinety() throws IOException {
-    int[] sizes = IntStream.generate(() -> FULL).limit(90).toArray();
-    edge.commit(allowing(1, 2));
-    edge.send(1, datagram(1, 2));
-
-    int passed = passing(2, 1, sizes);
-
-    KnownBug.mayShow("3-N7", "fragments", () -> assertThat(passed).as("fragments").isEqualTo(90));
-  }
-
-  @Test
   void soTheyDoBetweenInterfacesThatHaveOtherNumbers() throws IOException {
     int[] sizes = IntStream.generate(() -> FULL).limit(45).toArray();
     edge.commit(allowing(1, 2));
