@@ -164,6 +164,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [Two alerts stayed silent (3-T20)](alerts-that-stayed-silent.md)
 - [A link's answer crashed the built-in switch](answer-crashed-the-switch.md)
 - [`apply` committed part of a faulty file (A8)](apply-faulty-file.md)
+- [The archive's `operator.proto` didn't compile (3-T95)](archive-lacked-a-proto.md)
 - [ARP went unanswered inside an endpoint's prefix (3-N14)](arp-inside-a-prefix.md)
 - [A commit of 60 rules stalled each owner in turn (C2)](audience-without-a-budget.md)
 - [One lost disk took the audit entries of administrators' changes (3-D1)](audit-on-one-disk.md)
@@ -171,6 +172,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [An operator could erase the audit trail, and it had gaps (A10, K28)](audit-trail-erased.md)
 - [`adopt back` cut a tenant's IPv6 (3-T44)](back-cut-ipv6.md)
 - [`adopt back` gave a tenant to flows that dropped its ARP (3-F10)](back-ignored-arp.md)
+- [`adopt back` left steering on an edge that the tenant had left (3-T86)](back-left-a-former-edge.md)
 - [A backlog of orders ended a stream that was making progress](backlog-ended-a-stream.md)
 - [One backup stopped a majority of the controllers (L4)](backup-fills-the-disk.md)
 - [`backup --to` stayed with a controller that could not make it (3-T56)](backup-stayed-with-one-controller.md)
@@ -195,6 +197,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A certificate that was revoked while no agent ran never got its receipt (3-T78)](certificate-owed-no-receipt.md)
 - [`certs` signed with the key of a replaced authority (3-O7)](certs-signed-with-the-wrong-key.md)
 - [The lab's checker ignored `towards` (3-Q3, 3-Q4)](checker-ignored-towards.md)
+- [Links to a distrusted switch were listed as up (3-T102)](closed-links-listed-as-up.md)
 - [A commit was in force across a silent switch's closed port](closed-port-at-a-silent-switch.md)
 - [A commit with its id in the header was made twice (3-D7)](commit-id-in-the-header.md)
 - [A commit could land after `cluster hold` had been answered](commit-landed-under-a-hold.md)
@@ -246,6 +249,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A distant edge of busy tenants stayed distrusted, or evicted](edge-always-a-flip-behind.md)
 - [Backups of an empty ledger replaced the true ones (3-D4)](empty-cluster-replaces-backups.md)
 - [`apply -f ""` applied the working folder (3-A13)](empty-path.md)
+- [A newcomer's empty row took the room of a rollback (3-T90)](empty-row-took-kept-room.md)
 - [The rollback of an empty tenant's deletion left it deleted (3-T61)](empty-tenant-stayed-deleted.md)
 - [A follower's full disk filled the leader's (3-L5)](endless-loan-of-a-snapshot.md)
 - [One very long patience stopped the Java client's timer (C8)](endless-patience.md)
@@ -253,6 +257,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [The underlay carried packets into the rules of a refused commit (3-R1, 3-J1)](evicted-but-reached-by-the-underlay.md)
 - [The judge took a dump for proof that an evicted switch's links were open](evicted-while-blank.md)
 - [A guard's expiry on old disks made the restore lift a later one (3-T65)](expiry-hid-a-lost-guard.md)
+- [An explicit path moved back at the next `apply` (3-T97)](explicit-paths-moved-back.md)
 - [`fabric apply` ended a drain that came while it was on its way (3-T6)](fabric-file-undid-a-later-edit.md)
 - [A revision of the fabric was used twice after lost records were given up](fabric-revision-used-twice.md)
 - [An agent that had failed once stayed dead in a shared process (S8)](failed-agents.md)
@@ -262,6 +267,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A file took traffic around a block (3-N5)](file-around-block.md)
 - [A network file undoes nothing that its author didn't know of](files-undo-nothing.md)
 - [The first admin token's commits outlived it, and alarms showed another tenant's rules (A11)](first-admin-token-and-alarms.md)
+- [A tenant's first file could put a blocked address on another switch (3-T89)](first-file-around-a-block.md)
 - [A guard that came with an agent's first survey left no mark (3-T9)](first-survey-left-no-mark.md)
 - [An agent that was paused in a staged flip took the flip back](flip-taken-back.md)
 - [Tenants of a folder made way for each other only once (3-A12)](folder-makes-way-once.md)
@@ -273,12 +279,14 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [Voters from before a change of members started without the newer ones (L10, 3-L1)](founders-start-alone.md)
 - [Whole replies in fragments got their server banned (3-T52)](fragmented-replies-banned-their-server.md)
 - [Requests in fragments turned no connection round (3-T51)](fragmented-requests-turned-nothing.md)
+- [A full switch did not wait for the guards after a reboot (3-T91)](full-switch-waited-for-no-guard.md)
 - [A full table kept a port open to a stranger (3-T39)](full-table-kept-a-port-open.md)
 - [A group's mistyped pattern got no warning (3-N15)](group-pattern-unwarned.md)
 - [A late `guard remove` lifted a later guard (3-A2)](guard-calls-without-an-id.md)
 - [After a second restore a guard was listed for its tenant, and stopped nothing (3-T66)](guard-had-another-historys-number.md)
 - [A restored guard no longer covered a tenant that was made again (3-O2)](guard-lost-its-tenant.md)
 - [`guard add` said that nothing had changed, for a guard that it had added (3-T7)](guard-refused-after-it-was-added.md)
+- [A guess by ports cut connections after an upgrade (3-T100)](guess-cut-an-old-connection.md)
 - [A slow restart of Open vSwitch closed whole links (3-T49)](guest-at-full-load.md)
 - [A half-moved tenant with tracked replies could open no connection (3-F9)](half-moved-tracked-tenant.md)
 - [A planted bug was only half planted](half-planted-bug.md)
@@ -312,9 +320,11 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A late commit is refused only for what was in its way](late-commits.md)
 - [A request that was held up is not begun](late-requests.md)
 - [The agent's copy of a delivered packet entered the fabric again (3-R4)](learning-copy-entered-again.md)
+- [A host without a `mac` gets half of its answers to ARP (3-T103)](learning-halves-arp-answers.md)
 - [`apply` took the format level from a controller that was starting](level-from-a-ping.md)
 - [A controller that lagged refused a commit for a level that had been raised](level-on-a-lagging-controller.md)
 - [The format level was raised while a controller was on its way back](level-raised-without-a-controller.md)
+- [A link that was closed at the raise opened later with no proof (3-T106)](link-closed-at-the-raise.md)
 - [Link reports froze the controllers, and a true switch was taken for a clone](link-reports-and-false-clones.md)
 - [A link that was only expected at the raise opened unproven](links-expected-at-the-raise.md)
 - [A rebooted switch's links were opened with no proof (3-E1)](links-reopened-from-memory.md)
@@ -328,6 +338,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A meter made `ovs-ctl restart` lose other programs' flows (K35)](meters-and-saved-flows.md)
 - [A mirror into a VLAN passed every rule](mirror-into-a-vlan.md)
 - [A miss went on to the next table (T4)](miss-went-on.md)
+- [An agent that had missed the move of a link kept it closed (K4)](missed-move-kept-a-link-closed.md)
 - [Revocations that got no receipt (K11)](missing-receipts.md)
 - [A modified steering flow went unseen (3-F7)](modified-steering-went-unseen.md)
 - [A moved machine's replies were dropped though its client had sent (3-X7)](move-forgot-connections.md)
@@ -336,6 +347,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [Agents dropped a member that had been moved](moved-member-disowned-itself.md)
 - [Network files let through what they seemed to deny (K8)](network-file-holes.md)
 - [A new link at a silent switch stopped commits over its old links](new-link-at-a-silent-switch.md)
+- [A new tenant was put behind a switch that was safe to unplug (3-T99)](new-tenant-behind-a-drain.md)
 - [A new voter crashed if the clocks differed a little (3-T12)](newcomer-crashes-on-clock-skew.md)
 - [Nothing warned of the controllers' certificates (3-O10)](no-warning-of-controllers-certificates.md)
 - [Old disks gave a tenant's number out twice (K2)](numbers-used-twice.md)
@@ -379,6 +391,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [An acknowledged revocation was lost with old disks, and no hold began (K11)](receipts-of-revocations.md)
 - [One deletion stopped controller after controller (3-L2)](record-over-the-limit.md)
 - [A switch that was off forwarded what a new guard denies (3-E7)](refill-before-the-guards.md)
+- [After a reboot, an evicted edge applied a refused commit (3-T104)](refill-named-openers-too-early.md)
 - [An invalid commit got a 503 in place of its refusal (U13)](refusal-behind-a-silent-switch.md)
 - [A refused first commit used up one of its token's tenants (3-T37)](refused-tenant-kept-its-place.md)
 - [A reinstated certificate was revoked again](reinstated-and-revoked-again.md)
@@ -389,9 +402,11 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A removed switch forwards between its own ports under `IN_FORCE` (K33)](removed-switch-forwards.md)
 - [A removed voter completed a cold start without its successor (3-L1)](removed-voter-completes-the-roll.md)
 - [systemd started a removed voter again (3-T29)](removed-voter-was-restarted.md)
+- [An interface that got an id was taken for another (3-T92)](renamed-interface-taken-for-another.md)
 - [A renewal dropped a controller's host names (K29)](renewal-dropped-host-names.md)
 - [A host with DHCP never learnt of its new address (3-X4)](renewal-needed-arp.md)
 - [A stall of the ledger cancelled all repairs (S1)](repairs-forgotten.md)
+- [A file that was repeated after the raise to level 6 was refused (3-T85)](repeat-across-the-raise.md)
 - [A revocation was collected beside an edge that had been replaced](replaced-edge.md)
 - [Hardware that had been replaced got its deleted flows back (3-T19)](replaced-hardware-refilled-itself.md)
 - [`status` called a version in force after its rollback](replaced-version-in-force.md)
@@ -426,6 +441,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A rollback gave a port to a stranger (3-E2)](rollback-bound-a-port-by-number.md)
 - [Another tenant's machine stopped an automatic rollback (3-T58)](rollback-declined-for-a-port.md)
 - [During a drain, a rollback made a stateless version tracked (3-T43)](rollback-in-a-drain-changed-verdicts.md)
+- [A rollback returned to a dead link, or lost its ports' interfaces (3-T98)](rollback-on-other-paths.md)
 - [A rollback during a reboot closed another tenant's port (3-T63)](rollback-overtook-a-refill.md)
 - [A rollback to another version passed for a repeat (3-T31)](rollback-passed-for-a-repeat.md)
 - [A rollback, repeated after a drain, was refused though it was done (3-T5)](rollback-repeat-after-drain.md)
@@ -459,6 +475,7 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [A file of 311 KB filled a heap of 6 GiB (3-A3)](small-file-fills-the-heap.md)
 - [A controller whose snapshot was ahead of its log never caught up (L5)](snapshot-ahead-of-the-log.md)
 - [A tenant wrote another's policy through the administrator's hands](source-of-another-tenant.md)
+- [A change in JSON passed for what its `source` compiles to (3-T87)](source-passed-for-compiled.md)
 - [A source that was read back lost a rule](source-read-back.md)
 - [Three characters in a source stopped controller after controller (3-A1)](source-stops-controllers.md)
 - [Stored sources held all workers, and an automatic rollback waited (3-A5)](sources-hold-the-workers.md)
@@ -487,8 +504,10 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [Collecting a switch's last tracked version dropped packets (3-R5)](tracker-fixtures-went-early.md)
 - [The user-space tracker loses some allowed datagrams in fragments (3-N7)](tracker-loses-fragments.md)
 - [Another tenant took the room of a rollback's IPv6 twins (3-R8)](twins-took-the-way-back.md)
+- [Two failures that the check had by luck](two-races-in-the-check.md)
 - [Two threads could store a term at once (3-T22)](two-writers-of-one-term.md)
 - [A mistyped name was refused only after the command had changed something](typo-changed-something.md)
+- [A file that could not be checked didn't stop its folder (3-T84)](unchecked-file-in-a-folder.md)
 - [`adopt complete --undo` cut off new attachments (3-Q2)](undo-forgot-new-attachments.md)
 - [After `adopt complete --undo`, no host without a `mac` was found (3-T45)](undo-hid-arp-replies.md)
 - [`adopt prepare --undo` removed spines under tenants (3-Q1)](undo-removed-spines-in-use.md)
@@ -542,15 +561,21 @@ a commit of this repository. Begin with [two-phase versioned updates](versioned-
 - [The audit with five voters, and `RollingUpgradeIT` with 240 s](runs/five-voters-and-the-long-upgrade.md)
 - [Recorded runs](runs/lab-runs.md)
 - [The release of 0.3.0 and its last changes, checked from outside](runs/last-check-of-0.3.0.md)
+- [The main job, through upgrades to 0.6.0 (`1099fa37`)](runs/main-job-of-0.6.0.md)
 - [On many machines](runs/many-machines.md)
 - [Eleven promises that no run had checked, and four scripts that had stopped working](runs/promises-never-checked.md)
 - [Clients' requests against the promises, at `6a131e5b`](runs/promises-of-0.4.0.md)
 - [The promises, checked at `a963ec6e`](runs/promises-of-0.5.0.md)
+- [The promises, checked at `1099fa37`](runs/promises-of-0.6.0.md)
 - [The promises, and what holds them](runs/promises.md)
 - [The release day after the fixes of 0.3.0](runs/release-after-the-fixes-of-0.3.0.md)
 - [The release day of 0.3.0, against 0.2.0](runs/release-day-of-0.3.0.md)
+- [The scripts that showed the bugs of 0.3.0, run again](runs/scripts-of-the-finds.md)
 - [A second reading of the changed tests, and of the arguments that no fix is possible](runs/second-reading-for-0.5.0.md)
 - [A second reading of the changed tests and the arguments, for 0.6.0](runs/second-reading-for-0.6.0.md)
+- [Testing 0.6.0 again](runs/second-tests-for-0.6.0.md)
+- [The tests of the agent's fixes for 0.6.0, without those fixes](runs/tests-without-their-fixes.md)
+- [A third reading of the changed tests, for 0.6.0](runs/third-reading-for-0.6.0.md)
 - [The promises, one by one](runs/verdicts.md)
 
 ## Testing
