@@ -42,3 +42,16 @@ Nine of those from 88400001 on failed. One is above, and two were [a bug](link-c
 | 88409601 | `FOREIGN_WRITE_MENDED` | Saved flows put back the routes over two links, which then answered, so the agent wanted just those | **None.** The judge doesn't know which routes are wanted |
 | 88402906 | `SETTLES` | After a cold start the only edge that could show the disks to be current was silent. A commit got 503s for 25 s, where the trial allows only a refusal | **None.** Why it was not refused is not traced |
 | 88408546 | `SETTLES` | Commits were still being made 30 s after the faults, which fits the backlog of 5300359 | **None** |
+
+## 20,000 fresh seeds at `703c35a0`
+
+`./hitless simulate --first-seed 90500001 --seeds 20000 --most-failures 30`. Thirteen failed. **None is mended,** and a model read only the ends of their timelines.
+
+| seeds | check | what the timeline shows |
+|---|---|---|
+| 90505590, 90509466, 90509964 | `OLD_EPOCH_REJECTED` | The order came before the next epoch's, and the two writes reached the tables before it. Its answer was held for the flow cache, and the judge dates it by that wait |
+| 90501308, 90519328, 90519354, 90509672 | `FOREIGN_WRITE_MENDED` | The entry is a guard's, or the one that waits for the guards, and the answer is to a survey, which may have made it needless. That is not proved |
+| 90518496 | `FOREIGN_WRITE_MENDED` | A link's entry, after saved flows, a change of the fabric and an eviction. Not traced |
+| 90500206, 90501912, 90515223 | `SETTLES` | The last commit came under 12 s before the limit, so its version was still in its grace. That is the backlog of 5300359 |
+| 90509476 | `SETTLES` | A commit had no outcome 30 s after the faults. Not traced |
+| 90514896 | `SETTLES` | A version was not collected early beside a switch that stood still. That may be K37, and is not traced |
