@@ -19,3 +19,16 @@ The whole `./check` passed, with 3,391 tests. So did `./hitless demo` in a fresh
 
 **The release day kept every promise at full size,** in one run on 32 cores with nothing else running. All 4,000 commits were made, and none of 4,616,513 probes was excused.
 Until in force took 8.8 ms at the median, 78 ms at p99 and 328 ms at most. No earlier build ran beside it on this host, so that is no comparison.
+
+## What the fixes cost together
+
+`9af0c8e3` and `47273f18` ran [the same quarter of a release day](first-tests-for-0.6.0.md#what-the-fixes-cost-together) alternately, on 32 AMD EPYC cores of a very busy host. Every run kept every promise, and made all 4,000 commits.
+Our command cut the medians and p99s off the output, so they were lost.
+
+| three runs each | 0.3.0 | 0.6.0 |
+|---|---|---|
+| CPU, s | 6,072, 6,296, 6,186 | 6,985, 6,448, 6,678 |
+| Slowest commit, ms | 5,262, 2,707, 8,501 | 5,576, 1,854, 2,010 |
+| Waiting for the host's CPUs, s | 4,720, 3,588, 2,444 | 4,345, 870, 2,558 |
+
+The median CPU is up 8%, as it was before these fixes.
