@@ -175,7 +175,7 @@ class ForceStartTest {
                     members,
                     false,
                     each.electionTimeout(),
-                    each.tuning()))
+                    each.coreSettings()))
         .toList();
   }
 

@@ -163,29 +163,32 @@ final class ClientRequest<R> {
 
   /** True, too, if no attempt is unanswered. */
   private boolean holdsForAll(Predicate<ControllerHealth> condition) {
-    for (ControllerChannel link : waitingOn) {
-      if (!condition.test(link.health())) {
+    for (ControllerChannel controllerChannel : waitingOn) {
+      if (!condition.test(controllerChannel.health())) {
         return false;
       }
     }
     return true;
   }
 
-  private void send(ControllerChannel link, EncodedRequest<R> request, long nowNanos) {
+  private void send(ControllerChannel controllerChannel, EncodedRequest<R> request, long nowNanos) {
     dispatcher.count(
         attempts.count() == 0
             ? Counters.FIRST_ATTEMPT
             : waitingOn.isEmpty() ? Counters.RETRY : Counters.HEDGE);
-    int number = attempts.onSent(link.address(), !waitingOn.isEmpty(), nowNanos);
+    int number = attempts.onSent(controllerChannel.address(), !waitingOn.isEmpty(), nowNanos);
     lastSentNanos = nowNanos;
     changeWantedUntilNanos = nowNanos;
-    waitingOn.add(link);
+    waitingOn.add(controllerChannel);
     begun++;
     unrepeatable = !isGuarded();
     boolean byId = request != payload.whole();
     Duration lifetime = timing.lifetimeOfAttemptAfter(Duration.ofNanos(nowNanos - startedNanos));
-    link.send(
-        request, timing.attemptLimit(), lifetime, reply -> onReply(link, number, byId, reply));
+    controllerChannel.send(
+        request,
+        timing.attemptLimit(),
+        lifetime,
+        reply -> onReply(controllerChannel, number, byId, reply));
   }
 
   /** Whether an attempt that is sent now can do no harm by coming after another. */
@@ -197,8 +200,9 @@ final class ClientRequest<R> {
     };
   }
 
-  private void onReply(ControllerChannel link, int number, boolean byId, Reply<R> reply) {
-    waitingOn.remove(link);
+  private void onReply(
+      ControllerChannel controllerChannel, int number, boolean byId, Reply<R> reply) {
+    waitingOn.remove(controllerChannel);
     if (!dispatcher.isOpen(this)) {
       return;
     }
@@ -223,11 +227,11 @@ final class ClientRequest<R> {
     } else if (CallFailure.wasNotBegun(reply.status(), problem)) {
       begun--;
       unrepeatable &= !waitingOn.isEmpty();
-      retryLater(link, problem);
+      retryLater(controllerChannel, problem);
     } else if (unrepeatable || problem.getUnfinished()) {
       fail(problem);
     } else {
-      retryLater(link, problem);
+      retryLater(controllerChannel, problem);
     }
   }
 
@@ -255,9 +259,9 @@ final class ClientRequest<R> {
         "one attempt went unanswered, and another was denied: " + denial.getMessage());
   }
 
-  private void retryLater(ControllerChannel link, Problem problem) {
+  private void retryLater(ControllerChannel controllerChannel, Problem problem) {
     failures++;
-    lastFailedAt = link;
+    lastFailedAt = controllerChannel;
     lastProblem = problem;
     toldToWait = problem.getRetryAfterMs() > 0;
     long waitNanos;

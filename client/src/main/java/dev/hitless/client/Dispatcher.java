@@ -54,30 +54,31 @@ final class Dispatcher {
   }
 
   /** Any thread. */
-  void submit(ClientRequest<?> call) {
-    if (!run(() -> admit(call))) {
-      call.result().completeExceptionally(new CallFailure(CallFailure.unknown("closed")));
+  void submit(ClientRequest<?> clientRequest) {
+    if (!run(() -> admit(clientRequest))) {
+      clientRequest.result().completeExceptionally(new CallFailure(CallFailure.unknown("closed")));
     }
   }
 
-  private void admit(ClientRequest<?> call) {
-    open.add(call);
+  private void admit(ClientRequest<?> clientRequest) {
+    open.add(clientRequest);
     if (closed || open.size() > MAX_OPEN_CALLS) {
-      call.fail(CallFailure.unknown(closed ? "closed" : "this client has too many calls open"));
+      clientRequest.fail(
+          CallFailure.unknown(closed ? "closed" : "this client has too many calls open"));
       return;
     }
     idleTicks = 0;
     turn++;
     budget.earn();
-    advance(call, System.nanoTime());
+    advance(clientRequest, System.nanoTime());
   }
 
   /** An exception would cancel the ticks, and with them every other call's retries and time-out. */
-  private static void advance(ClientRequest<?> call, long nowNanos) {
+  private static void advance(ClientRequest<?> clientRequest, long nowNanos) {
     try {
-      call.advance(nowNanos);
+      clientRequest.advance(nowNanos);
     } catch (RuntimeException e) {
-      call.fail(CallFailure.unknown("the client failed: " + e));
+      clientRequest.fail(CallFailure.unknown("the client failed: " + e));
     }
   }
 
@@ -85,22 +86,25 @@ final class Dispatcher {
     idleTicks = open.isEmpty() ? idleTicks + 1 : 0;
     retries.onTick();
     budget.onTick();
-    links.forEach(link -> link.tick(idleTicks < BUSY_FOR_TICKS));
+    links.forEach(controllerChannel -> controllerChannel.tick(idleTicks < BUSY_FOR_TICKS));
     if (!contact.isDone() && best(List.of(), null, Optional.empty()).isPresent()) {
       completions.execute(() -> contact.complete(null));
     }
     long readyBefore = readyLinks;
-    readyLinks = links.stream().filter(link -> link.health().state() == State.READY).count();
+    readyLinks =
+        links.stream()
+            .filter(controllerChannel -> controllerChannel.health().state() == State.READY)
+            .count();
     if (readyLinks == readyBefore && ++ticksSinceSweep * CALLS_PER_TICK < open.size()) {
       return;
     }
     ticksSinceSweep = 0;
     long nowNanos = System.nanoTime();
-    for (ClientRequest<?> call : List.copyOf(open)) {
+    for (ClientRequest<?> clientRequest : List.copyOf(open)) {
       if (readyLinks > readyBefore) {
-        call.hurry(nowNanos);
+        clientRequest.hurry(nowNanos);
       }
-      advance(call, nowNanos);
+      advance(clientRequest, nowNanos);
     }
   }
 
@@ -113,18 +117,19 @@ final class Dispatcher {
       @Nullable ControllerChannel disliked,
       Optional<String> tenant) {
     Comparator<ControllerChannel> preference =
-        Comparator.<ControllerChannel, State>comparing(link -> link.health().state())
-            .thenComparing(link -> link != disliked)
-            .thenComparing(link -> !link.health().isStalled())
-            .thenComparing(link -> tenant.filter(link::owns).isPresent())
-            .thenComparingInt(link -> -link.unanswered());
+        Comparator.<ControllerChannel, State>comparing(
+                controllerChannel -> controllerChannel.health().state())
+            .thenComparing(controllerChannel -> controllerChannel != disliked)
+            .thenComparing(controllerChannel -> !controllerChannel.health().isStalled())
+            .thenComparing(controllerChannel -> tenant.filter(controllerChannel::owns).isPresent())
+            .thenComparingInt(controllerChannel -> -controllerChannel.unanswered());
     ControllerChannel best = null;
     for (int i = 0; i < links.size(); i++) {
-      ControllerChannel link = links.get(Math.floorMod(turn + i, links.size()));
-      if (link.health().state() != State.SILENT
-          && !excluded.contains(link)
-          && (best == null || preference.compare(link, best) > 0)) {
-        best = link;
+      ControllerChannel controllerChannel = links.get(Math.floorMod(turn + i, links.size()));
+      if (controllerChannel.health().state() != State.SILENT
+          && !excluded.contains(controllerChannel)
+          && (best == null || preference.compare(controllerChannel, best) > 0)) {
+        best = controllerChannel;
       }
     }
     return Optional.ofNullable(best);
@@ -134,12 +139,12 @@ final class Dispatcher {
     return links.stream().anyMatch(ControllerChannel::keepsRequestIds);
   }
 
-  boolean isOpen(ClientRequest<?> call) {
-    return open.contains(call);
+  boolean isOpen(ClientRequest<?> clientRequest) {
+    return open.contains(clientRequest);
   }
 
-  void finish(ClientRequest<?> call, Runnable completion) {
-    open.remove(call);
+  void finish(ClientRequest<?> clientRequest, Runnable completion) {
+    open.remove(clientRequest);
     completions.execute(completion);
   }
 
@@ -176,7 +181,9 @@ final class Dispatcher {
   }
 
   String describeLinks() {
-    return links.stream().map(link -> "\n  " + link).collect(Collectors.joining());
+    return links.stream()
+        .map(controllerChannel -> "\n  " + controllerChannel)
+        .collect(Collectors.joining());
   }
 
   /** Any thread. */
@@ -184,7 +191,8 @@ final class Dispatcher {
     run(
         () -> {
           closed = true;
-          List.copyOf(open).forEach(call -> call.fail(CallFailure.unknown("closed")));
+          List.copyOf(open)
+              .forEach(clientRequest -> clientRequest.fail(CallFailure.unknown("closed")));
           links.forEach(ControllerChannel::close);
           thread.shutdown();
         });

@@ -83,13 +83,14 @@ public final class HitlessClient implements AutoCloseable {
         request.getRequestId().isEmpty()
             ? request.toBuilder().setRequestId(UUID.randomUUID().toString()).build()
             : request;
-    var call =
+    var clientRequest =
         new ClientRequest<>(Payload.of(named), Timing.of(named, patience), _ -> false, dispatcher);
-    dispatcher.submit(call);
-    return call.result()
+    dispatcher.submit(clientRequest);
+    return clientRequest
+        .result()
         .handle(
             (status, failure) ->
-                new TimedOutcome(outcomeOf(named, status, failure), call.attempts()));
+                new TimedOutcome(outcomeOf(named, status, failure), clientRequest.attempts()));
   }
 
   /**
@@ -111,8 +112,8 @@ public final class HitlessClient implements AutoCloseable {
   }
 
   /**
-   * How far a request id has got. Unlike {@link #call}, it doesn't wait for a commit that is under
-   * way: that fails at once, as unknown, with the switches that it waits for.
+   * How far a request id has got. Unlike {@link #clientRequest}, it doesn't wait for a commit that
+   * is under way: that fails at once, as unknown, with the switches that it waits for.
    */
   public CompletableFuture<CommitStatus> progress(String tenant, String requestId) {
     return submit(
@@ -224,9 +225,9 @@ public final class HitlessClient implements AutoCloseable {
 
   private <R> CompletableFuture<R> submit(
       EncodedRequest<R> request, Timing timing, Predicate<Problem> isAnswer) {
-    var call = new ClientRequest<>(Payload.of(request), timing, isAnswer, dispatcher);
-    dispatcher.submit(call);
-    return call.result();
+    var clientRequest = new ClientRequest<>(Payload.of(request), timing, isAnswer, dispatcher);
+    dispatcher.submit(clientRequest);
+    return clientRequest.result();
   }
 
   private static Outcome outcomeOf(

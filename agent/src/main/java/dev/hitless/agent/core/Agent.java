@@ -33,14 +33,14 @@ public final class Agent {
   private final FlowCache cache = new FlowCache();
   private final Outbox outbox = new Outbox(cache, () -> this.streams.tellOfDemotion());
   private final InstalledTables tables = new InstalledTables();
-  private final DirtyPartitions suspicion = new DirtyPartitions();
-  private final Streams streams = new Streams(outbox, suspicion, cache);
+  private final DirtyPartitions dirtyPartitions = new DirtyPartitions();
+  private final Streams streams = new Streams(outbox, dirtyPartitions, cache);
   private final ProgressCheck progress = new ProgressCheck(outbox, streams, cache);
-  private final BridgeSafety bridge = new BridgeSafety(outbox, streams, suspicion);
+  private final BridgeSafety bridge = new BridgeSafety(outbox, streams, dirtyPartitions);
   private final Ipv6Router ipv6Router = new Ipv6Router(tables);
   private final Identification identification;
-  private final CablingChecks proofs;
-  private final DriftRepair upkeep;
+  private final CablingChecks cablingChecks;
+  private final DriftRepair driftRepair;
   private final SliceRewrites rewrites;
   private final Takeover takeover;
   private final Handover handover;
@@ -65,13 +65,21 @@ public final class Agent {
     this.id = id;
     hasServedBefore = tenure.served() > 0;
     identification = new Identification(id, outbox, streams, served);
-    proofs = new CablingChecks(id, outbox, tables, streams, identification);
-    upkeep = new DriftRepair(outbox, tables, streams, suspicion, identification, proofs);
-    rewrites = new SliceRewrites(outbox, tables, upkeep, cache);
-    handover = new Handover(outbox, tables, suspicion, identification);
+    cablingChecks = new CablingChecks(id, outbox, tables, streams, identification);
+    driftRepair =
+        new DriftRepair(outbox, tables, streams, dirtyPartitions, identification, cablingChecks);
+    rewrites = new SliceRewrites(outbox, tables, driftRepair, cache);
+    handover = new Handover(outbox, tables, dirtyPartitions, identification);
     this.takeover =
         new Takeover(
-            outbox, tables, suspicion, identification, proofs, tenure, memory, this::beginServing);
+            outbox,
+            tables,
+            dirtyPartitions,
+            identification,
+            cablingChecks,
+            tenure,
+            memory,
+            this::beginServing);
   }
 
   /**
@@ -82,7 +90,7 @@ public final class Agent {
     Optional<LastKnownTables> memory =
         fence == null
             ? takeover.memory()
-            : upkeep.memory(takeover.tenure().stored(), fence.epoch());
+            : driftRepair.memory(takeover.tenure().stored(), fence.epoch());
     return new Agent(id, takeover.tenure(), memory.orElse(null), identification.served());
   }
 
@@ -105,7 +113,7 @@ public final class Agent {
 
   /** What it knows of each of its links. */
   public Cabling links() {
-    return proofs.all().orElse(Cabling.getDefaultInstance());
+    return cablingChecks.all().orElse(Cabling.getDefaultInstance());
   }
 
   public int ruleCount() {
@@ -136,18 +144,18 @@ public final class Agent {
       case Event.StreamOpened(long stream, String controller) -> streams.open(stream, controller);
       case Event.StreamEnded(long stream) -> streams.end(stream);
       case Event.Received(long stream, List<Order> orders) -> {
-        streams.receive(stream, proofs.hear(stream, identification.hear(orders)));
+        streams.receive(stream, cablingChecks.hear(stream, identification.hear(orders)));
         if (identification.isReplaced()) {
-          upkeep.hold().onTurnedAway();
+          driftRepair.hold().onTurnedAway();
         }
       }
       case Event.RereadDue _ -> {
-        upkeep.advanceCycle();
+        driftRepair.advanceCycle();
         rewrites.advanceCycle();
         identification.lookAgain();
       }
       case Event.TablesChanged(List<FlowUpdate> updates) -> {
-        suspicion.note(updates, tables);
+        dirtyPartitions.note(updates, tables);
         if (!updates.isEmpty()) {
           // Mending may take long, and commits that leave this switch alone must wait for it too.
           streams.tellOfDrift();
@@ -157,41 +165,41 @@ public final class Agent {
       }
       case Event.Checked(boolean switchWasHeard) -> {
         progress.check(switchWasHeard);
-        proofs.onCheck();
-        upkeep.macs().onCheck();
+        cablingChecks.onCheck();
+        driftRepair.macs().onCheck();
         if (!identification.isReplaced()) {
-          upkeep.hold().onCheck(!streams.where(_ -> true).isEmpty());
+          driftRepair.hold().onCheck(!streams.where(_ -> true).isEmpty());
         }
-        if (fence != null && upkeep.ports().knowsInterfaces()) {
+        if (fence != null && driftRepair.ports().knowsInterfaces()) {
           ipv6Router
               .after(Event.Checked.PERIOD_MS)
-              .forEach(frame -> upkeep.ports().send(frame.port(), frame.bytes()));
+              .forEach(frame -> driftRepair.ports().send(frame.port(), frame.bytes()));
         }
       }
-      case Event.Woke _ -> proofs.awaitSurvey();
-      case Event.PassesFrames(long secret) -> proofs.enable(secret);
-      case Event.HasTracker tracker -> upkeep.forms().describe(tracker);
-      case Event.NeedsGuards _ -> upkeep.guard();
-      case Event.CarriesIpv6 carries -> upkeep.setIpv6(carries.fixtures());
+      case Event.Woke _ -> cablingChecks.awaitSurvey();
+      case Event.PassesFrames(long secret) -> cablingChecks.enable(secret);
+      case Event.HasTracker tracker -> driftRepair.forms().describe(tracker);
+      case Event.NeedsGuards _ -> driftRepair.guard();
+      case Event.CarriesIpv6 carries -> driftRepair.setIpv6(carries.fixtures());
       case Event.CachesFlows _ -> cache.enable();
       case Event.FlowCacheRevised revised -> cache.onRevised(revised);
       case Event.FrameArrived(PortFrame frame) when tables.edgePorts().contains(frame.port()) ->
           DhcpServer.answer(tables, frame)
               .or(() -> ipv6Router.answer(frame))
-              .or(() -> upkeep.macs().hear(frame))
-              .ifPresent(answer -> upkeep.ports().send(frame.port(), answer));
-      case Event.FrameArrived(PortFrame frame) -> proofs.onFrame(frame);
+              .or(() -> driftRepair.macs().hear(frame))
+              .ifPresent(answer -> driftRepair.ports().send(frame.port(), answer));
+      case Event.FrameArrived(PortFrame frame) -> cablingChecks.onFrame(frame);
       case Event.CarrierChanged(int port, boolean hasCarrier) -> {
-        proofs.onCarrier(port, hasCarrier);
-        upkeep.ports().onCarrierChanged();
+        cablingChecks.onCarrier(port, hasCarrier);
+        driftRepair.ports().onCarrierChanged();
       }
-      case Event.PortsListed listed -> proofs.onPortsListed(listed.numbers());
-      case Event.CarriersCounted counted -> proofs.onCounted(counted);
-      case Event.CarriersMissed missed -> proofs.onCarriersMissed(missed.ports());
-      case Event.FramesWithheld(boolean withheld) -> proofs.onFramesWithheld(withheld);
+      case Event.PortsListed listed -> cablingChecks.onPortsListed(listed.numbers());
+      case Event.CarriersCounted counted -> cablingChecks.onCounted(counted);
+      case Event.CarriersMissed missed -> cablingChecks.onCarriersMissed(missed.ports());
+      case Event.FramesWithheld(boolean withheld) -> cablingChecks.onFramesWithheld(withheld);
       case Event.KeptForwarding _ -> keptForwarding = true;
-      case Event.BfdChanged(int port, boolean isDown) -> proofs.onBfd(port, isDown);
-      case Event.InterfacesChanged _ -> upkeep.ports().onInterfacesChanged();
+      case Event.BfdChanged(int port, boolean isDown) -> cablingChecks.onBfd(port, isDown);
+      case Event.InterfacesChanged _ -> driftRepair.ports().onInterfacesChanged();
       case Event.BridgeJudged judged -> bridge.judge(judged.flaws());
       case Event.FragmentsBanned banned -> rewrites.banFragments(banned.bans());
       case Event.ZonesTaken taken -> rewrites.leave(taken.zones());
@@ -207,7 +215,7 @@ public final class Agent {
     }
     if (fence != null && outbox.isIdle()) {
       takeTurn(fence);
-      upkeep.ports().endTurn(upkeep);
+      driftRepair.ports().endTurn(driftRepair);
     } else if (outbox.isIdle()) {
       identification.takeTurn();
     }
@@ -215,7 +223,7 @@ public final class Agent {
   }
 
   private void beginServing(Effect.Serving serving) {
-    fence = new Fence(identification, serving, outbox, tables, streams, upkeep, cache);
+    fence = new Fence(identification, serving, outbox, tables, streams, driftRepair, cache);
     cache.onTablesChanged(); // The last agent may have died between a bundle and its wait.
     boolean restored = takeover.fixtures().contains(SavedFlowsGuard.CLOSED);
     if (restored) {
@@ -226,51 +234,53 @@ public final class Agent {
     }
     takeover
         .memory()
-        .ifPresentOrElse(upkeep::restore, () -> upkeep.takeAsFound(takeover.fixtures()));
+        .ifPresentOrElse(driftRepair::restore, () -> driftRepair.takeAsFound(takeover.fixtures()));
     boolean blank = CablingChecks.isBlank(takeover.fixtures());
     if (blank || (restored && !keptForwarding)) {
-      proofs.onSwitchWasOff(blank);
-      upkeep.awaitGuards();
+      cablingChecks.onSwitchWasOff(blank);
+      driftRepair.awaitGuards();
       refilling = true;
     } else if (restored || hasServedBefore) {
-      proofs.onCarriersUnwatched();
+      cablingChecks.onCarriersUnwatched();
     }
     if (blank || restored) {
-      proofs.counts().forget();
+      cablingChecks.counts().forget();
     }
     if (restored || !identification.isInTables()) {
-      suspicion.add(TablePartition.FIXTURES);
+      dirtyPartitions.add(TablePartition.FIXTURES);
     }
     outbox.emit(serving);
   }
 
   /** From when it learns of a foreign write until that is mended, the agent serves no order. */
   private void takeTurn(Fence fence) {
-    identification.takeRemoval().ifPresent(upkeep::emptyAsOf);
-    if (upkeep.ports().takeTurn(upkeep) || bridge.takeTurn()) {
+    identification.takeRemoval().ifPresent(driftRepair::emptyAsOf);
+    if (driftRepair.ports().takeTurn(driftRepair) || bridge.takeTurn()) {
       return;
     }
     if (handover.takeTurn(takeover.tenure().served())) {
       return;
     }
-    if (proofs.takeStale()) {
-      upkeep.rewriteFixtures();
+    if (cablingChecks.takeStale()) {
+      driftRepair.rewriteFixtures();
       return;
     }
-    if (refilling && !portsShut && !suspicion.exists()) {
+    if (refilling && !portsShut && !dirtyPartitions.exists()) {
       refilling = false;
-      proofs.onRefilled();
+      cablingChecks.onRefilled();
     }
-    proofs.speak();
-    if (upkeep.routes().takeStale() || upkeep.macs().takeStale() || upkeep.hold().takeStale()) {
-      upkeep.rewriteFixtures();
+    cablingChecks.speak();
+    if (driftRepair.routes().takeStale()
+        || driftRepair.macs().takeStale()
+        || driftRepair.hold().takeStale()) {
+      driftRepair.rewriteFixtures();
       return;
     }
     if (portsShut
-        && (!suspicion.exists() || ++mendsWithPortsShut > DriftRepair.MAX_MENDS_WHILE_SHUT)) {
+        && (!dirtyPartitions.exists() || ++mendsWithPortsShut > DriftRepair.MAX_MENDS_WHILE_SHUT)) {
       outbox.ask(new Effect.OpenPorts(), Event.Applied.class, _ -> onPortsOpen());
-    } else if (suspicion.exists()) {
-      upkeep.mendNext();
+    } else if (dirtyPartitions.exists()) {
+      driftRepair.mendNext();
     } else if (streams.holdsReports()) {
       outbox.confirmMaster(streams::release);
     } else if (!rewrites.takeTurn(streams)) {
@@ -285,15 +295,16 @@ public final class Agent {
 
   private void work(Fence fence) {
     List<OrderQueue> urgent = streams.where(OrderQueue::isUrgent);
-    List<OrderQueue> repairs = streams.where(inbox -> !inbox.isUrgent() && !inbox.isEmpty());
-    boolean backgroundWaits = !repairs.isEmpty() || upkeep.isDue();
+    List<OrderQueue> repairs =
+        streams.where(orderQueue -> !orderQueue.isUrgent() && !orderQueue.isEmpty());
+    boolean backgroundWaits = !repairs.isEmpty() || driftRepair.isDue();
     if (!urgent.isEmpty() && (!backgroundWaits || ++urgentTurns < TURNS_PER_BACKGROUND_TURN)) {
       fence.serve(urgent);
     } else if (backgroundWaits) {
       urgentTurns = 0;
-      rereadWentLast = upkeep.isDue() && (repairs.isEmpty() || !rereadWentLast);
+      rereadWentLast = driftRepair.isDue() && (repairs.isEmpty() || !rereadWentLast);
       if (rereadWentLast) {
-        upkeep.rereadNext();
+        driftRepair.rereadNext();
       } else {
         fence.serve(repairs);
       }

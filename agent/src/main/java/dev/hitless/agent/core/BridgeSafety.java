@@ -21,21 +21,21 @@ final class BridgeSafety {
 
   private final Outbox outbox;
   private final Streams streams;
-  private final DirtyPartitions suspicion;
+  private final DirtyPartitions dirtyPartitions;
   private final Set<BridgeFlaw> untold = EnumSet.noneOf(BridgeFlaw.class);
   private boolean unsafe;
   private boolean mayBeCached;
 
-  BridgeSafety(Outbox outbox, Streams streams, DirtyPartitions suspicion) {
+  BridgeSafety(Outbox outbox, Streams streams, DirtyPartitions dirtyPartitions) {
     this.outbox = outbox;
     this.streams = streams;
-    this.suspicion = suspicion;
+    this.dirtyPartitions = dirtyPartitions;
   }
 
   void judge(List<BridgeFlaw> flaws) {
     unsafe = !flaws.isEmpty();
     mayBeCached |= unsafe;
-    suspicion.setBridgeUnsafe(mayBeCached);
+    dirtyPartitions.setBridgeUnsafe(mayBeCached);
     untold.addAll(flaws);
   }
 
@@ -52,7 +52,7 @@ final class BridgeSafety {
     mayBeCached = false;
     outbox.apply(
         new Effect.Apply(List.of(EMPTY_WRITE), List.of()),
-        () -> suspicion.setBridgeUnsafe(mayBeCached),
+        () -> dirtyPartitions.setBridgeUnsafe(mayBeCached),
         _ -> mayBeCached = true);
     return true;
   }

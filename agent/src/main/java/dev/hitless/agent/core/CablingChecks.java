@@ -109,7 +109,7 @@ final class CablingChecks {
   }
 
   boolean isOpen(int port) {
-    return byPort.get(port) instanceof CablingCheck link && link.closedFor() == 0;
+    return byPort.get(port) instanceof CablingCheck cablingCheck && cablingCheck.closedFor() == 0;
   }
 
   void enable(long secret) {
@@ -156,8 +156,10 @@ final class CablingChecks {
   void onSwitchWasOff(boolean cameBlank) {
     if (trust != Trust.LINKS_START_OPEN && nonces != null) {
       byPort.replaceAll(
-          (port, link) ->
-              link.isWrong() ? link : new CablingCheck(port, link.expected, LinkEntries.UNPROVEN));
+          (port, cablingCheck) ->
+              cablingCheck.isWrong()
+                  ? cablingCheck
+                  : new CablingCheck(port, cablingCheck.expected, LinkEntries.UNPROVEN));
       trust = cameBlank ? Trust.UNPLACED : trust;
     }
   }
@@ -206,7 +208,11 @@ final class CablingChecks {
     } else {
       if (trust == Trust.LINKS_START_OPEN) {
         // Only the links that are open at the raise go on without proof.
-        byPort.values().removeIf(link -> link.closedFor() == 0 && !openPorts.contains(link.port));
+        byPort
+            .values()
+            .removeIf(
+                cablingCheck ->
+                    cablingCheck.closedFor() == 0 && !openPorts.contains(cablingCheck.port));
       }
       trust =
           (blank || trust == Trust.UNPLACED) && !farEnds.isEmpty() ? Trust.UNPLACED : Trust.PLACED;
@@ -227,13 +233,16 @@ final class CablingChecks {
     counts.adopt(settings.level(), byPort.keySet());
     // The fabric may have been corrected to what a link has answered.
     if (trust == Trust.UNPLACED
-        && byPort.values().stream().anyMatch(link -> link.closedFor() == 0)) {
+        && byPort.values().stream().anyMatch(cablingCheck -> cablingCheck.closedFor() == 0)) {
       trust = Trust.PLACED;
     }
   }
 
   private void expect(Map<Integer, Long> farEnds, IntToLongFunction lastAnswerFrom) {
-    byPort.values().removeIf(link -> farEnds.getOrDefault(link.port, 0L) != link.expected);
+    byPort
+        .values()
+        .removeIf(
+            cablingCheck -> farEnds.getOrDefault(cablingCheck.port, 0L) != cablingCheck.expected);
     farEnds.forEach(
         (port, farEnd) ->
             byPort.computeIfAbsent(
@@ -269,27 +278,27 @@ final class CablingChecks {
   List<Flow> addTo(List<Flow> fixtures) {
     var all = new ArrayList<>(fixtures);
     all.removeIf(LinkEntries::isAt);
-    for (CablingCheck link : byPort.values()) {
-      all.add(answering(link));
+    for (CablingCheck cablingCheck : byPort.values()) {
+      all.add(answering(cablingCheck));
       if (nonces != null) {
-        all.add(LinkEntries.listening(link.port, trust, counts.noted(link.port)));
+        all.add(LinkEntries.listening(cablingCheck.port, trust, counts.noted(cablingCheck.port)));
       }
-      if (bfd.turns() && link.closedFor() != LinkEntries.UNPROVEN) {
-        all.addAll(BfdEntries.of(link.port));
+      if (bfd.turns() && cablingCheck.closedFor() != LinkEntries.UNPROVEN) {
+        all.addAll(BfdEntries.of(cablingCheck.port));
       }
-      if (link.closedFor() != 0) {
-        all.addAll(LinkEntries.closing(link.port, link.closedFor()));
+      if (cablingCheck.closedFor() != 0) {
+        all.addAll(LinkEntries.closing(cablingCheck.port, cablingCheck.closedFor()));
       }
     }
     return all;
   }
 
-  private Flow answering(CablingCheck link) {
+  private Flow answering(CablingCheck cablingCheck) {
     long instance = identification.claim().getInstance();
-    var own = new Port(id, link.port);
-    return link.closedFor() != 0 && trust != Trust.LINKS_START_OPEN
-        ? LinkEntries.answeringWhileClosed(own, instance, link.expected)
-        : LinkEntries.answering(own, instance, link.expected);
+    var own = new Port(id, cablingCheck.port);
+    return cablingCheck.closedFor() != 0 && trust != Trust.LINKS_START_OPEN
+        ? LinkEntries.answeringWhileClosed(own, instance, cablingCheck.expected)
+        : LinkEntries.answering(own, instance, cablingCheck.expected);
   }
 
   /** No cable is moved without losing its carrier. */
@@ -298,13 +307,13 @@ final class CablingChecks {
       counts.onChange(port);
       hasNews = true;
     }
-    CablingCheck link = byPort.get(port);
-    if (link != null && trust != Trust.LINKS_START_OPEN) {
+    CablingCheck cablingCheck = byPort.get(port);
+    if (cablingCheck != null && trust != Trust.LINKS_START_OPEN) {
       if (hasCarrier) {
-        link.prompt();
+        cablingCheck.prompt();
       } else {
-        entriesAreStale |= link.closedFor() != LinkEntries.UNPROVEN;
-        link.onCarrierLost();
+        entriesAreStale |= cablingCheck.closedFor() != LinkEntries.UNPROVEN;
+        cablingCheck.onCarrierLost();
       }
       hasNews = true;
     }
@@ -312,22 +321,23 @@ final class CablingChecks {
 
   /** A carrier that went and came back unseen may now be anybody's. */
   void onCounted(Event.CarriersCounted counted) {
-    for (CablingCheck link : byPort.values()) {
-      long before = counts.noted(link.port);
-      long count = counted.of(link.port);
-      if (counts.showsUntoldChange(link.port, count) && !ahead.proves(link.port, count)) {
-        link.onCarrierReturned();
+    for (CablingCheck cablingCheck : byPort.values()) {
+      long before = counts.noted(cablingCheck.port);
+      long count = counted.of(cablingCheck.port);
+      if (counts.showsUntoldChange(cablingCheck.port, count)
+          && !ahead.proves(cablingCheck.port, count)) {
+        cablingCheck.onCarrierReturned();
         hasNews = true;
       }
-      entriesAreStale |= counts.noted(link.port) != before;
+      entriesAreStale |= counts.noted(cablingCheck.port) != before;
     }
     counts.keep(counted);
   }
 
   void onCarriersMissed(Set<Integer> ports) {
-    for (CablingCheck link : byPort.values()) {
-      if (ports.contains(link.port) && trust != Trust.LINKS_START_OPEN) {
-        link.onCarrierReturned();
+    for (CablingCheck cablingCheck : byPort.values()) {
+      if (ports.contains(cablingCheck.port) && trust != Trust.LINKS_START_OPEN) {
+        cablingCheck.onCarrierReturned();
         entriesAreStale = true;
         hasNews = true;
       }
@@ -349,7 +359,9 @@ final class CablingChecks {
   }
 
   void onCheck() {
-    byPort.values().forEach(link -> entriesAreStale |= link.onCheck(!framesAreWithheld));
+    byPort
+        .values()
+        .forEach(cablingCheck -> entriesAreStale |= cablingCheck.onCheck(!framesAreWithheld));
     returning.onCheck();
     bfd.onCheck(byPort.keySet().stream().anyMatch(withBfdDown::contains));
     checksSinceSurvey += surveyed && checksSinceSurvey < EARLY_CHECKS ? 1 : 0;
@@ -360,48 +372,54 @@ final class CablingChecks {
     returning.onFrame(frame);
     bfd.onFrame(frame);
     exchangeNewsOfAMove(frame);
-    CablingCheck link = byPort.get(frame.port());
+    CablingCheck cablingCheck = byPort.get(frame.port());
     LinkFrames.Answer answer = LinkFrames.answerIn(frame.bytes()).orElse(null);
     if (answer != null) {
       ahead.onAnswer(frame.port(), answer);
     }
-    if (link == null || answer == null || nonces == null) {
+    if (cablingCheck == null || answer == null || nonces == null) {
       return;
     }
-    answeredSinceBfd.add(link.port);
-    long closedBefore = link.closedFor();
-    boolean wasUnproven = link.isUnproven();
-    State before = link.state();
-    long provenBefore = link.provenInstance();
+    answeredSinceBfd.add(cablingCheck.port);
+    long closedBefore = cablingCheck.closedFor();
+    boolean wasUnproven = cablingCheck.isUnproven();
+    State before = cablingCheck.state();
+    long provenBefore = cablingCheck.provenInstance();
     LinkFrames.Errand errand = answer.errand();
     if (errand.equals(LinkFrames.Errand.NONE)) {
-      link.take(answer);
+      cablingCheck.take(answer);
     } else {
-      drainer.onAnswer(link, answer, nonces);
+      drainer.onAnswer(cablingCheck, answer, nonces);
     }
-    if (link.closedFor() != closedBefore) {
+    if (cablingCheck.closedFor() != closedBefore) {
       entriesAreStale = true;
-      trust = trust == Trust.UNPLACED && !link.isWrong() ? Trust.PLACED : trust;
-      if (link.isWrong() || before == State.WRONG) {
-        outbox.emit(new Effect.LinkJudged(link.port, link.isWrong()));
+      trust = trust == Trust.UNPLACED && !cablingCheck.isWrong() ? Trust.PLACED : trust;
+      if (cablingCheck.isWrong() || before == State.WRONG) {
+        outbox.emit(new Effect.LinkJudged(cablingCheck.port, cablingCheck.isWrong()));
       }
     }
-    hasNews |= link.isDue() || link.isUnproven() != wasUnproven;
-    hasNews |= entriesAreStale || link.state() != before || link.provenInstance() != provenBefore;
+    hasNews |= cablingCheck.isDue() || cablingCheck.isUnproven() != wasUnproven;
+    hasNews |=
+        entriesAreStale
+            || cablingCheck.state() != before
+            || cablingCheck.provenInstance() != provenBefore;
   }
 
   private void exchangeNewsOfAMove(PortFrame frame) {
-    CablingCheck link = byPort.get(frame.port());
-    if (link == null) {
+    CablingCheck cablingCheck = byPort.get(frame.port());
+    if (cablingCheck == null) {
       return;
     }
-    Bound bound = instances.get(link.port);
-    if (bound != null && bound.cable().getFarEnd() == link.expected) {
+    Bound bound = instances.get(cablingCheck.port);
+    if (bound != null && bound.cable().getFarEnd() == cablingCheck.expected) {
       moved.tell(frame, bound.cable(), bound.since());
     }
-    if (moved.isMovedBy(frame, link, bound == null ? Mark.getDefaultInstance() : bound.since())) {
-      byPort.put(link.port, new CablingCheck(link.port, link.closedFor(), LinkEntries.UNPROVEN));
-      outbox.emit(new Effect.LinkJudged(link.port, false));
+    if (moved.isMovedBy(
+        frame, cablingCheck, bound == null ? Mark.getDefaultInstance() : bound.since())) {
+      byPort.put(
+          cablingCheck.port,
+          new CablingCheck(cablingCheck.port, cablingCheck.closedFor(), LinkEntries.UNPROVEN));
+      outbox.emit(new Effect.LinkJudged(cablingCheck.port, false));
       entriesAreStale = true;
       hasNews = true;
     }
@@ -432,20 +450,23 @@ final class CablingChecks {
 
   private void ask(DigestKey key) {
     var frames = new ArrayList<PortFrame>();
-    for (CablingCheck link : byPort.values()) {
-      Bound bound = instances.get(link.port);
+    for (CablingCheck cablingCheck : byPort.values()) {
+      Bound bound = instances.get(cablingCheck.port);
       Cable cable = bound == null ? Cable.getDefaultInstance() : bound.cable();
-      link.expectInstance(cable.getFarEnd() == link.expected ? cable.getInstance() : 0);
-      if (link.takeOwedPrompt() && trust != Trust.LINKS_START_OPEN) {
-        frames.add(new PortFrame(link.port, LinkFrames.prompt(new Port(id, link.port))));
+      cablingCheck.expectInstance(
+          cable.getFarEnd() == cablingCheck.expected ? cable.getInstance() : 0);
+      if (cablingCheck.takeOwedPrompt() && trust != Trust.LINKS_START_OPEN) {
+        frames.add(
+            new PortFrame(cablingCheck.port, LinkFrames.prompt(new Port(id, cablingCheck.port))));
       }
-      if (link.isDue() && MovedLinks.mayHaveMoved(link)) {
-        frames.add(new PortFrame(link.port, LinkFrames.FabricWord.request()));
+      if (cablingCheck.isDue() && MovedLinks.mayHaveMoved(cablingCheck)) {
+        frames.add(new PortFrame(cablingCheck.port, LinkFrames.FabricWord.request()));
       }
-      if (link.isDue()) {
-        long nonce = key.seal(link.port, ++questions, 0);
-        link.onAsked(nonce);
-        frames.add(new PortFrame(link.port, LinkFrames.question(nonce, LinkFrames.Errand.NONE)));
+      if (cablingCheck.isDue()) {
+        long nonce = key.seal(cablingCheck.port, ++questions, 0);
+        cablingCheck.onAsked(nonce);
+        frames.add(
+            new PortFrame(cablingCheck.port, LinkFrames.question(nonce, LinkFrames.Errand.NONE)));
       }
     }
     if (!frames.isEmpty()) {
@@ -468,27 +489,27 @@ final class CablingChecks {
       return Optional.empty();
     }
     var cabling = Cabling.newBuilder();
-    for (CablingCheck link : byPort.values()) {
-      State state = link.state();
+    for (CablingCheck cablingCheck : byPort.values()) {
+      State state = cablingCheck.state();
       if (state == State.RIGHT || state == State.OTHER_INSTANCE) {
         cabling.setAnswered(true);
       }
-      if (link.isUnproven()) {
-        cabling.addUnproven(link.port);
+      if (cablingCheck.isUnproven()) {
+        cabling.addUnproven(cablingCheck.port);
       }
-      if (withoutCarrier.contains(link.port)) {
-        cabling.addNoCarrier(link.port);
-      } else if (withBfdDown.contains(link.port)) {
-        cabling.addBfdDown(link.port);
-        if (state == State.RIGHT && answeredSinceBfd.contains(link.port)) {
-          cabling.addAnswerWithoutBfd(link.port);
+      if (withoutCarrier.contains(cablingCheck.port)) {
+        cabling.addNoCarrier(cablingCheck.port);
+      } else if (withBfdDown.contains(cablingCheck.port)) {
+        cabling.addBfdDown(cablingCheck.port);
+        if (state == State.RIGHT && answeredSinceBfd.contains(cablingCheck.port)) {
+          cabling.addAnswerWithoutBfd(cablingCheck.port);
         }
       }
-      if (link.provenInstance() != 0) {
-        cabling.putProven(link.port, link.provenInstance());
+      if (cablingCheck.provenInstance() != 0) {
+        cabling.putProven(cablingCheck.port, cablingCheck.provenInstance());
       }
       if (all || (state != State.RIGHT && state != State.UNKNOWN)) {
-        cabling.addLinks(link.finding());
+        cabling.addLinks(cablingCheck.finding());
       }
     }
     Claim claim = identification.claim();

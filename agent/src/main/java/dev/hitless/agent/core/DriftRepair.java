@@ -64,9 +64,9 @@ final class DriftRepair {
   private final Outbox outbox;
   private final InstalledTables tables;
   private final Streams streams;
-  private final DirtyPartitions suspicion;
+  private final DirtyPartitions dirtyPartitions;
   private final Identification identification;
-  private final CablingChecks proofs;
+  private final CablingChecks cablingChecks;
   private final EdgePorts ports;
   private final InstalledRoutes routes;
   private final LearnedMacs macs;
@@ -110,11 +110,11 @@ final class DriftRepair {
       Outbox outbox,
       InstalledTables tables,
       Streams streams,
-      DirtyPartitions suspicion,
+      DirtyPartitions dirtyPartitions,
       Identification identification,
-      CablingChecks proofs) {
-    this.proofs = proofs;
-    routes = new InstalledRoutes(outbox, proofs, suspicion);
+      CablingChecks cablingChecks) {
+    this.cablingChecks = cablingChecks;
+    routes = new InstalledRoutes(outbox, cablingChecks, dirtyPartitions);
     macs = new LearnedMacs(tables);
     forms = new EntryForms(tables.zones());
     ports = new EdgePorts(outbox, streams, tables);
@@ -122,7 +122,7 @@ final class DriftRepair {
     this.outbox = outbox;
     this.tables = tables;
     this.streams = streams;
-    this.suspicion = suspicion;
+    this.dirtyPartitions = dirtyPartitions;
   }
 
   /** They begin with a format level, since the release before would take them for damage. */
@@ -147,8 +147,8 @@ final class DriftRepair {
     return BaseFlows.linkPortsAmong(fixtures());
   }
 
-  CablingChecks proofs() {
-    return proofs;
+  CablingChecks cablingChecks() {
+    return cablingChecks;
   }
 
   EdgePorts ports() {
@@ -207,7 +207,7 @@ final class DriftRepair {
     if (keptFixtures.removeAll(GuardEntries.DENYING_ALL.flows())) {
       hold.begin();
     }
-    proofs.recall(fixtures);
+    cablingChecks.recall(fixtures);
     routes.recall(fixtures);
     forms.recall(fixtures);
     ports.recall(fixtures);
@@ -219,7 +219,7 @@ final class DriftRepair {
   void takeAsFound(List<Flow> fixtures) {
     keep(fixtures);
     vouches =
-        !suspicion.exists()
+        !dirtyPartitions.exists()
             && !fixtures.contains(SavedFlowsGuard.CLOSED)
             && (CacheKeyEntry.isAmong(fixtures) || ipv6.areAmong(fixtures));
   }
@@ -235,7 +235,7 @@ final class DriftRepair {
   /** That word passes no fence, and may come after the switch was added and filled again. */
   void emptyAsOf(Mark removal) {
     if (!InstalledTables.isNewer(tables.mark(), removal)) {
-      tables.forget(_ -> true).forEach(suspicion::add);
+      tables.forget(_ -> true).forEach(dirtyPartitions::add);
     }
   }
 
@@ -247,9 +247,9 @@ final class DriftRepair {
     keep(memory.fixtures());
     limitsInDoubt = true;
     mendsOwnWrite = true;
-    suspicion.add(TablePartition.FIXTURES);
+    dirtyPartitions.add(TablePartition.FIXTURES);
     ports.onRefill(memory.tables().edgePorts());
-    tables.revertTo(memory.tables()).forEach(suspicion::add);
+    tables.revertTo(memory.tables()).forEach(dirtyPartitions::add);
   }
 
   List<Flow> fixtures() {
@@ -275,7 +275,8 @@ final class DriftRepair {
       fixtures = ipv6.addTo(fixtures);
     }
     return identification.addTo(
-        MarkEntry.addTo(routes.addTo(proofs.addTo(ports.addTo(fixtures)), ipv6), tables.mark()));
+        MarkEntry.addTo(
+            routes.addTo(cablingChecks.addTo(ports.addTo(fixtures)), ipv6), tables.mark()));
   }
 
   List<Flow> trackerFixtures() {
@@ -295,7 +296,7 @@ final class DriftRepair {
 
   /** Puts newer settings into effect. If the switch refuses, they count as not yet seen. */
   void adopt(SwitchSettings newer, Consumer<OpenFlowError> onRefusal) {
-    proofs.adopt(newer, linkPorts());
+    cablingChecks.adopt(newer, linkPorts());
     SwitchSettings older = settings;
     hold.end();
     vouches = true;
@@ -332,7 +333,7 @@ final class DriftRepair {
         _ -> {},
         (_, error) -> {
           routes.set(older);
-          suspicion.add(TablePartition.FIXTURES);
+          dirtyPartitions.add(TablePartition.FIXTURES);
           onRefusal.accept(error);
         });
   }
@@ -347,7 +348,7 @@ final class DriftRepair {
         TablePartition.FIXTURES,
         _ -> {},
         _ -> {},
-        (_, _) -> suspicion.add(TablePartition.FIXTURES));
+        (_, _) -> dirtyPartitions.add(TablePartition.FIXTURES));
   }
 
   void setLimits(Runnable then) {
@@ -376,14 +377,14 @@ final class DriftRepair {
     if (maySweep) {
       maySweep = false;
       limitsInDoubt = true;
-      suspicion.addAll();
+      dirtyPartitions.addAll();
     }
   }
 
   /** The agent's own write may have been done in part, of which the monitor says nothing. */
   void doubt(TablePartition part) {
     mendsOwnWrite = true;
-    suspicion.add(part);
+    dirtyPartitions.add(part);
   }
 
   boolean isDue() {
@@ -400,7 +401,7 @@ final class DriftRepair {
           mended(entries);
           sweep();
         },
-        (_, _) -> suspicion.add(part));
+        (_, _) -> dirtyPartitions.add(part));
   }
 
   /** Starts nothing while the monitor is paused and every part has been read since. */
@@ -408,7 +409,7 @@ final class DriftRepair {
     if (limitsInDoubt && capacity > 0) {
       setLimits(() -> {});
     } else {
-      suspicion
+      dirtyPartitions
           .takeNext()
           .ifPresent(
               part ->
@@ -444,7 +445,7 @@ final class DriftRepair {
       refused.set(part.index());
       postponed.put(part, reading);
       limitsInDoubt = true;
-      suspicion.add(part);
+      dirtyPartitions.add(part);
       return;
     }
     postponed.clear();
@@ -458,18 +459,18 @@ final class DriftRepair {
       Set<TenantNumber> stale = tables.driftIn(reading).keySet();
       if (stale.stream().anyMatch(tenant -> !tables.of(tenant).equals(InstalledSlice.NOTHING))) {
         stale.forEach(tenant -> tables.put(tenant, InstalledSlice.NOTHING));
-        suspicion.add(part);
+        dirtyPartitions.add(part);
         streams.tellOfDrift();
       }
     } else if (takeSwitchsWord(tables.driftIn(reading))) {
-      suspicion.add(part);
+      dirtyPartitions.add(part);
     }
   }
 
   private boolean takeSwitchsWord(Map<TenantNumber, InstalledSlice> drift) {
     boolean changed = tables.adopt(drift);
     if (changed) {
-      suspicion.add(TablePartition.FIXTURES);
+      dirtyPartitions.add(TablePartition.FIXTURES);
       streams.tellOfDrift();
     }
     return changed;
@@ -504,8 +505,8 @@ final class DriftRepair {
           int entries = bundle.size() + foreign.size();
           Optional<BundleSplitter> splitter =
               splitter(reading, diff, new RowsOutSplitter(found, wanted, !refills));
-          mendsOwnWrite &= suspicion.exists();
-          refills &= suspicion.exists();
+          mendsOwnWrite &= dirtyPartitions.exists();
+          refills &= dirtyPartitions.exists();
           if (entries > 0) {
             outbox.apply(
                 new Effect.Apply(bundle, foreign, pagedIn(bundle), splitter, List.of()),
@@ -539,12 +540,12 @@ final class DriftRepair {
     if (closed) {
       tables
           .forget(holding -> !vouches || holding instanceof InstalledSlice.Damaged)
-          .forEach(suspicion::add);
+          .forEach(dirtyPartitions::add);
     }
-    boolean holds = closed && suspicion.exists() && latchedReadings < MAX_MENDS_WHILE_SHUT;
+    boolean holds = closed && dirtyPartitions.exists() && latchedReadings < MAX_MENDS_WHILE_SHUT;
     latchedReadings = holds ? latchedReadings + 1 : 0;
     if (holds) {
-      suspicion.add(TablePartition.FIXTURES);
+      dirtyPartitions.add(TablePartition.FIXTURES);
     }
   }
 

@@ -315,7 +315,7 @@ final class EdgePorts {
    * Returns whether it has started a request. Interfaces that keep changing get every other turn,
    * unless nothing else wants it.
    */
-  boolean takeTurn(DriftRepair upkeep) {
+  boolean takeTurn(DriftRepair driftRepair) {
     if (!hasInterfaces) {
       return false;
     }
@@ -332,15 +332,15 @@ final class EdgePorts {
     mustRead |= !pinChanges.isEmpty();
     wentLast = mustStore || (mustRead && !wentLast);
     if (wentLast) {
-      refresh(upkeep);
+      refresh(driftRepair);
     }
     return wentLast;
   }
 
   /** Takes a turn that nothing else has, and tells how the ports are to whoever has not heard. */
-  void endTurn(DriftRepair upkeep) {
+  void endTurn(DriftRepair driftRepair) {
     if (mustRead && outbox.isIdle()) {
-      takeTurn(upkeep);
+      takeTurn(driftRepair);
     }
     if (bridge != null && isOn(bridge) && pinChanges.isEmpty()) {
       streams.tellOnce(() -> Report.newBuilder().setEdgePorts(report).build(), toldStreams);
@@ -351,13 +351,13 @@ final class EdgePorts {
    * Nothing is bound by an earlier reading: an operator may just have plugged something in. No pin
    * is taken away before the tables have closed the number that its interface is waiting for.
    */
-  private void refresh(DriftRepair upkeep) {
+  private void refresh(DriftRepair driftRepair) {
     mustRead = false;
-    Set<Flow> before = Set.copyOf(upkeep.fixtures());
+    Set<Flow> before = Set.copyOf(driftRepair.fixtures());
     Runnable rewrite =
         () -> {
-          if (!before.equals(Set.copyOf(upkeep.fixtures()))) {
-            upkeep.rewriteFixtures();
+          if (!before.equals(Set.copyOf(driftRepair.fixtures()))) {
+            driftRepair.rewriteFixtures();
           }
         };
     ask(
@@ -368,7 +368,7 @@ final class EdgePorts {
           disputed.clear();
           arrivals.clear();
           var pins = new LinkedHashMap<>(pinChanges);
-          if (pins.containsValue(0) && !before.equals(Set.copyOf(upkeep.fixtures()))) {
+          if (pins.containsValue(0) && !before.equals(Set.copyOf(driftRepair.fixtures()))) {
             pins.values().removeIf(pin -> pin == 0);
           }
           if (next.equals(now.bindings()) && pins.isEmpty()) {

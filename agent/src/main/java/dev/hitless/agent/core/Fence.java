@@ -27,7 +27,7 @@ final class Fence {
   private final Outbox outbox;
   private final InstalledTables tables;
   private final Streams streams;
-  private final DriftRepair upkeep;
+  private final DriftRepair driftRepair;
   private final FlowCache cache;
   private final QuarantineRelease releasing;
   private Epoch epoch;
@@ -50,7 +50,7 @@ final class Fence {
       Outbox outbox,
       InstalledTables tables,
       Streams streams,
-      DriftRepair upkeep,
+      DriftRepair driftRepair,
       FlowCache cache) {
     this.cache = cache;
     this.identification = identification;
@@ -59,8 +59,8 @@ final class Fence {
     this.outbox = outbox;
     this.tables = tables;
     this.streams = streams;
-    this.upkeep = upkeep;
-    releasing = new QuarantineRelease(outbox, tables, streams, upkeep, identification);
+    this.driftRepair = driftRepair;
+    releasing = new QuarantineRelease(outbox, tables, streams, driftRepair, identification);
   }
 
   Epoch epoch() {
@@ -74,43 +74,45 @@ final class Fence {
       return;
     }
     Collections.rotate(inboxes, turns++);
-    for (OrderQueue inbox : inboxes) {
-      if (inbox.peek().hasRelease()) {
-        releasing.serve(inbox, epoch, released -> accept(released, 0));
+    for (OrderQueue orderQueue : inboxes) {
+      if (orderQueue.peek().hasRelease()) {
+        releasing.serve(orderQueue, epoch, released -> accept(released, 0));
         return;
-      } else if (raisesEpoch(inbox.peek())) {
-        store(new Epoch(inbox.peek().getEpoch()), inbox.peek().getEpochSeal());
+      } else if (raisesEpoch(orderQueue.peek())) {
+        store(new Epoch(orderQueue.peek().getEpoch()), orderQueue.peek().getEpochSeal());
         return;
       }
     }
-    for (OrderQueue inbox : inboxes) {
-      int level = inbox.peek().getSurvey().getLevel();
-      if (bringsSettings(inbox.peek()) && identification.isOpenToOlderAgents(level)) {
+    for (OrderQueue orderQueue : inboxes) {
+      int level = orderQueue.peek().getSurvey().getLevel();
+      if (bringsSettings(orderQueue.peek()) && identification.isOpenToOlderAgents(level)) {
         // Before the tables hold anything that those would delete.
         identification.shutOutOlderAgents(level);
         return;
-      } else if (bringsSettings(inbox.peek())) {
-        if (isNewsToSwitch(inbox.peek().getSurvey())) {
-          tables.raiseMark(inbox.peek().getMark());
+      } else if (bringsSettings(orderQueue.peek())) {
+        if (isNewsToSwitch(orderQueue.peek().getSurvey())) {
+          tables.raiseMark(orderQueue.peek().getMark());
         }
-        upkeep.adopt(SwitchSettings.of(inbox.peek().getSurvey()), error -> decline(inbox, error));
+        driftRepair.adopt(
+            SwitchSettings.of(orderQueue.peek().getSurvey()), error -> decline(orderQueue, error));
         return;
       }
-      Optional<RouteTable> routes = routesIn(inbox.peek());
+      Optional<RouteTable> routes = routesIn(orderQueue.peek());
       if (routes.isPresent()) {
-        upkeep.setRoutes(routes.get(), error -> decline(inbox, error));
+        driftRepair.setRoutes(routes.get(), error -> decline(orderQueue, error));
         return;
       }
     }
     run(fill(inboxes));
   }
 
-  private void greet(OrderQueue inbox) {
-    if (!inbox.isGreeted()) {
-      inbox.greet();
+  private void greet(OrderQueue orderQueue) {
+    if (!orderQueue.isGreeted()) {
+      orderQueue.greet();
       streams.send(
-          inbox,
-          List.of(ReportBuilder.hello(identification.claim(), epoch, epochSeal, tables, upkeep)));
+          orderQueue,
+          List.of(
+              ReportBuilder.hello(identification.claim(), epoch, epochSeal, tables, driftRepair)));
     }
   }
 
@@ -132,50 +134,51 @@ final class Fence {
     return order.hasSurvey()
         && order.getEpoch() == epoch.value()
         && SwitchSettings.isSensible(order.getSurvey())
-        && upkeep.isNews(SwitchSettings.of(order.getSurvey()));
+        && driftRepair.isNews(SwitchSettings.of(order.getSurvey()));
   }
 
   /** An agent's first survey must write nothing, unless something changed while it had none. */
   private boolean isNewsToSwitch(Survey survey) {
-    return upkeep.settings().isPresent()
-        || !Set.copyOf(survey.getLinkPortsList()).equals(Set.copyOf(upkeep.linkPorts()))
+    return driftRepair.settings().isPresent()
+        || !Set.copyOf(survey.getLinkPortsList()).equals(Set.copyOf(driftRepair.linkPorts()))
         || !Set.copyOf(survey.getGuards().getGuardsList())
-            .equals(Set.copyOf(GuardEntries.read(upkeep.fixtures())));
+            .equals(Set.copyOf(GuardEntries.read(driftRepair.fixtures())));
   }
 
   /** Empty unless the order passes the fence, and changes them. */
   private Optional<RouteTable> routesIn(Order order) {
     return order.hasSetRoutes()
             && order.getEpoch() == epoch.value()
-            && upkeep.settings().isPresent()
-        ? upkeep.routes().after(order.getSetRoutes())
+            && driftRepair.settings().isPresent()
+        ? driftRepair.routes().after(order.getSetRoutes())
         : Optional.empty();
   }
 
-  private void decline(OrderQueue inbox, OpenFlowError error) {
-    decline(inbox, error, "");
+  private void decline(OrderQueue orderQueue, OpenFlowError error) {
+    decline(orderQueue, error, "");
   }
 
-  private void decline(OrderQueue inbox, OpenFlowError error, String cause) {
+  private void decline(OrderQueue orderQueue, OpenFlowError error, String cause) {
     streams.send(
-        inbox, List.of(ReportBuilder.refused(error, cause).setId(inbox.take().getId()).build()));
+        orderQueue,
+        List.of(ReportBuilder.refused(error, cause).setId(orderQueue.take().getId()).build()));
   }
 
   private OrderBatch fill(List<OrderQueue> inboxes) {
-    var batch = new OrderBatch(tables, upkeep, cache, epoch, epochSeal);
+    var batch = new OrderBatch(tables, driftRepair, cache, epoch, epochSeal);
     if (suspects > 0) {
       suspects--;
       batch.takeFrom(inboxes.getFirst());
       return batch;
     }
-    for (OrderQueue inbox : inboxes) {
-      while (!inbox.isEmpty()
-          && batch.hasRoomFor(inbox.peek())
-          && !inbox.peek().hasRelease()
-          && !raisesEpoch(inbox.peek())
-          && !bringsSettings(inbox.peek())
-          && routesIn(inbox.peek()).isEmpty()) {
-        batch.takeFrom(inbox);
+    for (OrderQueue orderQueue : inboxes) {
+      while (!orderQueue.isEmpty()
+          && batch.hasRoomFor(orderQueue.peek())
+          && !orderQueue.peek().hasRelease()
+          && !raisesEpoch(orderQueue.peek())
+          && !bringsSettings(orderQueue.peek())
+          && routesIn(orderQueue.peek()).isEmpty()) {
+        batch.takeFrom(orderQueue);
       }
     }
     return batch;
@@ -189,7 +192,8 @@ final class Fence {
       Optional<BundleSplitter> staging =
           batch.staging().filter(_ -> !stagesWereRefused).map(BundleSplitter.class::cast);
       var apply =
-          new Effect.Apply(bundle, List.of(), upkeep.pagedIn(bundle), staging, batch.newZones());
+          new Effect.Apply(
+              bundle, List.of(), driftRepair.pagedIn(bundle), staging, batch.newZones());
       outbox.applyWrites(apply, () -> answer(batch), error -> takeBack(batch, error));
     }
   }
@@ -204,7 +208,7 @@ final class Fence {
         outbox.emit(new Effect.Listed(taken.answer().getSliceList().getDigestsCount()));
       }
       streams.answer(
-          taken.inbox(), taken.order(), taken.answer().setId(taken.order().getId()).build());
+          taken.orderQueue(), taken.order(), taken.answer().setId(taken.order().getId()).build());
     }
   }
 
@@ -212,20 +216,20 @@ final class Fence {
   private void takeBack(OrderBatch batch, OpenFlowError error) {
     String cause = batch.itemBehind(error).map(item -> ", for " + item).orElse("");
     batch.undo();
-    batch.taken().reversed().forEach(taken -> taken.inbox().putBack(taken.order()));
+    batch.taken().reversed().forEach(taken -> taken.orderQueue().putBack(taken.order()));
     if (error.equals(OpenFlowError.ZONE_TAKEN)) {
       return; // Nothing was written, and the next try takes another.
     }
-    upkeep.sweep();
+    driftRepair.sweep();
     boolean wasStaged = batch.staging().isPresent() && !stagesWereRefused;
     if (wasStaged) {
-      batch.parts().forEach(upkeep::doubt);
+      batch.parts().forEach(driftRepair::doubt);
     }
     if (wasStaged && batch.staging().orElseThrow().needsSpareRoom()) {
       stagesWereRefused = true;
     } else if (batch.taken().size() == 1) {
       stagesWereRefused &= batch.staging().isEmpty();
-      decline(batch.taken().getFirst().inbox(), error, cause);
+      decline(batch.taken().getFirst().orderQueue(), error, cause);
     } else {
       suspects = batch.taken().size();
     }

@@ -16,7 +16,7 @@ import java.util.Optional;
 final class Handover {
   private final Outbox outbox;
   private final InstalledTables tables;
-  private final DirtyPartitions suspicion;
+  private final DirtyPartitions dirtyPartitions;
   private final Identification identification;
   private boolean hasPredecessor;
   private boolean isAsked;
@@ -24,11 +24,11 @@ final class Handover {
   Handover(
       Outbox outbox,
       InstalledTables tables,
-      DirtyPartitions suspicion,
+      DirtyPartitions dirtyPartitions,
       Identification identification) {
     this.outbox = outbox;
     this.tables = tables;
-    this.suspicion = suspicion;
+    this.dirtyPartitions = dirtyPartitions;
     this.identification = identification;
   }
 
@@ -61,10 +61,10 @@ final class Handover {
   private void take(Optional<TableCopy> copy, Runnable then) {
     if (copy.isPresent()) {
       tables.fillFrom(copy.get());
-      copy.get().unvouched().forEach(suspicion::add);
-      suspicion.add(TablePartition.FIXTURES);
+      copy.get().unvouched().forEach(dirtyPartitions::add);
+      dirtyPartitions.add(TablePartition.FIXTURES);
     } else {
-      suspicion.addAll();
+      dirtyPartitions.addAll();
     }
     then.run();
   }
@@ -84,7 +84,7 @@ final class Handover {
   }
 
   private Optional<TableCopy> copy(long generation) {
-    return suspicion.exists()
+    return dirtyPartitions.exists()
         ? Optional.empty()
         : Optional.of(tables.copy(identification.datapath(), generation));
   }

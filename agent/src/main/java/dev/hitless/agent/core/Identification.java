@@ -38,7 +38,7 @@ final class Identification {
   /** What an agent has served on an earlier connection. */
   record Served(DatapathId datapath, SwitchIdentity identity) {}
 
-  private record Asked(OrderQueue inbox, Order order) {}
+  private record Asked(OrderQueue orderQueue, Order order) {}
 
   private final SwitchId id;
   private final Outbox outbox;
@@ -269,9 +269,9 @@ final class Identification {
     }
     lookDue = false;
     var asked = new ArrayList<Asked>();
-    for (OrderQueue inbox : streams.where(_ -> true)) {
-      while (!inbox.isEmpty() && inbox.peek().hasEcho()) {
-        asked.add(new Asked(inbox, inbox.take()));
+    for (OrderQueue orderQueue : streams.where(_ -> true)) {
+      while (!orderQueue.isEmpty() && orderQueue.peek().hasEcho()) {
+        asked.add(new Asked(orderQueue, orderQueue.take()));
       }
     }
     Optional<SwitchIdentity> admittedBefore = admitted;
@@ -281,7 +281,7 @@ final class Identification {
           see(PartitionDump.of(TablePartition.FIXTURES, dump, new InstalledTables()).unowned());
           if (admitted.equals(admittedBefore) && proven().isPresent()) {
             waiting = null;
-            asked.reversed().forEach(each -> each.inbox().putBack(each.order()));
+            asked.reversed().forEach(each -> each.orderQueue().putBack(each.order()));
             then.run();
           } else {
             report(asked);
@@ -289,25 +289,26 @@ final class Identification {
         });
   }
 
-  private boolean needsAttention(OrderQueue inbox) {
-    return !claimedOn.contains(inbox) || (!inbox.isEmpty() && inbox.peek().hasEcho());
+  private boolean needsAttention(OrderQueue orderQueue) {
+    return !claimedOn.contains(orderQueue)
+        || (!orderQueue.isEmpty() && orderQueue.peek().hasEcho());
   }
 
   private void report(List<Asked> asked) {
     var claim = Report.newBuilder().setClaim(claimOf(found)).build();
-    streams.where(claimedOn::add).forEach(inbox -> send(inbox, claim));
+    streams.where(claimedOn::add).forEach(orderQueue -> send(orderQueue, claim));
     for (Asked each : asked) {
       send(
-          each.inbox(),
+          each.orderQueue(),
           ReportBuilder.echoed(Epoch.NONE, Mark.getDefaultInstance(), 0, 0, true)
               .setId(each.order().getId())
               .build());
     }
   }
 
-  private void send(OrderQueue inbox, Report report) {
-    if (!inbox.isEnded()) {
-      outbox.emit(new Effect.Send(inbox.stream(), List.of(report)));
+  private void send(OrderQueue orderQueue, Report report) {
+    if (!orderQueue.isEnded()) {
+      outbox.emit(new Effect.Send(orderQueue.stream(), List.of(report)));
     }
   }
 }

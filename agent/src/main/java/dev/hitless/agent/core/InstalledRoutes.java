@@ -31,7 +31,7 @@ import java.util.TreeSet;
  */
 final class InstalledRoutes {
   private final Outbox outbox;
-  private final CablingChecks links;
+  private final CablingChecks cablingChecks;
   private final DirtyPartitions dirty;
   private RouteTable table = RouteTable.NONE;
 
@@ -47,10 +47,10 @@ final class InstalledRoutes {
   private Effect.RunBfd watched = new Effect.RunBfd(Set.of(), false, Set.of(), false);
   private boolean lacksBfdEntries;
 
-  InstalledRoutes(Outbox outbox, CablingChecks links, DirtyPartitions dirty) {
+  InstalledRoutes(Outbox outbox, CablingChecks cablingChecks, DirtyPartitions dirty) {
     this.dirty = dirty;
     this.outbox = outbox;
-    this.links = links;
+    this.cablingChecks = cablingChecks;
   }
 
   RouteTable table() {
@@ -61,9 +61,9 @@ final class InstalledRoutes {
   void recall(List<Flow> fixtures) {
     table = RouteEntries.read(fixtures);
     isComplete = !table.isNone();
-    links.bfd().setHasRoutes(isComplete);
+    cablingChecks.bfd().setHasRoutes(isComplete);
     doubted = RouteEntries.avoidedAmong(fixtures);
-    links.returning().await(doubted);
+    cablingChecks.returning().await(doubted);
   }
 
   void set(RouteTable next) {
@@ -86,15 +86,15 @@ final class InstalledRoutes {
     }
     if (!isComplete && !order.getMoreFollow()) {
       isComplete = true;
-      links.bfd().onRouted();
-      lacksBfdEntries = links.bfd().turns();
-      links.returning().answerUnasked(links.ports());
+      cablingChecks.bfd().onRouted();
+      lacksBfdEntries = cablingChecks.bfd().turns();
+      cablingChecks.returning().answerUnasked(cablingChecks.ports());
     }
     return Report.newBuilder()
         .setRouted(
             Routed.newBuilder()
                 .setDigest(table.digest())
-                .setAwaitsMore(links.bfd().awaitsRoutes()));
+                .setAwaitsMore(cablingChecks.bfd().awaitsRoutes()));
   }
 
   /** Those fixtures, whose links' entries must be up to date, with the routes as they should be. */
@@ -121,30 +121,32 @@ final class InstalledRoutes {
     if (table.isNone()) {
       return false;
     }
-    if (!seen.equals(links.told())) {
-      seen = links.told();
+    if (!seen.equals(cablingChecks.told())) {
+      seen = cablingChecks.told();
       Cabling now = seen.orElse(Cabling.getDefaultInstance());
-      links.returning().follow(LinkFaults.in(now).keySet());
+      cablingChecks.returning().follow(LinkFaults.in(now).keySet());
       unanswering = LinkFaults.in(now.toBuilder().clearBfdDown().clearNoCarrier().build()).keySet();
     }
-    links.returning().speak(port -> isComplete && !dirty.exists() && links.isOpen(port));
+    cablingChecks
+        .returning()
+        .speak(port -> isComplete && !dirty.exists() && cablingChecks.isOpen(port));
     Set<Integer> before = doubted;
     doubted = new HashSet<>(unanswering);
-    doubted.addAll(links.returning().avoidedAmong(links.ports()));
+    doubted.addAll(cablingChecks.returning().avoidedAmong(cablingChecks.ports()));
     return !doubted.equals(before);
   }
 
   private void watchLinks() {
-    Set<Integer> ports = links.ports();
-    Set<Integer> turned = links.bfd().turnedAmong(ports);
-    boolean direct = links.bfd().isOff();
+    Set<Integer> ports = cablingChecks.ports();
+    Set<Integer> turned = cablingChecks.bfd().turnedAmong(ports);
+    boolean direct = cablingChecks.bfd().isOff();
     if (!watched.equals(new Effect.RunBfd(ports, !table.isNone(), turned, direct))) {
       watched =
           new Effect.RunBfd(new TreeSet<>(ports), !table.isNone(), new TreeSet<>(turned), direct);
       outbox.emit(watched);
     }
-    if (!dirty.exists() && links.passesFrames()) {
-      links.bfd().speak(ports);
+    if (!dirty.exists() && cablingChecks.passesFrames()) {
+      cablingChecks.bfd().speak(ports);
     }
   }
 

@@ -52,16 +52,17 @@ final class LinkDrainer {
                 .toList()));
   }
 
-  void onAnswer(CablingCheck link, LinkFrames.Answer answer, DigestKey key) {
+  void onAnswer(CablingCheck cablingCheck, LinkFrames.Answer answer, DigestKey key) {
     LinkFrames.Errand errand = answer.errand();
-    if (answer.nonce() != seal(key, link.port, errand) || !link.takeDrained(answer)) {
+    if (answer.nonce() != seal(key, cablingCheck.port, errand)
+        || !cablingCheck.takeDrained(answer)) {
       return;
     }
     var drained = Drained.newBuilder().setAskedMs(errand.askedMs());
     Gathering gathering = gatherings.get(errand.number());
     if (gathering == null) {
-      streams.tellOfDrain(errand.stream(), drained.setPort(link.port).build());
-    } else if (gathering.awaited().remove(link.port) && gathering.awaited().isEmpty()) {
+      streams.tellOfDrain(errand.stream(), drained.setPort(cablingCheck.port).build());
+    } else if (gathering.awaited().remove(cablingCheck.port) && gathering.awaited().isEmpty()) {
       gatherings.remove(errand.number());
       streams.tellOfDrain(errand.stream(), drained.addAllPorts(gathering.ports()).build());
     }

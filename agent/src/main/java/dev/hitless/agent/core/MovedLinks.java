@@ -32,8 +32,9 @@ final class MovedLinks {
     tells = Feature.NEIGHBOURS_TELL_OF_MOVES.isOnAt(level);
   }
 
-  static boolean mayHaveMoved(CablingCheck link) {
-    return link.isWrong() && Port.areOfOneSwitch(link.closedFor(), link.expected);
+  static boolean mayHaveMoved(CablingCheck cablingCheck) {
+    return cablingCheck.isWrong()
+        && Port.areOfOneSwitch(cablingCheck.closedFor(), cablingCheck.expected);
   }
 
   /** Answers the far agent, if that frame is its question. */
@@ -49,11 +50,11 @@ final class MovedLinks {
    * Whether the frame says that the port which has answered is the right one, by a newer record
    * than this agent or its switch has seen.
    */
-  boolean isMovedBy(PortFrame frame, CablingCheck link, Mark surveyed) {
+  boolean isMovedBy(PortFrame frame, CablingCheck cablingCheck, Mark surveyed) {
     Optional<FabricWord> word = FabricWord.in(frame.bytes());
-    return mayHaveMoved(link)
-        && word.filter(said -> said.from() == link.closedFor())
-            .filter(said -> said.linkedTo() == new Port(id, link.port).address())
+    return mayHaveMoved(cablingCheck)
+        && word.filter(said -> said.from() == cablingCheck.closedFor())
+            .filter(said -> said.linkedTo() == new Port(id, cablingCheck.port).address())
             .map(said -> Mark.newBuilder().setEpoch(said.epoch()).setPosition(said.position()))
             .map(Mark.Builder::build)
             .filter(mark -> InstalledTables.isNewer(mark, tables.mark()))

@@ -53,12 +53,12 @@ final class OrderBatch {
   private static final int FULL_ORDERS = 1_000;
 
   /** An order, and the answer that it gets if the bundle is applied. */
-  record Taken(OrderQueue inbox, Order order, Report.Builder answer) {}
+  record Taken(OrderQueue orderQueue, Order order, Report.Builder answer) {}
 
   private record Replaced(TenantNumber tenant, InstalledSlice old) {}
 
   private final InstalledTables tables;
-  private final DriftRepair upkeep;
+  private final DriftRepair driftRepair;
   private final FlowCache cache;
   private final Epoch epoch;
   private final long epochSeal;
@@ -70,16 +70,20 @@ final class OrderBatch {
   private final Set<Integer> written = new HashSet<>();
   private final List<TenantNumber> staleInCache = new ArrayList<>();
   private final List<Zones.Use> newZones = new ArrayList<>();
-  private final BatchCounts tally = new BatchCounts();
+  private final BatchCounts batchCounts = new BatchCounts();
   private Optional<StagedWriteSplitter> staging = Optional.empty();
   private int peakRules;
   private int peakAttachments;
 
   OrderBatch(
-      InstalledTables tables, DriftRepair upkeep, FlowCache cache, Epoch epoch, long epochSeal) {
+      InstalledTables tables,
+      DriftRepair driftRepair,
+      FlowCache cache,
+      Epoch epoch,
+      long epochSeal) {
     this.cache = cache;
     this.tables = tables;
-    this.upkeep = upkeep;
+    this.driftRepair = driftRepair;
     this.epoch = epoch;
     this.epochSeal = epochSeal;
     markBefore = tables.mark();
@@ -119,7 +123,7 @@ final class OrderBatch {
   }
 
   List<Effect.Fact> facts() {
-    return tally.facts(epoch);
+    return batchCounts.facts(epoch);
   }
 
   /** A tenant's second write waits for the next bundle, or it could not be staged. */
@@ -130,8 +134,8 @@ final class OrderBatch {
   }
 
   /** Takes the inbox's next order, which must have room, and no newer epoch than this batch. */
-  void takeFrom(OrderQueue inbox) {
-    Order order = inbox.take();
+  void takeFrom(OrderQueue orderQueue) {
+    Order order = orderQueue.take();
     Report.Builder answer;
     try {
       answer = decide(order);
@@ -139,7 +143,7 @@ final class OrderBatch {
       answer =
           ReportBuilder.declined(Declined.Cause.FAILED, String.valueOf(senseless.getMessage()));
     }
-    taken.add(new Taken(inbox, order, answer));
+    taken.add(new Taken(orderQueue, order, answer));
   }
 
   void onApplied() {
@@ -161,13 +165,13 @@ final class OrderBatch {
 
   private Report.Builder decide(Order order) {
     if (!order.hasEcho() && order.getEpoch() != epoch.value()) {
-      tally.reject(new Epoch(order.getEpoch()));
+      batchCounts.reject(new Epoch(order.getEpoch()));
       return ReportBuilder.fenced(epoch, epochSeal, tables.mark());
     }
     return switch (order.getKindCase()) {
       case ECHO -> echo(order.getEcho());
-      case SURVEY -> ReportBuilder.surveyed(order.getSurvey(), tables, upkeep);
-      case SET_ROUTES -> upkeep.routes().answer(order.getSetRoutes());
+      case SURVEY -> ReportBuilder.surveyed(order.getSurvey(), tables, driftRepair);
+      case SET_ROUTES -> driftRepair.routes().answer(order.getSetRoutes());
       case LIST_SLICES -> ReportBuilder.listed(order.getListSlices(), tables);
       case WRITE -> write(order.getWrite(), order.getMark());
       case RELEASE, ADMIT, TURN_AWAY, NEIGHBOUR, DRAIN, KIND_NOT_SET ->
@@ -181,21 +185,26 @@ final class OrderBatch {
             epoch,
             tables.mark(),
             tables.usage().rules(),
-            upkeep.ruleLimit(),
-            upkeep.settings().isEmpty());
+            driftRepair.ruleLimit(),
+            driftRepair.settings().isEmpty());
     answer.getEchoedBuilder().setEpochSeal(epochSeal);
-    upkeep.routes().over(echo.getRoutesOverList()).ifPresent(answer.getEchoedBuilder()::setRoutes);
+    driftRepair
+        .routes()
+        .over(echo.getRoutesOverList())
+        .ifPresent(answer.getEchoedBuilder()::setRoutes);
     if (echo.getWithLinks()) {
-      answer.getEchoedBuilder().putAllRoutedTargets(upkeep.routes().targetsByPort());
-      answer.getEchoedBuilder().getOpenLinksBuilder().addAllPorts(upkeep.linkPorts());
-      upkeep.proofs().all().ifPresent(answer.getEchoedBuilder()::setCabling);
+      answer.getEchoedBuilder().putAllRoutedTargets(driftRepair.routes().targetsByPort());
+      answer.getEchoedBuilder().getOpenLinksBuilder().addAllPorts(driftRepair.linkPorts());
+      driftRepair.cablingChecks().all().ifPresent(answer.getEchoedBuilder()::setCabling);
     }
     return answer;
   }
 
   private Report.Builder write(Write write, Mark mark) {
     SwitchSettings settings =
-        upkeep.settings().orElseThrow(() -> new InvalidPolicyException("a write before a survey"));
+        driftRepair
+            .settings()
+            .orElseThrow(() -> new InvalidPolicyException("a write before a survey"));
     var tenant = new TenantNumber(write.getTenant());
     InstalledSlice held = tables.of(tenant).verified(tenant, settings.key());
     Optional<LiveSlice> desired = SliceWrites.resolveAgainst(write, held.live(), settings.key());
@@ -203,12 +212,12 @@ final class OrderBatch {
       return ReportBuilder.declined(
           Declined.Cause.MISMATCH, "doesn't hold the slice that was expected");
     }
-    if (isPrepare(write) && upkeep.routes().lacksRouteFor(held.live(), desired.get())) {
+    if (isPrepare(write) && driftRepair.routes().lacksRouteFor(held.live(), desired.get())) {
       return ReportBuilder.declined(
           Declined.Cause.UNROUTED,
           "has no route yet to a switch that the change sends towards. See: hitless link list --down");
     }
-    if (upkeep.ipv6() == Ipv6Fixtures.NONE) {
+    if (driftRepair.ipv6() == Ipv6Fixtures.NONE) {
       MissingFeatures.requireNoIpv6(desired.get());
     }
     OptionalInt zone =
@@ -223,12 +232,14 @@ final class OrderBatch {
                 desired.get(), settings.key(), Feature.HIDDEN_OLD_ENTRIES.isOnAt(settings.level()))
             .inZone(zone.getAsInt())
             .inForm(
-                upkeep.forms().after(held, desired.get().stamp(), write.getHasSilentLeftovers()));
+                driftRepair
+                    .forms()
+                    .after(held, desired.get().stamp(), write.getHasSilentLeftovers()));
     InstalledSlice next = InstalledSlice.of(placement);
     Optional<Report.Builder> refusal =
         admit(tenant, next, settings.capacity())
-            .or(() -> upkeep.ports().takenFrom(held, next, write).map(OrderBatch::portIsTaken))
-            .or(() -> upkeep.ports().keptFrom(next, write).map(OrderBatch::portIsKept));
+            .or(() -> driftRepair.ports().takenFrom(held, next, write).map(OrderBatch::portIsTaken))
+            .or(() -> driftRepair.ports().keptFrom(next, write).map(OrderBatch::portIsKept));
     if (refusal.isPresent()) {
       return refusal.get();
     }
@@ -237,7 +248,7 @@ final class OrderBatch {
     peakRules = Math.max(peakRules, tables.usage().rules());
     peakAttachments = Math.max(peakAttachments, tables.usage().attachments());
     if (diff.size() >= BundleSplitter.MIN_CHANGES) {
-      int room = Math.max(0, upkeep.ruleLimit() - peakRules);
+      int room = Math.max(0, driftRepair.ruleLimit() - peakRules);
       OptionalInt attachmentRoom =
           !Feature.STAGED_ATTACHMENTS.isOnAt(settings.level())
               ? OptionalInt.empty()
@@ -253,16 +264,16 @@ final class OrderBatch {
         staleInCache.add(tenant);
       }
     }
-    tally.accept(diff, held instanceof InstalledSlice.Damaged);
-    List<Flow> tracking = held.zone() == next.zone() ? List.of() : upkeep.trackerFixtures();
+    batchCounts.accept(diff, held instanceof InstalledSlice.Damaged);
+    List<Flow> tracking = held.zone() == next.zone() ? List.of() : driftRepair.trackerFixtures();
     replace(tenant, held, next, settings, write);
     if (held.zone() != next.zone()) {
-      FlowDiff.between(tracking, upkeep.trackerFixtures()).addTo(bundle);
+      FlowDiff.between(tracking, driftRepair.trackerFixtures()).addTo(bundle);
       if (next.zone() != TrackerFlows.NO_ZONE) {
         newZones.add(new Zones.Use(next.zone(), tenant));
       }
     }
-    whenApplied.add(() -> upkeep.ports().onWritten(held, next, write));
+    whenApplied.add(() -> driftRepair.ports().onWritten(held, next, write));
     return ReportBuilder.written();
   }
 
@@ -307,7 +318,7 @@ final class OrderBatch {
       Write write) {
     replaced.add(new Replaced(tenant, held));
     written.add(tenant.value());
-    Set<Integer> disputed = upkeep.ports().onAttaching(held, next, write);
+    Set<Integer> disputed = driftRepair.ports().onAttaching(held, next, write);
     if (disputed.isEmpty() && Set.copyOf(held.claims()).equals(Set.copyOf(next.claims()))) {
       tables.put(tenant, next);
       return;
@@ -316,11 +327,11 @@ final class OrderBatch {
     tables.put(tenant, next);
     SortedSet<Integer> after = settings.portsInUse(tables);
     if (!before.equals(after) || !disputed.isEmpty()) {
-      List<Flow> entries = upkeep.ports().entriesFor(before);
-      upkeep.ports().dispute(disputed);
-      upkeep.ports().onPortsAdded(before, after, new PortUse(write, next.live()));
+      List<Flow> entries = driftRepair.ports().entriesFor(before);
+      driftRepair.ports().dispute(disputed);
+      driftRepair.ports().onPortsAdded(before, after, new PortUse(write, next.live()));
       FlowDiff.between(BaseFlows.turnbacks(before), BaseFlows.turnbacks(after)).addTo(bundle);
-      FlowDiff.between(entries, upkeep.ports().entriesFor(after)).addTo(bundle);
+      FlowDiff.between(entries, driftRepair.ports().entriesFor(after)).addTo(bundle);
     }
   }
 }

@@ -22,27 +22,27 @@ final class QuarantineRelease {
   private final Outbox outbox;
   private final InstalledTables tables;
   private final Streams streams;
-  private final DriftRepair upkeep;
+  private final DriftRepair driftRepair;
   private final Identification identification;
 
   QuarantineRelease(
       Outbox outbox,
       InstalledTables tables,
       Streams streams,
-      DriftRepair upkeep,
+      DriftRepair driftRepair,
       Identification identification) {
     this.identification = identification;
     this.outbox = outbox;
     this.tables = tables;
     this.streams = streams;
-    this.upkeep = upkeep;
+    this.driftRepair = driftRepair;
   }
 
   /** Takes the inbox's next order, and starts one request. */
-  void serve(OrderQueue inbox, Epoch current, Consumer<Epoch> onEpoch) {
-    Order order = inbox.take();
+  void serve(OrderQueue orderQueue, Epoch current, Consumer<Epoch> onEpoch) {
+    Order order = orderQueue.take();
     Consumer<Report.Builder> decline =
-        answer -> streams.send(inbox, List.of(answer.setId(order.getId()).build()));
+        answer -> streams.send(orderQueue, List.of(answer.setId(order.getId()).build()));
     if (order.getRelease().getEpoch() != current.value()
         || !order.getRelease().getMark().equals(tables.mark())) {
       outbox.confirmMaster(
@@ -56,7 +56,7 @@ final class QuarantineRelease {
         new Effect.Apply(List.of(FlowMod.add(MarkEntry.of(order.getMark()))), List.of()),
         () -> {
           tables.setMark(order.getMark());
-          upkeep.forgetRevision();
+          driftRepair.forgetRevision();
           identification.join(
               new ClusterId(order.getRelease().getClusterId()),
               () -> replace(current, new Epoch(order.getEpoch()), onEpoch));

@@ -30,19 +30,19 @@ final class ReportBuilder {
   private ReportBuilder() {}
 
   static Report hello(
-      Claim claim, Epoch epoch, long epochSeal, InstalledTables tables, DriftRepair upkeep) {
+      Claim claim, Epoch epoch, long epochSeal, InstalledTables tables, DriftRepair driftRepair) {
     var hello =
         Hello.newBuilder()
-            .setHighest(highest(tables, upkeep.settings()))
-            .addAllLinkPorts(upkeep.linkPorts())
-            .addAllGuards(GuardEntries.read(upkeep.fixtures()))
+            .setHighest(highest(tables, driftRepair.settings()))
+            .addAllLinkPorts(driftRepair.linkPorts())
+            .addAllGuards(GuardEntries.read(driftRepair.fixtures()))
             .setSwitch(claim.getSwitch())
             .setClaim(claim)
-            .setDrainsLinks(upkeep.proofs().passesFrames())
+            .setDrainsLinks(driftRepair.cablingChecks().passesFrames())
             .setEpoch(epoch.value())
             .setEpochSeal(epochSeal)
             .setMark(tables.mark());
-    upkeep.proofs().told().ifPresent(hello::setCabling);
+    driftRepair.cablingChecks().told().ifPresent(hello::setCabling);
     return Report.newBuilder()
         .setHello(hello.setLevel(FormatLevel.SUPPORTED).setRelease(Release.NAME))
         .build();
@@ -87,7 +87,7 @@ final class ReportBuilder {
                 .setUnsurveyed(unsurveyed));
   }
 
-  static Report.Builder surveyed(Survey survey, InstalledTables tables, DriftRepair upkeep) {
+  static Report.Builder surveyed(Survey survey, InstalledTables tables, DriftRepair driftRepair) {
     if (!SwitchSettings.isSensible(survey)) {
       return declined(
           Declined.Cause.FAILED, "a survey's shard count, key, capacity or port is out of range");
@@ -98,9 +98,9 @@ final class ReportBuilder {
         .setSurveyed(
             Surveyed.newBuilder()
                 .addAllDigests(digests)
-                .setRoutesDigest(upkeep.routes().table().digest())
+                .setRoutesDigest(driftRepair.routes().table().digest())
                 .setGuardsRevision(
-                    upkeep.settings().map(known -> known.guards().revision()).orElse(0L)));
+                    driftRepair.settings().map(known -> known.guards().revision()).orElse(0L)));
   }
 
   static Report.Builder listed(ListSlices request, InstalledTables tables) {

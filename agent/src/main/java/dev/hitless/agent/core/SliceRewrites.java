@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class SliceRewrites {
   private final Outbox outbox;
   private final InstalledTables tables;
-  private final DriftRepair upkeep;
+  private final DriftRepair driftRepair;
   private final FlowCache cache;
   private final SequencedSet<TenantNumber> due = new LinkedHashSet<>();
   private final List<TenantNumber> refused = new ArrayList<>();
@@ -37,16 +37,16 @@ final class SliceRewrites {
   private boolean wentLast;
   private boolean freesZones;
 
-  SliceRewrites(Outbox outbox, InstalledTables tables, DriftRepair upkeep, FlowCache cache) {
+  SliceRewrites(Outbox outbox, InstalledTables tables, DriftRepair driftRepair, FlowCache cache) {
     this.outbox = outbox;
     this.tables = tables;
-    this.upkeep = upkeep;
+    this.driftRepair = driftRepair;
     this.cache = cache;
   }
 
   void banFragments(Set<FragmentBan> bans) {
     banned = bans;
-    upkeep.forms().banFragments(bans);
+    driftRepair.forms().banFragments(bans);
     due.addAll(tables.zones().tenants());
   }
 
@@ -63,19 +63,19 @@ final class SliceRewrites {
 
   /** Whether it has begun a request. Commits that wait get every other turn. */
   boolean takeTurn(Streams streams) {
-    if (upkeep.forms().takeStale()) {
-      upkeep.rewriteFixtures();
+    if (driftRepair.forms().takeStale()) {
+      driftRepair.rewriteFixtures();
       return true;
     }
-    if (freesZones && upkeep.settings().isPresent()) {
+    if (freesZones && driftRepair.settings().isPresent()) {
       freesZones = false;
       if (tables.zones().forgetUnused(tenant -> cache.isPast(cache.waitFor(tenant)))) {
-        upkeep.setLimits(() -> {});
+        driftRepair.setLimits(() -> {});
         return true;
       }
     }
     // Settings show that the switch has taken its fixtures.
-    boolean mayConvert = upkeep.forms().isCurrent() && upkeep.settings().isPresent();
+    boolean mayConvert = driftRepair.forms().isCurrent() && driftRepair.settings().isPresent();
     if (mayConvert && !converts) {
       due.addAll(tables.tenants());
     }
@@ -106,7 +106,7 @@ final class SliceRewrites {
             ? now
             : now.droppingFragments(
                 banned.contains(FragmentBan.ofZone(now.zone()))
-                    && !upkeep.forms().passesFragments());
+                    && !driftRepair.forms().passesFragments());
     if (tables.zones().isForeign(now.zone())) {
       next = next.inZone(tables.zones().findFor(tenant, now.zone()).orElse(now.zone()));
     }
@@ -119,7 +119,8 @@ final class SliceRewrites {
     List<Zones.Use> newZones =
         next.zone() == held.zone() ? List.of() : List.of(new Zones.Use(next.zone(), tenant));
     outbox.applyWrites(
-        new Effect.Apply(bundle, List.of(), upkeep.pagedIn(bundle), Optional.empty(), newZones),
+        new Effect.Apply(
+            bundle, List.of(), driftRepair.pagedIn(bundle), Optional.empty(), newZones),
         () -> {
           tables.put(tenant, InstalledSlice.of(next));
           cache.onSliceChanged(tenant);

@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 /** The current stream to each controller. An ended stream's waiting orders end with it. */
 final class Streams {
   /** It is true of packets once the {@link FlowCache} is past that wait. */
-  private record Held(OrderQueue inbox, Report report, long cacheWait) {
+  private record Held(OrderQueue orderQueue, Report report, long cacheWait) {
     /** The others describe the whole switch, and keep their place in the stream. */
     boolean commutes() {
       return report.hasWritten() || report.hasDeclined() || report.hasEchoed();
@@ -27,7 +27,7 @@ final class Streams {
   }
 
   private final Outbox outbox;
-  private final DirtyPartitions suspicion;
+  private final DirtyPartitions dirtyPartitions;
   private final FlowCache cache;
   private final Map<String, OrderQueue> byController = new LinkedHashMap<>();
   private List<Held> held = new ArrayList<>();
@@ -35,9 +35,9 @@ final class Streams {
   /** The tables have been suspected while reports were held, and no release has followed. */
   private boolean doubted;
 
-  Streams(Outbox outbox, DirtyPartitions suspicion, FlowCache cache) {
+  Streams(Outbox outbox, DirtyPartitions dirtyPartitions, FlowCache cache) {
     this.outbox = outbox;
-    this.suspicion = suspicion;
+    this.dirtyPartitions = dirtyPartitions;
     this.cache = cache;
   }
 
@@ -56,59 +56,61 @@ final class Streams {
   }
 
   void endAll(String why) {
-    for (OrderQueue inbox : where(_ -> true)) {
-      end(inbox.stream());
-      outbox.emit(new Effect.EndStream(inbox.stream(), why));
+    for (OrderQueue orderQueue : where(_ -> true)) {
+      end(orderQueue.stream());
+      outbox.emit(new Effect.EndStream(orderQueue.stream(), why));
     }
   }
 
   void receive(long stream, List<Order> orders) {
-    if (find(stream).filter(inbox -> !inbox.add(orders)).isPresent()) {
+    if (find(stream).filter(orderQueue -> !orderQueue.add(orders)).isPresent()) {
       end(stream);
       outbox.emit(new Effect.EndStream(stream, "too many orders wait for this switch"));
     }
   }
 
   private Optional<OrderQueue> find(long stream) {
-    return byController.values().stream().filter(inbox -> inbox.stream() == stream).findFirst();
+    return byController.values().stream()
+        .filter(orderQueue -> orderQueue.stream() == stream)
+        .findFirst();
   }
 
   long waitingBytes() {
     long bytes = 0;
-    for (OrderQueue inbox : byController.values()) {
-      bytes += inbox.bytes();
+    for (OrderQueue orderQueue : byController.values()) {
+      bytes += orderQueue.bytes();
     }
     return bytes;
   }
 
   List<OrderQueue> where(Predicate<OrderQueue> test) {
     var found = new ArrayList<OrderQueue>();
-    for (OrderQueue inbox : byController.values()) {
-      if (test.test(inbox)) {
-        found.add(inbox);
+    for (OrderQueue orderQueue : byController.values()) {
+      if (test.test(orderQueue)) {
+        found.add(orderQueue);
       }
     }
     return found;
   }
 
   /** Holds the reports back until the agent can vouch for its switch and all that it caches. */
-  void send(OrderQueue inbox, List<Report> reports) {
-    reports.forEach(report -> held.add(new Held(inbox, report, cache.waitForEveryChange())));
+  void send(OrderQueue orderQueue, List<Report> reports) {
+    reports.forEach(report -> held.add(new Held(orderQueue, report, cache.waitForEveryChange())));
     sendWhatIsTrue();
   }
 
   /** For the next {@link #sendWhatIsTrue}. An answer to a write waits for no other tenant's. */
-  void answer(OrderQueue inbox, Order order, Report report) {
+  void answer(OrderQueue orderQueue, Order order, Report report) {
     long wait =
         report.hasWritten()
             ? cache.waitFor(new TenantNumber(order.getWrite().getTenant()))
             : report.hasEchoed() || report.hasDeclined() ? 0 : cache.waitForEveryChange();
-    held.add(new Held(inbox, report, wait));
+    held.add(new Held(orderQueue, report, wait));
   }
 
   /** To be called after every event, before a suspected part is taken for mending. */
   void sendWhatIsTrue() {
-    doubted = !held.isEmpty() && (doubted || suspicion.exists());
+    doubted = !held.isEmpty() && (doubted || dirtyPartitions.exists());
     if (doubted || held.isEmpty()) {
       return;
     }
@@ -116,12 +118,12 @@ final class Streams {
     var mayBeOvertaken = new HashMap<OrderQueue, Boolean>();
     var left = new ArrayList<Held>();
     for (Held each : held) {
-      Boolean ahead = mayBeOvertaken.get(each.inbox());
+      Boolean ahead = mayBeOvertaken.get(each.orderQueue());
       if (cache.isPast(each.cacheWait()) && (ahead == null || (ahead && each.commutes()))) {
-        ready.computeIfAbsent(each.inbox(), _ -> new ArrayList<>()).add(each.report());
-      } else if (!each.inbox().isEnded()) {
+        ready.computeIfAbsent(each.orderQueue(), _ -> new ArrayList<>()).add(each.report());
+      } else if (!each.orderQueue().isEnded()) {
         left.add(each);
-        mayBeOvertaken.merge(each.inbox(), each.commutes(), Boolean::logicalAnd);
+        mayBeOvertaken.merge(each.orderQueue(), each.commutes(), Boolean::logicalAnd);
       }
     }
     held = left;
@@ -131,27 +133,27 @@ final class Streams {
   /** This confirms nothing, so it is never held back. */
   void tellOfDrift() {
     var drifted = Report.newBuilder().setDrifted(Drifted.getDefaultInstance()).build();
-    for (OrderQueue inbox : where(each -> hasSentHello(each) && !each.isToldOfDrift())) {
-      inbox.noteToldOfDrift();
-      emit(inbox, List.of(drifted));
+    for (OrderQueue orderQueue : where(each -> hasSentHello(each) && !each.isToldOfDrift())) {
+      orderQueue.noteToldOfDrift();
+      emit(orderQueue, List.of(drifted));
     }
   }
 
   /** As {@link #tell}, on the streams that are not among those told, which it brings up to date. */
   void tellOnce(Supplier<Report> news, Set<Long> told) {
     List<OrderQueue> hearers =
-        where(inbox -> hasSentHello(inbox) && !told.contains(inbox.stream()));
-    for (OrderQueue inbox : hearers) {
+        where(orderQueue -> hasSentHello(orderQueue) && !told.contains(orderQueue.stream()));
+    for (OrderQueue orderQueue : hearers) {
       told.removeIf(stream -> find(stream).isEmpty());
-      told.add(inbox.stream());
-      emit(inbox, List.of(news.get()));
+      told.add(orderQueue.stream());
+      emit(orderQueue, List.of(news.get()));
     }
   }
 
   /** For news that confirms nothing. Returns whether any controller has been sent it. */
   boolean tell(Report news) {
     List<OrderQueue> hearers = where(this::hasSentHello);
-    hearers.forEach(inbox -> emit(inbox, List.of(news)));
+    hearers.forEach(orderQueue -> emit(orderQueue, List.of(news)));
     return !hearers.isEmpty();
   }
 
@@ -159,18 +161,21 @@ final class Streams {
   void tellOfDrain(long stream, Drained drained) {
     find(stream)
         .filter(this::hasSentHello)
-        .ifPresent(inbox -> emit(inbox, List.of(Report.newBuilder().setDrained(drained).build())));
+        .ifPresent(
+            orderQueue ->
+                emit(orderQueue, List.of(Report.newBuilder().setDrained(drained).build())));
   }
 
   /** The controllers accept no successor while this agent may still be serving. */
   void tellOfDemotion() {
     var demoted = Report.newBuilder().setDemoted(Demoted.getDefaultInstance()).build();
-    where(this::hasSentHello).forEach(inbox -> emit(inbox, List.of(demoted)));
+    where(this::hasSentHello).forEach(orderQueue -> emit(orderQueue, List.of(demoted)));
   }
 
-  boolean hasSentHello(OrderQueue inbox) {
-    return inbox.isGreeted()
-        && held.stream().noneMatch(each -> each.inbox() == inbox && each.report().hasHello());
+  boolean hasSentHello(OrderQueue orderQueue) {
+    return orderQueue.isGreeted()
+        && held.stream()
+            .noneMatch(each -> each.orderQueue() == orderQueue && each.report().hasHello());
   }
 
   /** Whether any wait for a {@link #release}. No order is served meanwhile. */
@@ -186,16 +191,16 @@ final class Streams {
   /** What was held back may never be true now. Its controllers learn that they don't know. */
   void endWaiting() {
     for (Held each : held) {
-      if (!each.inbox().isEnded()) {
-        end(each.inbox().stream());
-        outbox.emit(new Effect.EndStream(each.inbox().stream(), "the switch can't be mended"));
+      if (!each.orderQueue().isEnded()) {
+        end(each.orderQueue().stream());
+        outbox.emit(new Effect.EndStream(each.orderQueue().stream(), "the switch can't be mended"));
       }
     }
   }
 
-  private void emit(OrderQueue inbox, List<Report> reports) {
-    if (!inbox.isEnded()) {
-      outbox.emit(new Effect.Send(inbox.stream(), reports));
+  private void emit(OrderQueue orderQueue, List<Report> reports) {
+    if (!orderQueue.isEnded()) {
+      outbox.emit(new Effect.Send(orderQueue.stream(), reports));
     }
   }
 }

@@ -34,9 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class Takeover {
   private final Outbox outbox;
   private final InstalledTables tables;
-  private final DirtyPartitions suspicion;
+  private final DirtyPartitions dirtyPartitions;
   private final Identification identification;
-  private final CablingChecks links;
+  private final CablingChecks cablingChecks;
   private final ServiceHistory former;
   private final Consumer<Effect.Serving> done;
   private final Deque<TablePartition> unread = new ArrayDeque<>();
@@ -51,16 +51,16 @@ final class Takeover {
   Takeover(
       Outbox outbox,
       InstalledTables tables,
-      DirtyPartitions suspicion,
+      DirtyPartitions dirtyPartitions,
       Identification identification,
-      CablingChecks links,
+      CablingChecks cablingChecks,
       ServiceHistory former,
       @Nullable LastKnownTables memory,
       Consumer<Effect.Serving> done) {
     this.outbox = outbox;
     this.tables = tables;
-    this.suspicion = suspicion;
-    this.links = links;
+    this.dirtyPartitions = dirtyPartitions;
+    this.cablingChecks = cablingChecks;
     this.former = former;
     this.memory = memory;
     this.identification = identification;
@@ -102,13 +102,13 @@ final class Takeover {
 
   /** What changes meanwhile stays suspected, so a writer who keeps on can't hold this up. */
   private void readSuspected(Runnable then) {
-    unread.addAll(suspicion.takeAll());
+    unread.addAll(dirtyPartitions.takeAll());
     readUnread(then);
   }
 
   /** Goes on for as long as each round leaves less to read than the one before. */
   private void catchUp(int readBefore) {
-    int behind = suspicion.tenantPartCount();
+    int behind = dirtyPartitions.tenantPartCount();
     if (behind == 0 || behind >= readBefore) {
       chooseGeneration();
     } else {
@@ -118,7 +118,7 @@ final class Takeover {
 
   /** Nearly every write changes the mark among the fixtures, so those are left until the end. */
   private void readChangedTenants(Runnable then) {
-    unread.addAll(suspicion.takeTenantParts());
+    unread.addAll(dirtyPartitions.takeTenantParts());
     readUnread(then);
   }
 
@@ -128,7 +128,7 @@ final class Takeover {
       then.run();
       return;
     }
-    suspicion.remove(part);
+    dirtyPartitions.remove(part);
     outbox.read(
         part,
         dump -> {
@@ -269,7 +269,7 @@ final class Takeover {
     outbox.askRole(
         Role.MASTER,
         tenure.stored(),
-        () -> links.askAhead(fixtures, () -> identification.write(this::readAsMaster)));
+        () -> cablingChecks.askAhead(fixtures, () -> identification.write(this::readAsMaster)));
   }
 
   private void readAsMaster() {
@@ -279,7 +279,7 @@ final class Takeover {
         disk ->
             readSuspected(
                 () -> {
-                  withStrays.forEach(suspicion::add);
+                  withStrays.forEach(dirtyPartitions::add);
                   tenure = tenure.serving();
                   done.accept(
                       new Effect.Serving(

@@ -184,10 +184,10 @@ public final class AdoptCommand extends OperatorCommand {
     OldFabric old = dumps.of(session().fabric());
     List<String> tenants = new TenantNames(names).resolve(session());
     Set<Finding.Kind> kinds = accepted.and(Finding.Kind.UNCARRIED);
-    var progress = new Batches(err(), "tenants compared", tenants.size());
+    var batches = new Batches(err(), "tenants compared", tenants.size());
     return TenantReport.print(
         this,
-        progress.map(
+        batches.map(
             tenants, tenant -> TenantReport.orFailure(tenant, () -> compared(tenant, old, kinds))),
         false);
   }

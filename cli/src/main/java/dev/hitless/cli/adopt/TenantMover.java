@@ -76,17 +76,18 @@ final class TenantMover {
   int run(TenantNames names, Set<Finding.Kind> accepted) {
     List<String> tenants = names.resolve(command.session());
     Fabric fabric = command.session().fabric();
-    var progress = new Batches(command.err(), "tenants compared", tenants.size());
+    var batches = new Batches(command.err(), "tenants compared", tenants.size());
     var reports = new ArrayList<TenantReport>();
     for (List<String> batch : tenants.stream().gather(Gatherers.windowFixed(BATCH)).toList()) {
       var old = new OldFabric(fabric, shell::dump);
-      var links = new WorkingFabric(command.session(), fabric);
+      var workingFabric = new WorkingFabric(command.session(), fabric);
       reports.addAll(
           write(
-              progress.map(
+              batches.map(
                   batch,
                   tenant ->
-                      TenantReport.orFailure(tenant, () -> check(tenant, old, links, accepted)))));
+                      TenantReport.orFailure(
+                          tenant, () -> check(tenant, old, workingFabric, accepted)))));
     }
     return TenantReport.print(
         command, isToHitless() ? reports : withFormerEdges(fabric, reports), hasWritten);
@@ -165,7 +166,7 @@ final class TenantMover {
   }
 
   private TenantReport check(
-      String tenant, OldFabric old, WorkingFabric links, Set<Finding.Kind> accepted) {
+      String tenant, OldFabric old, WorkingFabric workingFabric, Set<Finding.Kind> accepted) {
     boolean isToHitless = isToHitless();
     TenantPolicy stored = command.session().policy(tenant, null, !isToHitless);
     Policy policy = PolicyReader.whole(ClusterSession.itemsOf(stored));
@@ -176,7 +177,7 @@ final class TenantMover {
             : old.fabric().switches().stream().map(Fabric.Switch::id).toList();
     Batches.inParallel(edges, this::steeringOf);
     Optional<String> fault =
-        isToHitless ? faultOf(stored).or(() -> links.faultFor(policy)) : Optional.empty();
+        isToHitless ? faultOf(stored).or(() -> workingFabric.faultFor(policy)) : Optional.empty();
     if (fault.isPresent()) {
       return TenantReport.failed(tenant, "hitless can't carry it yet: " + fault.get());
     }

@@ -68,19 +68,19 @@ import java.util.function.Function;
  */
 public final class Controller {
   private final Outbox out = new Outbox();
-  private final JobScheduler workers = new JobScheduler(out);
+  private final JobScheduler jobScheduler = new JobScheduler(out);
   private final LedgerReplica replica;
-  private final PeerMessenger post;
-  private final AgentSessions switches;
-  private final AgentIdentityCheck claimants;
-  private final ShardBalancer steward;
+  private final PeerMessenger peerMessenger;
+  private final AgentSessions agentSessions;
+  private final AgentIdentityCheck agentIdentityCheck;
+  private final ShardBalancer shardBalancer;
   private final LedgerClockTicker ticker;
-  private final ClockExchange observations;
-  private final RequestRouter reception;
+  private final ClockExchange clockExchange;
+  private final RequestRouter requestRouter;
   private final AdminProposer administrator;
   private final Rollouts rollouts;
   private final Reconciler reconciler;
-  private final SuspectSliceRecorder doubtKeeper;
+  private final SuspectSliceRecorder suspectSliceRecorder;
   private final RestoreDriver restorer;
   private final Underlay underlay;
   private final GuardProgress guards;
@@ -96,24 +96,24 @@ public final class Controller {
    * @param foundingKey becomes the cluster's, if this controller writes the ledger's first record
    */
   public Controller(
-      ControllerId self, long incarnation, DigestKey foundingKey, CoreSettings tuning) {
-    replica = new LedgerReplica(self, incarnation, tuning.retention(), out);
-    post = new PeerMessenger(replica, out);
-    underlayQuestions = new UnderlayQuestions(replica, post, out);
-    switches = new AgentSessions(replica, out, underlayQuestions, findings::add);
-    claimants = new AgentIdentityCheck(replica, switches, post, out);
-    steward = new ShardBalancer(replica, out, tuning, foundingKey);
-    observations = new ClockExchange(replica, switches, post, out);
+      ControllerId self, long incarnation, DigestKey foundingKey, CoreSettings coreSettings) {
+    replica = new LedgerReplica(self, incarnation, coreSettings.retention(), out);
+    peerMessenger = new PeerMessenger(replica, out);
+    underlayQuestions = new UnderlayQuestions(replica, peerMessenger, out);
+    agentSessions = new AgentSessions(replica, out, underlayQuestions, findings::add);
+    agentIdentityCheck = new AgentIdentityCheck(replica, agentSessions, peerMessenger, out);
+    shardBalancer = new ShardBalancer(replica, out, coreSettings, foundingKey);
+    clockExchange = new ClockExchange(replica, agentSessions, peerMessenger, out);
     ticker = new LedgerClockTicker(replica, out);
-    reception = new RequestRouter(replica, switches, post, out, tuning);
-    administrator = new AdminProposer(replica, switches, post, out, tuning);
-    rollouts = new Rollouts(replica, switches, post, workers, out, tuning);
-    reconciler = new Reconciler(replica, switches, out, tuning, rollouts);
-    doubtKeeper = new SuspectSliceRecorder(replica, switches, out);
-    underlay = new Underlay(replica, switches, post, workers, out, tuning);
-    guards = new GuardProgress(replica, switches);
-    restorer = new RestoreDriver(replica, switches, underlay, out, tuning);
-    restoreMargin = tuning.restoreMargin();
+    requestRouter = new RequestRouter(replica, agentSessions, peerMessenger, out, coreSettings);
+    administrator = new AdminProposer(replica, agentSessions, peerMessenger, out, coreSettings);
+    rollouts = new Rollouts(replica, agentSessions, peerMessenger, jobScheduler, out, coreSettings);
+    reconciler = new Reconciler(replica, agentSessions, out, coreSettings, rollouts);
+    suspectSliceRecorder = new SuspectSliceRecorder(replica, agentSessions, out);
+    underlay = new Underlay(replica, agentSessions, peerMessenger, jobScheduler, out, coreSettings);
+    guards = new GuardProgress(replica, agentSessions);
+    restorer = new RestoreDriver(replica, agentSessions, underlay, out, coreSettings);
+    restoreMargin = coreSettings.restoreMargin();
   }
 
   public void on(Event event, long nowMs) {
@@ -121,7 +121,7 @@ public final class Controller {
     if (event instanceof Event.Recorded
         || event instanceof Event.LedgerRead
         || event instanceof Event.Restored) {
-      switches.onLedgerNews();
+      agentSessions.onLedgerNews();
     }
     switch (event) {
       case Event.Restored(Store store) -> restore(store);
@@ -131,24 +131,24 @@ public final class Controller {
       case Event.Lagged(long waitedMs) -> replica.onLagged(waitedMs);
       case Event.Judged(ClusterHealth verdict) -> {
         replica.onJudged(verdict);
-        post.followRoutes().forEach(reception::onRerouted);
+        peerMessenger.followRoutes().forEach(requestRouter::onRerouted);
       }
-      case Event.LeaderChanged(Optional<ControllerId> leader) -> steward.onLeader(leader);
+      case Event.LeaderChanged(Optional<ControllerId> leader) -> shardBalancer.onLeader(leader);
       case Event.MembersChanged(Set<ControllerId> members, Set<ControllerId> voters) -> {
-        steward.onMembers(members);
+        shardBalancer.onMembers(members);
         ticker.setOnlyVoter(voters.equals(Set.of(replica.self())));
       }
       case Event.AgentSaid(StreamId stream, Report report) -> onReport(stream, report);
-      case Event.AgentLost(StreamId stream) -> claimants.onLost(stream);
+      case Event.AgentLost(StreamId stream) -> agentIdentityCheck.onLost(stream);
       case Event.PeerSaid(ControllerId from, PeerMessage message) -> onMessage(from, message);
       case Event.Called(CallId id, Call call, long arrivedMs) ->
-          reception.take(id, call, arrivedMs);
-      case Event.Computed(long id, Object result) -> workers.onComputed(id, result);
+          requestRouter.take(id, call, arrivedMs);
+      case Event.Computed(long id, Object result) -> jobScheduler.onComputed(id, result);
       case Event.Administered(CallId id, AdminRecord change, long deadlineMs) ->
           administrator.take(id, change, deadlineMs);
       case Event.StartedByForce _ -> administrator.onStartedByForce();
       case Event.Unvouched _ -> replica.onUnvouched();
-      case Event.HandOver(CallId id, long forMs) -> steward.handOver(id, forMs);
+      case Event.HandOver(CallId id, long forMs) -> shardBalancer.handOver(id, forMs);
     }
   }
 
@@ -159,28 +159,30 @@ public final class Controller {
       return List.of();
     }
     batches++;
-    switches.judgeLinks();
-    observations.flush(steward.members());
-    steward.flush();
+    agentSessions.judgeLinks();
+    clockExchange.flush(shardBalancer.members());
+    shardBalancer.flush();
     ticker.flush();
-    reception.flush();
+    requestRouter.flush();
     administrator.flush();
-    claimants.flush();
+    agentIdentityCheck.flush();
     do {
-      for (var message = post.takeLocal(); message.isPresent(); message = post.takeLocal()) {
+      for (var message = peerMessenger.takeLocal();
+          message.isPresent();
+          message = peerMessenger.takeLocal()) {
         onMessage(replica.self(), message.get());
       }
       rollouts.flush();
-    } while (post.hasLocal());
+    } while (peerMessenger.hasLocal());
     // Background work goes last, so that it is behind the commits on every stream.
     guards.flush();
     underlay.flush();
     restorer.flush();
     reconciler.flush();
     rollouts.flush();
-    doubtKeeper.flush();
-    workers.flush();
-    switches.flush();
+    suspectSliceRecorder.flush();
+    jobScheduler.flush();
+    agentSessions.flush();
     replica.flush();
     return out.drain();
   }
@@ -189,36 +191,36 @@ public final class Controller {
     rollouts.dropAll();
     replica.restore(store);
     administrator.onRestored();
-    switches.onRestored();
+    agentSessions.onRestored();
     underlay.onRestored();
     restorer.stop();
-    claimants.onRestored();
+    agentIdentityCheck.onRestored();
     onApplied(new Applied.Reassigned());
     // Repairs went with the rollouts, and the ledger has no trace of them.
-    ledger().fabric().switches().forEach(each -> switches.surveyAgain(each.id()));
+    ledger().fabric().switches().forEach(each -> agentSessions.surveyAgain(each.id()));
   }
 
   private void onApplied(Applied applied) {
     switch (applied) {
       case Applied.Advanced advanced -> {
         rollouts.onAdvanced(advanced);
-        switches.witnesses().onAdvanced(advanced, switches::isUp);
+        agentSessions.witnesses().onAdvanced(advanced, agentSessions::isUp);
         administrator.onAdvanced(advanced.tenant());
       }
       case Applied.Reassigned _ -> {
         seenEpoch = ledger().ownership().epoch();
         seenRestoring = ledger().quarantines().isRestoring();
-        switches.surveyAll();
+        agentSessions.surveyAll();
         rollouts.onOwnershipChanged();
-        reception.onOwnershipChanged();
+        requestRouter.onOwnershipChanged();
       }
       case Applied.Rebound(List<SwitchId> changed) -> {
-        switches.onRebound(changed);
-        changed.forEach(claimants::judgeAgain);
+        agentSessions.onRebound(changed);
+        changed.forEach(agentIdentityCheck::judgeAgain);
       }
       case Applied.Administered _ -> {
-        claimants.onAdministered();
-        switches.surveyAll();
+        agentIdentityCheck.onAdministered();
+        agentSessions.surveyAll();
         rollouts.stirAll();
         followRestore();
       }
@@ -240,7 +242,7 @@ public final class Controller {
   }
 
   private void onReport(StreamId stream, Report report) {
-    claimants.onReport(stream, report);
+    agentIdentityCheck.onReport(stream, report);
     findings.forEach(reconciler::onFindings);
     findings.forEach(administrator::onFindings);
     findings.forEach(guards::onFindings);
@@ -250,9 +252,9 @@ public final class Controller {
 
   private void onMessage(ControllerId from, PeerMessage message) {
     var id = new CallId(message.getCallId());
-    reception.onHeard(from);
+    requestRouter.onHeard(from);
     switch (message.getKindCase()) {
-      case OBSERVATIONS -> observations.onMessage(from, message.getObservations());
+      case OBSERVATIONS -> clockExchange.onMessage(from, message.getObservations());
       case CALL -> {
         var caller = new ReplyAddress(from, message.getIncarnation(), id);
         if (replica.clocks().canDate(caller, message.getCall())) {
@@ -263,11 +265,11 @@ public final class Controller {
       }
       case ANSWER -> {
         if (message.getIncarnation() == replica.incarnation()) {
-          reception.onAnswer(id, message.getAnswer());
+          requestRouter.onAnswer(id, message.getAnswer());
         }
       }
-      case RELAYED -> post.onRelayed(message.getRelayed(), this::onMessage);
-      case HOLDER_QUERY, HOLDER_STATE -> claimants.onMessage(from, message);
+      case RELAYED -> peerMessenger.onRelayed(message.getRelayed(), this::onMessage);
+      case HOLDER_QUERY, HOLDER_STATE -> agentIdentityCheck.onMessage(from, message);
       case ROOM_WANTED -> rollouts.onRoomWanted(message.getRoomWanted());
       case DRAIN_UNDERLAY ->
           underlay.drain(
@@ -281,13 +283,13 @@ public final class Controller {
   public CoreProgress progress() {
     return new CoreProgress(
         batches,
-        steward.members(),
+        shardBalancer.members(),
         replica.hasJoined(),
-        steward.isLeaving(),
+        shardBalancer.isLeaving(),
         replica.clocks().isWrong(),
         replica.isRestored() ? ledger().marks().newest().getPosition() : 0,
         replica.pendingRead(),
-        switches.upCount());
+        agentSessions.upCount());
   }
 
   public long clockSkewMs() {
@@ -305,7 +307,7 @@ public final class Controller {
 
   /** Whether it has been fit to take shards since it started. */
   public boolean hasArrived() {
-    return steward.hasArrived();
+    return shardBalancer.hasArrived();
   }
 
   /** As far as this replica has got; linearizable only after a read. */
@@ -314,27 +316,27 @@ public final class Controller {
   }
 
   public boolean reaches(SwitchId switchId) {
-    return switches.reaches(switchId);
+    return agentSessions.reaches(switchId);
   }
 
   /** Whether the cluster is held, or about to be, because the ledger may have lost records. */
   public boolean mayHaveLostRecords() {
     return ledger().quarantines().mayHaveLostRecords()
         || administrator.owesHold()
-        || (switches.quarantines().isHeld() && !ledger().quarantines().isHeld());
+        || (agentSessions.quarantines().isHeld() && !ledger().quarantines().isHeld());
   }
 
   /** Whether an agent that is yet to be heard may show that it has. */
   public boolean doubtsLedger() {
-    return switches.doubtsLedger();
+    return agentSessions.doubtsLedger();
   }
 
   public boolean awaitsWitnessesOfRevocations() {
-    return switches.witnesses().awaitsMostAgents();
+    return agentSessions.witnesses().awaitsMostAgents();
   }
 
   public Mark markMissedByAnEdge() {
-    return switches.witnesses().missedByAnEdge();
+    return agentSessions.witnesses().missedByAnEdge();
   }
 
   public boolean ownsFirstShard() {
@@ -361,17 +363,18 @@ public final class Controller {
   }
 
   private RestorePlanner acceptance() {
-    return new RestorePlanner(ledger(), switches.hellos(), switches::isUnsurveyed, restoreMargin);
+    return new RestorePlanner(
+        ledger(), agentSessions.hellos(), agentSessions::isUnsurveyed, restoreMargin);
   }
 
   /** The switches that may have seen commits which this controller's ledger started without. */
   public List<SwitchId> neverHeardSwitches() {
-    return switches.neverHeard();
+    return agentSessions.neverHeard();
   }
 
   /** For operators: the links that are not as the fabric says. */
   public List<String> linkAlarms() {
-    return switches.linkAlarms();
+    return agentSessions.linkAlarms();
   }
 
   public GuardProgress.Snapshot guards() {
@@ -379,11 +382,11 @@ public final class Controller {
   }
 
   public DrainView drainView() {
-    return DrainView.of(ledger(), underlay.deadLinks(), switches.linkStates().down().keySet());
+    return DrainView.of(ledger(), underlay.deadLinks(), agentSessions.linkStates().down().keySet());
   }
 
   public LinkStates links() {
-    return switches.linkStates();
+    return agentSessions.linkStates();
   }
 
   /** The tenants that it owns and that have something under way. */
@@ -402,7 +405,7 @@ public final class Controller {
    */
   public List<QueuedCommit> outlivingOwners() {
     var commits = new ArrayList<QueuedCommit>();
-    reception
+    requestRouter
         .commits()
         .forEach(
             call ->
@@ -432,7 +435,7 @@ public final class Controller {
     Function<Effect.Phase, Integer> in =
         phase -> phases.getOrDefault(Optional.of(phase), 0L).intValue();
     return new CoreLoad(
-        reception.size(),
+        requestRouter.size(),
         in.apply(Effect.Phase.QUEUE),
         in.apply(Effect.Phase.BEGIN),
         in.apply(Effect.Phase.PREPARE),
@@ -440,11 +443,11 @@ public final class Controller {
         in.apply(Effect.Phase.FLIP),
         phases.getOrDefault(Optional.empty(), 0L).intValue(),
         reconciler.queuedRepairs(),
-        switches.reachableCount(),
-        switches.unsurveyedCount()
+        agentSessions.reachableCount(),
+        agentSessions.unsurveyedCount()
             + reconciler.differingSwitches()
             + (underlay.isBusy() ? 1 : 0)
-            + (doubtKeeper.isProposing() ? 1 : 0),
-        switches.quarantines().isHeld());
+            + (suspectSliceRecorder.isProposing() ? 1 : 0),
+        agentSessions.quarantines().isHeld());
   }
 }

@@ -96,7 +96,7 @@ final class Bench {
   private final Map<FakeAgent, Long> pausedUntilMs = new HashMap<>();
   private final Map<FakeAgent, Long> writeDelaysMs = new HashMap<>();
   private final Map<FakeAgent, Long> delaysMs = new HashMap<>();
-  private final CoreSettings tuning;
+  private final CoreSettings coreSettings;
   private long nowMs = 1_800_000_000_000L;
   private long lastId;
   int level;
@@ -107,18 +107,18 @@ final class Bench {
     this(fabric, CoreSettings.DEFAULT);
   }
 
-  Bench(Fabric fabric, CoreSettings tuning) {
-    this(fabric, tuning, 0, 0, 0);
+  Bench(Fabric fabric, CoreSettings coreSettings) {
+    this(fabric, coreSettings, 0, 0, 0);
   }
 
   /** One controller for each clock, from c1 on. The first leads. */
-  Bench(Fabric fabric, CoreSettings tuning, long... errorsMs) {
-    this(FormatLevel.SUPPORTED, fabric, tuning, errorsMs);
+  Bench(Fabric fabric, CoreSettings coreSettings, long... errorsMs) {
+    this(FormatLevel.SUPPORTED, fabric, coreSettings, errorsMs);
   }
 
   /** A cluster that was founded at that format level. */
-  Bench(int level, Fabric fabric, CoreSettings tuning, long... errorsMs) {
-    this(_ -> new MemoryStore(), level, fabric, tuning, errorsMs);
+  Bench(int level, Fabric fabric, CoreSettings coreSettings, long... errorsMs) {
+    this(_ -> new MemoryStore(), level, fabric, coreSettings, errorsMs);
   }
 
   Bench(Function<ControllerId, Store> newStore, Fabric fabric, int controllers) {
@@ -129,11 +129,11 @@ final class Bench {
       Function<ControllerId, Store> newStore,
       int level,
       Fabric fabric,
-      CoreSettings tuning,
+      CoreSettings coreSettings,
       long... errorsMs) {
     this.newStore = newStore;
     this.level = level;
-    this.tuning = tuning;
+    this.coreSettings = coreSettings;
     for (int i = 0; i < errorsMs.length; i++) {
       clockErrorsMs.put(new ControllerId("c" + (i + 1)), errorsMs[i]);
     }
@@ -142,7 +142,7 @@ final class Bench {
         .forEach(
             id ->
                 controllers.put(
-                    id, new Controller(id, ++lastId, new DigestKey(1, lastId), tuning)));
+                    id, new Controller(id, ++lastId, new DigestKey(1, lastId), coreSettings)));
     controllers.keySet().forEach(this::restore);
     tellAll(new Event.MembersChanged(Set.copyOf(controllers.keySet())));
     tellAll(new Event.LeaderChanged(Optional.of(controllers.firstKey())));
@@ -247,7 +247,7 @@ final class Bench {
 
   /** Starts a killed controller again, with no agent connected to it. */
   Controller restart(ControllerId id) {
-    var controller = new Controller(id, ++lastId, new DigestKey(1, lastId), tuning);
+    var controller = new Controller(id, ++lastId, new DigestKey(1, lastId), coreSettings);
     controllers.put(id, controller);
     monitors.remove(id);
     restore(id);
@@ -378,7 +378,7 @@ final class Bench {
 
   private void beat(ControllerId id, Controller controller) {
     HealthMonitor monitor =
-        monitors.computeIfAbsent(id, _ -> new HealthMonitor(id, tuning.silenceMs(), nowMs));
+        monitors.computeIfAbsent(id, _ -> new HealthMonitor(id, coreSettings.silenceMs(), nowMs));
     if (nowMs % monitor.periodMs() != 0) {
       return;
     }

@@ -68,8 +68,8 @@ class BystandersTest {
   }
 
   private void killOwner() {
-    Ownership map = bench.ledger().ownership();
-    bench.kill(map.owners().get(map.shardOf(ACME)));
+    Ownership ownership = bench.ledger().ownership();
+    bench.kill(ownership.owners().get(ownership.shardOf(ACME)));
     bench.run(2_000);
   }
 

@@ -310,8 +310,8 @@ class CollectionOnDemandTest {
   }
 
   private ControllerId ownerOf(TenantId tenant) {
-    Ownership map = bench.ledger().ownership();
-    return map.owners().get(map.shardOf(tenant));
+    Ownership ownership = bench.ledger().ownership();
+    return ownership.owners().get(ownership.shardOf(tenant));
   }
 
   private TenantId tenantOfAnotherOwner() {

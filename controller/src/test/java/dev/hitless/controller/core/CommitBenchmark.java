@@ -82,8 +82,8 @@ final class CommitBenchmark {
     }
     bench = new Bench(fabric.build(), CoreSettings.DEFAULT, 0, 0);
     switches.forEach(id -> bench.slowDownWrites(id, Math.floorMod(id.hashCode(), SPREAD_MS)));
-    Ownership map = bench.ledger().ownership();
-    owner = map.owners().get(map.shardOf(TENANT));
+    Ownership ownership = bench.ledger().ownership();
+    owner = ownership.owners().get(ownership.shardOf(TENANT));
     commit("first", first.build(false));
     bench.meter = (at, piece, work) -> time(nameOf(at, piece), work);
   }

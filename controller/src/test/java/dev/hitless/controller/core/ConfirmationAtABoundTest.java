@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 /** A commit with a window takes the last of the room for a token's bytes and for request ids. */
 class ConfirmationAtABoundTest extends ThreeSwitches {
   @Override
-  CoreSettings tuning() {
+  CoreSettings coreSettings() {
     CoreSettings usual = CoreSettings.DEFAULT;
     return new CoreSettings(
         usual.shardCount(),

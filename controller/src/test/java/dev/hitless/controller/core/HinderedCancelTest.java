@@ -44,7 +44,7 @@ class HinderedCancelTest {
   @Test
   void aCommitCanBeCancelledThoughItsTenantsRefusalsHaveNoRoom() {
     CoreSettings usual = CoreSettings.DEFAULT;
-    var tuning =
+    var coreSettings =
         new CoreSettings(
             usual.shardCount(),
             usual.silenceMs(),
@@ -57,7 +57,7 @@ class HinderedCancelTest {
             usual.retention().toBuilder().setRefusalBytes(5_000).build(),
             usual.restoreMargin(),
             usual.inlineSteps());
-    var bench = new Bench(Bench.oneSwitch(), tuning);
+    var bench = new Bench(Bench.oneSwitch(), coreSettings);
     submitOneThatWaits(bench);
     for (int number = 0; number < 10; number++) {
       Call.Builder malformed =

@@ -179,10 +179,10 @@ class QueueTest extends ThreeSwitches {
 
   /** Tenants with the same owner as acme. */
   private List<TenantId> neighbours(int count) {
-    Ownership map = bench.ledger().ownership();
+    Ownership ownership = bench.ledger().ownership();
     return Stream.iterate(0, number -> number + 1)
         .map(number -> new TenantId("flood-" + number))
-        .filter(id -> map.owners().get(map.shardOf(id)).equals(owner()))
+        .filter(id -> ownership.owners().get(ownership.shardOf(id)).equals(owner()))
         .limit(count)
         .toList();
   }

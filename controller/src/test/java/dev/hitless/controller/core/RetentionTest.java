@@ -104,7 +104,7 @@ class RetentionTest {
 
   private static Bench start(Retention.Builder retention) {
     CoreSettings usual = CoreSettings.DEFAULT;
-    var tuning =
+    var coreSettings =
         new CoreSettings(
             usual.shardCount(),
             usual.silenceMs(),
@@ -117,6 +117,6 @@ class RetentionTest {
             retention.build(),
             usual.restoreMargin(),
             usual.inlineSteps());
-    return new Bench(Bench.oneSwitch(), tuning);
+    return new Bench(Bench.oneSwitch(), coreSettings);
   }
 }

@@ -252,11 +252,11 @@ class StalledSwitchTest extends ThreeSwitches {
   }
 
   private CallId submitAsNeighbour(String requestId, Change.Builder change) {
-    Ownership map = bench.ledger().ownership();
+    Ownership ownership = bench.ledger().ownership();
     TenantId neighbour =
         IntStream.range(0, 100)
             .mapToObj(i -> new TenantId("t" + i))
-            .filter(id -> !map.owners().get(map.shardOf(id)).equals(owner()))
+            .filter(id -> !ownership.owners().get(ownership.shardOf(id)).equals(owner()))
             .findFirst()
             .orElseThrow();
     return submit(Bench.commitOf(neighbour, requestId, change.build(false), Stage.COMMITTED));

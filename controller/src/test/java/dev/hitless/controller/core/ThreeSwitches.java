@@ -42,7 +42,7 @@ abstract class ThreeSwitches {
               .add(CORE, 100, false)
               .add(EAST, 100, false)
               .build(),
-          tuning(),
+          coreSettings(),
           0,
           0,
           0);
@@ -63,7 +63,7 @@ abstract class ThreeSwitches {
     return FormatLevel.SUPPORTED;
   }
 
-  CoreSettings tuning() {
+  CoreSettings coreSettings() {
     return CoreSettings.DEFAULT;
   }
 
@@ -99,8 +99,8 @@ abstract class ThreeSwitches {
   }
 
   ControllerId owner() {
-    Ownership map = bench.ledger().ownership();
-    return map.owners().get(map.shardOf(ACME));
+    Ownership ownership = bench.ledger().ownership();
+    return ownership.owners().get(ownership.shardOf(ACME));
   }
 
   Tenant acme() {

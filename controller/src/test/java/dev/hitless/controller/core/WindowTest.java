@@ -26,11 +26,11 @@ class WindowTest {
           .toList();
 
   private final Bench bench = new Bench(fabric());
-  private final Ownership map = bench.ledger().ownership();
+  private final Ownership ownership = bench.ledger().ownership();
   private final List<TenantId> tenants =
       IntStream.range(0, 1_000)
           .mapToObj(number -> new TenantId("tenant-" + number))
-          .filter(id -> map.shardOf(id) == 0)
+          .filter(id -> ownership.shardOf(id) == 0)
           .toList();
   private int requests;
 
@@ -49,7 +49,7 @@ class WindowTest {
     var rule = new Rule(++requests, Match.ALL, Action.DROP);
     switches.forEach(id -> change.put(id, rule));
     return bench.call(
-        map.owners().getFirst(),
+        ownership.owners().getFirst(),
         Bench.commitOf(tenants.get(tenant), "r" + requests, change.build(false), Stage.IN_FORCE)
             .setTimeoutMs(timeoutMs));
   }
@@ -83,7 +83,7 @@ class WindowTest {
     SWITCHES.forEach(id -> stale.put(id, new Rule(1, Match.ALL, Action.DROP)));
     CallId refused =
         bench.call(
-            map.owners().getFirst(),
+            ownership.owners().getFirst(),
             Bench.commitOf(tenants.getFirst(), "stale", stale.build(false), Stage.IN_FORCE)
                 .setTimeoutMs(100));
     bench.disconnect(SWITCHES.getLast());

@@ -121,11 +121,12 @@ final class WorkloadBenchmark {
     for (int sent = 0; sent < commits.size() || !calls.isEmpty(); step()) {
       long due = Math.min(commits.size(), (bench.nowMs() - beganMs) * perSecond / 1_000);
       for (; sent < due && calls.size() < LOADED_AT_ONCE; sent++) {
-        Ownership map = bench.ledger().ownership();
-        int shard = map.shardOf(new TenantId(commits.get(sent).getTenant()));
+        Ownership ownership = bench.ledger().ownership();
+        int shard = ownership.shardOf(new TenantId(commits.get(sent).getTenant()));
         calls.add(
             bench.call(
-                map.owners().get(shard), commits.get(sent).toBuilder().setRequestId(stage + sent)));
+                ownership.owners().get(shard),
+                commits.get(sent).toBuilder().setRequestId(stage + sent)));
       }
     }
     print(stage, commits.size(), beganMs, before);

@@ -101,20 +101,20 @@ final class Backups {
     if (!Files.isRegularFile(backup) && !Files.exists(backup.resolve("CURRENT"))) {
       throw new IOException(backup + " is not a backup of the ledger");
     }
-    var shelf = new SnapshotStore(PrivateFiles.createFolder(directory));
+    var snapshotStore = new SnapshotStore(PrivateFiles.createFolder(directory));
     Path copy = directory.resolve("seed");
     try (var store = openCopy(backup, copy)) {
       amend.accept(store);
-      var unpacker = new EntryDecoder(store);
+      var entryDecoder = new EntryDecoder(store);
       // Alike for all founders, and a term that no election has, so no lost log continues this one.
-      long term = Terms.firstOfNextEra(unpacker.position().term());
-      var position = new LogPosition(term, Math.max(1, unpacker.position().index()));
+      long term = Terms.firstOfNextEra(entryDecoder.position().term());
+      var position = new LogPosition(term, Math.max(1, entryDecoder.position().index()));
       RatisSettings.presetTerm(directory, Terms.skippedTo(System.currentTimeMillis(), term));
-      unpacker.setPosition(position);
+      entryDecoder.setPosition(position);
       store.endBatch();
-      Path checkpoint = shelf.freshDraft();
+      Path checkpoint = snapshotStore.freshDraft();
       store.checkpoint(checkpoint);
-      shelf.publish(checkpoint, position);
+      snapshotStore.publish(checkpoint, position);
     } catch (StoreFailure e) {
       throw new IOException("the backup " + backup + " is damaged: " + e.getMessage(), e);
     } finally {

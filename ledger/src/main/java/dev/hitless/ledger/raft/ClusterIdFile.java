@@ -16,12 +16,12 @@ final class ClusterIdFile {
   private static final Pattern NAME = Pattern.compile(PREFIX + "([0-9a-f]{16})");
 
   private final Path folder;
-  private final FatalErrorHandler alarm;
+  private final FatalErrorHandler fatalErrorHandler;
   private volatile ClusterId cluster = ClusterId.NONE;
 
-  ClusterIdFile(Path folder, FatalErrorHandler alarm) throws IOException {
+  ClusterIdFile(Path folder, FatalErrorHandler fatalErrorHandler) throws IOException {
     this.folder = folder;
-    this.alarm = alarm;
+    this.fatalErrorHandler = fatalErrorHandler;
     for (Path entry : Folders.list(folder)) {
       var name = NAME.matcher(entry.getFileName().toString());
       if (name.matches()) {
@@ -50,7 +50,7 @@ final class ClusterIdFile {
       Folders.sync(folder);
       cluster = known;
     } catch (IOException e) {
-      alarm.diskFailed(e);
+      fatalErrorHandler.diskFailed(e);
     }
   }
 }

@@ -29,18 +29,21 @@ final class DeadLeaderElection implements Runnable {
           .thenComparing(RollCallAnswer::getName);
 
   private final LocalRaft raft;
-  private final MemberStatusPoll rollCall;
-  private final LocalMemberState standing;
+  private final MemberStatusPoll memberStatusPoll;
+  private final LocalMemberState localMemberState;
   private final Duration interval;
 
   /** What is left of the election time-out when the leader is first missed. */
   private final Duration patience;
 
   DeadLeaderElection(
-      LocalRaft raft, MemberStatusPoll rollCall, LocalMemberState standing, LogTuning tuning) {
+      LocalRaft raft,
+      MemberStatusPoll memberStatusPoll,
+      LocalMemberState localMemberState,
+      LogTuning tuning) {
     this.raft = raft;
-    this.rollCall = rollCall;
-    this.standing = standing;
+    this.memberStatusPoll = memberStatusPoll;
+    this.localMemberState = localMemberState;
     interval = tuning.heartbeat().dividedBy(2);
     patience = tuning.electionTimeout().minus(tuning.heartbeat().multipliedBy(2));
   }
@@ -57,7 +60,9 @@ final class DeadLeaderElection implements Runnable {
           term = raft.term();
           leader = raft.leader().filter(name -> !name.equals(raft.name()));
         }
-        if (leader.isPresent() && standing.missesLeader() && standing.isFitToLead()) {
+        if (leader.isPresent()
+            && localMemberState.missesLeader()
+            && localMemberState.isFitToLead()) {
           succeedIfGone(leader.get());
         }
       }
@@ -69,13 +74,13 @@ final class DeadLeaderElection implements Runnable {
   /** A deadline that is noticed late shows only that this process has stood still. */
   private boolean isGone(String leader) {
     long askedNanos = System.nanoTime();
-    Duration deadline = patience.plus(standing.roundTrips(1));
-    Status.Code outcome = rollCall.probe(leader, deadline).join();
+    Duration deadline = patience.plus(localMemberState.roundTrips(1));
+    Status.Code outcome = memberStatusPoll.probe(leader, deadline).join();
     return outcome == Status.Code.UNAVAILABLE
         || (outcome == Status.Code.DEADLINE_EXCEEDED
             && System.nanoTime() - askedNanos < deadline.plus(interval).toNanos()
-            && !standing.hearsLeader()
-            && !standing.toleratesLeadersSilence());
+            && !localMemberState.hearsLeader()
+            && !localMemberState.toleratesLeadersSilence());
   }
 
   /**
@@ -89,7 +94,7 @@ final class DeadLeaderElection implements Runnable {
     for (String voter : voters) {
       if (!voter.equals(leader)) {
         calls.add(
-            rollCall
+            memberStatusPoll
                 .ask(voter)
                 .thenAccept(
                     answer -> {
@@ -100,7 +105,7 @@ final class DeadLeaderElection implements Runnable {
                     }));
       }
     }
-    long dueNanos = interval.multipliedBy(2).plus(standing.roundTrips(1)).toNanos();
+    long dueNanos = interval.multipliedBy(2).plus(localMemberState.roundTrips(1)).toNanos();
     var overdue = new CompletableFuture<Boolean>().completeOnTimeout(true, dueNanos, NANOSECONDS);
     CompletableFuture.anyOf(
             CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new)),
@@ -118,12 +123,14 @@ final class DeadLeaderElection implements Runnable {
     List<RollCallAnswer> bereft = thoseWhoMiss(leader, voters);
     if (2 * bereft.size() > voters.size()
         && bereft.stream().max(BEST_LOG).orElseThrow().getName().equals(raft.name())
-        && standing.missesLeader()) {
+        && localMemberState.missesLeader()) {
       try {
-        standing.logger().info("{} has gone, so this controller stands for election", leader);
+        localMemberState
+            .logger()
+            .info("{} has gone, so this controller stands for election", leader);
         raft.standInPlaceOf(leader);
       } catch (IOException e) {
-        standing.logger().debug("it can't stand", e);
+        localMemberState.logger().debug("it can't stand", e);
       }
     }
   }

@@ -20,9 +20,9 @@ final class ElectionGuard implements Runnable {
 
   private final LocalRaft raft;
   private final RatisInternals ratis;
-  private final MemberStatusPoll rollCall;
-  private final LocalMemberState standing;
-  private final FatalErrorHandler alarm;
+  private final MemberStatusPoll memberStatusPoll;
+  private final LocalMemberState localMemberState;
+  private final FatalErrorHandler fatalErrorHandler;
   private final Duration interval;
   private long silentReviews;
 
@@ -32,14 +32,14 @@ final class ElectionGuard implements Runnable {
 
   ElectionGuard(
       LocalRaft raft,
-      MemberStatusPoll rollCall,
-      LocalMemberState standing,
-      FatalErrorHandler alarm,
+      MemberStatusPoll memberStatusPoll,
+      LocalMemberState localMemberState,
+      FatalErrorHandler fatalErrorHandler,
       LogTuning tuning) {
     this.raft = raft;
-    this.rollCall = rollCall;
-    this.standing = standing;
-    this.alarm = alarm;
+    this.memberStatusPoll = memberStatusPoll;
+    this.localMemberState = localMemberState;
+    this.fatalErrorHandler = fatalErrorHandler;
     ratis = new RatisInternals(raft.division());
     interval = tuning.heartbeat();
   }
@@ -52,7 +52,7 @@ final class ElectionGuard implements Runnable {
     ratis.holdElections(true);
     raft.server().start();
     ratis.ignorePauses();
-    ratis.afterEachSync(() -> standing.earlyCommits.syncListeners().forEach(Runnable::run));
+    ratis.afterEachSync(() -> localMemberState.earlyCommits.syncListeners().forEach(Runnable::run));
     synchronized (raft.division()) {
       ratis.runAsFollower();
     }
@@ -78,8 +78,8 @@ final class ElectionGuard implements Runnable {
   @Override
   public void run() {
     try {
-      while (!alarm.isStopped()) {
-        alarm.guard("deciding whether to stand", this::review);
+      while (!fatalErrorHandler.isStopped()) {
+        fatalErrorHandler.guard("deciding whether to stand", this::review);
         Thread.sleep(interval);
       }
     } catch (InterruptedException _) {
@@ -91,23 +91,24 @@ final class ElectionGuard implements Runnable {
     boolean mayBeRemoved;
     synchronized (raft.division()) {
       holdOrRelease();
-      if (standing.heardLeaderWithin(standing.roundTrips(DeadLeaderElection.ROUND_TRIPS))) {
+      if (localMemberState.heardLeaderWithin(
+          localMemberState.roundTrips(DeadLeaderElection.ROUND_TRIPS))) {
         ratis.restartElectionTimer();
       }
       if (ratis.isHeldCandidate()) {
         // The gate's term, as a candidate that asks it learns from a refusal.
-        ratis.follow(Math.max(raft.term(), standing.gate().termFloor()));
+        ratis.follow(Math.max(raft.term(), localMemberState.gate().termFloor()));
       }
-      mayBeRemoved = wasVoter && !raft.leads() && !standing.hearsLeader();
+      mayBeRemoved = wasVoter && !raft.leads() && !localMemberState.hearsLeader();
     }
     silentReviews = mayBeRemoved ? silentReviews + 1 : 0;
     if (mayBeRemoved && silentReviews % REVIEWS_PER_QUESTION == 0) {
-      voters().forEach(voter -> rollCall.ask(voter).thenAcceptAsync(this::stopIfRemoved));
+      voters().forEach(voter -> memberStatusPoll.ask(voter).thenAcceptAsync(this::stopIfRemoved));
     }
   }
 
   private void holdOrRelease() throws IOException {
-    StartGate gate = standing.gate();
+    StartGate gate = localMemberState.gate();
     List<String> voters = voters();
     boolean votes = voters.contains(raft.name());
     // A promotion that is undone by a change of leader is no removal: it is tried again.
@@ -130,10 +131,10 @@ final class ElectionGuard implements Runnable {
             .filter(leader -> leader.getLeads() && leader.getTerm() >= raft.term())
             .filter(leader -> !MemberStatusPoll.forGate(leader).voters().all().contains(self))
             .isPresent();
-    if (removed && ForkDetector.isLeftOut(rollCall.own(), answer.orElseThrow())) {
-      alarm.raise("the ledger has shut down, because " + ForkDetector.LEFT_OUT, null);
+    if (removed && ForkDetector.isLeftOut(memberStatusPoll.own(), answer.orElseThrow())) {
+      fatalErrorHandler.raise("the ledger has shut down, because " + ForkDetector.LEFT_OUT, null);
     } else if (removed) {
-      alarm.raise(new LogFailure.Removal(self));
+      fatalErrorHandler.raise(new LogFailure.Removal(self));
     }
   }
 

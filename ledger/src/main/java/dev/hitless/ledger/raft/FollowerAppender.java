@@ -75,8 +75,8 @@ final class FollowerAppender extends LogAppenderBase {
   private final Transport transport;
   private final Snapshotter snapshotter;
   private final LogFolder folder;
-  private final FatalErrorHandler alarm;
-  private final LocalMemberState standing;
+  private final FatalErrorHandler fatalErrorHandler;
+  private final LocalMemberState localMemberState;
   private final Map<RaftPeerId, FollowerInfo> followers;
   private final Duration heartbeat;
   private final Semaphore wakeUps = new Semaphore(0);
@@ -103,8 +103,8 @@ final class FollowerAppender extends LogAppenderBase {
     transport = parts.transport();
     snapshotter = parts.snapshotter();
     folder = parts.folder();
-    alarm = parts.alarm();
-    standing = parts.standing();
+    fatalErrorHandler = parts.fatalErrorHandler();
+    localMemberState = parts.localMemberState();
     followers = parts.followers();
     heartbeat = parts.settings().tuning().heartbeat();
     sentNanos = System.nanoTime() - heartbeat.toNanos();
@@ -115,23 +115,23 @@ final class FollowerAppender extends LogAppenderBase {
   @Override
   public void run() throws InterruptedException {
     Runnable wake = wakeUps::release;
-    standing.earlyCommits.syncListeners().add(wake);
+    localMemberState.earlyCommits.syncListeners().add(wake);
     try {
       replicate();
     } finally {
-      standing.earlyCommits.syncListeners().remove(wake);
+      localMemberState.earlyCommits.syncListeners().remove(wake);
     }
   }
 
   private void replicate() throws InterruptedException {
     // A leader that has failed falls silent, so that the others replace it.
-    while (isRunning() && !alarm.isStopped()) {
+    while (isRunning() && !fatalErrorHandler.isStopped()) {
       try {
         reviewNewcomer();
         step();
       } catch (IOException e) {
         if (isRunning()) {
-          alarm.diskFailed(e);
+          fatalErrorHandler.diskFailed(e);
         }
         return;
       } catch (ExecutionException | IllegalStateException e) {
@@ -157,7 +157,8 @@ final class FollowerAppender extends LogAppenderBase {
     if (getServer().getRaftConf().getPeer(getFollowerId(), RaftPeerRole.LISTENER) == null) {
       getLeaderState().onFollowerSuccessAppendEntries(getFollower());
     } else {
-      Thread.startVirtualThread(() -> alarm.guard("admitting a listener", this::markCaughtUp));
+      Thread.startVirtualThread(
+          () -> fatalErrorHandler.guard("admitting a listener", this::markCaughtUp));
     }
   }
 
@@ -250,7 +251,7 @@ final class FollowerAppender extends LogAppenderBase {
         transport.callInOrder(
             getFollowerId().toString(),
             RaftRpcs.APPEND,
-            offered < 0 ? request : standing.earlyCommits.offering(offered, request),
+            offered < 0 ? request : localMemberState.earlyCommits.offering(offered, request),
             pace.deadline(bytes + underWay.stream().mapToLong(Sent::bytes).sum())
                 .multipliedBy(underWay.isEmpty() ? 1 : MAX_BATCHES_UNDER_WAY));
     underWay.add(new Sent(first, next, offered, bytes, reply));
@@ -398,12 +399,12 @@ final class FollowerAppender extends LogAppenderBase {
     getLeaderState().onFollowerSuccessAppendEntries(getFollower());
   }
 
-  private <Q, R> R ask(RpcMethod<Q, R> call, Q request, Duration deadline)
+  private <Q, R> R ask(RpcMethod<Q, R> rpcMethod, Q request, Duration deadline)
       throws InterruptedException, ExecutionException {
     sentNanos = System.nanoTime();
     R reply =
         awaitWithHeartbeats(
-            transport.callInOrder(getFollowerId().toString(), call, request, deadline));
+            transport.callInOrder(getFollowerId().toString(), rpcMethod, request, deadline));
     onAnswered();
     return reply;
   }
@@ -426,7 +427,7 @@ final class FollowerAppender extends LogAppenderBase {
   }
 
   private void beatBeside() {
-    if (standing.toleratesSilenceSince(answeredNanos)) {
+    if (localMemberState.toleratesSilenceSince(answeredNanos)) {
       // Ratis uses this only to step down when it hears no majority. Nothing is fenced on it.
       getFollower().updateLastRpcResponseTime();
     }
@@ -437,8 +438,9 @@ final class FollowerAppender extends LogAppenderBase {
     }
   }
 
-  private <Q, R> CompletableFuture<R> send(RpcMethod<Q, R> call, Q request, Duration deadline) {
-    return transport.call(getFollowerId().toString(), call, request, deadline);
+  private <Q, R> CompletableFuture<R> send(
+      RpcMethod<Q, R> rpcMethod, Q request, Duration deadline) {
+    return transport.call(getFollowerId().toString(), rpcMethod, request, deadline);
   }
 
   private AppendEntriesRequestProto request(

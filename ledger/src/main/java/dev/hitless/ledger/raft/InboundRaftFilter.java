@@ -29,11 +29,11 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 final class InboundRaftFilter {
   private final LocalRaft raft;
   private final LogFolder folder;
-  private final LocalMemberState standing;
-  private final ElectionGuard candidacy;
+  private final LocalMemberState localMemberState;
+  private final ElectionGuard electionGuard;
   private final SnapshotReceiver receiver;
   private final ReplacedHistory replaced;
-  private final FatalErrorHandler alarm;
+  private final FatalErrorHandler fatalErrorHandler;
 
   /**
    * Held until an append is on the disk. Ratis would acknowledge at once a second copy of entries
@@ -50,18 +50,18 @@ final class InboundRaftFilter {
   InboundRaftFilter(
       LocalRaft raft,
       LogFolder folder,
-      LocalMemberState standing,
-      ElectionGuard candidacy,
+      LocalMemberState localMemberState,
+      ElectionGuard electionGuard,
       SnapshotReceiver receiver,
       ReplacedHistory replaced,
-      FatalErrorHandler alarm) {
+      FatalErrorHandler fatalErrorHandler) {
     this.raft = raft;
     this.folder = folder;
-    this.standing = standing;
-    this.candidacy = candidacy;
+    this.localMemberState = localMemberState;
+    this.electionGuard = electionGuard;
     this.receiver = receiver;
     this.replaced = replaced;
-    this.alarm = alarm;
+    this.fatalErrorHandler = fatalErrorHandler;
   }
 
   void serveOn(Transport transport) {
@@ -79,7 +79,7 @@ final class InboundRaftFilter {
           .setTerm(gate.termFloor())
           .build();
     }
-    standing.heardFromLeader();
+    localMemberState.heardFromLeader();
     AppendEntriesReplyProto reply;
     if (request.getEntriesCount() == 0) {
       takeOffer(request);
@@ -106,7 +106,7 @@ final class InboundRaftFilter {
     if (EarlyCommits.hasOffer(request)) {
       synchronized (writing) {
         requireTakingPart();
-        standing.earlyCommits.take(request, raft, standing.gate().phase());
+        localMemberState.earlyCommits.take(request, raft, localMemberState.gate().phase());
       }
     }
   }
@@ -124,7 +124,7 @@ final class InboundRaftFilter {
     if (replaces) {
       keepCopy(() -> replaced.beforeOverwritingFrom(TermIndex.valueOf(entries.getFirst())));
     }
-    return candidacy.whileHeld(
+    return electionGuard.whileHeld(
         () -> {
           AppendEntriesReplyProto reply = raft.server().appendEntries(request);
           if (replaces && reply.getResult() == AppendResult.SUCCESS) {
@@ -141,7 +141,7 @@ final class InboundRaftFilter {
 
   /** A member that can't make the copy stops, with its ledger as it was. */
   private void keepCopy(FatalErrorHandler.Work copying) throws IOException {
-    alarm.guard("copying a history that is being replaced", copying);
+    fatalErrorHandler.guard("copying a history that is being replaced", copying);
     requireTakingPart();
   }
 
@@ -207,7 +207,7 @@ final class InboundRaftFilter {
         return again;
       }
       if (!request.getPreVote()) {
-        standing.beginVote();
+        localMemberState.beginVote();
       }
       try {
         RequestVoteReplyProto reply = onDisk(() -> decide(request));
@@ -217,13 +217,13 @@ final class InboundRaftFilter {
         }
         return reply;
       } finally {
-        standing.endVote(storedVote.containsKey(request));
+        localMemberState.endVote(storedVote.containsKey(request));
       }
     }
   }
 
   private RequestVoteReplyProto decide(RequestVoteRequestProto request) throws IOException {
-    Optional<RequestVoteReplyProto> own = new UnlistedVote(raft, standing).answer(request);
+    Optional<RequestVoteReplyProto> own = new UnlistedVote(raft, localMemberState).answer(request);
     return own.isPresent() ? own.get() : raft.server().requestVote(request);
   }
 
@@ -237,7 +237,8 @@ final class InboundRaftFilter {
           () ->
               replaced.beforeInstalling(
                   TermIndex.valueOf(request.getSnapshotChunk().getTermIndex())));
-      InstallSnapshotReplyProto reply = candidacy.whileHeld(() -> receiver.receive(raft, request));
+      InstallSnapshotReplyProto reply =
+          electionGuard.whileHeld(() -> receiver.receive(raft, request));
       if (request.getSnapshotChunk().getDone()) {
         // The entries that follow are of no use without the snapshot.
         folder.syncWithParents();
@@ -248,7 +249,8 @@ final class InboundRaftFilter {
 
   private StartLeaderElectionReplyProto takeOver(StartLeaderElectionRequestProto request)
       throws IOException {
-    if (gateFor(request.getServerRequest()).phase() != StartPhase.OPEN || !standing.mayStand()) {
+    if (gateFor(request.getServerRequest()).phase() != StartPhase.OPEN
+        || !localMemberState.mayStand()) {
       throw new IOException(raft.name() + " is not ready to lead");
     }
     return raft.server().startLeaderElection(request);
@@ -261,11 +263,11 @@ final class InboundRaftFilter {
       throw new IOException("this is " + raft.name() + ", not " + addressee);
     }
     requireTakingPart();
-    return standing.gate();
+    return localMemberState.gate();
   }
 
   private void requireTakingPart() throws IOException {
-    if (standing.gate().phase() == StartPhase.SHUT || alarm.isStopped()) {
+    if (localMemberState.gate().phase() == StartPhase.SHUT || fatalErrorHandler.isStopped()) {
       throw new IOException(raft.name() + " takes no Raft traffic at the moment");
     }
   }
@@ -278,7 +280,7 @@ final class InboundRaftFilter {
             ? snapshot.getTermIndex()
             : raft.division().getRaftLog().getTermIndex(leaders.getIndex());
     if (leaders.getIndex() <= raft.commitIndex() && own != null && !own.equals(leaders)) {
-      alarm.raise(
+      fatalErrorHandler.raise(
           """
           this controller holds commits that the cluster has lost: its entry %d is of term %d, the \
           leader's of term %d. Keep a copy of its data folder, then empty that and start it again."""
@@ -296,7 +298,7 @@ final class InboundRaftFilter {
     try {
       return step.take();
     } catch (FileSystemException | FileNotFoundException e) {
-      alarm.diskFailed(e);
+      fatalErrorHandler.diskFailed(e);
       throw e;
     }
   }

@@ -20,21 +20,21 @@ final class LeadershipTransfer {
   private static final int MAX_ENTRIES_BEHIND = 20;
 
   private final LocalRaft raft;
-  private final MemberStatusPoll rollCall;
-  private final LocalMemberState standing;
+  private final MemberStatusPoll memberStatusPoll;
+  private final LocalMemberState localMemberState;
   private final Transport transport;
   private final LogTuning tuning;
 
   LeadershipTransfer(
       LocalRaft raft,
-      MemberStatusPoll rollCall,
-      LocalMemberState standing,
+      MemberStatusPoll memberStatusPoll,
+      LocalMemberState localMemberState,
       Transport transport,
       LogTuning tuning) {
     this.transport = transport;
     this.raft = raft;
-    this.rollCall = rollCall;
-    this.standing = standing;
+    this.memberStatusPoll = memberStatusPoll;
+    this.localMemberState = localMemberState;
     this.tuning = tuning;
   }
 
@@ -44,13 +44,13 @@ final class LeadershipTransfer {
     long start = System.nanoTime();
     while (raft.leads()) {
       if (raft.voters().size() == 1 || System.nanoTime() - start > LIMIT.toNanos()) {
-        standing.standAside(Duration.ZERO);
+        localMemberState.standAside(Duration.ZERO);
         throw new MembershipRefused(raft.name() + " can't hand over: " + obstacle);
       }
       try {
         Optional<String> successor = firstFitVoter().get();
         if (successor.isPresent()) {
-          standing.standAside(STAND_ASIDE);
+          localMemberState.standAside(STAND_ASIDE);
           raft.transferTo(successor.get(), transferLimit()).get();
           continue;
         }
@@ -59,7 +59,7 @@ final class LeadershipTransfer {
       }
       Thread.sleep(tuning.heartbeat());
     }
-    standing.standAside(STAND_ASIDE);
+    localMemberState.standAside(STAND_ASIDE);
   }
 
   /**
@@ -69,7 +69,7 @@ final class LeadershipTransfer {
     try {
       while (true) {
         Thread.sleep(tuning.heartbeat());
-        if (raft.leads() && !standing.isFitToLead()) {
+        if (raft.leads() && !localMemberState.isFitToLead()) {
           tryToYield();
         }
       }
@@ -81,7 +81,7 @@ final class LeadershipTransfer {
   private void tryToYield() throws InterruptedException {
     try {
       Optional<String> successor = firstFitVoter().get();
-      if (successor.isEmpty() || standing.isFitToLead()) {
+      if (successor.isEmpty() || localMemberState.isFitToLead()) {
         return;
       } else if (raft.division().getInfo().isLeaderReady()) {
         raft.transferTo(successor.get(), transferLimit()).get();
@@ -98,7 +98,7 @@ final class LeadershipTransfer {
 
   /** The successor catches up, is asked to stand, and gathers its votes. */
   private Duration transferLimit() {
-    return tuning.electionTimeout().plus(standing.roundTrips(3));
+    return tuning.electionTimeout().plus(localMemberState.roundTrips(3));
   }
 
   /** The first to answer, so that a paused voter delays nothing. */
@@ -109,7 +109,7 @@ final class LeadershipTransfer {
     for (String voter : MemberList.names(raft.voters())) {
       if (!voter.equals(raft.name())) {
         calls.add(
-            rollCall
+            memberStatusPoll
                 .ask(voter)
                 .thenApply(answer -> answer.filter(each -> isFit(each, lowestIndex)))
                 .thenAccept(fit -> fit.ifPresent(_ -> first.complete(Optional.of(voter)))));

@@ -25,9 +25,9 @@ final class LogFolder {
   private final Path path;
   private final LongSupplier commitIndex;
   private final BooleanSupplier votesAlone;
-  private final SyncedIndexFile acknowledged;
+  private final SyncedIndexFile syncedIndexFile;
   private final Runnable beforePromise;
-  private final FatalErrorHandler alarm;
+  private final FatalErrorHandler fatalErrorHandler;
   private final AtomicLong syncedCommitIndex = new AtomicLong(-1);
   private volatile Set<String> syncedNames = Set.of();
 
@@ -36,12 +36,12 @@ final class LogFolder {
       LongSupplier commitIndex,
       BooleanSupplier votesAlone,
       Runnable beforePromise,
-      FatalErrorHandler alarm) {
+      FatalErrorHandler fatalErrorHandler) {
     this.beforePromise = beforePromise;
     this.votesAlone = votesAlone;
-    acknowledged = new SyncedIndexFile(path);
+    syncedIndexFile = new SyncedIndexFile(path);
     this.path = path;
-    this.alarm = alarm;
+    this.fatalErrorHandler = fatalErrorHandler;
     this.commitIndex = commitIndex;
   }
 
@@ -66,7 +66,7 @@ final class LogFolder {
       // Ratis interrupts an election that is over. That says nothing of the disk.
       throw e;
     } catch (IOException e) {
-      alarm.diskFailed(e);
+      fatalErrorHandler.diskFailed(e);
       throw e;
     }
     syncedNames = names;
@@ -121,9 +121,9 @@ final class LogFolder {
 
   private void note(long committed) throws IOException {
     try {
-      acknowledged.note(committed);
+      syncedIndexFile.note(committed);
     } catch (IOException e) {
-      alarm.diskFailed(e);
+      fatalErrorHandler.diskFailed(e);
       throw e;
     }
   }

@@ -20,7 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class MemberReferences {
   private final LocalRaft raft;
-  private final ClusterIdFile label;
+  private final ClusterIdFile clusterIdFile;
   private final Optional<Credentials> own;
   private final Map<String, MemberReference> given = new ConcurrentHashMap<>();
   private final Map<String, MemberReference> received = new ConcurrentHashMap<>();
@@ -28,12 +28,12 @@ final class MemberReferences {
 
   MemberReferences(
       LocalRaft raft,
-      ClusterIdFile label,
+      ClusterIdFile clusterIdFile,
       Optional<Credentials> own,
       Map<String, MemberReference> stored) {
     received.putAll(stored);
     this.raft = raft;
-    this.label = label;
+    this.clusterIdFile = clusterIdFile;
     this.own = own;
   }
 
@@ -47,7 +47,7 @@ final class MemberReferences {
   private MemberReference referenceFor(Member member) {
     var claim =
         MemberReference.Claim.newBuilder()
-            .setClusterId(label.cluster().value())
+            .setClusterId(clusterIdFile.cluster().value())
             .setMember(member.toWire())
             .setTerm(raft.term())
             .setListIndex(listIndex())
@@ -86,15 +86,15 @@ final class MemberReferences {
     return Map.copyOf(received);
   }
 
-  void judge(List<MemberReference> shown, PeerAuthorizer callers) {
+  void judge(List<MemberReference> shown, PeerAuthorizer peerAuthorizer) {
     for (MemberReference each : shown) {
       MemberReference.Claim claim = each.getClaim();
       if (isNews(claim) && own.isEmpty()) {
-        callers.onReferred(claim.getMember());
+        peerAuthorizer.onReferred(claim.getMember());
       } else if (isNews(claim)) {
         new Endorsement(each.getCertificates().toByteArray(), each.getSignature().toByteArray())
             .signer(words(claim), own.orElseThrow().trusting(Identity.Kind.CONTROLLER))
-            .ifPresent(signer -> callers.onReference(signer, claim.getMember()));
+            .ifPresent(signer -> peerAuthorizer.onReference(signer, claim.getMember()));
       }
     }
   }
@@ -103,7 +103,7 @@ final class MemberReferences {
   private boolean isNews(MemberReference.Claim claim) {
     return claim.getListIndex() > listIndex()
         && claim.getTerm() >= raft.lastPosition().term()
-        && !label.contradicts(new ClusterId(claim.getClusterId()));
+        && !clusterIdFile.contradicts(new ClusterId(claim.getClusterId()));
   }
 
   private long listIndex() {

@@ -32,13 +32,13 @@ final class MemberStatusPoll {
   private static final Duration DEADLINE = Duration.ofMillis(500);
   private static final int MAX_TERMS_NAMED = 32;
 
-  final PeerAuthorizer callers;
+  final PeerAuthorizer peerAuthorizer;
   final LeftOutVoters leftOut = new LeftOutVoters();
   private final RoundTrips roundTrips = new RoundTrips();
   private final LocalRaft raft;
-  private final LocalMemberState standing;
+  private final LocalMemberState localMemberState;
   private final Transport transport;
-  private final ClusterIdFile label;
+  private final ClusterIdFile clusterIdFile;
   private final RollCallRequest request;
   private final MemberReferences references;
   private final AcquaintanceFile acquaintances;
@@ -48,9 +48,9 @@ final class MemberStatusPoll {
 
   MemberStatusPoll(
       LocalRaft raft,
-      LocalMemberState standing,
+      LocalMemberState localMemberState,
       Transport transport,
-      ClusterIdFile label,
+      ClusterIdFile clusterIdFile,
       PromiseRecorder promises,
       LogSettings settings) {
     this.promises = promises;
@@ -58,37 +58,39 @@ final class MemberStatusPoll {
         settings.members().stream()
             .map(each -> each.withAddedAt(Member.FOUNDING).toWire())
             .toList();
-    this.label = label;
+    this.clusterIdFile = clusterIdFile;
     this.raft = raft;
-    this.standing = standing;
+    this.localMemberState = localMemberState;
     this.transport = transport;
     acquaintances = new AcquaintanceFile(settings.directory());
     references =
         new MemberReferences(
-            raft, label, settings.tls(), acquaintances.stored().getReferencesMap());
-    callers = new PeerAuthorizer(raft, standing, transport, settings.tls(), this::ask);
-    callers.recall(acquaintances.stored().getCertificatesMap());
+            raft, clusterIdFile, settings.tls(), acquaintances.stored().getReferencesMap());
+    peerAuthorizer =
+        new PeerAuthorizer(raft, localMemberState, transport, settings.tls(), this::ask);
+    peerAuthorizer.recall(acquaintances.stored().getCertificatesMap());
     transport.serve(
         RaftRpcs.SHOW_REFERENCES,
         shown -> {
-          references.judge(shown.getReferencesList(), callers);
+          references.judge(shown.getReferencesList(), peerAuthorizer);
           return CompletableFuture.completedFuture(Empty.getDefaultInstance());
         });
     transport.serve(
         RaftRpcs.ROLL_CALL,
         asked -> {
-          standing.earlyCommits.onRollCall(asked.getName(), asked.getStartId(), raft.term());
-          return CompletableFuture.completedFuture(callers.addTo(answerTo(asked), asked));
+          localMemberState.earlyCommits.onRollCall(
+              asked.getName(), asked.getStartId(), raft.term());
+          return CompletableFuture.completedFuture(peerAuthorizer.addTo(answerTo(asked), asked));
         });
     request =
         RollCallRequest.newBuilder()
             .setName(raft.name())
-            .setStartId(standing.earlyCommits.startId())
+            .setStartId(localMemberState.earlyCommits.startId())
             .build();
   }
 
   private RollCallAnswer answerTo(RollCallRequest asked) {
-    references.judge(asked.getReferencesList(), callers);
+    references.judge(asked.getReferencesList(), peerAuthorizer);
     if (asked.hasLineage()) {
       promises.onStated(asked.getLineage());
     }
@@ -106,12 +108,12 @@ final class MemberStatusPoll {
     List<MemberAddress> voters = raft.voters().stream().map(Member::toWire).toList();
     List<MemberAddress> outgoing = raft.outgoingVoters().stream().map(Member::toWire).toList();
     MemberReport answer =
-        standing
+        localMemberState
             .gate()
             .answer(raft.term(), raft.leads(), last, new Voters(names(voters), names(outgoing)));
     return RollCallAnswer.newBuilder()
         .setName(answer.member())
-        .setClusterId(label.cluster().value())
+        .setClusterId(clusterIdFile.cluster().value())
         .setRelease(Release.NAME)
         .setPhase(GatePhase.valueOf(answer.phase().name()))
         .setTerm(answer.term())
@@ -122,7 +124,8 @@ final class MemberStatusPoll {
         .addAllOutgoingVoters(outgoing)
         .addAllListeners(raft.listeners().stream().map(Member::toWire).toList())
         .addAllStartedWith(startedWith)
-        .addAllStartedWith(answer.phase() == StartPhase.OPEN ? List.of() : callers.referred())
+        .addAllStartedWith(
+            answer.phase() == StartPhase.OPEN ? List.of() : peerAuthorizer.referred())
         .addAllRemoved(raft.removals().indexes().keySet())
         .putAllRemovedAt(raft.removals().indexes())
         .setLineage(promises.lineage())
@@ -130,10 +133,10 @@ final class MemberStatusPoll {
         .setRecalled(promises.note().getVoters())
         .setOverridden(answer.overridden())
         .setIntact(answer.intact())
-        .setRecordsPromises(standing.recordsPromises())
-        .setFitToLead(standing.isFitToLead())
-        .setMissesLeader(!raft.leads() && standing.missesLeader())
-        .setServing(standing.isServing())
+        .setRecordsPromises(localMemberState.recordsPromises())
+        .setFitToLead(localMemberState.isFitToLead())
+        .setMissesLeader(!raft.leads() && localMemberState.missesLeader())
+        .setServing(localMemberState.isServing())
         .addAllTerms(raft.lastTerms(MAX_TERMS_NAMED))
         .build();
   }
@@ -160,7 +163,7 @@ final class MemberStatusPoll {
    * cluster.
    */
   CompletableFuture<Optional<RollCallAnswer>> ask(String member) {
-    return ask(member, callers.addTo(request));
+    return ask(member, peerAuthorizer.addTo(request));
   }
 
   private CompletableFuture<Optional<RollCallAnswer>> ask(String member, RollCallRequest asked) {
@@ -182,26 +185,26 @@ final class MemberStatusPoll {
   }
 
   private void onAnswer(RollCallAnswer answer) {
-    callers.onAnswer(answer);
+    peerAuthorizer.onAnswer(answer);
     references.onAnswer(answer);
     promises.onAnswer(answer);
   }
 
   private boolean isOfThisCluster(RollCallAnswer answer) {
     var theirs = new ClusterId(answer.getClusterId());
-    if (!label.contradicts(theirs)) {
+    if (!clusterIdFile.contradicts(theirs)) {
       ofOtherClusters.remove(answer.getName());
       return true;
     }
     if (ofOtherClusters.add(answer.getName())) {
-      standing
+      localMemberState
           .logger()
           .error(
               "{} counts as absent: its data folder is of cluster {}, and this controller's of {}."
                   + " Stop the one that has the wrong folder, and give it its own or an empty one",
               answer.getName(),
               theirs,
-              label.cluster());
+              clusterIdFile.cluster());
     }
     return false;
   }
@@ -209,7 +212,7 @@ final class MemberStatusPoll {
   /** How a call ends: UNAVAILABLE if it fails at once, as when nothing listens. */
   CompletableFuture<Status.Code> probe(String member, Duration deadline) {
     return transport
-        .call(member, RaftRpcs.ROLL_CALL, callers.addTo(request), deadline)
+        .call(member, RaftRpcs.ROLL_CALL, peerAuthorizer.addTo(request), deadline)
         .handle(
             (_, failure) ->
                 failure == null ? Status.Code.OK : Status.fromThrowable(failure).getCode());
@@ -231,7 +234,7 @@ final class MemberStatusPoll {
 
   private void onFailure(String member, Status.Code code) {
     roundTrips.onSilence(member);
-    callers.onSilence(member);
+    peerAuthorizer.onSilence(member);
     if (code == Status.Code.PERMISSION_DENIED && !references.received().isEmpty()) {
       var shown = request.toBuilder().addAllReferences(references.received().values()).build();
       var _ = transport.call(member, RaftRpcs.SHOW_REFERENCES, shown, DEADLINE);
@@ -243,7 +246,7 @@ final class MemberStatusPoll {
     acquaintances.store(
         Acquaintances.newBuilder()
             .putAllReferences(references.received())
-            .putAllCertificates(callers.lastShown())
+            .putAllCertificates(peerAuthorizer.lastShown())
             .build());
   }
 
@@ -253,7 +256,7 @@ final class MemberStatusPoll {
 
   /** The answers by name. */
   CompletableFuture<Map<String, RollCallAnswer>> askAll(Collection<String> members) {
-    return askAll(members, callers.addTo(request));
+    return askAll(members, peerAuthorizer.addTo(request));
   }
 
   /** Each other voter sends its whole list, even one that seems older than this member's. */

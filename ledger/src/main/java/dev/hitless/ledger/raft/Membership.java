@@ -35,26 +35,26 @@ final class Membership {
   private static final String JUST_REMOVED = " has just been removed. Add it again";
 
   private final LocalRaft raft;
-  private final MemberStatusPoll rollCall;
-  private final LeadershipTransfer handover;
+  private final MemberStatusPoll memberStatusPoll;
+  private final LeadershipTransfer leadershipTransfer;
   private final Transport transport;
   private final JoiningMemberCheck newcomerCheck;
-  private final EntryBatcher packer;
+  private final EntryBatcher entryBatcher;
   private final Map<RaftPeerId, FollowerInfo> followers;
 
   Membership(
       LocalRaft raft,
-      MemberStatusPoll rollCall,
-      LeadershipTransfer handover,
+      MemberStatusPoll memberStatusPoll,
+      LeadershipTransfer leadershipTransfer,
       Transport transport,
       JoiningMemberCheck newcomerCheck,
-      EntryBatcher packer,
+      EntryBatcher entryBatcher,
       Map<RaftPeerId, FollowerInfo> followers) {
-    this.packer = packer;
+    this.entryBatcher = entryBatcher;
     this.followers = followers;
     this.raft = raft;
-    this.rollCall = rollCall;
-    this.handover = handover;
+    this.memberStatusPoll = memberStatusPoll;
+    this.leadershipTransfer = leadershipTransfer;
     this.transport = transport;
     this.newcomerCheck = newcomerCheck;
     transport.serve(RaftRpcs.CHANGE_ROLE, this::onRequest);
@@ -103,7 +103,7 @@ final class Membership {
 
   private void awaitCaughtUp(String name, long knownRemoval) throws InterruptedException {
     long start = System.nanoTime();
-    while (rollCall.ask(name).join().filter(RollCallAnswer::getServing).isEmpty()) {
+    while (memberStatusPoll.ask(name).join().filter(RollCallAnswer::getServing).isEmpty()) {
       if (raft.removals().indexOf(name) > knownRemoval) {
         throw MembershipRefused.unfinished(name + JUST_REMOVED);
       }
@@ -226,7 +226,7 @@ final class Membership {
   }
 
   private Set<String> healthy(MemberList roster) {
-    return rollCall.askAll(MemberList.names(roster.voters())).join().values().stream()
+    return memberStatusPoll.askAll(MemberList.names(roster.voters())).join().values().stream()
         .filter(answer -> answer.getPhase() == GatePhase.OPEN)
         .map(RollCallAnswer::getName)
         .collect(toSet());
@@ -236,7 +236,7 @@ final class Membership {
   private Optional<String> objectionOfDisks(MemberList current, MemberList next)
       throws IOException {
     long fresh = raft.lastPosition().index() + 1;
-    packer.offerRead(() -> {});
+    entryBatcher.offerRead(() -> {});
 
     long start = System.nanoTime();
     while (raft.leads()) {
@@ -265,7 +265,7 @@ final class Membership {
 
   private void stepDown() throws InterruptedIOException {
     try {
-      handover.run();
+      leadershipTransfer.run();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();

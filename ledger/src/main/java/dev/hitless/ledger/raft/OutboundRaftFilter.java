@@ -29,33 +29,34 @@ import org.apache.ratis.server.RaftServerRpc;
 final class OutboundRaftFilter implements RaftServerRpc {
   private final LogSettings settings;
   private final Transport transport;
-  private final LocalMemberState standing;
+  private final LocalMemberState localMemberState;
   private final Supplier<VoteCollector> votes;
 
   OutboundRaftFilter(
       LogSettings settings,
       Transport transport,
-      LocalMemberState standing,
+      LocalMemberState localMemberState,
       Supplier<VoteCollector> votes) {
     this.votes = votes;
     this.settings = settings;
     this.transport = transport;
-    this.standing = standing;
+    this.localMemberState = localMemberState;
   }
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    StartGate gate = standing.gate();
-    if (!standing.mayStand()
+    StartGate gate = localMemberState.gate();
+    if (!localMemberState.mayStand()
         || !VoteFilter.allowed(gate, request)
         || (request.getPreVote()
-            && (standing.toleratesLeadersSilence() || standing.awaitsItsCandidate()))) {
+            && (localMemberState.toleratesLeadersSilence()
+                || localMemberState.awaitsItsCandidate()))) {
       return VoteFilter.refusal(gate, request);
     }
     votes.get().prolongElection();
     // Until every voter has replied or timed out, Ratis holds up a rival's votes and appends too.
     Duration deadline =
-        settings.tuning().electionTimeout().dividedBy(2).plus(standing.roundTrips(1));
+        settings.tuning().electionTimeout().dividedBy(2).plus(localMemberState.roundTrips(1));
     var reply =
         request.getPreVote()
             ? call(request.getServerRequest(), RaftRpcs.VOTE, request, deadline)
@@ -83,9 +84,9 @@ final class OutboundRaftFilter implements RaftServerRpc {
   }
 
   private <Q, R> R call(
-      RaftRpcRequestProto header, RpcMethod<Q, R> call, Q request, Duration deadline)
+      RaftRpcRequestProto header, RpcMethod<Q, R> rpcMethod, Q request, Duration deadline)
       throws IOException {
-    return await(transport.call(header.getReplyId().toStringUtf8(), call, request, deadline));
+    return await(transport.call(header.getReplyId().toStringUtf8(), rpcMethod, request, deadline));
   }
 
   static <R> R await(CompletableFuture<R> reply) throws IOException {

@@ -37,7 +37,7 @@ final class PeerAuthorizer {
   private static final Duration INTRODUCTION_DEADLINE = Duration.ofMillis(500);
 
   private final LocalRaft raft;
-  private final LocalMemberState standing;
+  private final LocalMemberState localMemberState;
   private final Transport transport;
   private final Optional<Credentials> own;
   private final Revocations revocations;
@@ -54,12 +54,12 @@ final class PeerAuthorizer {
   /** {@code ask} calls the roll of one member, and passes its answer to {@link #onAnswer}. */
   PeerAuthorizer(
       LocalRaft raft,
-      LocalMemberState standing,
+      LocalMemberState localMemberState,
       Transport transport,
       Optional<Credentials> own,
       Function<String, CompletableFuture<?>> ask) {
     this.raft = raft;
-    this.standing = standing;
+    this.localMemberState = localMemberState;
     this.transport = transport;
     this.own = own;
     this.ask = ask;
@@ -68,10 +68,10 @@ final class PeerAuthorizer {
     transport.serve(RaftRpcs.INTRODUCE, _ -> CompletableFuture.completedFuture(introduction()));
   }
 
-  private boolean mayMake(RpcMethod<?, ?> call, Peer caller) {
-    if (call.equals(RaftRpcs.CHECK_ADDRESSES)
-        || call.equals(RaftRpcs.INTRODUCE)
-        || call.equals(RaftRpcs.SHOW_REFERENCES)) {
+  private boolean mayMake(RpcMethod<?, ?> rpcMethod, Peer caller) {
+    if (rpcMethod.equals(RaftRpcs.CHECK_ADDRESSES)
+        || rpcMethod.equals(RaftRpcs.INTRODUCE)
+        || rpcMethod.equals(RaftRpcs.SHOW_REFERENCES)) {
       // A newcomer and a member need not know each other. None of these calls tells anything.
       return true;
     }
@@ -79,8 +79,8 @@ final class PeerAuthorizer {
     boolean isGenuine = isMember && isCertificateOf(caller.name(), caller.certificate());
     // A newcomer asks before it is added. Only a member that serves knows whether it is revoked.
     return isGenuine
-        || (call.equals(RaftRpcs.ROLL_CALL)
-            && (standing.isServing() || (isMember && isIntroduced(caller))));
+        || (rpcMethod.equals(RaftRpcs.ROLL_CALL)
+            && (localMemberState.isServing() || (isMember && isIntroduced(caller))));
   }
 
   /**

@@ -25,9 +25,9 @@ final class PromiseRecorder {
   private record ListOfCluster(RaftConfiguration list, long cluster) {}
 
   private final LocalRaft raft;
-  private final LocalMemberState standing;
+  private final LocalMemberState localMemberState;
   private final ReplicatedState state;
-  private final ClusterIdFile label;
+  private final ClusterIdFile clusterIdFile;
   private final LastingMembers lasting;
   private @Nullable Memory memory;
   private volatile boolean hadProof;
@@ -37,15 +37,15 @@ final class PromiseRecorder {
 
   PromiseRecorder(
       LocalRaft raft,
-      LocalMemberState standing,
+      LocalMemberState localMemberState,
       ReplicatedState state,
-      ClusterIdFile label,
+      ClusterIdFile clusterIdFile,
       LastingMembers lasting) {
     this.lasting = lasting;
     this.raft = raft;
-    this.standing = standing;
+    this.localMemberState = localMemberState;
     this.state = state;
-    this.label = label;
+    this.clusterIdFile = clusterIdFile;
     lineages = new Lineages(raft.name(), List.of());
   }
 
@@ -71,9 +71,9 @@ final class PromiseRecorder {
       inherit(memory, settings.directory().toString(), intact);
       if (intact) {
         hadProof = true;
-        standing.logger().info("the disk holds all that the last process promised");
-        standing.updateGate(StartGate::onIntactDisk);
-        standing.startRecordingPromises();
+        localMemberState.logger().info("the disk holds all that the last process promised");
+        localMemberState.updateGate(StartGate::onIntactDisk);
+        localMemberState.startRecordingPromises();
       }
     } catch (IOException e) {
       giveUp(e);
@@ -104,7 +104,7 @@ final class PromiseRecorder {
       memory.promises().clear();
       memory = null;
     }
-    standing
+    localMemberState
         .logger()
         .warn(
             "without shared memory, a restart needs a majority of the others: {}",
@@ -119,10 +119,12 @@ final class PromiseRecorder {
     if (memory == null) {
       return;
     }
-    if (!standing.recordsPromises() && standing.gate().isTrusted() && state.mayRecordPromises()) {
-      standing.startRecordingPromises();
+    if (!localMemberState.recordsPromises()
+        && localMemberState.gate().isTrusted()
+        && state.mayRecordPromises()) {
+      localMemberState.startRecordingPromises();
     }
-    if (standing.recordsPromises()) {
+    if (localMemberState.recordsPromises()) {
       memory
           .promises()
           .write(new Promises(raft.term(), raft.lastOnDisk()), System.currentTimeMillis());
@@ -130,14 +132,14 @@ final class PromiseRecorder {
   }
 
   private void recordVoters() {
-    var current = new ListOfCluster(raft.division().getRaftConf(), label.cluster().value());
+    var current = new ListOfCluster(raft.division().getRaftConf(), clusterIdFile.cluster().value());
     if (current.equals(noted)) {
       return;
     }
     LogPosition last = raft.lastPosition();
     // A member that copies the log passes through every list that the cluster has had.
     boolean isNewest =
-        standing.gate().phase() == StartPhase.OPEN
+        localMemberState.gate().phase() == StartPhase.OPEN
             || !KnownVoters.positionOf(note.getVoters()).isAtLeast(last);
     if (isNewest && last.index() >= current.list().getLogEntryIndex()) {
       var voters =
@@ -158,7 +160,7 @@ final class PromiseRecorder {
     return Lineage.newBuilder()
         .setMember(raft.name())
         .setId(note.getLineage())
-        .setResumes(hadProof && standing.gate().phase() != StartPhase.OPEN)
+        .setResumes(hadProof && localMemberState.gate().phase() != StartPhase.OPEN)
         .build();
   }
 
@@ -173,7 +175,7 @@ final class PromiseRecorder {
   }
 
   synchronized void onAnswer(RollCallAnswer answer) {
-    if (!standing.gate().intact() && standing.gate().phase() == StartPhase.SHUT) {
+    if (!localMemberState.gate().intact() && localMemberState.gate().phase() == StartPhase.SHUT) {
       lineages.onHearsay(answer.getOthersLineagesList());
     }
     if (answer.hasLineage()) {

@@ -18,15 +18,19 @@ final class Proposer implements Runnable {
 
   private static final Duration RETRY_PAUSE = Duration.ofMillis(5);
 
-  private final EntryBatcher packer;
-  private final LocalMemberState standing;
+  private final EntryBatcher entryBatcher;
+  private final LocalMemberState localMemberState;
   private final LocalRaft raft;
   private final Transport transport;
   private final LinkPace pace = new LinkPace();
 
-  Proposer(EntryBatcher packer, LocalMemberState standing, LocalRaft raft, Transport transport) {
-    this.packer = packer;
-    this.standing = standing;
+  Proposer(
+      EntryBatcher entryBatcher,
+      LocalMemberState localMemberState,
+      LocalRaft raft,
+      Transport transport) {
+    this.entryBatcher = entryBatcher;
+    this.localMemberState = localMemberState;
     this.raft = raft;
     this.transport = transport;
     transport.serve(RaftRpcs.PROPOSE, raft::append);
@@ -36,7 +40,7 @@ final class Proposer implements Runnable {
   public void run() {
     try {
       while (true) {
-        deliver(packer.takeParcel());
+        deliver(entryBatcher.takeParcel());
       }
     } catch (InterruptedException _) {
       // The log is closing.
@@ -45,12 +49,12 @@ final class Proposer implements Runnable {
 
   private void deliver(Parcel parcel) throws InterruptedException {
 
-    while (standing.committedSequence() < parcel.getSequence()) {
-      long seen = standing.changes();
+    while (localMemberState.committedSequence() < parcel.getSequence()) {
+      long seen = localMemberState.changes();
       Optional<String> leader = raft.leader();
-      if (leader.isEmpty() || standing.gate().phase() == StartPhase.SHUT) {
-        standing.awaitChange(seen, DEADLINE);
-      } else if (sendTo(leader.get(), packer.withoutWithdrawn(parcel))) {
+      if (leader.isEmpty() || localMemberState.gate().phase() == StartPhase.SHUT) {
+        localMemberState.awaitChange(seen, DEADLINE);
+      } else if (sendTo(leader.get(), entryBatcher.withoutWithdrawn(parcel))) {
         return;
       }
     }
@@ -60,14 +64,14 @@ final class Proposer implements Runnable {
   private boolean sendTo(String leader, Parcel parcel) throws InterruptedException {
     long term = raft.term();
     CompletableFuture<ParcelPlace> reply =
-        leader.equals(packer.origin())
+        leader.equals(entryBatcher.origin())
             ? raft.append(parcel)
             : transport.callInOrder(
                 leader, RaftRpcs.PROPOSE, parcel, pace.deadline(parcel.getSerializedSize()));
-    reply.whenComplete((_, _) -> standing.signal());
+    reply.whenComplete((_, _) -> localMemberState.signal());
     while (true) {
-      long seen = standing.changes();
-      if (standing.committedSequence() >= parcel.getSequence()) {
+      long seen = localMemberState.changes();
+      if (localMemberState.committedSequence() >= parcel.getSequence()) {
         return true;
       }
       if (raft.term() != term || !raft.leader().orElse(leader).equals(leader)) {
@@ -83,10 +87,10 @@ final class Proposer implements Runnable {
           return false;
         }
         pace.onStored();
-        standing.onOwnParcelPlaced(reply.join());
+        localMemberState.onOwnParcelPlaced(reply.join());
         return true;
       }
-      standing.awaitChange(seen, DEADLINE);
+      localMemberState.awaitChange(seen, DEADLINE);
     }
   }
 }

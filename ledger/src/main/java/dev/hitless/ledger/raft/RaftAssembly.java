@@ -23,23 +23,23 @@ import org.slf4j.LoggerFactory;
 final class RaftAssembly {
   private static final Logger LOG = LoggerFactory.getLogger(RaftAssembly.class);
 
-  final FatalErrorHandler alarm;
-  final EntryBatcher packer;
+  final FatalErrorHandler fatalErrorHandler;
+  final EntryBatcher entryBatcher;
   final LogFolder folder;
-  final LocalMemberState standing;
+  final LocalMemberState localMemberState;
   final Snapshotter snapshotter;
   final StateDriver driver;
   final LocalRaft raft;
-  final MemberStatusPoll rollCall;
-  final LeadershipTransfer handover;
+  final MemberStatusPoll memberStatusPoll;
+  final LeadershipTransfer leadershipTransfer;
   final SyncTimer syncTimer;
   final Membership membership;
-  final ElectionGuard candidacy;
+  final ElectionGuard electionGuard;
   final SnapshotReceiver receiver;
   final ReplacedHistory replaced;
-  final InboundRaftFilter doorkeeper;
+  final InboundRaftFilter inboundRaftFilter;
   final Transport transport;
-  final SnapshotStore shelf;
+  final SnapshotStore snapshotStore;
   final StoreExaminer examiner;
   int port;
 
@@ -48,7 +48,7 @@ final class RaftAssembly {
   private final PromiseRecorder promises;
   private final KnownVoters knownVoters;
   private final VoteCollector votes;
-  private final RatisStateMachine applier;
+  private final RatisStateMachine ratisStateMachine;
   private final List<Thread> threads = new ArrayList<>();
 
   RaftAssembly(
@@ -60,25 +60,40 @@ final class RaftAssembly {
       throws IOException {
     this.settings = settings;
     String name = settings.name();
-    alarm = new FatalErrorHandler(settings.directory(), onFatal);
-    packer = new EntryBatcher(name, ThreadLocalRandom.current().nextLong());
-    standing = new LocalMemberState(name, settings.tuning().heartbeat(), state::canLead);
+    fatalErrorHandler = new FatalErrorHandler(settings.directory(), onFatal);
+    entryBatcher = new EntryBatcher(name, ThreadLocalRandom.current().nextLong());
+    localMemberState = new LocalMemberState(name, settings.tuning().heartbeat(), state::canLead);
     folder =
         new LogFolder(
             RatisSettings.logFolder(settings),
             this::commitIndex,
             this::votesAlone,
             this::recordPromises,
-            alarm);
-    shelf = new SnapshotStore(settings.directory());
-    snapshotter = new Snapshotter(name, shelf, settings.tuning(), alarm);
-    examiner = new StoreExaminer(shelf, state, alarm);
-    var label = new ClusterIdFile(settings.directory(), alarm);
-    driver = new StateDriver(decidingThread, state, label, packer, standing, snapshotter, alarm);
-    receiver = new SnapshotReceiver(shelf, folder, alarm);
-    applier =
+            fatalErrorHandler);
+    snapshotStore = new SnapshotStore(settings.directory());
+    snapshotter = new Snapshotter(name, snapshotStore, settings.tuning(), fatalErrorHandler);
+    examiner = new StoreExaminer(snapshotStore, state, fatalErrorHandler);
+    var clusterIdFile = new ClusterIdFile(settings.directory(), fatalErrorHandler);
+    driver =
+        new StateDriver(
+            decidingThread,
+            state,
+            clusterIdFile,
+            entryBatcher,
+            localMemberState,
+            snapshotter,
+            fatalErrorHandler);
+    receiver = new SnapshotReceiver(snapshotStore, folder, fatalErrorHandler);
+    ratisStateMachine =
         new RatisStateMachine(
-            shelf, folder, receiver, driver, packer, standing, snapshotter, alarm);
+            snapshotStore,
+            folder,
+            receiver,
+            driver,
+            entryBatcher,
+            localMemberState,
+            snapshotter,
+            fatalErrorHandler);
     transport = new Transport(name, tls(settings));
     settings
         .members()
@@ -87,10 +102,10 @@ final class RaftAssembly {
         new RatisPlugin.Factory(
             settings,
             transport,
-            standing,
+            localMemberState,
             snapshotter,
             folder,
-            alarm,
+            fatalErrorHandler,
             this::votes,
             new ConcurrentHashMap<>());
     raft =
@@ -100,24 +115,36 @@ final class RaftAssembly {
                 .setGroup(RatisSettings.group(settings))
                 .setProperties(RatisSettings.properties(settings))
                 .setParameters(plugin.asParameters())
-                .setStateMachine(applier)
+                .setStateMachine(ratisStateMachine)
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build());
     var lasting = new LastingMembers(settings);
     knownVoters = new KnownVoters(settings.members(), lasting.addedBefore());
-    promises = new PromiseRecorder(raft, standing, state, label, lasting);
-    rollCall = new MemberStatusPoll(raft, standing, transport, label, promises, settings);
-    votes = new VoteCollector(raft, rollCall, transport, folder, settings.tuning());
-    candidacy = new ElectionGuard(raft, rollCall, standing, alarm, settings.tuning());
-    replaced = new ReplacedHistory(settings, raft, shelf, standing.logger());
-    doorkeeper =
-        new InboundRaftFilter(raft, folder, standing, candidacy, receiver, replaced, alarm);
+    promises = new PromiseRecorder(raft, localMemberState, state, clusterIdFile, lasting);
+    memberStatusPoll =
+        new MemberStatusPoll(raft, localMemberState, transport, clusterIdFile, promises, settings);
+    votes = new VoteCollector(raft, memberStatusPoll, transport, folder, settings.tuning());
+    electionGuard =
+        new ElectionGuard(
+            raft, memberStatusPoll, localMemberState, fatalErrorHandler, settings.tuning());
+    replaced = new ReplacedHistory(settings, raft, snapshotStore, localMemberState.logger());
+    inboundRaftFilter =
+        new InboundRaftFilter(
+            raft, folder, localMemberState, electionGuard, receiver, replaced, fatalErrorHandler);
     syncTimer = new SyncTimer(raft);
-    handover = new LeadershipTransfer(raft, rollCall, standing, transport, settings.tuning());
+    leadershipTransfer =
+        new LeadershipTransfer(
+            raft, memberStatusPoll, localMemberState, transport, settings.tuning());
     var newcomerCheck = new JoiningMemberCheck(raft, transport, otherPorts);
     membership =
         new Membership(
-            raft, rollCall, handover, transport, newcomerCheck, packer, plugin.followers());
+            raft,
+            memberStatusPoll,
+            leadershipTransfer,
+            transport,
+            newcomerCheck,
+            entryBatcher,
+            plugin.followers());
   }
 
   private static Optional<Transport.Tls> tls(LogSettings settings) throws SSLException {
@@ -137,26 +164,32 @@ final class RaftAssembly {
               + ". Stop it, or use another folder",
           e);
     } catch (IOException | RuntimeException e) {
-      throw abandon(alarm.describeDisk(e), e);
+      throw abandon(fatalErrorHandler.describeDisk(e), e);
     }
     refuseOutgrownDisk();
     refuseJoiningBackup();
     promises.open(settings);
-    var proposer = new Proposer(packer, standing, raft, transport);
-    doorkeeper.serveOn(transport);
+    var proposer = new Proposer(entryBatcher, localMemberState, raft, transport);
+    inboundRaftFilter.serveOn(transport);
     try {
       port = transport.listen(settings.listen());
     } catch (IOException e) {
       throw abandon("the ledger can't listen on " + settings.listen() + ": " + e.getCause(), e);
     }
     spawn("proposer", proposer);
-    spawn("gate", new StartGateDriver(settings, rollCall, standing, raft, transport, knownVoters));
-    spawn("candidacy", candidacy);
-    spawn("watchdog", new Watchdog(settings, raft, driver, snapshotter, promises, alarm));
+    spawn(
+        "gate",
+        new StartGateDriver(
+            settings, memberStatusPoll, localMemberState, raft, transport, knownVoters));
+    spawn("candidacy", electionGuard);
+    spawn(
+        "watchdog", new Watchdog(settings, raft, driver, snapshotter, promises, fatalErrorHandler));
     spawn("sync-timer", syncTimer);
     spawn("examiner", examiner);
-    spawn("succession", new DeadLeaderElection(raft, rollCall, standing, settings.tuning()));
-    spawn("handover", handover::yieldWhileUnfit);
+    spawn(
+        "succession",
+        new DeadLeaderElection(raft, memberStatusPoll, localMemberState, settings.tuning()));
+    spawn("handover", leadershipTransfer::yieldWhileUnfit);
   }
 
   private VoteCollector votes() {
@@ -188,20 +221,20 @@ final class RaftAssembly {
   private void openDisk() throws IOException {
     long irreplaceable = irreplaceable();
     TornTail.dropIn(RatisSettings.logFolder(settings), irreplaceable);
-    shelf.recover();
+    snapshotStore.recover();
     if (settings.members().size() == 1
-        && shelf.latestIndex() >= 0
+        && snapshotStore.latestIndex() >= 0
         && Folders.list(RatisSettings.logFolder(settings)).isEmpty()) {
       throw new IOException("the log that follows the snapshot is missing");
     }
-    shelf.dropLeftovers();
+    snapshotStore.dropLeftovers();
     Watchdog.requireRoom(settings);
-    LogSegments.mend(RatisSettings.logFolder(settings), shelf.latestIndex());
+    LogSegments.mend(RatisSettings.logFolder(settings), snapshotStore.latestIndex());
     folder.syncLeftovers();
-    candidacy.startRatis();
+    electionGuard.startRatis();
     folder.syncWithParents();
     long firstEntry = raft.division().getRaftLog().getStartIndex();
-    if (firstEntry > shelf.latestIndex() + 1) {
+    if (firstEntry > snapshotStore.latestIndex() + 1) {
       throw new IOException("no snapshot reaches entry " + firstEntry + ", where the log begins");
     } else if (raft.lastPosition().index() < irreplaceable) {
       throw new IOException(
@@ -238,7 +271,7 @@ final class RaftAssembly {
   }
 
   private LogFailure abandon(String message, @Nullable Exception cause) {
-    alarm.silence();
+    fatalErrorHandler.silence();
     stop();
     return new LogFailure(message, cause);
   }
@@ -248,12 +281,12 @@ final class RaftAssembly {
         Thread.ofPlatform()
             .daemon()
             .name(settings.name() + "-log-" + job)
-            .start(() -> alarm.guard("running its " + job, body::run)));
+            .start(() -> fatalErrorHandler.guard("running its " + job, body::run)));
   }
 
   /** A last snapshot spares the next start its replay. */
   void withdraw() {
-    boolean healthy = alarm.silence();
+    boolean healthy = fatalErrorHandler.silence();
     threads.forEach(Thread::interrupt);
     transport.close();
     driver.awaitQuiet();
@@ -266,6 +299,6 @@ final class RaftAssembly {
     withdraw();
     IOUtils.cleanup(LOG, raft.server());
     snapshotter.close();
-    applier.closeStores();
+    ratisStateMachine.closeStores();
   }
 }

@@ -21,10 +21,10 @@ public final class RatisPlugin implements RpcType {
   record Factory(
       LogSettings settings,
       Transport transport,
-      LocalMemberState standing,
+      LocalMemberState localMemberState,
       Snapshotter snapshotter,
       LogFolder folder,
-      FatalErrorHandler alarm,
+      FatalErrorHandler fatalErrorHandler,
       Supplier<VoteCollector> votes,
       Map<RaftPeerId, FollowerInfo> followers)
       implements ServerFactory {
@@ -37,7 +37,7 @@ public final class RatisPlugin implements RpcType {
 
     @Override
     public RaftServerRpc newRaftServerRpc(RaftServer server) {
-      return new OutboundRaftFilter(settings, transport, standing, votes);
+      return new OutboundRaftFilter(settings, transport, localMemberState, votes);
     }
 
     @Override

@@ -104,7 +104,8 @@ final class RatisSettings {
     // They take an fsync each, and the Replicator sends the index instead. Turn them on only on
     // going back to Ratis's appender. See journal/shared-log-entries.md.
     Log.setLogMetadataEnabled(properties, false);
-    // Off. It puts pipelined appends in order; no gain was measured. The Doorkeeper lets one append
+    // Off. It puts pipelined appends in order; no gain was measured. InboundRaftFilter lets one
+    // append
     // in at a time, so there is nothing to order. Turn it on only if the Replicator comes to
     // pipeline, which journal/shared-log-entries.md weighs.
     Log.setAppendEntriesComposeEnabled(properties, false);

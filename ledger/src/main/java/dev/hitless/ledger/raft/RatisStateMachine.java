@@ -33,14 +33,14 @@ final class RatisStateMachine extends BaseStateMachine {
   private static final int ENTRY_OVERHEAD_BYTES = 1 << 10;
   private static final int POLL_MILLIS = 10;
 
-  private final SnapshotStore shelf;
+  private final SnapshotStore snapshotStore;
   private final LogFolder folder;
   private final SnapshotReceiver receiver;
   private final StateDriver driver;
-  private final EntryBatcher packer;
-  private final LocalMemberState standing;
+  private final EntryBatcher entryBatcher;
+  private final LocalMemberState localMemberState;
   private final Snapshotter snapshotter;
-  private final FatalErrorHandler alarm;
+  private final FatalErrorHandler fatalErrorHandler;
   private final Semaphore room = new Semaphore(MAX_BYTES_HANDED_OVER);
 
   /** The last is the live one. An earlier one may still be waiting for the deciding thread. */
@@ -50,22 +50,22 @@ final class RatisStateMachine extends BaseStateMachine {
   private long bytesSinceCongestionCheck;
 
   RatisStateMachine(
-      SnapshotStore shelf,
+      SnapshotStore snapshotStore,
       LogFolder folder,
       SnapshotReceiver receiver,
       StateDriver driver,
-      EntryBatcher packer,
-      LocalMemberState standing,
+      EntryBatcher entryBatcher,
+      LocalMemberState localMemberState,
       Snapshotter snapshotter,
-      FatalErrorHandler alarm) {
-    this.shelf = shelf;
+      FatalErrorHandler fatalErrorHandler) {
+    this.snapshotStore = snapshotStore;
     this.folder = folder;
     this.receiver = receiver;
     this.driver = driver;
-    this.packer = packer;
-    this.standing = standing;
+    this.entryBatcher = entryBatcher;
+    this.localMemberState = localMemberState;
     this.snapshotter = snapshotter;
-    this.alarm = alarm;
+    this.fatalErrorHandler = fatalErrorHandler;
   }
 
   /** Ratis has locked the data folder by now. */
@@ -73,20 +73,20 @@ final class RatisStateMachine extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
       throws IOException {
     super.initialize(server, group, storage);
-    shelf.open();
+    snapshotStore.open();
     load();
   }
 
   /** Ratis calls this just before it puts a received snapshot in place. */
   @Override
   public void pause() {
-    alarm.guard("receiving a snapshot", receiver::beforeInstalling);
+    fatalErrorHandler.guard("receiving a snapshot", receiver::beforeInstalling);
     state = LifeCycle.State.PAUSED;
   }
 
   @Override
   public void reinitialize() {
-    alarm.guard(
+    fatalErrorHandler.guard(
         "installing a snapshot",
         () -> {
           receiver.beforeLoading();
@@ -95,9 +95,9 @@ final class RatisStateMachine extends BaseStateMachine {
   }
 
   private void load() throws IOException {
-    RocksStore store = shelf.openLive();
+    RocksStore store = snapshotStore.openLive();
     stores.add(store);
-    SnapshotInfo snapshot = shelf.getLatestSnapshot();
+    SnapshotInfo snapshot = snapshotStore.getLatestSnapshot();
     if (snapshot != null) {
       setLastAppliedTermIndex(snapshot.getTermIndex());
     }
@@ -108,7 +108,7 @@ final class RatisStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
-    alarm.guard("reading entry " + entry.getIndex(), () -> handOver(entry));
+    fatalErrorHandler.guard("reading entry " + entry.getIndex(), () -> handOver(entry));
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
@@ -126,8 +126,8 @@ final class RatisStateMachine extends BaseStateMachine {
             room.release(cost);
             snapshotter.countApplied(cost);
           });
-      if (packer.packed(parcel.getOrigin(), parcel.getIncarnation())) {
-        standing.onOwnParcelCommitted(parcel.getSequence());
+      if (entryBatcher.packed(parcel.getOrigin(), parcel.getIncarnation())) {
+        localMemberState.onOwnParcelCommitted(parcel.getSequence());
       }
     }
   }
@@ -138,11 +138,11 @@ final class RatisStateMachine extends BaseStateMachine {
       bytesSinceCongestionCheck += cost;
       if (bytesSinceCongestionCheck >= EntryBatcher.PARCEL_BYTES) {
         bytesSinceCongestionCheck = 0;
-        while (!alarm.isStopped() && stores.getLast().isCongested()) {
+        while (!fatalErrorHandler.isStopped() && stores.getLast().isCongested()) {
           Thread.sleep(POLL_MILLIS);
         }
       }
-      while (!alarm.isStopped()) {
+      while (!fatalErrorHandler.isStopped()) {
         if (room.tryAcquire(cost, POLL_MILLIS, TimeUnit.MILLISECONDS)) {
           return true;
         }
@@ -161,13 +161,13 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public void notifyLeaderChanged(RaftGroupMemberId self, RaftPeerId leader) {
-    standing.signal();
+    localMemberState.signal();
     driver.setLeader(Optional.of(leader.toString()));
   }
 
   @Override
   public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
-    alarm.diskFailed(cause);
+    fatalErrorHandler.diskFailed(cause);
   }
 
   @Override
@@ -177,6 +177,6 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public StateMachineStorage getStateMachineStorage() {
-    return shelf;
+    return snapshotStore;
   }
 }

@@ -12,7 +12,8 @@ import org.slf4j.Logger;
  * Keeps a copy of a member's ledger before another history overwrites it. A start that was forced,
  * or made from old disks or a backup, may lack commits of which this member has the last copy.
  */
-record ReplacedHistory(LogSettings settings, LocalRaft raft, SnapshotStore shelf, Logger logger) {
+record ReplacedHistory(
+    LogSettings settings, LocalRaft raft, SnapshotStore snapshotStore, Logger logger) {
   /** The caller holds back all writes to the log. */
   void beforeOverwritingFrom(TermIndex leaders) throws IOException {
     LogPosition own = raft.lastPosition();
@@ -46,7 +47,7 @@ record ReplacedHistory(LogSettings settings, LocalRaft raft, SnapshotStore shelf
     Folders.delete(draft);
     // The log first: a snapshot that is taken meanwhile reaches further, and so leaves no gap.
     Folders.copyStore(log, draft.resolve(settings.directory().relativize(log)));
-    shelf.linkLatestInto(draft);
+    snapshotStore.linkLatestInto(draft);
     Folders.syncAll(draft);
     Folders.syncWithParents(Files.move(draft, copy));
     logger.error(

@@ -30,13 +30,13 @@ public final class ReplicatedLog implements AutoCloseable {
   /** For so long {@link #overrideGate} waits for a majority. */
   public static final Duration OVERRIDE_LASTS = Duration.ofMinutes(1);
 
-  final RaftAssembly parts;
+  final RaftAssembly raftAssembly;
   private final RevocationPoll revocations;
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  private ReplicatedLog(RaftAssembly parts) {
-    this.parts = parts;
-    revocations = new RevocationPoll(parts.rollCall);
+  private ReplicatedLog(RaftAssembly raftAssembly) {
+    this.raftAssembly = raftAssembly;
+    revocations = new RevocationPoll(raftAssembly.memberStatusPoll);
   }
 
   /**
@@ -56,9 +56,9 @@ public final class ReplicatedLog implements AutoCloseable {
       throws LogFailure {
     try {
       PrivateFiles.createFolder(settings.directory());
-      var parts = new RaftAssembly(settings, state, otherPorts, decidingThread, onFatal);
-      parts.start();
-      return new ReplicatedLog(parts);
+      var raftAssembly = new RaftAssembly(settings, state, otherPorts, decidingThread, onFatal);
+      raftAssembly.start();
+      return new ReplicatedLog(raftAssembly);
     } catch (IOException e) {
       throw new LogFailure("the ledger can't start: " + e.getMessage(), e);
     }
@@ -90,7 +90,7 @@ public final class ReplicatedLog implements AutoCloseable {
 
   /** The same, but exactly one of the record and its substitute is applied. */
   public boolean append(byte[] record, Withdrawal withdrawal) {
-    return parts.packer.offer(record, withdrawal);
+    return raftAssembly.entryBatcher.offer(record, withdrawal);
   }
 
   /**
@@ -98,22 +98,22 @@ public final class ReplicatedLog implements AutoCloseable {
    * before this call. That takes for ever without a majority, so callers bound their own reads.
    */
   public void read(Runnable callback) {
-    parts.packer.offerRead(callback);
+    raftAssembly.entryBatcher.offerRead(callback);
   }
 
   /** The port that it listens on, which the settings may have left to the system. */
   public int port() {
-    return parts.port;
+    return raftAssembly.port;
   }
 
   /** The first phase after the gate was shut, which says whether the others run without it. */
   public CompletableFuture<StartPhase> admission() {
-    return parts.standing.admission().thenApplyAsync(phase -> phase);
+    return raftAssembly.localMemberState.admission().thenApplyAsync(phase -> phase);
   }
 
   /** From then on it counts towards a majority, though its state may load for much longer. */
   public CompletableFuture<Void> whenVoting() {
-    return parts.standing.opening().thenApplyAsync(open -> open);
+    return raftAssembly.localMemberState.opening().thenApplyAsync(open -> open);
   }
 
   /**
@@ -125,8 +125,8 @@ public final class ReplicatedLog implements AutoCloseable {
   }
 
   public LogStatus status() {
-    StartGate gate = parts.standing.gate();
-    LocalRaft raft = parts.raft;
+    StartGate gate = raftAssembly.localMemberState.gate();
+    LocalRaft raft = raftAssembly.raft;
     return new LogStatus(
         gate.phase(),
         gate.waitingFor(),
@@ -139,12 +139,12 @@ public final class ReplicatedLog implements AutoCloseable {
 
   /** One for each voter of a lost history that is calling. */
   public List<String> alarms() {
-    return parts.rollCall.leftOut.alarms();
+    return raftAssembly.memberStatusPoll.leftOut.alarms();
   }
 
   /** A leader commits nothing that its own disk lacks: see {@link ReplicatedState#canLead}. */
   public SyncTimes syncTimes() {
-    return parts.syncTimer.times();
+    return raftAssembly.syncTimer.times();
   }
 
   /**
@@ -152,7 +152,7 @@ public final class ReplicatedLog implements AutoCloseable {
    * time-out. A leader whose port is closed is still replaced at once.
    */
   public void tolerateSilence(Duration silence) {
-    parts.standing.tolerateSilence(silence);
+    raftAssembly.localMemberState.tolerateSilence(silence);
   }
 
   /**
@@ -160,12 +160,12 @@ public final class ReplicatedLog implements AutoCloseable {
    * not block, and so says no for a moment after a renewal.
    */
   public boolean isCertificateOf(String member, SerialNumber serial) {
-    return parts.rollCall.callers.isCertificateOf(member, serial);
+    return raftAssembly.memberStatusPoll.peerAuthorizer.isCertificateOf(member, serial);
   }
 
   /** Asks every member how it stands. Takes half a second if one doesn't answer. */
   public CompletableFuture<List<MemberStatus>> members() {
-    return parts.rollCall.statuses().thenApplyAsync(List::copyOf);
+    return raftAssembly.memberStatusPoll.statuses().thenApplyAsync(List::copyOf);
   }
 
   /**
@@ -173,7 +173,7 @@ public final class ReplicatedLog implements AutoCloseable {
    * with {@link MembershipRefused} if nobody can take over.
    */
   public CompletableFuture<Void> handOverLeadership() {
-    return inBackground(parts.handover::run);
+    return inBackground(raftAssembly.leadershipTransfer::run);
   }
 
   /**
@@ -182,12 +182,12 @@ public final class ReplicatedLog implements AutoCloseable {
    * MembershipRefused}.
    */
   public CompletableFuture<Void> add(Member member, boolean voter) {
-    return inBackground(() -> parts.membership.add(member, voter));
+    return inBackground(() -> raftAssembly.membership.add(member, voter));
   }
 
   /** Fails with {@link MembershipRefused} if the remaining voters would have no majority. */
   public CompletableFuture<Void> remove(String name) {
-    return inBackground(() -> parts.membership.remove(name));
+    return inBackground(() -> raftAssembly.membership.remove(name));
   }
 
   /**
@@ -197,22 +197,23 @@ public final class ReplicatedLog implements AutoCloseable {
   public CompletableFuture<Void> backUp(Path emptyDirectory) {
     var current = new CompletableFuture<Void>();
     read(() -> current.complete(null));
-    return current.thenCompose(_ -> parts.snapshotter.backUp(emptyDirectory.toAbsolutePath()));
+    return current.thenCompose(
+        _ -> raftAssembly.snapshotter.backUp(emptyDirectory.toAbsolutePath()));
   }
 
   /** Lets a cold start go ahead with a bare majority of the voters: see {@link #OVERRIDE_RISK}. */
   public void overrideGate() {
-    parts.standing.overrideFor(OVERRIDE_LASTS);
+    raftAssembly.localMemberState.overrideFor(OVERRIDE_LASTS);
   }
 
   /** Whether this member took part in a cold start whose gate somebody had overridden. */
   public boolean wasStartedByForce() {
-    return parts.standing.wasStartedByForce();
+    return raftAssembly.localMemberState.wasStartedByForce();
   }
 
   /** Whether no member was running when this one started, so that all disks may have been old. */
   public boolean wasStartedCold() {
-    return parts.standing.wasStartedCold();
+    return raftAssembly.localMemberState.wasStartedCold();
   }
 
   /**
@@ -220,14 +221,14 @@ public final class ReplicatedLog implements AutoCloseable {
    * Ratis takes up to a second to close.
    */
   public void withdraw() {
-    parts.withdraw();
+    raftAssembly.withdraw();
   }
 
   /** No call reaches the state after this returns. Not to be called on the deciding thread. */
   @Override
   public void close() {
     if (!closed.getAndSet(true)) {
-      parts.stop();
+      raftAssembly.stop();
     }
   }
 

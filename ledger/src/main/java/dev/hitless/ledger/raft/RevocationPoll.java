@@ -18,12 +18,12 @@ import org.jspecify.annotations.Nullable;
  * yet read its own state. Those who ask during one roll call share the next. Any thread.
  */
 final class RevocationPoll {
-  private final MemberStatusPoll rollCall;
+  private final MemberStatusPoll memberStatusPoll;
   private CompletableFuture<?> last = CompletableFuture.completedFuture(null);
   private @Nullable CompletableFuture<Optional<Set<SerialNumber>>> next;
 
-  RevocationPoll(MemberStatusPoll rollCall) {
-    this.rollCall = rollCall;
+  RevocationPoll(MemberStatusPoll memberStatusPoll) {
+    this.memberStatusPoll = memberStatusPoll;
   }
 
   synchronized CompletableFuture<Optional<Set<SerialNumber>>> ask() {
@@ -38,15 +38,15 @@ final class RevocationPoll {
     synchronized (this) {
       next = null;
     }
-    return rollCall
+    return memberStatusPoll
         .askVotersForRevocations()
-        .thenApply(answers -> revokedBy(answers.values(), rollCall.own().getTerm()))
+        .thenApply(answers -> revokedBy(answers.values(), memberStatusPoll.own().getTerm()))
         .thenApply(revoked -> revoked.map(this::withOwn));
   }
 
   private Set<SerialNumber> withOwn(Set<SerialNumber> others) {
     var all = new HashSet<>(others);
-    all.addAll(rollCall.callers.revoked());
+    all.addAll(memberStatusPoll.peerAuthorizer.revoked());
     return all;
   }
 

@@ -17,15 +17,16 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotReceiver {
   private record Arrival(LocalRaft raft, TermIndex end, LogEntryProto members) {}
 
-  private final SnapshotStore shelf;
+  private final SnapshotStore snapshotStore;
   private final LogFolder folder;
-  private final FatalErrorHandler alarm;
+  private final FatalErrorHandler fatalErrorHandler;
   private String transfer = "";
   private volatile @Nullable Arrival arrival;
 
-  SnapshotReceiver(SnapshotStore shelf, LogFolder folder, FatalErrorHandler alarm) {
-    this.alarm = alarm;
-    this.shelf = shelf;
+  SnapshotReceiver(
+      SnapshotStore snapshotStore, LogFolder folder, FatalErrorHandler fatalErrorHandler) {
+    this.fatalErrorHandler = fatalErrorHandler;
+    this.snapshotStore = snapshotStore;
     this.folder = folder;
   }
 
@@ -48,7 +49,7 @@ final class SnapshotReceiver {
     }
     if (chunk.getRequestIndex() == 0) {
       transfer = chunk.getRequestId();
-      shelf.dropIncoming();
+      snapshotStore.dropIncoming();
     } else if (!chunk.getRequestId().equals(transfer)) {
       throw new IOException(raft.name() + " has given that snapshot up");
     }
@@ -66,7 +67,7 @@ final class SnapshotReceiver {
     } catch (IOException e) {
       if (raft.isLoading()) {
         // It could not be put in place, and only a start can undo the preparations.
-        alarm.diskFailed(e);
+        fatalErrorHandler.diskFailed(e);
       }
       throw e;
     }
@@ -77,7 +78,7 @@ final class SnapshotReceiver {
    */
   void beforeInstalling() throws IOException {
     if (arrival instanceof Arrival(LocalRaft raft, TermIndex end, LogEntryProto members)) {
-      shelf.beginReceipt();
+      snapshotStore.beginReceipt();
       RaftLog log = raft.division().getRaftLog();
       if (log.getNextIndex() > end.getIndex()) {
         // They are a deposed leader's, and Ratis would keep their whole segment.
@@ -96,6 +97,6 @@ final class SnapshotReceiver {
     if (arrival instanceof Arrival(_, _, LogEntryProto members)) {
       folder.storeMembers(members);
     }
-    shelf.endReceipt();
+    snapshotStore.endReceipt();
   }
 }

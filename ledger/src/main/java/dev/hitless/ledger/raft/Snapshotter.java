@@ -37,9 +37,9 @@ final class Snapshotter {
 
   private static final Pattern CLOSED_SEGMENT = Pattern.compile("log_\\d+-(\\d+)");
 
-  private final SnapshotStore shelf;
+  private final SnapshotStore snapshotStore;
   private final LogTuning tuning;
-  private final FatalErrorHandler alarm;
+  private final FatalErrorHandler fatalErrorHandler;
   private final ExecutorService thread;
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
   private final AtomicBoolean busy = new AtomicBoolean();
@@ -49,10 +49,14 @@ final class Snapshotter {
   /** Confined to the thread. */
   private @Nullable RocksStore live;
 
-  Snapshotter(String name, SnapshotStore shelf, LogTuning tuning, FatalErrorHandler alarm) {
-    this.shelf = shelf;
+  Snapshotter(
+      String name,
+      SnapshotStore snapshotStore,
+      LogTuning tuning,
+      FatalErrorHandler fatalErrorHandler) {
+    this.snapshotStore = snapshotStore;
     this.tuning = tuning;
-    this.alarm = alarm;
+    this.fatalErrorHandler = fatalErrorHandler;
     thread =
         Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name(name + "-log-snapshots").factory());
@@ -92,7 +96,7 @@ final class Snapshotter {
 
   /** A new snapshot would be less to send than the log since. A borrower may fail without end. */
   private boolean hasLoanOutlivedItsUse() {
-    return bytesSinceSnapshot.get() > Math.max(tuning.retainedBytes(), shelf.latestBytes());
+    return bytesSinceSnapshot.get() > Math.max(tuning.retainedBytes(), snapshotStore.latestBytes());
   }
 
   /** The latest snapshot. It, and the log after it, stay while the loan is extended and of use. */
@@ -101,7 +105,7 @@ final class Snapshotter {
     run(
         () -> {
           try {
-            shelf.verifiedLatest().ifPresent(lent::complete);
+            snapshotStore.verifiedLatest().ifPresent(lent::complete);
             extendLoan();
           } finally {
             lent.completeExceptionally(new IOException("there is no snapshot to lend"));
@@ -123,7 +127,7 @@ final class Snapshotter {
             if (live == null) {
               throw new IOException("nothing is loaded");
             }
-            Backups.take(live, shelf.freshDraft(), target, tuning);
+            Backups.take(live, snapshotStore.freshDraft(), target, tuning);
             done.complete(null);
           } catch (IOException e) {
             done.completeExceptionally(new BackupRefused(e));
@@ -157,14 +161,14 @@ final class Snapshotter {
     }
     bytesSinceSnapshot.set(0);
     takenNanos = System.nanoTime();
-    Path checkpoint = shelf.freshDraft();
+    Path checkpoint = snapshotStore.freshDraft();
     live.checkpoint(checkpoint);
     LogPosition position;
     // Entries are applied meanwhile, so only the checkpoint itself knows where it was cut.
     try (var taken = RocksStore.inspect(checkpoint)) {
       position = new EntryDecoder(taken).position();
     }
-    shelf.publish(checkpoint, position);
+    snapshotStore.publish(checkpoint, position);
   }
 
   private void purge(RaftServer.Division division) throws IOException {
@@ -186,10 +190,10 @@ final class Snapshotter {
     }
     // Once the entry that named the members has gone, only a file that Ratis renamed has them.
     Folders.sync(folder);
-    division.getRaftLog().purge(Math.min(upTo, shelf.latestIndex()));
+    division.getRaftLog().purge(Math.min(upTo, snapshotStore.latestIndex()));
   }
 
   private void run(FatalErrorHandler.Work work) {
-    thread.execute(() -> alarm.guard("taking a snapshot", work));
+    thread.execute(() -> fatalErrorHandler.guard("taking a snapshot", work));
   }
 }

@@ -25,8 +25,8 @@ final class StartGateDriver implements Runnable {
   /** A voter that runs calls all the others in this time. */
   private static final Duration TIME_TO_BE_CALLED = OPEN_PAUSE.multipliedBy(3);
 
-  private final MemberStatusPoll rollCall;
-  private final LocalMemberState standing;
+  private final MemberStatusPoll memberStatusPoll;
+  private final LocalMemberState localMemberState;
   private final LocalRaft raft;
   private final Transport transport;
   private final KnownVoters voters;
@@ -36,13 +36,13 @@ final class StartGateDriver implements Runnable {
 
   StartGateDriver(
       LogSettings settings,
-      MemberStatusPoll rollCall,
-      LocalMemberState standing,
+      MemberStatusPoll memberStatusPoll,
+      LocalMemberState localMemberState,
       LocalRaft raft,
       Transport transport,
       KnownVoters voters) {
-    this.rollCall = rollCall;
-    this.standing = standing;
+    this.memberStatusPoll = memberStatusPoll;
+    this.localMemberState = localMemberState;
     this.raft = raft;
     this.transport = transport;
     this.voters = voters;
@@ -56,19 +56,19 @@ final class StartGateDriver implements Runnable {
   public void run() {
     try {
       long complainedNanos = System.nanoTime();
-      while (standing.gate().phase() != StartPhase.OPEN) {
-        if (standing.firstPlace().filter(raft::holds).isPresent()) {
+      while (localMemberState.gate().phase() != StartPhase.OPEN) {
+        if (localMemberState.firstPlace().filter(raft::holds).isPresent()) {
           // Voting takes only the log. The state may be many seconds from applying it.
-          standing.updateGate(StartGate::onCaughtUp);
+          localMemberState.updateGate(StartGate::onCaughtUp);
           break;
         }
         callRoll();
-        rollCall.storeAcquaintances();
-        standing.setRoundTrip(rollCall.longestRoundTripToAVoter());
-        StartGate gate = standing.gate();
+        memberStatusPoll.storeAcquaintances();
+        localMemberState.setRoundTrip(memberStatusPoll.longestRoundTripToAVoter());
+        StartGate gate = localMemberState.gate();
         if (System.nanoTime() - complainedNanos > COMPLAINT_INTERVAL.toNanos()) {
           complainedNanos = System.nanoTime();
-          standing.logger().warn("at the start gate, waiting for {}", gate.waitingFor());
+          localMemberState.logger().warn("at the start gate, waiting for {}", gate.waitingFor());
           explainDoubts();
         }
         Thread.sleep(GATED_PAUSE);
@@ -76,9 +76,9 @@ final class StartGateDriver implements Runnable {
       // Followers don't otherwise talk to each other, and an election shouldn't have to connect.
       while (true) {
         raft.voters().stream().map(Member::name).forEach(this::exerciseStreamsTo);
-        rollCall.askAll(MemberList.names(raft.voters())).get();
-        rollCall.storeAcquaintances();
-        standing.setRoundTrip(rollCall.longestRoundTripToAVoter());
+        memberStatusPoll.askAll(MemberList.names(raft.voters())).get();
+        memberStatusPoll.storeAcquaintances();
+        localMemberState.setRoundTrip(memberStatusPoll.longestRoundTripToAVoter());
         Thread.sleep(OPEN_PAUSE);
       }
     } catch (ExecutionException e) {
@@ -99,7 +99,7 @@ final class StartGateDriver implements Runnable {
 
   private void explainDoubts() {
     if (!voters.doubted().isEmpty()) {
-      standing
+      localMemberState
           .logger()
           .warn(
               "{} may have become voters since these disks were written. If you know that they"
@@ -107,7 +107,7 @@ final class StartGateDriver implements Runnable {
               voters.doubted().stream().map(MemberAddress::getName).toList());
     }
     if (!voters.namesakes().isEmpty()) {
-      standing
+      localMemberState
           .logger()
           .warn(
               "{} count as absent, since they were started with --join on empty disks. If they have never been removed, start them without it",
@@ -122,9 +122,9 @@ final class StartGateDriver implements Runnable {
     known.remove(raft.name());
     boolean electionsOver = System.nanoTime() - electionsOverNanos >= 0;
     boolean wasCalled = System.nanoTime() - startedNanos > TIME_TO_BE_CALLED.toNanos();
-    var revoked = rollCall.callers.revoked();
-    var answers = rollCall.askAll(known).get().values();
-    if (!revoked.equals(rollCall.callers.revoked())) {
+    var revoked = memberStatusPoll.peerAuthorizer.revoked();
+    var answers = memberStatusPoll.askAll(known).get().values();
+    if (!revoked.equals(memberStatusPoll.peerAuthorizer.revoked())) {
       // One of these answers may have come under a certificate that another says is revoked.
       return;
     }
@@ -133,24 +133,26 @@ final class StartGateDriver implements Runnable {
       answer.getOutgoingVotersList().forEach(this::meet);
       answer.getListenersList().forEach(this::meet);
     }
-    var heard = Stream.concat(Stream.of(rollCall.own()), answers.stream()).toList();
+    var heard = Stream.concat(Stream.of(memberStatusPoll.own()), answers.stream()).toList();
     List<RollCallAnswer> corrected = voters.correct(heard);
     voters.doubted().forEach(this::meet);
-    if (standing.gate().intact() && Lineages.refuteFirst(corrected)) {
-      standing.logger().warn("this controller has run elsewhere since, so this disk may be old");
-      standing.updateGate(StartGate::onRefutedProof);
+    if (localMemberState.gate().intact() && Lineages.refuteFirst(corrected)) {
+      localMemberState
+          .logger()
+          .warn("this controller has run elsewhere since, so this disk may be old");
+      localMemberState.updateGate(StartGate::onRefutedProof);
       return;
     }
-    boolean shut = standing.gate().phase() == StartPhase.SHUT;
+    boolean shut = localMemberState.gate().phase() == StartPhase.SHUT;
     boolean leftOut =
         shut && answers.stream().anyMatch(each -> ForkDetector.isLeftOut(heard.getFirst(), each));
-    rollCall.leftOut.setOwn(leftOut);
+    memberStatusPoll.leftOut.setOwn(leftOut);
     Optional<String> fork =
         leftOut
             ? Optional.of("a choice between two histories: " + ForkDetector.LEFT_OUT)
             : ForkDetector.among(corrected);
     if (fork.isPresent()) {
-      standing.updateGate(gate -> gate.waiting(fork.get()));
+      localMemberState.updateGate(gate -> gate.waiting(fork.get()));
       return;
     }
     List<MemberReport> all = corrected.stream().map(MemberStatusPoll::forGate).toList();
@@ -158,12 +160,12 @@ final class StartGateDriver implements Runnable {
     if (shut
         && !wasCalled
         && voters.mayLackVoters()
-        && standing.gate().onRollCall(all.getFirst(), others, electionsOver).phase()
+        && localMemberState.gate().onRollCall(all.getFirst(), others, electionsOver).phase()
             != StartPhase.SHUT) {
-      standing.updateGate(
+      localMemberState.updateGate(
           gate -> gate.waiting("a call from any voter that these disks don't know"));
     } else {
-      standing.onRollCall(all.getFirst(), others, electionsOver);
+      localMemberState.onRollCall(all.getFirst(), others, electionsOver);
     }
   }
 

@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class StateDriver {
   private final Executor thread;
   private final ReplicatedState state;
-  private final ClusterIdFile label;
-  private final EntryBatcher packer;
-  private final LocalMemberState standing;
+  private final ClusterIdFile clusterIdFile;
+  private final EntryBatcher entryBatcher;
+  private final LocalMemberState localMemberState;
   private final Snapshotter snapshotter;
-  private final FatalErrorHandler alarm;
+  private final FatalErrorHandler fatalErrorHandler;
 
   // Confined to the deciding thread.
   private @Nullable RocksStore store;
@@ -31,36 +31,36 @@ final class StateDriver {
   StateDriver(
       Executor thread,
       ReplicatedState state,
-      ClusterIdFile label,
-      EntryBatcher packer,
-      LocalMemberState standing,
+      ClusterIdFile clusterIdFile,
+      EntryBatcher entryBatcher,
+      LocalMemberState localMemberState,
       Snapshotter snapshotter,
-      FatalErrorHandler alarm) {
+      FatalErrorHandler fatalErrorHandler) {
     this.thread = thread;
     this.state = state;
-    this.label = label;
-    this.packer = packer;
-    this.standing = standing;
+    this.clusterIdFile = clusterIdFile;
+    this.entryBatcher = entryBatcher;
+    this.localMemberState = localMemberState;
     this.snapshotter = snapshotter;
-    this.alarm = alarm;
-    packer.offerRead(this::onFirstRead);
+    this.fatalErrorHandler = fatalErrorHandler;
+    entryBatcher.offerRead(this::onFirstRead);
   }
 
   void restore(RocksStore restored) {
-    standing.setRestored(false);
+    localMemberState.setRestored(false);
     run(
         "loading its state",
         () -> {
           store = restored;
           state.restore(restored);
-          label.writeIfMissing(state.cluster());
+          clusterIdFile.writeIfMissing(state.cluster());
           snapshotter.adopt(restored);
-          standing.setRestored(true);
+          localMemberState.setRestored(true);
 
           // A parcel of this process may have come inside a snapshot.
-          OriginProgress own = new EntryDecoder(restored).progress(packer.origin());
-          if (packer.packed(packer.origin(), own.getIncarnation())) {
-            standing.onOwnParcelCommitted(own.getSequence());
+          OriginProgress own = new EntryDecoder(restored).progress(entryBatcher.origin());
+          if (entryBatcher.packed(entryBatcher.origin(), own.getIncarnation())) {
+            localMemberState.onOwnParcelCommitted(own.getSequence());
             finishReads(own.getSequence());
           }
         });
@@ -71,16 +71,16 @@ final class StateDriver {
         "applying entry " + position.index(),
         () -> {
           RocksStore live = Objects.requireNonNull(store);
-          var unpacker = new EntryDecoder(live);
-          if (position.term() >= Terms.firstOfNextEra(unpacker.position().term())) {
+          var entryDecoder = new EntryDecoder(live);
+          if (position.term() >= Terms.firstOfNextEra(entryDecoder.position().term())) {
             state.startedByForce(Terms.wallMsOf(position.term()));
           }
-          unpacker.unpack(parcel, state::apply);
-          label.writeIfMissing(state.cluster());
-          unpacker.setPosition(position);
+          entryDecoder.unpack(parcel, state::apply);
+          clusterIdFile.writeIfMissing(state.cluster());
+          entryDecoder.setPosition(position);
           live.endBatch();
           afterwards.run();
-          if (packer.packed(parcel.getOrigin(), parcel.getIncarnation())) {
+          if (entryBatcher.packed(parcel.getOrigin(), parcel.getIncarnation())) {
             finishReads(parcel.getSequence());
           }
         });
@@ -103,12 +103,12 @@ final class StateDriver {
   }
 
   private void finishReads(long sequence) {
-    packer.takeReads(sequence).forEach(Runnable::run);
+    entryBatcher.takeReads(sequence).forEach(Runnable::run);
   }
 
   private void onFirstRead() {
     caughtUp = true;
-    standing.startServing();
+    localMemberState.startServing();
     state.caughtUp();
     state.leaderChanged(leader);
   }
@@ -117,8 +117,8 @@ final class StateDriver {
     thread.execute(
         () -> {
           synchronized (this) {
-            if (!alarm.isStopped()) {
-              alarm.guard(doing, work);
+            if (!fatalErrorHandler.isStopped()) {
+              fatalErrorHandler.guard(doing, work);
             }
           }
         });

@@ -9,7 +9,8 @@ import java.util.concurrent.ThreadLocalRandom;
 /**
  * Has the state examine a copy of the latest snapshot once a day, since a start reads little of it.
  */
-record StoreExaminer(SnapshotStore shelf, ReplicatedState state, FatalErrorHandler alarm)
+record StoreExaminer(
+    SnapshotStore snapshotStore, ReplicatedState state, FatalErrorHandler fatalErrorHandler)
     implements Runnable {
   @Override
   public void run() {
@@ -17,7 +18,7 @@ record StoreExaminer(SnapshotStore shelf, ReplicatedState state, FatalErrorHandl
       // Long after an upgrade, and not together with the other members.
       Thread.sleep(Duration.ofMinutes(ThreadLocalRandom.current().nextInt(90, 180)));
       while (true) {
-        alarm.guard("examining its snapshot", this::examine);
+        fatalErrorHandler.guard("examining its snapshot", this::examine);
         Thread.sleep(Duration.ofDays(1));
       }
     } catch (InterruptedException _) {
@@ -27,7 +28,7 @@ record StoreExaminer(SnapshotStore shelf, ReplicatedState state, FatalErrorHandl
 
   void examine() throws IOException {
     Path folder;
-    try (RocksStore copy = shelf.openCopy().orElse(null)) {
+    try (RocksStore copy = snapshotStore.openCopy().orElse(null)) {
       if (copy == null) {
         return;
       }

@@ -17,11 +17,11 @@ import org.apache.ratis.server.protocol.TermIndex;
  */
 final class UnlistedVote {
   private final LocalRaft raft;
-  private final LocalMemberState standing;
+  private final LocalMemberState localMemberState;
 
-  UnlistedVote(LocalRaft raft, LocalMemberState standing) {
+  UnlistedVote(LocalRaft raft, LocalMemberState localMemberState) {
     this.raft = raft;
-    this.standing = standing;
+    this.localMemberState = localMemberState;
   }
 
   /** Empty if Ratis can be left to answer. */
@@ -35,7 +35,7 @@ final class UnlistedVote {
         return Optional.empty();
       }
       // A stranger may be a member that was removed, which must not unseat a leader.
-      boolean led = raft.leader().isPresent() && standing.hearsLeader();
+      boolean led = raft.leader().isPresent() && localMemberState.hearsLeader();
       TermIndex last = TermIndex.valueOf(raft.lastPosition().term(), raft.lastPosition().index());
       boolean granted =
           !(led && (request.getPreVote() || !knowsCandidate))

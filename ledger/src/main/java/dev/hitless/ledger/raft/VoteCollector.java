@@ -23,7 +23,7 @@ final class VoteCollector {
   private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(16);
 
   private final LocalRaft raft;
-  private final MemberStatusPoll rollCall;
+  private final MemberStatusPoll memberStatusPoll;
   private final Transport transport;
   private final LogFolder folder;
   private final Duration heartbeat;
@@ -34,12 +34,12 @@ final class VoteCollector {
 
   VoteCollector(
       LocalRaft raft,
-      MemberStatusPoll rollCall,
+      MemberStatusPoll memberStatusPoll,
       Transport transport,
       LogFolder folder,
       LogTuning tuning) {
     this.raft = raft;
-    this.rollCall = rollCall;
+    this.memberStatusPoll = memberStatusPoll;
     this.transport = transport;
     this.folder = folder;
     heartbeat = tuning.heartbeat();
@@ -90,7 +90,7 @@ final class VoteCollector {
           || System.nanoTime() - heardNanos.get() > windowLength.toNanos()) {
         throw new IOException(voter + " has not voted");
       }
-      rollCall
+      memberStatusPoll
           .ask(voter)
           .thenAccept(answer -> answer.ifPresent(_ -> heardNanos.set(System.nanoTime())));
     }

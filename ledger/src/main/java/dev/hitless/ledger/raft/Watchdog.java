@@ -13,7 +13,7 @@ final class Watchdog implements Runnable {
   private final StateDriver driver;
   private final Snapshotter snapshotter;
   private final PromiseRecorder promises;
-  private final FatalErrorHandler alarm;
+  private final FatalErrorHandler fatalErrorHandler;
 
   Watchdog(
       LogSettings settings,
@@ -21,20 +21,20 @@ final class Watchdog implements Runnable {
       StateDriver driver,
       Snapshotter snapshotter,
       PromiseRecorder promises,
-      FatalErrorHandler alarm) {
+      FatalErrorHandler fatalErrorHandler) {
     this.promises = promises;
     this.settings = settings;
     this.raft = raft;
     this.driver = driver;
     this.snapshotter = snapshotter;
-    this.alarm = alarm;
+    this.fatalErrorHandler = fatalErrorHandler;
   }
 
   @Override
   public void run() {
     try {
-      while (!alarm.isStopped()) {
-        alarm.guard("checking its health", this::check);
+      while (!fatalErrorHandler.isStopped()) {
+        fatalErrorHandler.guard("checking its health", this::check);
         Thread.sleep(INTERVAL);
       }
     } catch (InterruptedException _) {
@@ -46,7 +46,7 @@ final class Watchdog implements Runnable {
     requireRoom(settings);
     RaftServer.Division division = raft.division();
     if (!division.getInfo().isAlive() || !division.getRaftLog().isOpened()) {
-      alarm.raise(
+      fatalErrorHandler.raise(
           """
           the ledger has shut down. Either %s was removed from the cluster, or its log in %s is \
           damaged; the lines logged before this one say which."""

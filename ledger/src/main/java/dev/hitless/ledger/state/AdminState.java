@@ -67,7 +67,7 @@ final class AdminState {
   private final SwitchBindings bindings;
   private final PoweredOffSwitches poweredOff = new PoweredOffSwitches();
   private final Guards guards;
-  private final IsolatedSwitches cutOffs;
+  private final IsolatedSwitches isolatedSwitches;
   private final WrongSwitches wrongSwitches;
   private long revision;
   private long fabricRevision;
@@ -98,7 +98,7 @@ final class AdminState {
     distrusted = Tenant.idsOf(stored.getDistrustedList());
     keepClosed(stored.getKeptClosedList());
     poweredOff.load(stored.getPoweredOffList());
-    cutOffs = new IsolatedSwitches(stored);
+    isolatedSwitches = new IsolatedSwitches(stored);
     reinstatements = new ArrayList<>(stored.getReinstatementsList());
     surveyRevision = stored.getSurveyRevision();
     skippedToVersion = new Version(stored.getSkippedToVersion());
@@ -202,8 +202,8 @@ final class AdminState {
     return quarantines;
   }
 
-  IsolatedSwitches cutOffs() {
-    return cutOffs;
+  IsolatedSwitches isolatedSwitches() {
+    return isolatedSwitches;
   }
 
   WrongSwitches wrongSwitches() {
@@ -215,7 +215,7 @@ final class AdminState {
   }
 
   SortedSet<SwitchId> inTheWayOf(Tenant tenant, int level) {
-    return cutOffs.inTheWayOf(tenant, versionAfter(tenant.version()), fabric, level);
+    return isolatedSwitches.inTheWayOf(tenant, versionAfter(tenant.version()), fabric, level);
   }
 
   boolean isInTheWay(SwitchId id, Tenants tenants, int level) {
@@ -228,11 +228,14 @@ final class AdminState {
   }
 
   private boolean leadsToWrongSwitch(SwitchId id, Tenant tenant, int level) {
-    return cutOffs.closing().contains(id)
+    return isolatedSwitches.closing().contains(id)
         && wrongSwitches.switches().stream()
-            .filter(cutOffs::contains)
+            .filter(isolatedSwitches::contains)
             .anyMatch(
-                wrong -> cutOffs.openWaysTo(wrong, tenant.committed(), fabric, level).contains(id));
+                wrong ->
+                    isolatedSwitches
+                        .openWaysTo(wrong, tenant.committed(), fabric, level)
+                        .contains(id));
   }
 
   Applied apply(LedgerRecord envelope, Tenants tenants, Ledger ledger) {
@@ -305,7 +308,7 @@ final class AdminState {
     for (Port port : keptClosed) {
       stored.addKeptClosedBuilder().setSwitch(port.switchId().value()).setPort(port.number());
     }
-    cutOffs.addTo(stored);
+    isolatedSwitches.addTo(stored);
     stored.addAllReinstatements(reinstatements);
     stored.addAllPoweredOff(poweredOff.stored());
     stored.setSurveyRevision(surveyRevision);
@@ -317,7 +320,7 @@ final class AdminState {
   private void evict(Fabric.Switch target, Tenants tenants, int level) {
     evicted.add(target.id());
     if (Feature.CUT_OFFS.isOnAt(level) && isInTheWay(target.id(), tenants, level)) {
-      cutOffs.add(target);
+      isolatedSwitches.add(target);
       distrust(List.of(target.id()));
     }
   }
@@ -447,7 +450,7 @@ final class AdminState {
     if (obstacle.isEmpty()) {
       Set<SwitchId> removed = change.removed();
       if (Feature.CUT_OFFS.isOnAt(level)) {
-        cutOffs.addClosing(change.unlinked());
+        isolatedSwitches.addClosing(change.unlinked());
         for (Port closed : change.takenFrom(distrusted)) {
           unready.addPorts(closed.switchId(), List.of(closed.number()), level);
         }
@@ -458,7 +461,9 @@ final class AdminState {
                 tenant ->
                     tenants.save(
                         tenant.forgetting(
-                            removed, cutOffs.closing(), mayCarryFrom(removed, tenant, level))));
+                            removed,
+                            isolatedSwitches.closing(),
+                            mayCarryFrom(removed, tenant, level))));
       }
       poweredOff.forgetReturned(bindings);
       if (put.getPoweredOff() && Feature.REMEMBERED_REMOVALS.isOnAt(level)) {
@@ -469,7 +474,7 @@ final class AdminState {
       unready.removeAll(removed);
       removed.forEach(quarantines::forget);
       distrusted.removeAll(removed);
-      cutOffs.removeAll(removed);
+      isolatedSwitches.removeAll(removed);
       if (!tenants.all().isEmpty() || skippedToNumber.value() > 0) {
         change.rewired().forEach((id, ports) -> unready.addPorts(id, ports, level));
         distrust(change.entered());
@@ -535,8 +540,8 @@ final class AdminState {
     if (ready.getSurveyRevision() == surveyRevision) {
       Set<SwitchId> switches = Tenant.idsOf(ready.getSwitchesList());
       // Commits may be going on without it, and its digests may be older than an aborted wave.
-      switches.removeIf(id -> cutOffs.contains(id) && isLeftover(id, tenants));
-      cutOffs.removeAll(switches);
+      switches.removeIf(id -> isolatedSwitches.contains(id) && isLeftover(id, tenants));
+      isolatedSwitches.removeAll(switches);
       List.copyOf(tenants.unfinished()).stream()
           .filter(tenant -> tenant.unclosed().stream().anyMatch(switches::contains))
           .forEach(tenant -> tenants.save(tenant.closedAt(switches)));

@@ -127,7 +127,7 @@ record FabricChange(
 
   private Optional<String> problem(Fabric.Switch old, boolean mayCut) {
     SwitchId id = old.id();
-    int fullest = tenants.on(id).room.fullest();
+    int fullest = tenants.on(id).tableUsage.fullest();
     Fabric.Switch next = after.find(id).orElse(null);
     if (fullest == 0 || old.equals(next)) {
       return Optional.empty();
@@ -343,7 +343,7 @@ record FabricChange(
     Fabric.Switch next = after.find(old.id()).orElse(null);
     if (next == null
         || next.capacity()
-            < Math.min(old.capacity(), held.room.fullestWith(held.reservations.room()))) {
+            < Math.min(old.capacity(), held.tableUsage.fullestWith(held.reservations.room()))) {
       return waiting;
     }
     return old.equals(next)

@@ -68,7 +68,7 @@ public final class Ledger {
   public static final int RESTORING_SHARD = 0;
 
   private final Store store;
-  private final LedgerClock age;
+  private final LedgerClock ledgerClock;
   private final Archive archive;
   private final RecentCommits recentCommits;
   private final AbandonedRollbacks abandonedRollbacks;
@@ -87,7 +87,7 @@ public final class Ledger {
   /** Takes up the state that the store holds. */
   public Ledger(Store store) {
     this.store = store;
-    age = new LedgerClock(store);
+    ledgerClock = new LedgerClock(store);
     archive = new Archive(store);
     recentCommits = new RecentCommits(store);
     abandonedRollbacks = new AbandonedRollbacks(store);
@@ -210,10 +210,10 @@ public final class Ledger {
   }
 
   private Applied tick(LedgerRecord record) {
-    Applied applied = age.tick(record, ownership);
+    Applied applied = ledgerClock.tick(record, ownership);
     if (applied instanceof Applied.Ticked) {
       trim(record);
-      administration.expireGuards(age.ms());
+      administration.expireGuards(ledgerClock.ms());
     }
     return applied;
   }
@@ -269,7 +269,7 @@ public final class Ledger {
 
   private void trim(LedgerRecord record) {
     archive
-        .trim(age.ms(), retentionOf(record))
+        .trim(ledgerClock.ms(), retentionOf(record))
         .forEach((id, expired) -> tenants.trimHistory(id, expired, retentionOf(record)));
   }
 
@@ -298,7 +298,7 @@ public final class Ledger {
     if (record.hasCommit() && tenant.open().filter(this::hasRevokedToken).isPresent()) {
       return new Applied.Stale();
     }
-    long ageMs = age.ms();
+    long ageMs = ledgerClock.ms();
     var transition = new TenantTransition(this, tenants, envelope, ageMs);
     Tenant next = transition.apply(tenant, record);
     // A refusal alone doesn't make a tenant, or mistyped names would pile up.
@@ -348,21 +348,22 @@ public final class Ledger {
     boolean reserving = Feature.ROLLBACK_RESERVATIONS.isOnAt(level);
     var obstacles = new ArrayList<Blocker>();
     for (SwitchId each : switches) {
-      SwitchTotals holdings = tenants.on(each);
+      SwitchTotals switchTotals = tenants.on(each);
       for (Attachment attachment : result.sliceOn(each).attachments()) {
-        holdings
+        switchTotals
             .claimant(attachment)
             .filter(number -> !number.equals(tenant.number()))
             .flatMap(tenants::find)
             .ifPresent(other -> obstacles.add(claimed(each, attachment, other)));
         if (reserving) {
-          keptFrom(tenant, holdings, attachment)
+          keptFrom(tenant, switchTotals, attachment)
               .ifPresent(other -> obstacles.add(reserved(each, attachment, other)));
         }
       }
-      TableCounts kept = reserving ? holdings.reservations.roomKeptFrom(tenant) : new TableCounts();
+      TableCounts kept =
+          reserving ? switchTotals.reservations.roomKeptFrom(tenant) : new TableCounts();
       Fabric.Switch on = fabric().require(each);
-      holdings.room.admit(on, tenant, result, kept).ifPresent(obstacles::add);
+      switchTotals.tableUsage.admit(on, tenant, result, kept).ifPresent(obstacles::add);
       if (Feature.COUNTED_TWINS.isOnAt(level)) {
         new TwinUsage(each, tenants)
             .admit(on.capacity(), tenant, result, kept)
@@ -382,13 +383,13 @@ public final class Ledger {
    */
   public boolean wouldFit(
       Tenant tenant, Policy result, SwitchId switchId, Predicate<Tenant> keepsOldVersions) {
-    SwitchTotals holdings = tenants.on(switchId);
-    TableCounts kept = holdings.reservations.roomKeptFrom(tenant);
+    SwitchTotals switchTotals = tenants.on(switchId);
+    TableCounts kept = switchTotals.reservations.roomKeptFrom(tenant);
     tenants
         .untidyOn(switchId)
         .filter(keepsOldVersions)
         .forEach(other -> kept.add(TableUsage.ofOldVersions(switchId, other), 1));
-    return holdings.room.admit(fabric().require(switchId), tenant, result, kept).stream()
+    return switchTotals.tableUsage.admit(fabric().require(switchId), tenant, result, kept).stream()
         .allMatch(Blocker::passing);
   }
 
@@ -437,11 +438,12 @@ public final class Ledger {
             limits);
   }
 
-  private Optional<Tenant> keptFrom(Tenant tenant, SwitchTotals holdings, Attachment attachment) {
-    List<TenantNumber> claimants = holdings.reservations.claimants(attachment);
+  private Optional<Tenant> keptFrom(
+      Tenant tenant, SwitchTotals switchTotals, Attachment attachment) {
+    List<TenantNumber> claimants = switchTotals.reservations.claimants(attachment);
     return claimants.isEmpty()
             || claimants.contains(tenant.number())
-            || holdings.claimant(attachment).equals(Optional.of(tenant.number()))
+            || switchTotals.claimant(attachment).equals(Optional.of(tenant.number()))
         ? Optional.empty()
         : tenants.find(claimants.getFirst());
   }
@@ -479,7 +481,7 @@ public final class Ledger {
 
   /** See {@link LedgerClock}. */
   public long ageMs() {
-    return age.ms();
+    return ledgerClock.ms();
   }
 
   public Ownership ownership() {
@@ -723,20 +725,20 @@ public final class Ledger {
   }
 
   public TableUsage.Use use(SwitchId switchId) {
-    return tenants.on(switchId).room.use();
+    return tenants.on(switchId).tableUsage.use();
   }
 
   /** In the fullest of its tables. */
   public int freeEntries(SwitchId switchId) {
     return fabric().find(switchId).map(Fabric.Switch::capacity).orElse(0)
-        - tenants.on(switchId).room.fullest();
+        - tenants.on(switchId).tableUsage.fullest();
   }
 
   /** Whether old versions take more room in one of its tables than is left there. */
   public boolean isShortOfRoom(SwitchId switchId) {
     return fabric()
         .find(switchId)
-        .filter(on -> tenants.on(switchId).room.isShortOfRoom(on.capacity()))
+        .filter(on -> tenants.on(switchId).tableUsage.isShortOfRoom(on.capacity()))
         .isPresent();
   }
 
@@ -877,8 +879,8 @@ public final class Ledger {
   }
 
   /** A live view. */
-  public IsolatedSwitches cutOffs() {
-    return administration.cutOffs();
+  public IsolatedSwitches isolatedSwitches() {
+    return administration.isolatedSwitches();
   }
 
   /** A live view. Empty below format level 5. */

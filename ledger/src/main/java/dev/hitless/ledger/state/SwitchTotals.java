@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 
 /** What one switch should hold, summed over its tenants and kept up to date record by record. */
 final class SwitchTotals {
-  final TableUsage room;
+  final TableUsage tableUsage;
   final RollbackReservations reservations = new RollbackReservations();
   final DigestKey key;
 
@@ -36,7 +36,7 @@ final class SwitchTotals {
 
   SwitchTotals(SwitchId id, StoredSums sums, int shardCount, DigestKey key) {
     this.key = key;
-    room = new TableUsage(sums.named("tables of " + id));
+    tableUsage = new TableUsage(sums.named("tables of " + id));
     digestByTenant = sums.named("digests on " + id);
     tenantByPlace = sums.named("attachments on " + id);
     rulesByOutput = sums.named("outputs of " + id);
@@ -53,9 +53,9 @@ final class SwitchTotals {
     LiveSlice was = before.sliceOn(switchId);
     LiveSlice is = after.sliceOn(switchId);
     restamp(after.number(), is);
-    room.expect(was.at(before.version()), nextOf(before, was), -1);
-    room.expect(is.at(after.version()), nextOf(after, is), 1);
-    room.holdRows(is.rows().size() - was.rows().size());
+    tableUsage.expect(was.at(before.version()), nextOf(before, was), -1);
+    tableUsage.expect(is.at(after.version()), nextOf(after, is), 1);
+    tableUsage.holdRows(is.rows().size() - was.rows().size());
     for (Slice gone : entriesOnlyIn(was.rows().reversed(), is.rows().reversed())) {
       hold(gone, -1);
       for (Attachment each : gone.attachments()) {
@@ -68,7 +68,7 @@ final class SwitchTotals {
       hold(added, 1);
       added.attachments().forEach(each -> tenantByPlace.set(each.place(), after.number().value()));
     }
-    room.save();
+    tableUsage.save();
   }
 
   /** As {@link #recount}, for the commit of a wave. That changes no row but an empty one. */
@@ -83,9 +83,9 @@ final class SwitchTotals {
     if (was.attachmentCount() + is.attachmentCount() > 0) {
       restamp(after.number(), after.sliceOn(switchId));
     }
-    room.expect(was, is, -1);
-    room.expect(is, is, 1);
-    room.save();
+    tableUsage.expect(was, is, -1);
+    tableUsage.expect(is, is, 1);
+    tableUsage.save();
   }
 
   /**
@@ -110,7 +110,7 @@ final class SwitchTotals {
   }
 
   private void hold(Slice entries, int sign) {
-    room.hold(entries, sign);
+    tableUsage.hold(entries, sign);
     var byPort = new Int2IntOpenHashMap(4);
     entries.forEachOutput(port -> byPort.addTo(port, sign));
     Int2IntMaps.fastForEach(

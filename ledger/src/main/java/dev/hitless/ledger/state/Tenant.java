@@ -377,9 +377,12 @@ public final class Tenant {
 
   /** A leftover that is cut off stays one, since the wave may have gone on without it. */
   Tenant committing(
-      Wave wave, Fabric fabric, IsolatedSwitches cutOffs, Function<Step, ConfirmWindow> windows) {
+      Wave wave,
+      Fabric fabric,
+      IsolatedSwitches isolatedSwitches,
+      Function<Step, ConfirmWindow> windows) {
     Set<SwitchId> prepared = neededFor(wave.result(), wave.touched(), fabric);
-    prepared.removeIf(cutOffs::contains);
+    prepared.removeIf(isolatedSwitches::contains);
     return changed(
         next -> {
           next.open = null;

@@ -143,7 +143,7 @@ final class TenantTransition {
         && !tenant.committed().switches().isEmpty()
         && (ledger.has(Feature.EMPTY_ROWS_EVERYWHERE)
             || tenant.committed().sendsTo(on, ledger.fabric()))
-        && totals.room.hasRowsFor(on, 2, kept);
+        && totals.tableUsage.hasRowsFor(on, 2, kept);
   }
 
   private Tenant commit(Tenant tenant, Wave wave) {
@@ -173,7 +173,7 @@ final class TenantTransition {
     tenants.stored.saveSlices(tenant.id(), wave.result(), wave.touched());
     Tenant committed =
         tenant.committing(
-            wave, ledger.fabric(), ledger.cutOffs(), step -> windowOf(step, tenant, wave));
+            wave, ledger.fabric(), ledger.isolatedSwitches(), step -> windowOf(step, tenant, wave));
     var touched = new HashSet<>(wave.touched());
     for (SwitchId edge : wave.result().edges()) {
       if (!touched.contains(edge)) {

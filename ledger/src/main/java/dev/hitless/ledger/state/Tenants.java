@@ -67,10 +67,10 @@ final class Tenants {
    * The number of shards and the key are fixed by the first ownership map, before there is any
    * tenant.
    */
-  void found(Ownership map) {
-    if (shards < map.shardCount()) {
-      shards = map.shardCount();
-      key = map.digestKey();
+  void found(Ownership ownership) {
+    if (shards < ownership.shardCount()) {
+      shards = ownership.shardCount();
+      key = ownership.digestKey();
       holdings.clear();
     }
   }

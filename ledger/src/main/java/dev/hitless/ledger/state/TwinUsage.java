@@ -21,9 +21,9 @@ record TwinUsage(SwitchId on, Tenants tenants) {
 
   /** As {@link TableUsage#admit}. */
   Optional<Blocker> admit(int capacity, Tenant tenant, Policy result, TableCounts kept) {
-    TableUsage room = tenants.on(on).room;
+    TableUsage tableUsage = tenants.on(on).tableUsage;
     if (2L
-            * (room.use().attachments()
+            * (tableUsage.use().attachments()
                 + kept.held[TABLE]
                 + result.sliceOn(on).attachmentFlowCount())
         <= capacity) {
@@ -38,7 +38,7 @@ record TwinUsage(SwitchId on, Tenants tenants) {
     LiveSlice settled = LiveSlice.of(on, List.of(committed), committed);
     int neededAtBest =
         entriesOf(LiveSlice.of(on, List.of(committed, result), committed)) - entriesOf(settled);
-    TableCounts taken = room.with(kept).add(twinsBeside(tenant.number()), 1);
+    TableCounts taken = tableUsage.with(kept).add(twinsBeside(tenant.number()), 1);
     int free = Math.max(0, capacity - taken.held[TABLE] - twinsOf(now));
     int freeAtBest = Math.max(0, capacity - taken.least[TABLE] - twinsOf(settled));
     if (needed <= free) {
@@ -53,7 +53,7 @@ record TwinUsage(SwitchId on, Tenants tenants) {
   /** Whether all that it holds, and keeps for rollbacks, would fit that capacity. */
   boolean fits(int capacity) {
     SwitchTotals totals = tenants.on(on);
-    int plain = totals.room.with(totals.reservations.room()).held[TABLE];
+    int plain = totals.tableUsage.with(totals.reservations.room()).held[TABLE];
     return 2L * plain <= capacity
         || plain + twinsBeside(new TenantNumber(0)).held[TABLE] <= capacity;
   }

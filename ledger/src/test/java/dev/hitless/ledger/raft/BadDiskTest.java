@@ -132,7 +132,7 @@ class BadDiskTest {
       cluster.tuning = Cluster.FORGETFUL;
       Node leader = cluster.startAll().leader();
       Node survivor = cluster.others(leader).getFirst();
-      var storage = leader.log.parts.raft.division().getRaftStorage().getStorageDir();
+      var storage = leader.log.raftAssembly.raft.division().getRaftStorage().getStorageDir();
       Path segments = storage.getCurrentDir().toPath();
       Files.move(segments, segments.resolveSibling("gone"));
 
@@ -150,7 +150,7 @@ class BadDiskTest {
       cluster.tuning = Cluster.FORGETFUL;
       Node holder = cluster.startAll().node("a");
       Cluster.outrunTheLog(cluster.nodes());
-      holder.log.parts.snapshotter.lend().join();
+      holder.log.raftAssembly.snapshotter.lend().join();
       scribbleOn(largest(cluster.disk("a").resolve("snapshots"), ".*\\.sst"));
 
       Node newcomer = cluster.start("b");
@@ -169,7 +169,7 @@ class BadDiskTest {
       Node holder = cluster.node("a");
       IntStream.range(0, 50).forEach(each -> holder.log.append(Notebook.record("r" + each, 9_000)));
       holder.commit("last");
-      holder.log.parts.snapshotter.snapshotNow();
+      holder.log.raftAssembly.snapshotter.snapshotNow();
       scribbleOn(largest(cluster.disk("a"), "live-.*\\.sst"));
 
       if (read) {
@@ -178,7 +178,8 @@ class BadDiskTest {
             .isInstanceOf(StoreFailure.class);
         holder.append("next");
       } else {
-        holder.log.parts.alarm.guard("examining", holder.log.parts.examiner::examine);
+        holder.log.raftAssembly.fatalErrorHandler.guard(
+            "examining", holder.log.raftAssembly.examiner::examine);
       }
 
       assertThat(holder.awaitFailure()).contains(MESSAGE, "checksum");

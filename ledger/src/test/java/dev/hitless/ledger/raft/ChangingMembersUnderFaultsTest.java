@@ -172,7 +172,8 @@ class ChangingMembersUnderFaultsTest {
           () -> {
             cluster.nodes().forEach(this::requireRunning);
             for (Node node : cluster.nodes()) {
-              if (node.log.parts.raft.leads() && allGoBy(node.log.parts.raft.roster())) {
+              if (node.log.raftAssembly.raft.leads()
+                  && allGoBy(node.log.raftAssembly.raft.roster())) {
                 return true;
               }
             }
@@ -202,8 +203,8 @@ class ChangingMembersUnderFaultsTest {
           .allMatch(
               node ->
                   node.notebook.caughtUp
-                      && node.log.parts.raft.outgoingVoters().isEmpty()
-                      && node.log.parts.raft.roster().equals(leaders));
+                      && node.log.raftAssembly.raft.outgoingVoters().isEmpty()
+                      && node.log.raftAssembly.raft.roster().equals(leaders));
     }
 
     private void isolate(String name) {
@@ -248,7 +249,7 @@ class ChangingMembersUnderFaultsTest {
     private void start(String name) throws LogFailure {
       Node node = cluster.start(name, MemberList.names(roster.all()), joining.contains(name));
       for (String other : NAMES) {
-        node.log.parts.transport.learn(
+        node.log.raftAssembly.transport.learn(
             other, cluster.relay(name, other).address(), Member.AFTER_ALL);
       }
     }

@@ -79,14 +79,16 @@ class CleanStopTest {
     cluster.node(second).log.handOverLeadership().join();
     cluster.node(second).holdElectionTimer();
     cluster.crash(third);
-    cluster.node(leader).log.parts.standing.standAside(Cluster.PATIENCE);
+    cluster.node(leader).log.raftAssembly.localMemberState.standAside(Cluster.PATIENCE);
     cluster.heal();
     eventually(
-        "they talk", () -> cluster.node(second).log.parts.rollCall.ask(leader).join().isPresent());
-    eventually("it steps down", () -> !cluster.node(leader).log.parts.raft.leads());
+        "they talk",
+        () ->
+            cluster.node(second).log.raftAssembly.memberStatusPoll.ask(leader).join().isPresent());
+    eventually("it steps down", () -> !cluster.node(leader).log.raftAssembly.raft.leads());
     stopCleanly(second);
     cluster.emptyDisk(second);
-    cluster.node(leader).log.parts.standing.standAside(Duration.ZERO);
+    cluster.node(leader).log.raftAssembly.localMemberState.standAside(Duration.ZERO);
 
     Node restarted = cluster.start(second);
     staysTrue("it waits", () -> restarted.phase() == StartPhase.SHUT);

@@ -70,7 +70,8 @@ final class Cluster implements AutoCloseable {
           writer.log.append(Notebook.record("filler", 100_000));
           writer.read();
           return nodes.stream()
-              .allMatch(n -> n.log.parts.raft.division().getRaftLog().getStartIndex() > missed);
+              .allMatch(
+                  n -> n.log.raftAssembly.raft.division().getRaftLog().getStartIndex() > missed);
         });
   }
 
@@ -126,7 +127,7 @@ final class Cluster implements AutoCloseable {
         .atMost(PATIENCE)
         .pollInterval(Duration.ofMillis(5))
         .until(
-            () -> nodes().stream().filter(node -> node.log.parts.raft.leads()).toList(),
+            () -> nodes().stream().filter(node -> node.log.raftAssembly.raft.leads()).toList(),
             leaders -> leaders.size() == 1)
         .getFirst();
   }

@@ -20,7 +20,7 @@ class EarlyCommitsTest {
       new LocalMemberState("a", LogTuning.DEFAULT.heartbeat(), () -> true);
 
   private interface Meanwhile {
-    void happen(InboundRaftFilter door) throws IOException;
+    void happen(InboundRaftFilter inboundRaftFilter) throws IOException;
   }
 
   @Test
@@ -51,7 +51,12 @@ class EarlyCommitsTest {
 
   @Test
   void notInALaterTerm(@TempDir Path disks) throws Exception {
-    assertThat(takesOffer(disks, 0, door -> door.append(from("c", TERM + 1).build()))).isFalse();
+    assertThat(
+            takesOffer(
+                disks,
+                0,
+                inboundRaftFilter -> inboundRaftFilter.append(from("c", TERM + 1).build())))
+        .isFalse();
   }
 
   @Test
@@ -68,19 +73,19 @@ class EarlyCommitsTest {
   private boolean takesOffer(Path disks, long index, Meanwhile meanwhile) throws Exception {
     try (var cluster = new Cluster(disks, "a", "b", "c")) {
       Node node = cluster.start("a");
-      InboundRaftFilter door = InboundRaftFilterTest.openDoorTo(node, follower);
+      InboundRaftFilter inboundRaftFilter = InboundRaftFilterTest.openDoorTo(node, follower);
       follower.earlyCommits.onRollCall("b", leader.startId(), 0);
       AppendEntriesRequestProto heartbeat = from("b", TERM).setLeaderCommit(-1).build();
       var first =
           LogEntryProto.newBuilder()
               .setTerm(TERM)
               .setMetadataEntry(MetadataProto.getDefaultInstance());
-      door.append(heartbeat.toBuilder().addEntries(first).build());
-      meanwhile.happen(door);
+      inboundRaftFilter.append(heartbeat.toBuilder().addEntries(first).build());
+      meanwhile.happen(inboundRaftFilter);
 
-      door.append(leader.offering(index, heartbeat));
+      inboundRaftFilter.append(leader.offering(index, heartbeat));
 
-      return node.log.parts.raft.commitIndex() == 0;
+      return node.log.raftAssembly.raft.commitIndex() == 0;
     }
   }
 }

@@ -23,16 +23,16 @@ class InboundRaftFilterTest {
       throws Exception {
     try (var cluster = new Cluster(disks, "a", "b", "c")) {
       Node follower = cluster.start("a");
-      LocalRaft raft = follower.log.parts.raft;
-      InboundRaftFilter door = openDoorTo(follower);
+      LocalRaft raft = follower.log.raftAssembly.raft;
+      InboundRaftFilter inboundRaftFilter = openDoorTo(follower);
 
       var first =
           LogEntryProto.newBuilder()
               .setTerm(1)
               .setMetadataEntry(MetadataProto.getDefaultInstance());
-      door.append(from("b", 1).setLeaderCommit(-1).addEntries(first).build());
+      inboundRaftFilter.append(from("b", 1).setLeaderCommit(-1).addEntries(first).build());
       assertThat(raft.lastPosition().term()).isEqualTo(1);
-      door.append(from("c", 2).setLeaderCommit(0).build());
+      inboundRaftFilter.append(from("c", 2).setLeaderCommit(0).build());
 
       assertThat(raft.commitIndex()).isEqualTo(-1);
     }
@@ -54,12 +54,18 @@ class InboundRaftFilterTest {
   }
 
   static InboundRaftFilter openDoorTo(Node member, LocalMemberState open) {
-    LocalRaft raft = member.log.parts.raft;
+    LocalRaft raft = member.log.raftAssembly.raft;
     eventually("Ratis runs", () -> raft.division().getInfo().isFollower());
     open.updateGate(StartGate::onCaughtUp);
-    RaftAssembly parts = member.log.parts;
+    RaftAssembly raftAssembly = member.log.raftAssembly;
     return new InboundRaftFilter(
-        raft, parts.folder, open, parts.candidacy, parts.receiver, parts.replaced, parts.alarm);
+        raft,
+        raftAssembly.folder,
+        open,
+        raftAssembly.electionGuard,
+        raftAssembly.receiver,
+        raftAssembly.replaced,
+        raftAssembly.fatalErrorHandler);
   }
 
   static AppendEntriesRequestProto.Builder from(String leader, long term) {

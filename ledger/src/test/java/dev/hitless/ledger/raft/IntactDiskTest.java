@@ -161,7 +161,9 @@ class IntactDiskTest {
 
     eventually(
         "it has heard the witness",
-        () -> returned.phase() != StartPhase.SHUT || !returned.log.parts.standing.gate().intact());
+        () ->
+            returned.phase() != StartPhase.SHUT
+                || !returned.log.raftAssembly.localMemberState.gate().intact());
     staysTrue("it waits", () -> returned.phase() == StartPhase.SHUT);
     assertThat(cluster.start(leader).read()).containsExactly("early", "acknowledged");
   }

@@ -104,7 +104,7 @@ class LostHistoryTest {
   @Test
   void aDraftThatVanishesDoesNotStopTheCopyOfAReplacedHistory() throws Exception {
     try (var cluster = new Cluster(root, "a").startAll()) {
-      ReplacedHistory replaced = cluster.node("a").log.parts.replaced;
+      ReplacedHistory replaced = cluster.node("a").log.raftAssembly.replaced;
       Path log = RatisSettings.logFolder(replaced.settings());
       Files.createSymbolicLink(log.resolve("draft.tmp"), root.resolve("nothing"));
 
@@ -120,7 +120,7 @@ class LostHistoryTest {
       cluster.crash("b");
       commit(cluster, "kept");
       List.of("a", "c").forEach(cluster::crash);
-      LocalMemberState forced = cluster.start("b").log.parts.standing;
+      LocalMemberState forced = cluster.start("b").log.raftAssembly.localMemberState;
       forced.overrideFor(Duration.ofMillis(100));
       eventually("the force has lapsed", () -> !forced.gate().overridden());
 
@@ -134,13 +134,13 @@ class LostHistoryTest {
 
   @Test
   void itLapsesAtAVoterThatWasCatchingUpToo() {
-    var standing = new LocalMemberState("c", Duration.ofMillis(10), () -> true);
-    standing.updateGate(
+    var localMemberState = new LocalMemberState("c", Duration.ofMillis(10), () -> true);
+    localMemberState.updateGate(
         gate -> new StartGate("c", StartPhase.CATCHING_UP, 1, gate.bestLog(), false, false, ""));
 
-    standing.overrideFor(Duration.ofMillis(100));
+    localMemberState.overrideFor(Duration.ofMillis(100));
 
-    eventually("the force has lapsed", () -> !standing.gate().overridden());
+    eventually("the force has lapsed", () -> !localMemberState.gate().overridden());
   }
 
   @Test
@@ -163,12 +163,12 @@ class LostHistoryTest {
                 name ->
                     new MemberReport(name, StartPhase.SHUT, term, false, log, voters, false, false))
             .toList();
-    var standing = new LocalMemberState("a", Duration.ofMillis(10), () -> true);
+    var localMemberState = new LocalMemberState("a", Duration.ofMillis(10), () -> true);
 
-    standing.onRollCall(roll.getFirst(), roll.subList(1, 3), true);
+    localMemberState.onRollCall(roll.getFirst(), roll.subList(1, 3), true);
 
-    assertThat(standing.gate().phase()).isEqualTo(StartPhase.COLD_START);
-    assertThat(Terms.haveASkipBetween(term, standing.gate().termFloor())).isTrue();
+    assertThat(localMemberState.gate().phase()).isEqualTo(StartPhase.COLD_START);
+    assertThat(Terms.haveASkipBetween(term, localMemberState.gate().termFloor())).isTrue();
   }
 
   @Test
@@ -209,7 +209,7 @@ class LostHistoryTest {
         cluster.start(name);
       }
 
-      LocalMemberState restored = cluster.node("c").log.parts.standing;
+      LocalMemberState restored = cluster.node("c").log.raftAssembly.localMemberState;
       eventually(
           "c has heard both",
           () ->
@@ -343,12 +343,12 @@ class LostHistoryTest {
         cluster.start(name);
       }
       for (Node node : away.stream().map(cluster::node).toList()) {
-        LocalMemberState standing = node.log.parts.standing;
+        LocalMemberState localMemberState = node.log.raftAssembly.localMemberState;
         eventually(
             node.name + " has heard all",
             () ->
                 node.phase() != StartPhase.SHUT
-                    || standing.gate().waitingFor().contains("a, b have"));
+                    || localMemberState.gate().waitingFor().contains("a, b have"));
         assertThat(node.phase()).isEqualTo(StartPhase.SHUT);
       }
 
@@ -365,14 +365,14 @@ class LostHistoryTest {
       cluster.node("a").commit("early");
       ALL.forEach(cluster::crash);
       List<Node> left = List.of(cluster.start("a"), cluster.start("b"));
-      left.forEach(node -> node.log.parts.standing.standAside(Duration.ofHours(1)));
+      left.forEach(node -> node.log.raftAssembly.localMemberState.standAside(Duration.ofHours(1)));
       cluster.node("a").log.overrideGate();
       eventually("both skip", () -> left.stream().allMatch(node -> node.log.wasStartedByForce()));
       long skippedMs = System.currentTimeMillis();
       eventually("the clock outruns the terms", () -> System.currentTimeMillis() > skippedMs + 100);
       Node newcomer = cluster.start("d");
       eventually("d hears of the start", () -> newcomer.phase() == StartPhase.COLD_START);
-      left.forEach(node -> node.log.parts.standing.standAside(Duration.ZERO));
+      left.forEach(node -> node.log.raftAssembly.localMemberState.standAside(Duration.ZERO));
       cluster.node("a").commit("new");
 
       assertThat(cluster.node("a").log.add(cluster.newcomer("d"), true))
@@ -407,7 +407,7 @@ class LostHistoryTest {
   private static long commit(Cluster cluster, String label) {
     cluster.node("a").commit(label);
     cluster.nodes().forEach(Node::read);
-    return cluster.node("a").log.parts.raft.lastPosition().term();
+    return cluster.node("a").log.raftAssembly.raft.lastPosition().term();
   }
 
   private static void requireStoppedOrPutRight(Cluster cluster, Path lostDisk)

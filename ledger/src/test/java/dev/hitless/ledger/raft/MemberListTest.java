@@ -56,11 +56,11 @@ class MemberListTest {
     TermIndex end = install(chunks);
     append(TERM, end, end.getIndex() + 1, list(TERM, end.getIndex() + 1, "a", "b", "d"));
 
-    var _ = catchThrowable(() -> door().install(chunks.getFirst()));
+    var _ = catchThrowable(() -> inboundRaftFilter().install(chunks.getFirst()));
     assertThat(voters()).as("from the same leader").containsExactly("a", "b", "d");
 
-    door().append(from("d", TERM + 1).build());
-    var _ = catchThrowable(() -> door().install(chunks.getFirst()));
+    inboundRaftFilter().append(from("d", TERM + 1).build());
+    var _ = catchThrowable(() -> inboundRaftFilter().install(chunks.getFirst()));
     assertThat(voters()).as("from a deposed leader").containsExactly("a", "b", "d");
     restart();
     assertThat(voters()).containsExactly("a", "b", "d");
@@ -82,7 +82,7 @@ class MemberListTest {
   @Test
   void aSnapshotThatIsGivenUpLeavesNeitherMembersNorFiles() throws Exception {
     for (int attempt = 0; attempt < 3; attempt++) {
-      door().install(snapshot(list(0, 1000, "a", "b", "d")).getFirst());
+      inboundRaftFilter().install(snapshot(list(0, 1000, "a", "b", "d")).getFirst());
     }
 
     assertThat(Folders.list(cluster.disk("a").resolve("incoming"))).hasSize(1);
@@ -117,8 +117,8 @@ class MemberListTest {
 
     TermIndex end = install(snapshot(list(0, 0, "a", "b", "c")));
 
-    assertThat(member.log.parts.raft.lastPosition()).isEqualTo(LocalRaft.position(end));
-    assertThat(member.log.parts.raft.division().getRaftLog().getTermIndex(1)).isNull();
+    assertThat(member.log.raftAssembly.raft.lastPosition()).isEqualTo(LocalRaft.position(end));
+    assertThat(member.log.raftAssembly.raft.division().getRaftLog().getTermIndex(1)).isNull();
   }
 
   @Test
@@ -132,12 +132,12 @@ class MemberListTest {
             .setCandidateLastEntry(TermIndex.valueOf(1, 0).toProto())
             .build();
     // The thread that loads it needs this lock first.
-    synchronized (member.log.parts.shelf) {
+    synchronized (member.log.raftAssembly.snapshotStore) {
       for (InstallSnapshotRequestProto chunk : chunks) {
-        door().install(chunk);
+        inboundRaftFilter().install(chunk);
       }
 
-      assertThat(door().vote(ballot).getServerReply().getSuccess()).isFalse();
+      assertThat(inboundRaftFilter().vote(ballot).getServerReply().getSuccess()).isFalse();
     }
   }
 
@@ -167,12 +167,12 @@ class MemberListTest {
 
     append(TERM, TermIndex.valueOf(1, 0), 0, plain(TERM, 1));
     restart();
-    assertThat(member.log.parts.raft.lastPosition()).isEqualTo(new LogPosition(TERM, 1));
+    assertThat(member.log.raftAssembly.raft.lastPosition()).isEqualTo(new LogPosition(TERM, 1));
   }
 
   private void start() throws LogFailure {
     member = cluster.start("a");
-    member.log.parts.standing.updateGate(StartGate::onCaughtUp);
+    member.log.raftAssembly.localMemberState.updateGate(StartGate::onCaughtUp);
   }
 
   private void restart() throws LogFailure {
@@ -180,8 +180,8 @@ class MemberListTest {
     start();
   }
 
-  private InboundRaftFilter door() {
-    return member.log.parts.doorkeeper;
+  private InboundRaftFilter inboundRaftFilter() {
+    return member.log.raftAssembly.inboundRaftFilter;
   }
 
   private List<String> voters() {
@@ -195,12 +195,13 @@ class MemberListTest {
     if (previous != null) {
       request.setPreviousLog(previous.toProto());
     }
-    assertThat(door().append(request.build()).getResult()).isEqualTo(AppendResult.SUCCESS);
+    assertThat(inboundRaftFilter().append(request.build()).getResult())
+        .isEqualTo(AppendResult.SUCCESS);
   }
 
   private TermIndex install(List<InstallSnapshotRequestProto> chunks) throws IOException {
     for (InstallSnapshotRequestProto chunk : chunks) {
-      door().install(chunk);
+      inboundRaftFilter().install(chunk);
     }
     eventually("it is loaded", () -> member.notebook.restores() > 1);
     return TermIndex.valueOf(chunks.getFirst().getSnapshotChunk().getTermIndex());

@@ -43,7 +43,7 @@ class MembershipTest {
 
       cluster.others(working).forEach(node -> node.notebook.atWork = false);
 
-      eventually("it leads", working.log.parts.raft::leads);
+      eventually("it leads", working.log.raftAssembly.raft::leads);
     }
   }
 
@@ -56,10 +56,10 @@ class MembershipTest {
         follower.holdElectionTimer();
       }
       Node survivor = cluster.others(first).getFirst();
-      long term = survivor.log.parts.raft.term();
+      long term = survivor.log.raftAssembly.raft.term();
 
       cluster.isolate(first.name);
-      Cluster.staysTrue("nobody stands", () -> survivor.log.parts.raft.term() == term);
+      Cluster.staysTrue("nobody stands", () -> survivor.log.raftAssembly.raft.term() == term);
       cluster.crash(first.name);
       cluster.heal();
 
@@ -101,7 +101,7 @@ class MembershipTest {
       cluster.crash(dead);
 
       Relay toNewcomer = cluster.relay("d", "d");
-      LocalRaft raft = leader.log.parts.raft;
+      LocalRaft raft = leader.log.raftAssembly.raft;
       var promotion = leader.log.add(cluster.newcomer("d"), true);
       // The leader takes up the new members before it sends them to anybody.
       while (raft.voters().size() < 4 && !promotion.isDone()) {
@@ -116,8 +116,8 @@ class MembershipTest {
       eventually(
           "it is a voter",
           () ->
-              newcomer.log.parts.raft.division().getInfo().isFollower()
-                  || newcomer.log.parts.raft.leads());
+              newcomer.log.raftAssembly.raft.division().getInfo().isFollower()
+                  || newcomer.log.raftAssembly.raft.leads());
     }
   }
 
@@ -138,12 +138,12 @@ class MembershipTest {
       cluster.node(leader).log.add(cluster.newcomer("d"), true).join();
 
       assertThat(cluster.node("d").read()).containsExactly("before", "between");
-      assertThat(cluster.leader().log.parts.raft.voters()).hasSize(4);
+      assertThat(cluster.leader().log.raftAssembly.raft.voters()).hasSize(4);
     }
   }
 
   private static String takeTheFirstStepOfAPromotion(Cluster cluster) {
-    LocalRaft raft = cluster.leader().log.parts.raft;
+    LocalRaft raft = cluster.leader().log.raftAssembly.raft;
     MemberList now = raft.roster();
     now.find("d")
         .ifPresent(d -> raft.changeMembers(now, now.with(d, Role.NONE), raft.removals()).join());
@@ -215,7 +215,7 @@ class MembershipTest {
       Node leader = cluster.node("a");
       Node listener = cluster.start("b");
       leader.log.add(cluster.newcomer("b"), false).join();
-      LocalRaft raft = leader.log.parts.raft;
+      LocalRaft raft = leader.log.raftAssembly.raft;
       MemberList withDead = raft.roster().with(cluster.newcomer("c"), RoleChange.Role.LISTENER);
 
       var adding = raft.changeMembers(raft.roster(), withDead, raft.removals());
@@ -245,14 +245,15 @@ class MembershipTest {
         eventually("it has all that it needs to serve", () -> newcomer.phase() == StartPhase.OPEN);
         eventually("it is a listener", () -> !asking.log.status().listeners().isEmpty());
         asking.commit("after the first step");
-        eventually("that step is over", () -> asking.log.parts.raft.outgoingVoters().isEmpty());
+        eventually(
+            "that step is over", () -> asking.log.raftAssembly.raft.outgoingVoters().isEmpty());
         asking.log.remove("d").join();
       } finally {
         loading.complete(null);
       }
 
       assertThatThrownBy(adding::join).hasMessageContaining("d has just been removed");
-      assertThat(MemberList.names(asking.log.parts.raft.roster().all()))
+      assertThat(MemberList.names(asking.log.raftAssembly.raft.roster().all()))
           .containsExactly("a", "b", "c");
     }
   }
@@ -276,10 +277,12 @@ class MembershipTest {
       leader.log.add(cluster.newcomer("b"), false).join();
 
       var answer =
-          leader.log.parts.transport.call("a", RaftRpcs.CHANGE_ROLE, heldUp, Cluster.PATIENCE);
+          leader.log.raftAssembly.transport.call(
+              "a", RaftRpcs.CHANGE_ROLE, heldUp, Cluster.PATIENCE);
 
       assertThat(answer.join().getRefusal()).contains("added again");
-      assertThat(MemberList.names(leader.log.parts.raft.roster().all())).containsExactly("a", "b");
+      assertThat(MemberList.names(leader.log.raftAssembly.raft.roster().all()))
+          .containsExactly("a", "b");
     }
   }
 

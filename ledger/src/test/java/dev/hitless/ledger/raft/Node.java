@@ -71,20 +71,22 @@ final class Node {
 
   /** A Ratis follower counts no silence while it believes that it is writing an append. */
   void holdElectionTimer() throws ReflectiveOperationException {
-    var timer = (AtomicReference<?>) inside(log.parts.raft.division(), "role", "followerState");
+    var timer =
+        (AtomicReference<?>) inside(log.raftAssembly.raft.division(), "role", "followerState");
     ((AtomicInteger) inside(Objects.requireNonNull(timer.get()), "outstandingOp"))
         .incrementAndGet();
   }
 
   /** Puts the channel in the place of the file that Ratis is appending to. */
   void writeLogTo(FileChannel channel) throws ReflectiveOperationException {
-    Object writer = inside(log.parts.raft.division().getRaftLog(), "fileLogWorker", "out", "out");
+    Object writer =
+        inside(log.raftAssembly.raft.division().getRaftLog(), "fileLogWorker", "out", "out");
     field(writer, "fileChannel").set(writer, channel);
   }
 
   /** Stops without a last snapshot. */
   void crash() {
-    log.parts.alarm.silence();
+    log.raftAssembly.fatalErrorHandler.silence();
     stop();
   }
 

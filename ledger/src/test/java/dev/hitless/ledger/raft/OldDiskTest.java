@@ -96,7 +96,8 @@ class OldDiskTest {
       node.read();
     }
     for (Node node : cluster.nodes()) {
-      eventually("it is labelled", () -> node.log.parts.rollCall.own().getClusterId() != 0);
+      eventually(
+          "it is labelled", () -> node.log.raftAssembly.memberStatusPoll.own().getClusterId() != 0);
     }
   }
 

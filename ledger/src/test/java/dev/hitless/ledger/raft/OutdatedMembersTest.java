@@ -41,7 +41,7 @@ class OutdatedMembersTest {
       eventually("it has the founding list", () -> voters(founder).equals(List.of("a")));
       cluster.laterMembers.forEach(cluster::crash);
 
-      staysTrue("it doesn't lead", () -> !founder.log.parts.raft.leads());
+      staysTrue("it doesn't lead", () -> !founder.log.raftAssembly.raft.leads());
       eventually("it waits", () -> founder.log.status().waitingFor().startsWith("b, c"));
       cluster.heal();
       cluster.start("b");
@@ -101,7 +101,8 @@ class OutdatedMembersTest {
       cluster.crash("b");
       cluster.node("d").commit("without c");
       eventually(
-          "d has asked a", () -> cluster.node("d").log.parts.rollCall.ask("a").join().isPresent());
+          "d has asked a",
+          () -> cluster.node("d").log.raftAssembly.memberStatusPoll.ask("a").join().isPresent());
       awaitStoredReference(cluster);
       eventually(
           "c has stored a's certificate",
@@ -129,7 +130,7 @@ class OutdatedMembersTest {
       cluster.crash(others.get(1).name);
 
       // The leader takes up the new members before it sends them to anybody.
-      LocalRaft raft = leader.log.parts.raft;
+      LocalRaft raft = leader.log.raftAssembly.raft;
       var promotion = leader.log.add(cluster.newcomer("d"), true);
       while (raft.voters().size() < 4 && !promotion.isDone()) {
         Thread.onSpinWait();
@@ -152,7 +153,7 @@ class OutdatedMembersTest {
       List<Node> staying = cluster.others(leader).subList(1, 3);
       leader.log.tolerateSilence(Cluster.PATIENCE);
       staying.forEach(node -> cluster.setCut(leader.name, node.name, true));
-      LocalRaft raft = leader.log.parts.raft;
+      LocalRaft raft = leader.log.raftAssembly.raft;
       MemberList without = raft.roster().with(cluster.newcomer(leaving.name), Role.NONE);
       var _ = raft.changeMembers(raft.roster(), without, raft.removals());
 
@@ -173,7 +174,7 @@ class OutdatedMembersTest {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
       Node leader = cluster.leader();
       Node removed = cluster.others(leader).getFirst();
-      removed.log.parts.standing.standAside(Cluster.PATIENCE.multipliedBy(2));
+      removed.log.raftAssembly.localMemberState.standAside(Cluster.PATIENCE.multipliedBy(2));
       cluster.others(removed).forEach(node -> cluster.relay(node.name, removed.name).setCut(true));
 
       leader.log.remove(removed.name).join();
@@ -307,7 +308,7 @@ class OutdatedMembersTest {
       eventually(
           "b has heard of d",
           () ->
-              !behind.log.parts.rollCall.callers.referred().isEmpty()
+              !behind.log.raftAssembly.memberStatusPoll.peerAuthorizer.referred().isEmpty()
                   || behind.phase() != StartPhase.SHUT);
       cluster.start("c");
 

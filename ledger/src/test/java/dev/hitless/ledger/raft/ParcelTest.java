@@ -18,7 +18,7 @@ class ParcelTest {
   private static final byte[] THREE_PARTS =
       Notebook.record("large", 5 * EntryBatcher.PARCEL_BYTES / 2);
 
-  private final EntryBatcher packer = new EntryBatcher("a", 1);
+  private final EntryBatcher entryBatcher = new EntryBatcher("a", 1);
   private final List<byte[]> applied = new ArrayList<>();
   private MemoryStore store = new MemoryStore();
 
@@ -37,11 +37,11 @@ class ParcelTest {
   @ValueSource(ints = {0, (1 << 20) - 33, (1 << 20) - 31, 1 << 20, (1 << 20) + 1, 2 << 20})
   void recordsOfAnySizeComeOutAsTheyWentIn(int size) throws Exception {
     byte[] record = new byte[size];
-    packer.offer(record, Withdrawal.NEVER);
-    packer.offer(SMALL, Withdrawal.NEVER);
+    entryBatcher.offer(record, Withdrawal.NEVER);
+    entryBatcher.offer(SMALL, Withdrawal.NEVER);
 
     while (applied.size() < 2) {
-      commit(packer.takeParcel());
+      commit(entryBatcher.takeParcel());
     }
 
     assertThat(applied).containsExactly(record, SMALL);
@@ -49,27 +49,35 @@ class ParcelTest {
 
   @Test
   void aParcelThatWasSentTwiceAppliesOnce() throws Exception {
-    Parcel first = parcelOf(packer, SMALL);
-    Parcel part = parcelOf(packer, THREE_PARTS);
+    Parcel first = parcelOf(entryBatcher, SMALL);
+    Parcel part = parcelOf(entryBatcher, THREE_PARTS);
 
-    commit(first, first, part, first, part, packer.takeParcel(), part, packer.takeParcel());
+    commit(
+        first,
+        first,
+        part,
+        first,
+        part,
+        entryBatcher.takeParcel(),
+        part,
+        entryBatcher.takeParcel());
 
     assertThat(applied).containsExactly(SMALL, THREE_PARTS);
   }
 
   @Test
   void aLargeRecordSurvivesASnapshotAndOtherMembersRecordsBetweenItsParts() throws Exception {
-    commit(parcelOf(packer, THREE_PARTS), parcelOf(new EntryBatcher("b", 2), SMALL));
+    commit(parcelOf(entryBatcher, THREE_PARTS), parcelOf(new EntryBatcher("b", 2), SMALL));
     store = store.copy();
-    commit(packer.takeParcel(), packer.takeParcel());
+    commit(entryBatcher.takeParcel(), entryBatcher.takeParcel());
 
     assertThat(applied).containsExactly(SMALL, THREE_PARTS);
   }
 
   @Test
   void aRecordWhoseOriginDiedHalfwayIsDroppedAndLeavesNothingBehind() throws Exception {
-    commit(parcelOf(packer, THREE_PARTS), parcelOf(new EntryBatcher("a", 2), SMALL));
-    commit(packer.takeParcel(), packer.takeParcel());
+    commit(parcelOf(entryBatcher, THREE_PARTS), parcelOf(new EntryBatcher("a", 2), SMALL));
+    commit(entryBatcher.takeParcel(), entryBatcher.takeParcel());
 
     assertThat(applied).containsExactly(SMALL);
     List<byte[]> kept = new ArrayList<>();
@@ -79,43 +87,43 @@ class ParcelTest {
 
   @Test
   void aReadNeverRidesOnAParcelThatWasPackedBeforeIt() throws Exception {
-    Parcel earlier = parcelOf(packer, SMALL);
+    Parcel earlier = parcelOf(entryBatcher, SMALL);
     Runnable read = () -> {};
-    packer.offerRead(read);
-    Parcel later = packer.takeParcel();
+    entryBatcher.offerRead(read);
+    Parcel later = entryBatcher.takeParcel();
 
-    assertThat(packer.takeReads(earlier.getSequence())).isEmpty();
-    assertThat(packer.takeReads(later.getSequence())).containsExactly(read);
+    assertThat(entryBatcher.takeReads(earlier.getSequence())).isEmpty();
+    assertThat(entryBatcher.takeReads(later.getSequence())).containsExactly(read);
   }
 
   @Test
   void whatWaitsToBePackedIsBounded() {
     byte[] largest = new byte[EntryBatcher.LARGEST_RECORD_BYTES];
 
-    assertThat(List.of(1, 2, 3, 4).stream().map(_ -> packer.offer(largest, Withdrawal.NEVER)))
+    assertThat(List.of(1, 2, 3, 4).stream().map(_ -> entryBatcher.offer(largest, Withdrawal.NEVER)))
         .containsExactly(true, true, true, false);
-    assertThatThrownBy(() -> packer.offer(new byte[largest.length + 1], Withdrawal.NEVER))
+    assertThatThrownBy(() -> entryBatcher.offer(new byte[largest.length + 1], Withdrawal.NEVER))
         .hasMessageContaining("over the limit");
   }
 
   @Test
   void aWithdrawnRecordGivesItsPlaceToItsSubstituteForGood() throws Exception {
     byte[] substitute = {1};
-    packer.offer(SMALL, Withdrawal.NEVER);
-    packer.offer(SMALL, () -> Optional.of(substitute));
-    Parcel asPacked = packer.takeParcel();
+    entryBatcher.offer(SMALL, Withdrawal.NEVER);
+    entryBatcher.offer(SMALL, () -> Optional.of(substitute));
+    Parcel asPacked = entryBatcher.takeParcel();
 
-    commit(packer.withoutWithdrawn(asPacked), asPacked);
+    commit(entryBatcher.withoutWithdrawn(asPacked), asPacked);
 
     assertThat(applied).containsExactly(SMALL, substitute);
   }
 
   @Test
   void aLargeRecordCanBeWithdrawnUntilItsLastPartHasLeft() throws Exception {
-    packer.offer(THREE_PARTS, () -> Optional.of(SMALL));
-    commit(packer.takeParcel(), packer.takeParcel());
+    entryBatcher.offer(THREE_PARTS, () -> Optional.of(SMALL));
+    commit(entryBatcher.takeParcel(), entryBatcher.takeParcel());
 
-    commit(packer.withoutWithdrawn(packer.takeParcel()));
+    commit(entryBatcher.withoutWithdrawn(entryBatcher.takeParcel()));
 
     assertThat(applied).containsExactly(SMALL);
   }

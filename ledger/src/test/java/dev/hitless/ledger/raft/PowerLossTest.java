@@ -74,7 +74,7 @@ class PowerLossTest {
     TestDisk disk = play(Story.ONE_VOTES);
 
     try (var cluster = new Cluster(disk.root(), "a", "b", "c")) {
-      assertThat(cluster.start("a").log.parts.raft.term())
+      assertThat(cluster.start("a").log.raftAssembly.raft.term())
           .as("the term after the power loss")
           .isEqualTo(InboundRaftFilterTest.VOTED_TERM);
     }

@@ -103,7 +103,7 @@ class ReplicatedLogTest {
   void aDeposedLeadersReplicatorsNeverWaitForItsLock() throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
       Node deposed = cluster.leader();
-      var division = deposed.log.parts.raft.division();
+      var division = deposed.log.raftAssembly.raft.division();
       cluster.isolate(deposed.name);
       synchronized (division) {
         cluster.others(deposed).getFirst().commit("news");
@@ -128,7 +128,7 @@ class ReplicatedLogTest {
       long before = node.log.status().commitIndex();
       var answered = new AtomicInteger();
 
-      synchronized (node.log.parts.packer) {
+      synchronized (node.log.raftAssembly.entryBatcher) {
         IntStream.range(0, 2400).forEach(_ -> node.log.read(answered::incrementAndGet));
       }
 
@@ -168,7 +168,7 @@ class ReplicatedLogTest {
   @Test
   void ratisIsSetNeverToCloseItselfAfterALongPause() throws Exception {
     try (var cluster = new Cluster(root, "a").startAll()) {
-      var properties = cluster.node("a").log.parts.raft.server().getProperties();
+      var properties = cluster.node("a").log.raftAssembly.raft.server().getProperties();
 
       assertThat(RaftServerConfigKeys.closeThreshold(properties).toLong(TimeUnit.DAYS))
           .isGreaterThan(365);

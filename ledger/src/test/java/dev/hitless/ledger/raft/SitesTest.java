@@ -26,7 +26,9 @@ class SitesTest {
       Node leader = cluster.startAll().leader();
       Node other = cluster.others(leader).getFirst();
       leader.commit("before");
-      eventually("it has measured", () -> other.log.parts.standing.roundTrips(1).toMillis() >= 130);
+      eventually(
+          "it has measured",
+          () -> other.log.raftAssembly.localMemberState.roundTrips(1).toMillis() >= 130);
 
       cluster.isolate(leader.name);
 
@@ -51,7 +53,7 @@ class SitesTest {
   @Test
   void noCallWaitsBehindTheEntriesThatASlowLinkIsCarrying() throws Exception {
     try (var cluster = new Cluster(root, "a", "b").startAll()) {
-      Transport transport = cluster.node("a").log.parts.transport;
+      Transport transport = cluster.node("a").log.raftAssembly.transport;
       cluster.relay("a", "b").setBytesPerMs(2);
       var parcel = Parcel.newBuilder().addRecords(ByteString.copyFrom(new byte[1_000_000])).build();
       var large = transport.callInOrder("b", RaftRpcs.PROPOSE, parcel, Duration.ofHours(1));
@@ -69,7 +71,7 @@ class SitesTest {
   void followersUseTheConnectionThatTheirEntriesWouldTake() throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
       List<Node> followers = cluster.others(cluster.leader());
-      Transport transport = followers.getFirst().log.parts.transport;
+      Transport transport = followers.getFirst().log.raftAssembly.transport;
 
       eventually(
           "it is used", () -> transport.keepsOrder(followers.getLast().name, RaftRpcs.INTRODUCE));

@@ -18,11 +18,11 @@ class SlowDisksTest {
       Node leader = cluster.leader();
       Node candidate = cluster.others(leader).getFirst();
       Node voter = cluster.others(leader).getLast();
-      voter.log.parts.standing.standAside(Cluster.PATIENCE);
+      voter.log.raftAssembly.localMemberState.standAside(Cluster.PATIENCE);
       // One that is unfit stands only by Ratis's own timer.
       candidate.notebook.diskHangs = () -> true;
       cluster.relay(candidate.name, voter.name).setDelayMs(15);
-      LocalRaft raft = candidate.log.parts.raft;
+      LocalRaft raft = candidate.log.raftAssembly.raft;
 
       cluster.isolate(leader.name);
 

@@ -29,7 +29,7 @@ class SlowLoadingTest {
       eventually("it votes", () -> loading.phase() == StartPhase.OPEN);
 
       eventually("another leads", () -> cluster.leader() != loading);
-      boolean firstLeads = cluster.node("a").log.parts.raft.leads();
+      boolean firstLeads = cluster.node("a").log.raftAssembly.raft.leads();
       Node leader = cluster.node(firstLeads ? "a" : "b");
       Node behind = cluster.node(firstLeads ? "b" : "a");
       cluster.isolate(behind.name);

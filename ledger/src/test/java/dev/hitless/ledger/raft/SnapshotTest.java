@@ -74,7 +74,7 @@ class SnapshotTest {
       cluster.stop("a");
       Node node = cluster.start("a").awaitCaughtUp();
 
-      node.log.parts.examiner.examine();
+      node.log.raftAssembly.examiner.examine();
 
       assertThat(node.notebook.examined).isNotNull().asString().contains("kept");
       assertThat(cluster.disk("a").resolve("live-1")).doesNotExist();
@@ -116,12 +116,12 @@ class SnapshotTest {
       cluster.tuning = Cluster.FORGETFUL;
       outrunTheLog(cluster.startAll().nodes());
       Node lender = cluster.node("a");
-      long lent = lender.log.parts.snapshotter.lend().join().getIndex();
+      long lent = lender.log.raftAssembly.snapshotter.lend().join().getIndex();
 
-      for (long left = 4 * lender.log.parts.shelf.latestBytes() + (4 << 20);
+      for (long left = 4 * lender.log.raftAssembly.snapshotStore.latestBytes() + (4 << 20);
           left > 0;
           left -= 100_000) {
-        lender.log.parts.snapshotter.extendLoan();
+        lender.log.raftAssembly.snapshotter.extendLoan();
         lender.log.append(Notebook.record("filler", 100_000));
         lender.read();
       }
@@ -129,8 +129,8 @@ class SnapshotTest {
       Cluster.eventually(
           "the log is purged past the loan",
           () -> {
-            lender.log.parts.snapshotter.extendLoan();
-            return lender.log.parts.raft.division().getRaftLog().getStartIndex() > lent + 1;
+            lender.log.raftAssembly.snapshotter.extendLoan();
+            return lender.log.raftAssembly.raft.division().getRaftLog().getStartIndex() > lent + 1;
           });
     }
   }

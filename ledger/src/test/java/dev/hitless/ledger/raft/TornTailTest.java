@@ -97,7 +97,8 @@ class TornTailTest {
   @Test
   void theLogOfARunningMemberIsNotTouched() throws Exception {
     try (var cluster = new Cluster(folder, "a").startAll()) {
-      var storage = cluster.node("a").log.parts.raft.division().getRaftStorage().getStorageDir();
+      var storage =
+          cluster.node("a").log.raftAssembly.raft.division().getRaftStorage().getStorageDir();
 
       assertThatThrownBy(() -> TornTail.dropIn(storage.getCurrentDir().toPath(), -1))
           .isInstanceOf(OverlappingFileLockException.class);
@@ -115,7 +116,14 @@ class TornTailTest {
         node.read();
       }
       Path log =
-          node.log.parts.raft.division().getRaftStorage().getStorageDir().getCurrentDir().toPath();
+          node.log
+              .raftAssembly
+              .raft
+              .division()
+              .getRaftStorage()
+              .getStorageDir()
+              .getCurrentDir()
+              .toPath();
       cluster.crash("a");
       Path file = log.resolve("log_inprogress_0");
       byte[] intact = Files.readAllBytes(file);
@@ -137,7 +145,7 @@ class TornTailTest {
     try (var cluster = new Cluster(folder, "a").startAll()) {
       Node node = cluster.node("a");
       node.commit("last");
-      Path log = RatisSettings.logFolder(node.log.parts.replaced.settings());
+      Path log = RatisSettings.logFolder(node.log.raftAssembly.replaced.settings());
       cluster.crash("a");
       Path file = log.resolve("log_inprogress_0");
       byte[] damaged = Files.readAllBytes(file);

@@ -12,7 +12,7 @@ final class Zombie implements AutoCloseable {
   private final Thread writer;
 
   Zombie(Node leader) {
-    LocalRaft raft = leader.log.parts.raft;
+    LocalRaft raft = leader.log.raftAssembly.raft;
     long term = raft.term();
     writer =
         Thread.ofPlatform()

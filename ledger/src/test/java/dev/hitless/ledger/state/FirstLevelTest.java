@@ -61,7 +61,7 @@ class FirstLevelTest extends OneSwitchLedger {
 
     raiseLevel(FormatLevel.SECOND_RELEASE);
     evictLeaf();
-    assertThat(new Ledger(store.copy()).cutOffs().contains(LEAF)).isTrue();
+    assertThat(new Ledger(store.copy()).isolatedSwitches().contains(LEAF)).isTrue();
   }
 
   /** Its author has checked no token's bounds. */

@@ -9,11 +9,11 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class FairSharePoolTest {
-  private final FairSharePool budget = new FairSharePool(10, 8);
+  private final FairSharePool fairSharePool = new FairSharePool(10, 8);
   private final List<String> evicted = new ArrayList<>();
 
   private boolean take(String holder, String name, long size, boolean busy) {
-    FairSharePool.Claim claim = budget.claim(holder, () -> evicted.add(name));
+    FairSharePool.Claim claim = fairSharePool.claim(holder, () -> evicted.add(name));
     claim.setBusy(busy);
     return claim.resize(size);
   }
@@ -60,7 +60,7 @@ class FairSharePoolTest {
     var claims = new ArrayList<FairSharePool.Claim>();
     for (int step = 0; step < 20_000; step++) {
       int number = claims.size();
-      claims.add(budget.claim(random.nextInt(4), () -> sizes.remove(number)));
+      claims.add(fairSharePool.claim(random.nextInt(4), () -> sizes.remove(number)));
       int chosen = Math.max(0, number - random.nextInt(8));
       int size = random.nextInt(10);
       claims.get(chosen).setBusy(random.nextBoolean());
@@ -71,7 +71,7 @@ class FairSharePoolTest {
         claims.get(number - 8).release();
         sizes.remove(number - 8);
       }
-      assertThat(budget.used())
+      assertThat(fairSharePool.used())
           .isEqualTo(sizes.values().stream().mapToLong(each -> each).sum())
           .isLessThanOrEqualTo(10);
     }

@@ -50,11 +50,11 @@ public final class Device implements AutoCloseable {
   private final Vendor vendor;
   private final DatapathId datapath;
   private final Mastership mastership;
-  private final CookieIndex census;
+  private final CookieIndex cookieIndex;
   private final DropCounters drops;
   private final Meters meters;
   private final Consumer<String> giveUp;
-  private final IdleTimeout silence;
+  private final IdleTimeout idleTimeout;
   private final boolean isRemote;
   private final boolean passesFrames;
   private volatile boolean mayCheckFragmentMode;
@@ -72,12 +72,12 @@ public final class Device implements AutoCloseable {
       Consumer<String> giveUp) {
     this.passesFrames = passesFrames;
     this.isRemote = isRemote;
-    silence = new IdleTimeout(client, giveUp);
+    idleTimeout = new IdleTimeout(client, giveUp);
     this.datapath = datapath;
     this.client = client;
     this.giveUp = giveUp;
     mastership = new Mastership(client);
-    census = new CookieIndex(client);
+    cookieIndex = new CookieIndex(client);
     drops = new DropCounters(client);
     meters = new Meters(client);
     this.vendor = vendor;
@@ -295,7 +295,7 @@ public final class Device implements AutoCloseable {
   public boolean takeHeard() {
     boolean heard = client.takeHeard();
     if (isRemote) {
-      silence.check(heard);
+      idleTimeout.check(heard);
     }
     return heard;
   }
@@ -311,7 +311,7 @@ public final class Device implements AutoCloseable {
             .monitor(
                 PipelineLayout.TABLE_COUNT,
                 updates -> {
-                  census.follow(updates);
+                  cookieIndex.follow(updates);
                   listener.accept(new Event.TablesChanged(updates));
                 })
             .thenApply(_ -> new Event.Monitoring()));
@@ -321,7 +321,7 @@ public final class Device implements AutoCloseable {
     var dump = new FlowDump();
     CompletableFuture<Void> read =
         vendor.stallsForwarding()
-            ? new PacedDumps(client, census).dump(filter, dump)
+            ? new PacedDumps(client, cookieIndex).dump(filter, dump)
             : client.dump(filter, dump);
     return read.thenApply(_ -> new Event.FlowsRead(dump));
   }
@@ -388,13 +388,13 @@ public final class Device implements AutoCloseable {
   }
 
   public CompletableFuture<Event.Reply> apply(Effect.Apply apply) {
-    silence.setEntriesUnderWay(apply.bundle().size() + apply.foreign().size());
+    idleTimeout.setEntriesUnderWay(apply.bundle().size() + apply.foreign().size());
     return orRefused(
         all(apply.foreign(), client::deleteForeign)
             .thenCompose(_ -> meters.addThoseOf(apply.bundle()))
             .thenCompose(_ -> prepare(apply.newZones()))
             .thenCompose(_ -> commit(apply))
-            .whenComplete((_, _) -> silence.setEntriesUnderWay(0))
+            .whenComplete((_, _) -> idleTimeout.setEntriesUnderWay(0))
             .thenApply(_ -> new Event.Applied()));
   }
 
@@ -493,7 +493,7 @@ public final class Device implements AutoCloseable {
         !paged.isEmpty() && vendor.stallsForwarding()
             ? mods.stream().map(mod -> CookiePages.spread(mod, paged)).toList()
             : mods;
-    census.followOwn(bundle);
+    cookieIndex.followOwn(bundle);
     return bundle.stream().anyMatch(Device::isStamp)
         ? vendor.flip(() -> sendAtOnce(bundle))
         : sendAtOnce(bundle);

@@ -23,7 +23,7 @@ import java.util.function.Supplier;
  * answer on its main thread, which in the user-space datapath forwards nothing meanwhile. It has an
  * index for whole cookies, and walks the table for any other filter. See journal/large-dumps.md.
  */
-record PacedDumps(SwitchClient client, CookieIndex census) {
+record PacedDumps(SwitchClient client, CookieIndex cookieIndex) {
   private static final int MAX_RULES_AT_ONCE = 20_000;
   private static final int MAX_ATTACHMENTS_AT_ONCE = 4_000;
   private static final int MAX_PIECES_BY_VLAN = 64;
@@ -90,11 +90,11 @@ record PacedDumps(SwitchClient client, CookieIndex census) {
   }
 
   private void dumpRules(FlowFilter rules, FlowDump into) {
-    Optional<List<Long>> cookies = census.cookies();
+    Optional<List<Long>> cookies = cookieIndex.cookies();
     if (cookies.isPresent()) {
       inBatches(
           cookies.get().stream().filter(rules::acceptsCookie).toList(),
-          census::likelySize,
+          cookieIndex::likelySize,
           cookie -> client.dump(rules.withCookie(cookie, -1L), into));
       return;
     }
@@ -102,7 +102,7 @@ record PacedDumps(SwitchClient client, CookieIndex census) {
       FlowFilter piece = CookiePages.piece(rules, index, PIECES_BY_MASK);
       withPause(() -> client.dump(piece, into));
     }
-    census.learnFrom(into);
+    cookieIndex.learnFrom(into);
   }
 
   /** Asks about small cookies together, since a switch may have thousands of tenants. */

@@ -51,7 +51,7 @@ public final class FenceFile {
 
   private final Path folder;
   private final Path file;
-  private final AgentLockFile presence;
+  private final AgentLockFile agentLockFile;
   private volatile boolean hasClaimed;
 
   /** As the file was last read. */
@@ -60,7 +60,7 @@ public final class FenceFile {
   public FenceFile(Path folder) {
     this.folder = folder.toAbsolutePath();
     file = this.folder.resolve("fence");
-    presence = new AgentLockFile(this.folder);
+    agentLockFile = new AgentLockFile(this.folder);
   }
 
   /** Beside the folder, because some tools can't copy a folder that holds a socket. */
@@ -78,12 +78,12 @@ public final class FenceFile {
 
   /** No other agent has it. */
   public long agentName() {
-    return presence.name();
+    return agentLockFile.name();
   }
 
   /** From now on, the others take this agent for dead. Doesn't block. */
   public void leave() {
-    presence.end();
+    agentLockFile.end();
   }
 
   /** A seal of 0 is none. */
@@ -104,8 +104,8 @@ public final class FenceFile {
    */
   public Event.Reply storeGeneration(long generation) throws IOException {
     Files.createDirectories(folder);
-    presence.show();
-    append("generation " + generation + " to " + presence.name());
+    agentLockFile.show();
+    append("generation " + generation + " to " + agentLockFile.name());
     hasClaimed = true;
     // Any folder above that this user can write to may have been made just now.
     for (Path each = folder.toRealPath();
@@ -154,8 +154,8 @@ public final class FenceFile {
     Set<Long> running = runningAmong(claimants);
     return expectsOwnLine
         ? values.with(
-            Successor.of(presence.name(), claimants, running::contains),
-            presence.isOusted() || mayHaveLeftNoWord(claimants))
+            Successor.of(agentLockFile.name(), claimants, running::contains),
+            agentLockFile.isOusted() || mayHaveLeftNoWord(claimants))
         : values;
   }
 
@@ -165,7 +165,7 @@ public final class FenceFile {
     Event.DiskRead values = readValues(claimants);
     for (long other : runningAmong(claimants)) {
       if (other > 0) {
-        presence.oust(other);
+        agentLockFile.oust(other);
       }
     }
     return values;
@@ -173,7 +173,7 @@ public final class FenceFile {
 
   /** The release before leaves none, and nor does an agent that found no trace of this one. */
   private boolean mayHaveLeftNoWord(List<Long> claimants) {
-    int own = claimants.lastIndexOf(presence.name());
+    int own = claimants.lastIndexOf(agentLockFile.name());
     return claimants.stream().skip(own + 1L).anyMatch(other -> own < 0 || other < 0);
   }
 
@@ -247,7 +247,7 @@ public final class FenceFile {
     for (long other : new HashSet<>(claimants)) {
       if (other < 0
           ? other == claimants.getLast()
-          : other != presence.name() && presence.isRunning(other)) {
+          : other != agentLockFile.name() && agentLockFile.isRunning(other)) {
         running.add(other);
       }
     }

@@ -140,17 +140,20 @@ public final class AgentCommand implements Callable<Integer> {
   public Integer call() {
     List<AgentSettings> assignments = assignments();
     Optional<InetSocketAddress> metricsAddress = metricsAddress();
-    try (WriteLog witness =
+    try (WriteLog writeLog =
             witnessFile == null ? WriteLog.silent() : WriteLog.appendingTo(witnessFile);
-        var host = new AgentServer(assignments, witness, Duration.ofMillis(rereadPeriodMs));
+        var agentServer =
+            new AgentServer(assignments, writeLog, Duration.ofMillis(rereadPeriodMs));
         var _ =
-            metricsAddress.map(address -> new MetricsServer(address, host::sample)).orElse(null);
-        var control = new ControlSocket(host)) {
+            metricsAddress
+                .map(address -> new MetricsServer(address, agentServer::sample))
+                .orElse(null);
+        var control = new ControlSocket(agentServer)) {
       if (controlSocket != null) {
         control.listen(controlSocket);
       }
-      host.switches().forEach(host::start);
-      return host.awaitFinished() ? 0 : 1;
+      agentServer.switches().forEach(agentServer::start);
+      return agentServer.awaitFinished() ? 0 : 1;
     } catch (IOException | CompletionException e) {
       spec.commandLine().getErr().println("Can't start: " + e.getMessage());
       return 1;

@@ -49,7 +49,7 @@ final class AgentLifecycle {
 
   private final SharedResources facilities;
   private final EventLoop loop;
-  private final TakeoverQueue turnstile;
+  private final TakeoverQueue takeoverQueue;
   private final Runnable onFinished;
   private final Predecessor predecessor;
   private AgentSettings assignment;
@@ -69,12 +69,12 @@ final class AgentLifecycle {
   AgentLifecycle(
       AgentSettings assignment,
       SharedResources facilities,
-      TakeoverQueue turnstile,
+      TakeoverQueue takeoverQueue,
       Runnable onFinished) {
     this.assignment = assignment.forAnotherAgent();
     this.facilities = facilities;
-    this.loop = turnstile.loop();
-    this.turnstile = turnstile;
+    this.loop = takeoverQueue.loop();
+    this.takeoverQueue = takeoverQueue;
     this.onFinished = onFinished;
     predecessor = new Predecessor(this.assignment.fence(), facilities.disk());
     agent = new Agent(assignment.id());
@@ -145,16 +145,16 @@ final class AgentLifecycle {
   }
 
   private void succeedWhenReady(SwitchSession fresh) {
-    var linked = fresh.links().connected(facilities.connectWait());
+    var linked = fresh.controllerConnections().connected(facilities.connectWait());
     CompletableFuture.allOf(linked, facilities.warmUp().get())
         .whenCompleteAsync(
-            (_, _) -> turnstile.enter(() -> takeOverIfHeard(fresh), fresh::replyCount), loop);
+            (_, _) -> takeoverQueue.enter(() -> takeOverIfHeard(fresh), fresh::replyCount), loop);
   }
 
   /** An agent that hears no controller must not oust one that does. */
   private CompletableFuture<Void> takeOverIfHeard(SwitchSession fresh) {
     return fresh
-        .links()
+        .controllerConnections()
         .hearsAny()
         .thenComposeAsync(
             hears -> {
@@ -172,7 +172,7 @@ final class AgentLifecycle {
       return;
     }
     switch (advice) {
-      case TAKE_OVER -> turnstile.enter(() -> takeOver(fresh), fresh::replyCount);
+      case TAKE_OVER -> takeoverQueue.enter(() -> takeOver(fresh), fresh::replyCount);
       case WAIT -> {
         state = State.WAITING;
         complain(
@@ -206,7 +206,7 @@ final class AgentLifecycle {
   }
 
   private void takeOverAtOnce(SwitchSession fresh) {
-    turnstile.enterAhead(() -> takeOver(fresh), fresh::replyCount);
+    takeoverQueue.enterAhead(() -> takeOver(fresh), fresh::replyCount);
   }
 
   private CompletableFuture<Void> takeOver(SwitchSession fresh) {
@@ -258,14 +258,14 @@ final class AgentLifecycle {
     switch (end) {
       case SwitchSession.End.SwitchLost _ -> {
         state = State.STARTING;
-        assignment = assignment.with(old.links().controllers());
+        assignment = assignment.with(old.controllerConnections().controllers());
         agent = agent.afterReconnect();
         eagerReconnects = savesFlows && agent.remembered().isPresent() ? EAGER_RECONNECTS : 0;
         reconnectSoon();
       }
       case SwitchSession.End.Replaced _ -> yieldSwitch();
       case SwitchSession.End.Failed(String whatToFix) -> {
-        assignment = assignment.with(old.links().controllers());
+        assignment = assignment.with(old.controllerConnections().controllers());
         agent = agent.afterReconnect();
         fail(whatToFix);
       }

@@ -42,7 +42,7 @@ final class AgentServer implements AutoCloseable {
   /** A new epoch reaches all agents at once, and a file system syncs many files in one go. */
   private static final int MAX_DISK_THREADS = 16;
 
-  private record Seat(AgentSettings assignment, TakeoverQueue turnstile) {}
+  private record Seat(AgentSettings assignment, TakeoverQueue takeoverQueue) {}
 
   private final EventLoopGroup loops;
   private final ExecutorService workers;
@@ -52,24 +52,24 @@ final class AgentServer implements AutoCloseable {
   private final Map<SwitchId, AgentLifecycle> stations = new ConcurrentHashMap<>();
   private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
 
-  AgentServer(List<AgentSettings> assignments, WriteLog witness, Duration rereadPeriod) {
+  AgentServer(List<AgentSettings> assignments, WriteLog writeLog, Duration rereadPeriod) {
     int threads = Math.min(MAX_THREADS, Math.ceilDiv(assignments.size(), AGENTS_PER_THREAD));
     loops = Endpoint.newLoops(threads, "agent");
     workers = Executors.newFixedThreadPool(threads, new DefaultThreadFactory("worker", true));
     disk =
         Executors.newFixedThreadPool(
             Math.min(MAX_DISK_THREADS, assignments.size()), new DefaultThreadFactory("disk", true));
-    var redialer = new ReconnectPacer(loops, assignments.size());
+    var reconnectPacer = new ReconnectPacer(loops, assignments.size());
     var handshakes = new ConcurrentHashMap<EventLoop, HandshakeQueue>();
     facilities =
         new SharedResources(
             disk,
             workers,
-            redialer,
+            reconnectPacer,
             loop -> handshakes.computeIfAbsent(loop, HandshakeQueue::new),
             new HostResolver(InetAddress::getAllByName),
             new ConnectWait(),
-            witness,
+            writeLog,
             rereadPeriod,
             Suppliers.memoize(() -> CompletableFuture.runAsync(AgentWarmUp::run, disk)));
     List<TakeoverQueue> turnstiles =
@@ -84,16 +84,17 @@ final class AgentServer implements AutoCloseable {
   }
 
   AgentLifecycle.State stateOf(SwitchId id) {
-    AgentLifecycle station = stations.get(id);
-    return station == null ? AgentLifecycle.State.STARTING : station.state();
+    AgentLifecycle agentLifecycle = stations.get(id);
+    return agentLifecycle == null ? AgentLifecycle.State.STARTING : agentLifecycle.state();
   }
 
   /** An agent whose thread hangs counts as not serving. */
   Map<SwitchId, List<Sample>> sample() {
     var asked = new TreeMap<SwitchId, CompletableFuture<List<Sample>>>();
     stations.forEach(
-        (id, station) ->
-            asked.put(id, station.sample().completeOnTimeout(List.of(), 3, TimeUnit.SECONDS)));
+        (id, agentLifecycle) ->
+            asked.put(
+                id, agentLifecycle.sample().completeOnTimeout(List.of(), 3, TimeUnit.SECONDS)));
     var all = new TreeMap<SwitchId, List<Sample>>();
     asked.forEach(
         (id, answer) -> {
@@ -109,19 +110,20 @@ final class AgentServer implements AutoCloseable {
     Seat seat = seatOf(id);
     if (!stations.containsKey(id) || !stateOf(id).isRunning()) {
       stop(id);
-      var station =
-          new AgentLifecycle(seat.assignment(), facilities, seat.turnstile(), this::checkFinished);
-      stations.put(id, station);
-      seat.turnstile().loop().execute(station::connect);
+      var agentLifecycle =
+          new AgentLifecycle(
+              seat.assignment(), facilities, seat.takeoverQueue(), this::checkFinished);
+      stations.put(id, agentLifecycle);
+      seat.takeoverQueue().loop().execute(agentLifecycle::connect);
     }
   }
 
   /** Returns once the agent is dead. */
   synchronized void stop(SwitchId id) {
-    EventLoop loop = seatOf(id).turnstile().loop();
-    AgentLifecycle station = stations.get(id);
-    if (station != null) {
-      CompletableFuture.runAsync(station::stop, loop).join();
+    EventLoop loop = seatOf(id).takeoverQueue().loop();
+    AgentLifecycle agentLifecycle = stations.get(id);
+    if (agentLifecycle != null) {
+      CompletableFuture.runAsync(agentLifecycle::stop, loop).join();
     }
   }
 

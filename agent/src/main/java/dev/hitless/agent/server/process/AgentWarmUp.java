@@ -52,24 +52,25 @@ final class AgentWarmUp {
 
   private final MethodDescriptor<Reports, Orders> method = AgentStreamGrpc.getConnectMethod();
   private final Agent agent = new Agent(ID);
-  private final WriteLog witness = WriteLog.silent();
+  private final WriteLog writeLog = WriteLog.silent();
 
   private AgentWarmUp() {}
 
   static void run() {
-    var rehearsal = new AgentWarmUp();
-    rehearsal.play(rehearsal.agent.start(new DatapathId(1), 1));
-    rehearsal.play(rehearsal.agent.on(new Event.StreamOpened(STREAM, "nobody")));
-    rehearsal.order(Order.newBuilder().setAdmit(Admit.newBuilder().setClusterId(1).setInstance(1)));
+    var agentWarmUp = new AgentWarmUp();
+    agentWarmUp.play(agentWarmUp.agent.start(new DatapathId(1), 1));
+    agentWarmUp.play(agentWarmUp.agent.on(new Event.StreamOpened(STREAM, "nobody")));
+    agentWarmUp.order(
+        Order.newBuilder().setAdmit(Admit.newBuilder().setClusterId(1).setInstance(1)));
     var survey =
         Survey.newBuilder()
             .setShardCount(2)
             .setCapacity(COMMITS)
             .addLinkPorts(LINK)
             .setDigestKey(DigestKeys.write(KEY));
-    rehearsal.order(Order.newBuilder().setSurvey(survey));
+    agentWarmUp.order(Order.newBuilder().setSurvey(survey));
     for (int version = 2; version <= COMMITS; version++) {
-      rehearsal.commit(version);
+      agentWarmUp.commit(version);
     }
   }
 
@@ -104,7 +105,7 @@ final class AgentWarmUp {
         case Effect.Request request -> play(agent.on(replyTo(request)));
         case Effect.Send send ->
             Reports.newBuilder().addAllReports(send.reports()).build().toByteArray();
-        case Effect.Fact fact -> witness.record(0, ID, fact);
+        case Effect.Fact fact -> writeLog.record(0, ID, fact);
         case Effect.RunBfd _ -> {}
         case Effect.AwaitFlowCache _,
             Effect.Stalled _,

@@ -26,10 +26,10 @@ final class ControlSocket implements AutoCloseable {
   private static final int MAX_LINE_BYTES = 1 << 20;
 
   private final EventLoopGroup loop = Endpoint.newLoops(1, "control");
-  private final AgentServer host;
+  private final AgentServer agentServer;
 
-  ControlSocket(AgentServer host) {
-    this.host = host;
+  ControlSocket(AgentServer agentServer) {
+    this.agentServer = agentServer;
   }
 
   void listen(Path path) {
@@ -50,9 +50,9 @@ final class ControlSocket implements AutoCloseable {
     var answer = new StringBuilder();
     try {
       switch (words.getFirst()) {
-        case "stop" -> ids.forEach(host::stop);
-        case "start" -> ids.forEach(host::start);
-        case "status" -> host.switches().forEach(id -> answer.append(statusOf(id)));
+        case "stop" -> ids.forEach(agentServer::stop);
+        case "start" -> ids.forEach(agentServer::start);
+        case "status" -> agentServer.switches().forEach(id -> answer.append(statusOf(id)));
         default -> throw new IllegalArgumentException("say status, stop ID... or start ID...");
       }
       return answer + "ok\n";
@@ -62,7 +62,7 @@ final class ControlSocket implements AutoCloseable {
   }
 
   private String statusOf(SwitchId id) {
-    return id + " " + host.stateOf(id).name().toLowerCase(Locale.ROOT) + "\n";
+    return id + " " + agentServer.stateOf(id).name().toLowerCase(Locale.ROOT) + "\n";
   }
 
   @Override

@@ -24,10 +24,10 @@ import java.util.function.Supplier;
 record SharedResources(
     Executor disk,
     Executor workers,
-    ReconnectPacer redialer,
+    ReconnectPacer reconnectPacer,
     Function<EventLoop, HandshakeQueue> handshakes,
-    HostResolver names,
+    HostResolver hostResolver,
     ConnectWait connectWait,
-    WriteLog witness,
+    WriteLog writeLog,
     Duration rereadPeriod,
     Supplier<CompletableFuture<?>> warmUp) {}

@@ -73,7 +73,7 @@ final class SwitchSession {
   private final Agent agent;
   private final CoreRunner core;
   private final Device device;
-  private final ControllerConnections links;
+  private final ControllerConnections controllerConnections;
   private final ScheduledFuture<?> rereads;
   private final ScheduledFuture<?> checks;
   private final RepairLog repairs;
@@ -122,12 +122,12 @@ final class SwitchSession {
             assignment.tls(),
             assignment.trust(),
             loop,
-            facilities.redialer(),
+            facilities.reconnectPacer(),
             facilities.handshakes().apply(loop),
-            facilities.names(),
+            facilities.hostResolver(),
             assignment.revoked(),
             facilities.disk());
-    links =
+    controllerConnections =
         new ControllerConnections(
             dialer,
             assignment.controllers(),
@@ -150,8 +150,8 @@ final class SwitchSession {
     device.closed().thenRunAsync(() -> end(new End.SwitchLost()), loop);
   }
 
-  ControllerConnections links() {
-    return links;
+  ControllerConnections controllerConnections() {
+    return controllerConnections;
   }
 
   /** On the loop, if it comes to that. */
@@ -312,13 +312,14 @@ final class SwitchSession {
       }
       case Effect.AwaitFlowCache(long number) ->
           device.awaitFlowCache(number).whenCompleteAsync(this::finish, loop);
-      case Effect.Send(long stream, List<Report> reports) -> links.send(stream, reports);
+      case Effect.Send(long stream, List<Report> reports) ->
+          controllerConnections.send(stream, reports);
       case Effect.TellSuccessor(var copy) -> wantedCopy.complete(copy);
       case Effect.RunBfd plan -> device.runBfd(plan);
       case Effect.SendFrames(List<PortFrame> frames) -> device.send(frames);
       case Effect.EndStream(long stream, String why) -> {
         log.debug("{} ends a stream: {}", assignment.id(), why);
-        links.end(stream);
+        controllerConnections.end(stream);
       }
       case Effect.Stalled(String why) ->
           log.warn(
@@ -394,7 +395,7 @@ final class SwitchSession {
 
   private void note(Effect.Fact fact) {
     long nanos = fact instanceof Effect.Accepted ? lastRequestNanos : WallClock.nanos();
-    facilities.witness().record(nanos, assignment.id(), fact);
+    facilities.writeLog().record(nanos, assignment.id(), fact);
     meters.count(fact);
     switch (fact) {
       case Effect.Serving _ -> {
@@ -402,7 +403,7 @@ final class SwitchSession {
         answeringSuccessors =
             List.of(
                 handover.serve(this::copyTables),
-                assignment.fence().hearingSocket().serve(links::hearsAny));
+                assignment.fence().hearingSocket().serve(controllerConnections::hearsAny));
         device.pinDatapathId();
         device.watchCarriers(event -> loop.execute(() -> handle(event)));
       }
@@ -444,9 +445,9 @@ final class SwitchSession {
     checks.cancel(false);
     answeringSuccessors.forEach(Thread::interrupt);
     if (linger.isZero()) {
-      links.close();
+      controllerConnections.close();
     } else {
-      loop.schedule(links::close, linger.toMillis(), TimeUnit.MILLISECONDS);
+      loop.schedule(controllerConnections::close, linger.toMillis(), TimeUnit.MILLISECONDS);
     }
     if (foundPortsShut && !linger.isZero()) {
       device.closeAndOpenPorts(loop, assignment.address());

@@ -21,9 +21,9 @@ public record ConnectionContext(
     SslContext tls,
     X509TrustManager trust,
     EventLoop loop,
-    ReconnectPacer redialer,
+    ReconnectPacer reconnectPacer,
     HandshakeQueue handshakes,
-    HostResolver names,
+    HostResolver hostResolver,
     RevokedFolder revoked,
     Executor disk) {
   private static final int MAX_MESSAGE_BYTES = 64 << 20;

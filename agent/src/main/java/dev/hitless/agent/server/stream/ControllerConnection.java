@@ -44,9 +44,9 @@ final class ControllerConnection implements ControllerStream.Listener {
 
   private final ControllerAddress address;
   private final ConnectionContext dialer;
-  private final ControllerConnections owner;
+  private final ControllerConnections controllerConnections;
   private @Nullable ControllerStream current;
-  private @Nullable EndorsementGate clearance;
+  private @Nullable EndorsementGate endorsementGate;
   private boolean hasChallengedEarly;
   private int beatsNotObeyed;
   private @Nullable ControllerStream dialing;
@@ -70,10 +70,12 @@ final class ControllerConnection implements ControllerStream.Listener {
   private long revokedRevision;
 
   ControllerConnection(
-      ControllerAddress address, ConnectionContext dialer, ControllerConnections owner) {
+      ControllerAddress address,
+      ConnectionContext dialer,
+      ControllerConnections controllerConnections) {
     this.address = address;
     this.dialer = dialer;
-    this.owner = owner;
+    this.controllerConnections = controllerConnections;
   }
 
   /** Whether it has no stream, though nothing shows that the controller is away. */
@@ -91,7 +93,7 @@ final class ControllerConnection implements ControllerStream.Listener {
 
   /** Of the stream in use. */
   Optional<EndorsementGate> clearance() {
-    return inUse().map(_ -> clearance);
+    return inUse().map(_ -> endorsementGate);
   }
 
   boolean hasWaiting() {
@@ -129,7 +131,7 @@ final class ControllerConnection implements ControllerStream.Listener {
     if (current != null && certificate != null && refuses(certificate)) {
       current.hangUp();
       current = null;
-      owner.emit(new Event.StreamEnded(stream));
+      controllerConnections.emit(new Event.StreamEnded(stream));
     }
   }
 
@@ -150,7 +152,7 @@ final class ControllerConnection implements ControllerStream.Listener {
 
   void dial() {
     queued = true;
-    dialer.names().find(address.host()).whenCompleteAsync(this::dialInTurn, dialer.loop());
+    dialer.hostResolver().find(address.host()).whenCompleteAsync(this::dialInTurn, dialer.loop());
   }
 
   private void dialInTurn(List<InetAddress> hosts, @Nullable Throwable notFound) {
@@ -167,7 +169,7 @@ final class ControllerConnection implements ControllerStream.Listener {
   private void dialAt(List<InetAddress> hosts, @Nullable Throwable notFound) {
     queued = false;
     if (closed || dialing != null || isHealthy()) {
-      dialer.redialer().missed(address);
+      dialer.reconnectPacer().missed(address);
       return;
     }
     if (notFound != null) {
@@ -215,7 +217,9 @@ final class ControllerConnection implements ControllerStream.Listener {
   }
 
   private boolean needsChallenge() {
-    return clearance().filter(owner.vouching()::needsChallenge).isPresent();
+    return clearance()
+        .filter(controllerConnections.endorsementPolicy()::needsChallenge)
+        .isPresent();
   }
 
   /** Controllers say nothing until the agent has, and then usually vouch for each other. */
@@ -229,7 +233,7 @@ final class ControllerConnection implements ControllerStream.Listener {
   private void redialIfNeeded() {
     if (!closed && !queued && dialing == null && !isHealthy()) {
       queued = true;
-      dialer.redialer().enqueue(address, () -> dialer.loop().execute(this::dial));
+      dialer.reconnectPacer().enqueue(address, () -> dialer.loop().execute(this::dial));
     }
   }
 
@@ -246,10 +250,10 @@ final class ControllerConnection implements ControllerStream.Listener {
     }
     if (current != null) {
       current.hangUp();
-      owner.emit(new Event.StreamEnded(stream));
+      controllerConnections.emit(new Event.StreamEnded(stream));
     }
     current = call;
-    clearance = new EndorsementGate(call, dialer);
+    endorsementGate = new EndorsementGate(call, dialer);
     hasChallengedEarly = false;
     certificate = call.certificate();
     named = List.of();
@@ -258,7 +262,7 @@ final class ControllerConnection implements ControllerStream.Listener {
     call.sendSignOfLife(Reports.getDefaultInstance());
     // Before the hello, which ends a controller's doubt of its ledger.
     show(dialer.revoked().receiptsInForce(), call);
-    stream = owner.open(call.controller());
+    stream = controllerConnections.open(call.controller());
   }
 
   private static void show(List<Receipt> receipts, ControllerStream to) {
@@ -285,7 +289,7 @@ final class ControllerConnection implements ControllerStream.Listener {
       heard = true;
       complaint = "";
       hasWorked = true;
-      dialer.redialer().reached(address);
+      dialer.reconnectPacer().reached(address);
     }
     EndorsementGate own = clearance().orElse(null);
     CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
@@ -297,15 +301,15 @@ final class ControllerConnection implements ControllerStream.Listener {
     }
     if (orders.hasCountersignature()) {
       own.onCountersigned(orders.getCountersignature());
-    } else if (owner.vouching().isAdmission(orders)) {
+    } else if (controllerConnections.endorsementPolicy().isAdmission(orders)) {
       return obey(orders);
-    } else if (!isSignOfLife(orders) || owner.vouching().obeys(own)) {
+    } else if (!isSignOfLife(orders) || controllerConnections.endorsementPolicy().obeys(own)) {
       if (!own.add(orders)) {
         own.call().hangUp();
       }
     }
     done = obeyWhatWaits();
-    owner.obeyWhatWaits();
+    controllerConnections.obeyWhatWaits();
     return done;
   }
 
@@ -321,7 +325,8 @@ final class ControllerConnection implements ControllerStream.Listener {
   /** Completes once the core has taken it all. */
   CompletableFuture<Void> obeyWhatWaits() {
     CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
-    while (hasWaiting() && owner.vouching().obeys(clearance().orElseThrow())) {
+    while (hasWaiting()
+        && controllerConnections.endorsementPolicy().obeys(clearance().orElseThrow())) {
       done = obey(clearance().orElseThrow().take());
     }
     if (hasWaiting() && !hasChallengedEarly && needsChallenge()) {
@@ -333,10 +338,10 @@ final class ControllerConnection implements ControllerStream.Listener {
 
   private CompletableFuture<Void> obey(Orders orders) {
     if (orders.getVoters() > 0) {
-      owner.vouching().countVoters();
+      controllerConnections.endorsementPolicy().countVoters();
     }
     if (orders.hasRevoked() && certificate != null) {
-      owner.onRevoked(orders.getRevoked(), this, certificate);
+      controllerConnections.onRevoked(orders.getRevoked(), this, certificate);
     }
     if (orders.hasKeep() && current != null) {
       keep(orders.getKeep(), current);
@@ -347,19 +352,21 @@ final class ControllerConnection implements ControllerStream.Listener {
       current.send(Reports.newBuilder().setKept(seal).build());
     }
     if (orders.getControllersCount() > 0) {
-      owner.follow(this, orders.getControllersList());
+      controllerConnections.follow(this, orders.getControllersList());
     }
     if (orders.getOffersCount() > 0 && current != null) {
-      owner.onOffer(current, orders.getOffersList());
+      controllerConnections.onOffer(current, orders.getOffersList());
     }
-    return closed ? CompletableFuture.completedFuture(null) : owner.deliver(stream, orders);
+    return closed
+        ? CompletableFuture.completedFuture(null)
+        : controllerConnections.deliver(stream, orders);
   }
 
   @Override
   public void onEnded(ControllerStream call, Status status) {
     if (call == current) {
       current = null;
-      owner.emit(new Event.StreamEnded(stream));
+      controllerConnections.emit(new Event.StreamEnded(stream));
       dialer.disk().execute(dialer.revoked().receipts()::read);
     } else if (call == dialing) {
       dialing = null;
@@ -374,7 +381,7 @@ final class ControllerConnection implements ControllerStream.Listener {
 
   private void missed(Status status) {
     complain(status);
-    dialer.redialer().missed(address);
+    dialer.reconnectPacer().missed(address);
     refused =
         status.getCause() instanceof ConnectException
             && !(status.getCause() instanceof ConnectTimeoutException);
@@ -415,7 +422,7 @@ final class ControllerConnection implements ControllerStream.Listener {
     }
     if (current != null) {
       current.hangUp();
-      owner.emit(new Event.StreamEnded(stream));
+      controllerConnections.emit(new Event.StreamEnded(stream));
       current = null;
     }
   }

@@ -61,7 +61,7 @@ public final class ControllerConnections implements AutoCloseable {
   private final ScheduledFuture<?> beat;
   private final LongSupplier coreProgress;
   private final StallDetector coreStall = new StallDetector();
-  private final EndorsementPolicy vouching;
+  private final EndorsementPolicy endorsementPolicy;
   private long seenCoreProgress;
   private volatile ControllerList controllers;
 
@@ -78,7 +78,7 @@ public final class ControllerConnections implements AutoCloseable {
     this.dialer = dialer;
     this.controllers = controllers.andThoseIn(dialer.revoked().controllers());
     this.core = core;
-    vouching = new EndorsementPolicy(dialer, controllers.given().size(), this::clearances);
+    endorsementPolicy = new EndorsementPolicy(dialer, controllers.given().size(), this::clearances);
     long phase = ThreadLocalRandom.current().nextLong(BEAT_MS);
     beat = dialer.loop().scheduleWithFixedDelay(this::beat, phase, BEAT_MS, TimeUnit.MILLISECONDS);
     dialer.loop().execute(this::dialMissing);
@@ -104,21 +104,24 @@ public final class ControllerConnections implements AutoCloseable {
         .forEach(relay -> sign.putRelays(relay.controller(), relay.via()));
     calls().forEach(call -> call.beat(sign.build()));
     // A controller that was silent when another spoke counts once it is heard again.
-    vouching.countVoters();
+    endorsementPolicy.countVoters();
     links.values().forEach(ControllerConnection::beat);
   }
 
   private List<EndorsementGate> clearances() {
-    return links.values().stream().flatMap(link -> link.clearance().stream()).toList();
+    return links.values().stream()
+        .flatMap(controllerConnection -> controllerConnection.clearance().stream())
+        .toList();
   }
 
-  EndorsementPolicy vouching() {
-    return vouching;
+  EndorsementPolicy endorsementPolicy() {
+    return endorsementPolicy;
   }
 
   /** Whether the controller at the end of that direct stream is. */
   boolean isObeyed(ControllerStream direct) {
-    return clearances().stream().anyMatch(each -> each.call() == direct && vouching.obeys(each));
+    return clearances().stream()
+        .anyMatch(each -> each.call() == direct && endorsementPolicy.obeys(each));
   }
 
   /** What one controller has said may vouch for another. */
@@ -130,7 +133,9 @@ public final class ControllerConnections implements AutoCloseable {
 
   private List<ControllerStream> calls() {
     var calls = new ArrayList<ControllerStream>();
-    links.values().forEach(link -> link.inUse().ifPresent(calls::add));
+    links
+        .values()
+        .forEach(controllerConnection -> controllerConnection.inUse().ifPresent(calls::add));
     relays.forEach(relay -> relay.inUse().ifPresent(calls::add));
     return calls;
   }
@@ -220,7 +225,7 @@ public final class ControllerConnections implements AutoCloseable {
         stream,
         call -> {
           if (!reports.isEmpty() && reports.getFirst().hasHello()) {
-            vouching.onHello(reports.getFirst().getHello());
+            endorsementPolicy.onHello(reports.getFirst().getHello());
             batch.getReportsBuilder(0).getHelloBuilder().setWitnessed(witnessed().get());
           }
           call.send(batch.build());
@@ -238,9 +243,9 @@ public final class ControllerConnections implements AutoCloseable {
   }
 
   private Optional<ControllerStream> carrying(long stream) {
-    for (ControllerConnection link : links.values()) {
-      if (link.carrying(stream).isPresent()) {
-        return link.inUse();
+    for (ControllerConnection controllerConnection : links.values()) {
+      if (controllerConnection.carrying(stream).isPresent()) {
+        return controllerConnection.inUse();
       }
     }
     return relays.stream().flatMap(relay -> relay.carrying(stream).stream()).findFirst();
@@ -285,7 +290,11 @@ public final class ControllerConnections implements AutoCloseable {
     // One that lags may be between a certificate's reinstatement and its next revocation.
     var kept = new HashSet<>(serials);
     if (list.getWhole() || list.getAsks()) {
-      links.values().forEach(link -> kept.addAll(link.revokedAfter(list.getRevision())));
+      links
+          .values()
+          .forEach(
+              controllerConnection ->
+                  kept.addAll(controllerConnection.revokedAfter(list.getRevision())));
     }
     dialer.revoked().learn(list.getRevision(), kept, list.getWhole(), dialer.disk());
     links.values().forEach(ControllerConnection::endIfRevoked);
@@ -376,8 +385,11 @@ public final class ControllerConnections implements AutoCloseable {
   private boolean hasLeft(ControllerAddress address, ControllerConnection from) {
     long witnesses =
         links.values().stream()
-            .filter(link -> !link.named().isEmpty() && !link.named().contains(address))
-            .flatMap(link -> link.inUse().stream())
+            .filter(
+                controllerConnection ->
+                    !controllerConnection.named().isEmpty()
+                        && !controllerConnection.named().contains(address))
+            .flatMap(controllerConnection -> controllerConnection.inUse().stream())
             .map(ControllerStream::controller)
             .distinct()
             .count();
@@ -387,9 +399,9 @@ public final class ControllerConnections implements AutoCloseable {
   private void dialMissing() {
     for (ControllerAddress address : controllers.addresses()) {
       if (!links.containsKey(address)) {
-        var link = new ControllerConnection(address, dialer, this);
-        links.put(address, link);
-        link.dial();
+        var controllerConnection = new ControllerConnection(address, dialer, this);
+        links.put(address, controllerConnection);
+        controllerConnection.dial();
       }
     }
   }

@@ -18,13 +18,13 @@ public record ControllerList(
   }
 
   /** With those that the agent before had been told of, since all that are given may have left. */
-  ControllerList andThoseIn(ControllerListFile note) {
+  ControllerList andThoseIn(ControllerListFile controllerListFile) {
     if (pinned) {
       return this;
     }
     try {
       Stream<ControllerAddress> noted =
-          note.dialledWith(given.toString()).stream().map(ControllerAddress::parse);
+          controllerListFile.dialledWith(given.toString()).stream().map(ControllerAddress::parse);
       return new ControllerList(
           Stream.concat(addresses.stream(), noted).distinct().toList(), false, given);
     } catch (IllegalArgumentException _) {
@@ -32,9 +32,9 @@ public record ControllerList(
     }
   }
 
-  void writeTo(ControllerListFile note, Executor disk) {
+  void writeTo(ControllerListFile controllerListFile, Executor disk) {
     List<String> learnt =
         addresses.stream().filter(each -> !given.contains(each)).map(String::valueOf).toList();
-    note.set(given.toString(), learnt, disk);
+    controllerListFile.set(given.toString(), learnt, disk);
   }
 }

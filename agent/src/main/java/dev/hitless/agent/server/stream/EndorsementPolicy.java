@@ -18,7 +18,7 @@ final class EndorsementPolicy {
   private static final int MIN_VOTERS = 3;
 
   private final ConnectionContext dialer;
-  private final VoterCountFile note;
+  private final VoterCountFile voterCountFile;
   private final int givenCount;
   private final Supplier<List<EndorsementGate>> streams;
 
@@ -32,7 +32,7 @@ final class EndorsementPolicy {
     this.dialer = dialer;
     this.givenCount = givenCount;
     this.streams = streams;
-    note = dialer.revoked().voters();
+    voterCountFile = dialer.revoked().voters();
   }
 
   void onHello(Hello hello) {
@@ -41,26 +41,26 @@ final class EndorsementPolicy {
         controllersCanVouch.or(() -> Optional.of(mark.getSeal() != 0 || mark.getPosition() == 0));
   }
 
-  boolean obeys(EndorsementGate stream) {
-    return !needsRenewal(stream) || stream.isValid();
+  boolean obeys(EndorsementGate endorsementGate) {
+    return !needsRenewal(endorsementGate) || endorsementGate.isValid();
   }
 
   /** Whether only a countersignature can renew it. */
-  boolean needsChallenge(EndorsementGate stream) {
-    return needsRenewal(stream) && !awaitsHello();
+  boolean needsChallenge(EndorsementGate endorsementGate) {
+    return needsRenewal(endorsementGate) && !awaitsHello();
   }
 
-  private boolean needsRenewal(EndorsementGate stream) {
-    if (!isOn() || !stream.isDue()) {
+  private boolean needsRenewal(EndorsementGate endorsementGate) {
+    if (!isOn() || !endorsementGate.isDue()) {
       return false;
     }
-    streams.get().forEach(stream::renewBy);
-    return stream.isDue();
+    streams.get().forEach(endorsementGate::renewBy);
+    return endorsementGate.isDue();
   }
 
   /** An operator who gives one address says that this one will do. */
   private boolean isOn() {
-    return switch (note.get()) {
+    return switch (voterCountFile.get()) {
       case THREE_OR_MORE -> givenCount > 1;
       case ONE_OR_TWO -> false;
       case UNKNOWN -> givenCount >= MIN_VOTERS && controllersCanVouch.orElse(true);
@@ -68,7 +68,7 @@ final class EndorsementPolicy {
   }
 
   private boolean awaitsHello() {
-    return note.get() == Voters.UNKNOWN && controllersCanVouch.isEmpty();
+    return voterCountFile.get() == Voters.UNKNOWN && controllersCanVouch.isEmpty();
   }
 
   /** An agent that knows nothing may have to be admitted before it can read its switch's mark. */
@@ -96,9 +96,9 @@ final class EndorsementPolicy {
             .distinct()
             .count();
     if (fewer < 2 && said.stream().anyMatch(each -> each.voters() >= MIN_VOTERS)) {
-      note.set(Voters.THREE_OR_MORE, dialer.disk());
+      voterCountFile.set(Voters.THREE_OR_MORE, dialer.disk());
     } else if (fewer >= (isOn() ? 2 : 1)) {
-      note.set(Voters.ONE_OR_TWO, dialer.disk());
+      voterCountFile.set(Voters.ONE_OR_TWO, dialer.disk());
     }
   }
 }

@@ -24,7 +24,7 @@ final class RelayedConnection implements ControllerStream.Listener {
   private final String via;
   private final SerialNumber viaCertificate;
   private final ConnectionContext dialer;
-  private final ControllerConnections owner;
+  private final ControllerConnections controllerConnections;
   private final ControllerStream through;
   private final ControllerStream call;
   private final long begunNanos = System.nanoTime();
@@ -36,10 +36,10 @@ final class RelayedConnection implements ControllerStream.Listener {
       String controller,
       ControllerStream through,
       ConnectionContext dialer,
-      ControllerConnections owner) {
+      ControllerConnections controllerConnections) {
     this.controller = controller;
     this.dialer = dialer;
-    this.owner = owner;
+    this.controllerConnections = controllerConnections;
     this.through = through;
     via = through.controller();
     viaCertificate = through.certificate();
@@ -76,7 +76,7 @@ final class RelayedConnection implements ControllerStream.Listener {
    */
   @Override
   public CompletableFuture<Void> onOrders(Orders orders) {
-    if (!owner.isObeyed(through)) {
+    if (!controllerConnections.isObeyed(through)) {
       // It could be making all of this up.
       close();
     } else if (!answered) {
@@ -86,22 +86,22 @@ final class RelayedConnection implements ControllerStream.Listener {
     }
     return inUse().isEmpty()
         ? CompletableFuture.completedFuture(null)
-        : owner.deliver(stream, orders);
+        : controllerConnections.deliver(stream, orders);
   }
 
   private void useIfNeeded() {
     if (ended) {
       return;
     }
-    if (owner.isOverdue(controller)) {
+    if (controllerConnections.isOverdue(controller)) {
       log.warn(
           "{} doesn't hear controller {}, and reaches it through {}. Check the network between them",
           dialer.id(),
           controller,
           via);
-      stream = owner.open(controller);
+      stream = controllerConnections.open(controller);
     } else {
-      owner.onNotNeeded(controller);
+      controllerConnections.onNotNeeded(controller);
       close();
     }
   }
@@ -126,7 +126,7 @@ final class RelayedConnection implements ControllerStream.Listener {
       ended = true;
       call.hangUp();
       if (stream != 0) {
-        owner.emit(new Event.StreamEnded(stream));
+        controllerConnections.emit(new Event.StreamEnded(stream));
       }
     }
   }

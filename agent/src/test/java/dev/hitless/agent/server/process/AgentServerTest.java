@@ -180,17 +180,17 @@ class AgentServerTest {
     old.stop(Site.ID);
     EventLoopGroup loops = Endpoint.newLoops(1, "agent");
     site.own(loops::shutdownGracefully);
-    var turnstile = new TakeoverQueue(loops.next());
+    var takeoverQueue = new TakeoverQueue(loops.next());
     var known = new CompletableFuture<Void>();
     var progress = new AtomicLong();
     loops.execute(
         () -> {
-          turnstile.enter(() -> known, progress::incrementAndGet);
-          turnstile.enter(CompletableFuture::new, progress::incrementAndGet);
+          takeoverQueue.enter(() -> known, progress::incrementAndGet);
+          takeoverQueue.enter(CompletableFuture::new, progress::incrementAndGet);
         });
 
-    site.startUnrehearsed(openflow, turnstile);
-    await().until(() -> loops.submit(turnstile::waitingCount).get() == 2);
+    site.startUnrehearsed(openflow, takeoverQueue);
+    await().until(() -> loops.submit(takeoverQueue::waitingCount).get() == 2);
     known.complete(null);
 
     assertThat(site.nextHello().hello.getEpoch()).isEqualTo(4);
@@ -380,7 +380,7 @@ class AgentServerTest {
     site.own(loops::shutdownGracefully);
     var tls = Credentials.load(folder, Identity.agent(Site.ID.value())).forDialingControllers();
     var events = new LinkedBlockingQueue<Event>();
-    var links =
+    var controllerConnections =
         new ControllerConnections(
             new ConnectionContext(
                 Site.ID,
@@ -395,9 +395,9 @@ class AgentServerTest {
             new ControllerList(List.of(site.controller.address()), true),
             event -> CompletableFuture.runAsync(() -> events.add(event), Runnable::run),
             () -> 0);
-    site.own(links);
+    site.own(controllerConnections);
     var hello = Report.newBuilder().setHello(Hello.getDefaultInstance()).build();
-    links.send(((Event.StreamOpened) events.take()).stream(), List.of(hello));
+    controllerConnections.send(((Event.StreamOpened) events.take()).stream(), List.of(hello));
 
     site.nextHello().ended.get(30, TimeUnit.SECONDS);
   }
@@ -458,7 +458,7 @@ class AgentServerTest {
     var tls = Credentials.load(folder, Identity.agent(Site.ID.value())).forDialingControllers();
     var near = new ControllerAddress("near", site.controller.address().port());
     var events = new LinkedBlockingQueue<Event>();
-    var links =
+    var controllerConnections =
         new ControllerConnections(
             new ConnectionContext(
                 Site.ID,
@@ -473,9 +473,9 @@ class AgentServerTest {
             new ControllerList(List.of(new ControllerAddress("far", 7101), near), true),
             event -> CompletableFuture.runAsync(() -> events.add(event), Runnable::run),
             System::nanoTime);
-    site.own(links);
+    site.own(controllerConnections);
 
-    links.end(nextStream(events));
+    controllerConnections.end(nextStream(events));
     nextStream(events);
   }
 
@@ -487,9 +487,9 @@ class AgentServerTest {
 
   @Test
   void oneAgentOfAProcessCanBeKilledAndStartedAgain() throws Exception {
-    AgentServer host = site.startAgent(openflow);
+    AgentServer agentServer = site.startAgent(openflow);
     Path path = folder.resolve("control");
-    site.own(new ControlSocket(host)).listen(path);
+    site.own(new ControlSocket(agentServer)).listen(path);
     Peer before = site.surveyed(4, CAPACITY);
     SocketChannel control = site.own(SocketChannel.open(UnixDomainSocketAddress.of(path)));
     var answers = new BufferedReader(Channels.newReader(control, StandardCharsets.UTF_8));
@@ -503,7 +503,7 @@ class AgentServerTest {
     assertThat(site.nextHello().hello.getEpoch()).isEqualTo(4);
     await()
         .atMost(Site.PATIENCE)
-        .until(() -> host.stateOf(Site.ID) == AgentLifecycle.State.SERVING);
+        .until(() -> agentServer.stateOf(Site.ID) == AgentLifecycle.State.SERVING);
   }
 
   @Test
@@ -515,13 +515,15 @@ class AgentServerTest {
 
   @Test
   void anAgentThatSharesItsProcessServesAgainOnceItsDiskDoes() throws Exception {
-    AgentServer host = site.startAgentInCompany(openflow);
+    AgentServer agentServer = site.startAgentInCompany(openflow);
     Peer before = site.surveyed(1, CAPACITY);
     Path fence = folder.resolve("disk/fence");
     Path kept = Files.move(fence, folder.resolve("kept"));
     Files.createSymbolicLink(fence, folder);
     before.ask(survey(2, CAPACITY));
-    await().atMost(Site.PATIENCE).until(() -> host.stateOf(Site.ID) == AgentLifecycle.State.FAILED);
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> agentServer.stateOf(Site.ID) == AgentLifecycle.State.FAILED);
     Files.move(kept, fence, StandardCopyOption.ATOMIC_MOVE);
 
     site.surveyed(2, CAPACITY);
@@ -534,8 +536,10 @@ class AgentServerTest {
     site.own(SwitchClient.connect(loops, openflow).join())
         .send(FlowMod.add(new Flow(0, 0, 0, FlowMatch.ANY, List.of())))
         .join();
-    AgentServer host = site.startAgentInCompany(openflow);
-    await().atMost(Site.PATIENCE).until(() -> host.stateOf(Site.ID) == AgentLifecycle.State.FAILED);
+    AgentServer agentServer = site.startAgentInCompany(openflow);
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> agentServer.stateOf(Site.ID) == AgentLifecycle.State.FAILED);
 
     // The first may come before it has looked at the disk, and so pass for a predecessor.
     var generation = new AtomicLong();
@@ -547,7 +551,7 @@ class AgentServerTest {
               var successor = new FenceFile(folder.resolve("disk"));
               site.own(successor::leave);
               successor.storeGeneration(generation.incrementAndGet());
-              return host.stateOf(Site.ID) == AgentLifecycle.State.DEMOTED;
+              return agentServer.stateOf(Site.ID) == AgentLifecycle.State.DEMOTED;
             });
   }
 }

@@ -44,7 +44,7 @@ final class Site implements AutoCloseable {
   private final Path folder;
   private final BlockingQueue<Peer> greeted = new LinkedBlockingQueue<>();
   private final List<AutoCloseable> started = new ArrayList<>();
-  private final WriteLog witness;
+  private final WriteLog writeLog;
   final FakeController controller;
 
   Site(Path folder) throws IOException {
@@ -52,7 +52,7 @@ final class Site implements AutoCloseable {
     Authority authority = Authority.in(folder);
     authority.issueController("c1", List.of());
     authority.issueAgents(List.of(ID.value()));
-    witness = WriteLog.appendingTo(folder.resolve("witness"));
+    writeLog = WriteLog.appendingTo(folder.resolve("witness"));
     controller = newController(0);
   }
 
@@ -80,7 +80,7 @@ final class Site implements AutoCloseable {
   }
 
   /** The rehearsal of its process never ends. */
-  void startUnrehearsed(Endpoint openflow, TakeoverQueue turnstile) {
+  void startUnrehearsed(Endpoint openflow, TakeoverQueue takeoverQueue) {
     EventLoopGroup linkLoops = Endpoint.newLoops(1, "links");
     own(linkLoops::shutdownGracefully);
     var facilities =
@@ -91,13 +91,13 @@ final class Site implements AutoCloseable {
             HandshakeQueue::new,
             new HostResolver(InetAddress::getAllByName),
             new ConnectWait(),
-            witness,
+            writeLog,
             Duration.ofDays(365),
             CompletableFuture::new);
     AgentSettings assignment = assignment(ID, openflow, List.of(controller.address()));
-    var station = new AgentLifecycle(assignment, facilities, turnstile, () -> {});
-    own(() -> CompletableFuture.runAsync(station::stop, turnstile.loop()).join());
-    turnstile.loop().execute(station::connect);
+    var agentLifecycle = new AgentLifecycle(assignment, facilities, takeoverQueue, () -> {});
+    own(() -> CompletableFuture.runAsync(agentLifecycle::stop, takeoverQueue.loop()).join());
+    takeoverQueue.loop().execute(agentLifecycle::connect);
   }
 
   private AgentSettings assignment(
@@ -116,9 +116,9 @@ final class Site implements AutoCloseable {
   }
 
   private AgentServer start(List<AgentSettings> assignments) {
-    AgentServer host = own(new AgentServer(assignments, witness, Duration.ofDays(365)));
-    host.switches().forEach(host::start);
-    return host;
+    AgentServer agentServer = own(new AgentServer(assignments, writeLog, Duration.ofDays(365)));
+    agentServer.switches().forEach(agentServer::start);
+    return agentServer;
   }
 
   Peer nextHello() throws InterruptedException {
@@ -153,6 +153,6 @@ final class Site implements AutoCloseable {
     for (AutoCloseable resource : started.reversed()) {
       resource.close();
     }
-    witness.close();
+    writeLog.close();
   }
 }

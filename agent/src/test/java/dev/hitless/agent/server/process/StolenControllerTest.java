@@ -412,19 +412,20 @@ class StolenControllerTest {
 
   @Test
   void itAloneCannotKeepTheAgentFromTheOthersButTwoOfThemCanDropIt() throws Exception {
-    ControllerConnections links = startAgent();
+    ControllerConnections controllerConnections = startAgent();
     tell(next("c3"), naming("c3"));
-    assertThat(links.controllers().addresses()).hasSize(3);
+    assertThat(controllerConnections.controllers().addresses()).hasSize(3);
 
     tell(next("c1"), naming("c1", "c2"));
     tell(next("c2"), naming("c1", "c2"));
-    assertThat(links.controllers().addresses()).containsExactly(address("c1"), address("c2"));
+    assertThat(controllerConnections.controllers().addresses())
+        .containsExactly(address("c1"), address("c2"));
   }
 
   /** It has moved, or spells its own address otherwise. The others would have it dialled again. */
   @Test
   void aControllerThatDisownsTheAddressWhichAnotherNamesIsNotDropped() throws Exception {
-    ControllerConnections links = startAgent();
+    ControllerConnections controllerConnections = startAgent();
     tell(next("c1"), naming("c1", "c2", "c3"));
     next("c2")
         .send(
@@ -434,81 +435,90 @@ class StolenControllerTest {
                 .build());
 
     assertThat(received.poll(30, TimeUnit.SECONDS)).as("its order").isNotNull();
-    assertThat(links.controllers().addresses())
+    assertThat(controllerConnections.controllers().addresses())
         .containsExactlyInAnyOrder(address("c1"), address("c2"), address("c3"));
   }
 
   @Test
   void aSecondAddressOfOneControllerIsDroppedOnItsWord() throws Exception {
-    ControllerConnections links = startAgent();
+    ControllerConnections controllerConnections = startAgent();
     String alias = address("c1").toString().replaceFirst(".*:", "[::ffff:127.0.0.1]:");
     tell(next("c1"), naming("c1", "c2", "c3"));
     tell(next("c2"), naming("c2", "c3").addControllers(alias));
-    assertThat(links.controllers().addresses()).hasSize(4);
+    assertThat(controllerConnections.controllers().addresses()).hasSize(4);
 
-    greetAsC1UntilThreeAreLeft(links);
+    greetAsC1UntilThreeAreLeft(controllerConnections);
   }
 
-  private void greetAsC1UntilThreeAreLeft(ControllerConnections links) {
+  private void greetAsC1UntilThreeAreLeft(ControllerConnections controllerConnections) {
     await()
         .atMost(Duration.ofSeconds(60))
         .until(
             () -> {
               Optional.ofNullable(hellosAt("c1").poll())
                   .ifPresent(again -> again.send(naming("c1", "c2", "c3").build()));
-              return links.controllers().addresses().size() == 3;
+              return controllerConnections.controllers().addresses().size() == 3;
             });
   }
 
   @Test
   void theListOfARemovedControllerKeepsTheAgentFromNoNewcomer() throws Exception {
-    ControllerConnections links = startAgent();
+    ControllerConnections controllerConnections = startAgent();
     tell(next("c3"), naming("c1", "c2", "c3"));
     next("c1").send(naming().addControllers("127.0.0.1:1").addControllers("127.0.0.1:2").build());
 
     await()
         .atMost(Duration.ofSeconds(60))
         .until(
-            () -> links.controllers().addresses().contains(ControllerAddress.parse("127.0.0.1:2")));
+            () ->
+                controllerConnections
+                    .controllers()
+                    .addresses()
+                    .contains(ControllerAddress.parse("127.0.0.1:2")));
   }
 
   @Test
   void aControllerThatSpellsEveryAddressOtherwiseIsNotDropped() throws Exception {
-    ControllerConnections links = startAgent();
+    ControllerConnections controllerConnections = startAgent();
     tell(next("c2"), naming("c1", "c2"));
     next("c1").send(naming().addControllers("127.0.0.1:1").addControllers("127.0.0.1:2").build());
     await()
         .atMost(Duration.ofSeconds(60))
         .until(
-            () -> links.controllers().addresses().contains(ControllerAddress.parse("127.0.0.1:2")));
+            () ->
+                controllerConnections
+                    .controllers()
+                    .addresses()
+                    .contains(ControllerAddress.parse("127.0.0.1:2")));
 
-    assertThat(links.controllers().addresses()).contains(address("c1"));
+    assertThat(controllerConnections.controllers().addresses()).contains(address("c1"));
   }
 
   @Test
   void aSecondAddressThatWasDroppedIsNotDialledAgainForTheSameList() throws Exception {
-    ControllerConnections links = startAgent();
+    ControllerConnections controllerConnections = startAgent();
     String alias = address("c1").toString().replaceFirst(".*:", "[::ffff:127.0.0.1]:");
     Peer second = next("c2");
     tell(next("c1"), naming("c1", "c2", "c3"));
     tell(second, naming("c2", "c3").addControllers(alias));
-    greetAsC1UntilThreeAreLeft(links);
+    greetAsC1UntilThreeAreLeft(controllerConnections);
 
     tell(second, naming("c2", "c3").addControllers(alias));
 
-    assertThat(links.controllers().addresses()).hasSize(3);
+    assertThat(controllerConnections.controllers().addresses()).hasSize(3);
   }
 
   @Test
   void oneThatHasBeenRemovedIsDroppedOnceAnotherAgrees() throws Exception {
-    ControllerConnections links = startAgent();
+    ControllerConnections controllerConnections = startAgent();
     Peer first = next("c1");
     Peer third = next("c3");
     tell(first, naming("c1", "c2", "c3"));
     tell(third, naming("c1", "c2"));
     tell(first, naming("c1", "c2"));
 
-    assertThat(links.controllers().addresses()).containsExactly(address("c1"), address("c2"));
+    assertThat(controllerConnections.controllers().addresses())
+        .containsExactly(address("c1"), address("c2"));
   }
 
   @Test

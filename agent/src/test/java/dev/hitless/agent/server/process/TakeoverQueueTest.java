@@ -13,14 +13,14 @@ class TakeoverQueueTest {
   @Test
   void aSlowTakeoverKeepsItsTurnUntilItStalls() {
     var loop = new DefaultEventLoop();
-    var turnstile = new TakeoverQueue(loop);
+    var takeoverQueue = new TakeoverQueue(loop);
     var looks = new AtomicLong();
     var looksBeforeTheNext = new CompletableFuture<Long>();
 
     loop.execute(
         () -> {
-          turnstile.enter(CompletableFuture::new, () -> Math.min(looks.incrementAndGet(), 2));
-          turnstile.enter(
+          takeoverQueue.enter(CompletableFuture::new, () -> Math.min(looks.incrementAndGet(), 2));
+          takeoverQueue.enter(
               () -> CompletableFuture.runAsync(() -> looksBeforeTheNext.complete(looks.get())),
               () -> 0);
         });

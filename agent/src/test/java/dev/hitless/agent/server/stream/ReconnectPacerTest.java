@@ -37,8 +37,8 @@ class ReconnectPacerTest {
 
   @Test
   void theAgentsOfOneProcessTakeTurnsToDialEveryFiftyMilliseconds() {
-    var redialer = new ReconnectPacer(clock.eventLoop(), 240);
-    IntStream.range(0, 240).forEach(_ -> keepMissing(redialer));
+    var reconnectPacer = new ReconnectPacer(clock.eventLoop(), 240);
+    IntStream.range(0, 240).forEach(_ -> keepMissing(reconnectPacer));
 
     run(1_000);
 
@@ -47,15 +47,15 @@ class ReconnectPacerTest {
 
   @Test
   void eachThatGetsThroughLetsOneMoreDialAndSoDoesEachPeriod() {
-    ReconnectPacer redialer = withDialsThatHang(240);
+    ReconnectPacer reconnectPacer = withDialsThatHang(240);
     run(50);
 
-    redialer.reached(AWAY);
+    reconnectPacer.reached(AWAY);
 
     run(50);
     assertThat(dialsMs).containsExactly(50L, 50L, 100L);
 
-    IntStream.range(3, 240).forEach(_ -> redialer.reached(AWAY));
+    IntStream.range(3, 240).forEach(_ -> reconnectPacer.reached(AWAY));
     assertThat(dialsMs).hasSize(240);
   }
 
@@ -68,20 +68,20 @@ class ReconnectPacerTest {
     assertThat(dialsMs).containsExactly(50L, 1_100L);
   }
 
-  private void keepMissing(ReconnectPacer redialer) {
-    redialer.enqueue(
+  private void keepMissing(ReconnectPacer reconnectPacer) {
+    reconnectPacer.enqueue(
         AWAY,
         () -> {
           dialsMs.add(nowMs);
-          redialer.missed(AWAY);
-          keepMissing(redialer);
+          reconnectPacer.missed(AWAY);
+          keepMissing(reconnectPacer);
         });
   }
 
   private ReconnectPacer withDialsThatHang(int agents) {
-    var redialer = new ReconnectPacer(clock.eventLoop(), agents);
-    IntStream.range(0, agents).forEach(_ -> redialer.enqueue(AWAY, () -> dialsMs.add(nowMs)));
-    return redialer;
+    var reconnectPacer = new ReconnectPacer(clock.eventLoop(), agents);
+    IntStream.range(0, agents).forEach(_ -> reconnectPacer.enqueue(AWAY, () -> dialsMs.add(nowMs)));
+    return reconnectPacer;
   }
 
   private List<Long> gapsMs() {

@@ -45,7 +45,7 @@ public final class ClusterClock {
   }
 
   private static final class Peer {
-    final PeerClockOffset stopwatch = new PeerClockOffset();
+    final PeerClockOffset peerClockOffset = new PeerClockOffset();
     Stopwatch echo = Stopwatch.getDefaultInstance();
     @Nullable Range offset;
     long measuredMs;
@@ -84,7 +84,7 @@ public final class ClusterClock {
   public void onReading(ControllerId from, ClockReading reading) {
     Peer peer = peers.computeIfAbsent(from, _ -> new Peer());
     peer.echo = reading.getSent();
-    peer.stopwatch.onReading(reading, incarnation, out.nowMs());
+    peer.peerClockOffset.onReading(reading, incarnation, out.nowMs());
     if (reading.getEcho().getIncarnation() != incarnation) {
       return;
     }
@@ -215,7 +215,7 @@ public final class ClusterClock {
   private OptionalLong latestOwnMs(ReplyAddress from, long itsMs) {
     Peer peer = peers.get(from.controller());
     if (peer != null) {
-      return peer.stopwatch.latestOwnMs(from.incarnation(), itsMs, out.nowMs());
+      return peer.peerClockOffset.latestOwnMs(from.incarnation(), itsMs, out.nowMs());
     }
     return from.incarnation() == incarnation ? OptionalLong.of(itsMs) : OptionalLong.empty();
   }

@@ -23,7 +23,7 @@ public final class HealthMonitor {
 
   private final SortedMap<ControllerId, MemberHistory> members = new TreeMap<>();
   private final MemberHistory own = new MemberHistory();
-  private final HeartbeatBuilder reporter = new HeartbeatBuilder();
+  private final HeartbeatBuilder heartbeatBuilder = new HeartbeatBuilder();
   private final ControllerId self;
   private final long silenceMs;
   private long stopwatchMs;
@@ -73,30 +73,34 @@ public final class HealthMonitor {
     beatMs = nowMs;
     own.hear(heartbeat, awakeMs);
 
-    SymptomDetector judge = judge();
+    SymptomDetector symptomDetector = symptomDetector();
     var assessments = new TreeMap<ControllerId, MemberHealth>();
     members.forEach(
         (id, member) -> {
           SymptomDetector.Evidence evidence = member.evidence(awakeMs);
-          member.probation().observe(judge.symptomsOf(evidence, id.equals(self)), awakeMs);
+          member
+              .flapDamper()
+              .observe(symptomDetector.symptomsOf(evidence, id.equals(self)), awakeMs);
           assessments.put(
-              id, member.probation().assess(evidence, judge.keepsUp(evidence), awakeMs));
+              id, member.flapDamper().assess(evidence, symptomDetector.keepsUp(evidence), awakeMs));
         });
     return new Beat(
         heartbeat,
         new ClusterHealth(
             Collections.unmodifiableSortedMap(assessments),
-            judge.usualDelayMs(),
-            judge.starvedSilenceMs()));
+            symptomDetector.usualDelayMs(),
+            symptomDetector.starvedSilenceMs()));
   }
 
   private Heartbeat report(HealthReadings readings, long nowMs) {
-    SymptomDetector judge = judge();
+    SymptomDetector symptomDetector = symptomDetector();
     var heard = new TreeMap<>(members);
-    heard.values().removeIf(each -> each == own || !judge.isAudible(each.evidence(awakeMs)));
+    heard
+        .values()
+        .removeIf(each -> each == own || !symptomDetector.isAudible(each.evidence(awakeMs)));
     long furthest =
         heard.values().stream().mapToLong(each -> each.said().getApplied()).max().orElse(0);
-    return reporter
+    return heartbeatBuilder
         .report(readings, furthest, nowMs - pauseEndedMs, awakeMs)
         .addAllHears(heard.keySet().stream().map(ControllerId::value).toList())
         .setGapMs(Math.clamp(nowMs - beatMs, 0, Integer.MAX_VALUE))
@@ -104,7 +108,7 @@ public final class HealthMonitor {
         .build();
   }
 
-  private SymptomDetector judge() {
+  private SymptomDetector symptomDetector() {
     return new SymptomDetector(
         members.values().stream().map(each -> each.evidence(awakeMs)).toList(),
         silenceMs,

@@ -14,7 +14,7 @@ final class MemberHistory {
   private final SlidingMax decider = new SlidingMax(CPU_WINDOW_MS);
   private final SlidingMax replica = new SlidingMax(LOG_WINDOW_MS);
   private final SlidingMax disk = new SlidingMax(LOG_WINDOW_MS);
-  private final FlapDamper probation = new FlapDamper();
+  private final FlapDamper flapDamper = new FlapDamper();
   private Heartbeat said = Heartbeat.getDefaultInstance();
   private long heardMs;
 
@@ -25,7 +25,7 @@ final class MemberHistory {
       gaps.add(
           Math.clamp(heartbeat.getGapMs(), gapMs, SymptomDetector.MAX_HEARTBEAT_GAP_MS), nowMs);
     }
-    if (!said.getJoined() || probation.hasDelay()) {
+    if (!said.getJoined() || flapDamper.hasDelay()) {
       // Otherwise a sick controller, once mended, would excuse the next to fall sick.
       decider.clear();
       replica.clear();
@@ -42,8 +42,8 @@ final class MemberHistory {
     return said;
   }
 
-  FlapDamper probation() {
-    return probation;
+  FlapDamper flapDamper() {
+    return flapDamper;
   }
 
   SymptomDetector.Evidence evidence(long nowMs) {

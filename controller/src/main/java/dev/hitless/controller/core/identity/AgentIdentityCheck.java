@@ -28,8 +28,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * Stands between the agents' streams and the switchboard, which hears only of those whose switch is
- * the one that the ledger binds to its id.
+ * Stands between the agents' streams and {@code AgentSessions}, which hears only of those whose
+ * switch is the one that the ledger binds to its id.
  *
  * <p>Another instance with the right datapath id is a rebooted switch if the bound one is dead, and
  * a clone if both are alive. "Both" takes an echo from the bound one and then one from the
@@ -45,20 +45,21 @@ public final class AgentIdentityCheck {
   private final LedgerReplica replica;
   private final AgentSessions sessions;
   private final Outbox out;
-  private final StreamPings echoes;
-  private final BoundInstanceSearch holders;
+  private final StreamPings streamPings;
+  private final BoundInstanceSearch boundInstanceSearch;
   private final BindingProposals proposals;
   private final Map<StreamId, AgentClaim> byStream = new HashMap<>();
   private final Map<SwitchId, List<AgentClaim>> bySwitch = new LinkedHashMap<>();
   private long nextExpiryMs;
 
   public AgentIdentityCheck(
-      LedgerReplica replica, AgentSessions sessions, PeerMessenger post, Outbox out) {
+      LedgerReplica replica, AgentSessions sessions, PeerMessenger peerMessenger, Outbox out) {
     this.replica = replica;
     this.sessions = sessions;
     this.out = out;
-    echoes = new StreamPings(replica, out);
-    holders = new BoundInstanceSearch(replica, post, out, echoes, this::streamOf);
+    streamPings = new StreamPings(replica, out);
+    boundInstanceSearch =
+        new BoundInstanceSearch(replica, peerMessenger, out, streamPings, this::streamOf);
     proposals = new BindingProposals(replica, this::judgeAgain);
   }
 
@@ -68,7 +69,7 @@ public final class AgentIdentityCheck {
     } else if (report.hasDemoted()) {
       onLost(stream);
     } else if (StreamPings.isAnswer(report)) {
-      echoes.onAnswer(stream, report);
+      streamPings.onAnswer(stream, report);
     } else {
       AgentClaim claimant = byStream.get(stream);
       if (claimant != null && report.hasCabling()) {
@@ -100,15 +101,15 @@ public final class AgentIdentityCheck {
       bySwitch.computeIfPresent(
           claimant.switchId, (_, all) -> all.remove(claimant) && all.isEmpty() ? null : all);
       sessions.onLost(stream);
-      echoes.onLost(stream);
+      streamPings.onLost(stream);
     }
   }
 
   public void onMessage(ControllerId from, PeerMessage message) {
     if (message.hasHolderQuery()) {
-      holders.onQuery(from, message);
+      boundInstanceSearch.onQuery(from, message);
     } else {
-      holders.onState(from, message);
+      boundInstanceSearch.onState(from, message);
     }
   }
 
@@ -144,8 +145,8 @@ public final class AgentIdentityCheck {
   public void flush() {
     if (out.nowMs() >= nextExpiryMs) {
       nextExpiryMs = out.nowMs() + EXPIRE_EVERY_MS;
-      echoes.expire();
-      holders.expire();
+      streamPings.expire();
+      boundInstanceSearch.expire();
     }
     proposals.flush();
   }
@@ -192,7 +193,7 @@ public final class AgentIdentityCheck {
     if (binding.instance() == 0) {
       decide.accept(false);
     } else {
-      holders.begin(claimant.switchId, binding.instance(), decide);
+      boundInstanceSearch.begin(claimant.switchId, binding.instance(), decide);
     }
   }
 
@@ -209,7 +210,7 @@ public final class AgentIdentityCheck {
       accept(claimant);
       return;
     }
-    echoes.send(
+    streamPings.send(
         predecessor.get().stream,
         PREDECESSOR_TIMEOUT_MS,
         alive -> {
@@ -222,7 +223,7 @@ public final class AgentIdentityCheck {
   }
 
   private void recordIfAlive(AgentClaim claimant, int round, Kind kind) {
-    echoes.send(
+    streamPings.send(
         claimant.stream,
         BoundInstanceSearch.ECHO_TIMEOUT_MS,
         alive -> {
@@ -250,7 +251,7 @@ public final class AgentIdentityCheck {
       claimant.state = State.ACCEPTED;
       claimant.lastRefusal = "";
       out.emit(new Effect.AgentAccepted(claimant.stream));
-      // The switchboard ends the stream that this one supersedes.
+      // AgentSessions ends the stream that this one supersedes.
       sessions.onReport(claimant.stream, claimant.report);
       superseded.ifPresent(old -> onLost(old.stream));
     }

@@ -48,23 +48,23 @@ final class BoundInstanceSearch {
   }
 
   private final LedgerReplica replica;
-  private final PeerMessenger post;
+  private final PeerMessenger peerMessenger;
   private final Outbox out;
-  private final StreamPings echoes;
+  private final StreamPings streamPings;
   private final Function<HolderQuery, Optional<StreamId>> streamOf;
   private final Map<Long, Search> searches = new LinkedHashMap<>();
   private long lastId;
 
   BoundInstanceSearch(
       LedgerReplica replica,
-      PeerMessenger post,
+      PeerMessenger peerMessenger,
       Outbox out,
-      StreamPings echoes,
+      StreamPings streamPings,
       Function<HolderQuery, Optional<StreamId>> streamOf) {
     this.replica = replica;
-    this.post = post;
+    this.peerMessenger = peerMessenger;
     this.out = out;
-    this.echoes = echoes;
+    this.streamPings = streamPings;
     this.streamOf = streamOf;
   }
 
@@ -85,17 +85,17 @@ final class BoundInstanceSearch {
             .setCallId(id)
             .setIncarnation(replica.incarnation())
             .setHolderQuery(search.query);
-    search.silent.forEach(controller -> post.send(controller, message));
+    search.silent.forEach(controller -> peerMessenger.send(controller, message));
   }
 
   void onQuery(ControllerId from, PeerMessage query) {
     Consumer<HolderState> answer =
-        state -> post.send(from, query.toBuilder().setHolderState(state));
+        state -> peerMessenger.send(from, query.toBuilder().setHolderState(state));
     Optional<StreamId> stream = streamOf.apply(query.getHolderQuery());
     answer.accept(stream.isPresent() ? HolderState.ASKING : HolderState.GONE);
     stream.ifPresent(
         open ->
-            echoes.send(
+            streamPings.send(
                 open,
                 ECHO_TIMEOUT_MS,
                 alive -> answer.accept(alive ? HolderState.ALIVE : HolderState.GONE)));

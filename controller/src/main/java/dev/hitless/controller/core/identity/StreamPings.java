@@ -17,7 +17,7 @@ import java.util.function.Predicate;
  * that loses power closes nothing. A round trip to the switch does.
  */
 final class StreamPings {
-  /** Above the ids of the switchboard's orders, and below those of the API's own. */
+  /** Above the ids of the core's orders, and below those of the API's own. */
   private static final long FIRST_ID = 1L << 61;
 
   private record Awaited(StreamId stream, long deadlineMs, Consumer<Boolean> then) {}

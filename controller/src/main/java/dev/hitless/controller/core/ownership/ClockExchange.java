@@ -22,16 +22,16 @@ public final class ClockExchange {
 
   private final LedgerReplica replica;
   private final AgentSessions sessions;
-  private final PeerMessenger post;
+  private final PeerMessenger peerMessenger;
   private final Outbox out;
   private long dueMs;
   private long witnessesDueMs;
 
   public ClockExchange(
-      LedgerReplica replica, AgentSessions sessions, PeerMessenger post, Outbox out) {
+      LedgerReplica replica, AgentSessions sessions, PeerMessenger peerMessenger, Outbox out) {
     this.replica = replica;
     this.sessions = sessions;
-    this.post = post;
+    this.peerMessenger = peerMessenger;
     this.out = out;
   }
 
@@ -66,7 +66,7 @@ public final class ClockExchange {
     for (ControllerId member : members) {
       if (!member.equals(replica.self())) {
         observations.setClock(clocks.readingFor(member));
-        post.send(member, PeerMessage.newBuilder().setObservations(observations));
+        peerMessenger.send(member, PeerMessage.newBuilder().setObservations(observations));
       }
     }
   }

@@ -32,7 +32,7 @@ import java.util.TreeSet;
 /**
  * Proposes ownership maps: this controller's joining and its handing over and, on the ledger's
  * leader, the moves that the {@link ClusterHealth} calls for. Each names the epoch that it read, so
- * two stewards that disagree can't both succeed.
+ * two balancers that disagree can't both succeed.
  */
 public final class ShardBalancer {
   private static final long LOOK_EVERY_MS = 10;
@@ -59,7 +59,7 @@ public final class ShardBalancer {
 
   private final LedgerReplica replica;
   private final Outbox out;
-  private final CoreSettings tuning;
+  private final CoreSettings coreSettings;
   private final DigestKey foundingKey;
   private final ControllerId self;
   private final List<Handover> handovers = new ArrayList<>();
@@ -77,11 +77,11 @@ public final class ShardBalancer {
   private long nextLookMs;
 
   public ShardBalancer(
-      LedgerReplica replica, Outbox out, CoreSettings tuning, DigestKey foundingKey) {
+      LedgerReplica replica, Outbox out, CoreSettings coreSettings, DigestKey foundingKey) {
     this.foundingKey = foundingKey;
     this.replica = replica;
     this.out = out;
-    this.tuning = tuning;
+    this.coreSettings = coreSettings;
     this.self = replica.self();
   }
 
@@ -169,19 +169,21 @@ public final class ShardBalancer {
     return replica.verdict();
   }
 
-  private void decide(Ownership map) {
-    var joined = new TreeMap<>(map.members());
+  private void decide(Ownership ownership) {
+    var joined = new TreeMap<>(ownership.members());
     List<ControllerId> others =
         joined.keySet().stream().filter(id -> members.contains(id) && !id.equals(self)).toList();
     var placement =
         new ShardPlacement(
-            map.shardCount() > 0 ? map.owners() : Collections.nCopies(tuning.shardCount(), self));
+            ownership.shardCount() > 0
+                ? ownership.owners()
+                : Collections.nCopies(coreSettings.shardCount(), self));
     if (!replica.hasJoined()) {
       // If a later start under this name has joined, this process is the one that should be gone.
       if (joinedMs.isPresent() && (joined.containsKey(self) || !members.contains(self))) {
         return;
       }
-      if (map.owners().contains(self)
+      if (ownership.owners().contains(self)
           && !others.stream().allMatch(id -> verdict().of(id).said().getRunning())
           && out.nowMs() - startedMs.orElseThrow() < LISTEN_BEFORE_JOINING_MS) {
         return;
@@ -191,7 +193,7 @@ public final class ShardBalancer {
           Member.newBuilder()
               .setName(self.value())
               .setIncarnation(replica.incarnation())
-              .setLevel(map.shardCount() == 0 ? FormatLevel.SUPPORTED : map.level())
+              .setLevel(ownership.shardCount() == 0 ? FormatLevel.SUPPORTED : ownership.level())
               .setSupportedLevel(FormatLevel.SUPPORTED)
               .build());
       placement.evacuate(self::equals, verdict().bestOwners(others));
@@ -209,8 +211,8 @@ public final class ShardBalancer {
     } else if (isLeaving()) {
       placement.evacuate(self::equals, verdict().bestOwners(others));
     }
-    if (!placement.owners().equals(map.owners()) || !joined.equals(map.members())) {
-      propose(map.epoch(), joined.values(), placement.owners());
+    if (!placement.owners().equals(ownership.owners()) || !joined.equals(ownership.members())) {
+      propose(ownership.epoch(), joined.values(), placement.owners());
     }
   }
 

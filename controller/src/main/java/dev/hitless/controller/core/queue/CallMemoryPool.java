@@ -66,7 +66,7 @@ public final class CallMemoryPool {
     private final String tenant;
     private final int calls;
     private final Runnable onEvicted;
-    private @Nullable CallMemoryPool shares;
+    private @Nullable CallMemoryPool callMemoryPool;
     private long draftCalls;
     private long size;
     private boolean evicted;
@@ -88,9 +88,9 @@ public final class CallMemoryPool {
       // The largest draft leaves room for the repeats of its own call.
       long draft = Math.min(draftCalls, other.maxPerTenant * 3L / 4);
       long needed = Math.min(calls + draft, other.maxPerTenant);
-      if ((shares != other || size != needed) && !evicted) {
+      if ((callMemoryPool != other || size != needed) && !evicted) {
         release();
-        shares = other;
+        callMemoryPool = other;
         size = needed;
         other.add(this);
       }
@@ -104,15 +104,15 @@ public final class CallMemoryPool {
 
     /** The same, in the budget that it is in. */
     public void holdDraft(long draftBytes) {
-      if (shares != null) {
-        moveTo(shares, draftBytes);
+      if (callMemoryPool != null) {
+        moveTo(callMemoryPool, draftBytes);
       }
     }
 
     public void release() {
-      if (shares != null) {
-        shares.remove(this);
-        shares = null;
+      if (callMemoryPool != null) {
+        callMemoryPool.remove(this);
+        callMemoryPool = null;
       }
     }
 

@@ -45,7 +45,7 @@ public final class FairQueue {
     long cost;
     private final SequencedSet<String> tokens = new LinkedHashSet<>();
     private State state = State.IDLE;
-    private TenantQueue line = narrow;
+    private TenantQueue tenantQueue = narrow;
     private String payer = "";
     private long held;
     private long expectedTurnMs;
@@ -62,15 +62,15 @@ public final class FairQueue {
      */
     public boolean ask(SequencedSet<String> asking, int commits, long expectedCost) {
       TenantQueue right = expectedCost > window / WIDE_FRACTION ? wide : narrow;
-      if (state == State.BEGUN || (state == State.WAITING && right != line)) {
+      if (state == State.BEGUN || (state == State.WAITING && right != tenantQueue)) {
         leave();
       }
       if (state == State.IDLE) {
-        line = right;
+        tenantQueue = right;
         cost = expectedCost;
         expectedTurnMs = Long.MAX_VALUE;
-        if (line.isEmpty() && line.window.hasRoom(out.nowMs())) {
-          line.forgetDebts();
+        if (tenantQueue.isEmpty() && tenantQueue.inFlightLimit.hasRoom(out.nowMs())) {
+          tenantQueue.forgetDebts();
           takeTurn(asking.getFirst());
         } else {
           state = State.WAITING;
@@ -80,7 +80,7 @@ public final class FairQueue {
       if (state == State.WAITING) {
         asking.forEach(this::waitUnder);
         if (commits > MAX_QUIET_COMMITS) {
-          tokens.forEach(token -> line.holdBack(token, tenant));
+          tokens.forEach(token -> tenantQueue.holdBack(token, tenant));
         }
       }
       return state == State.HAS_TURN;
@@ -88,7 +88,7 @@ public final class FairQueue {
 
     private void waitUnder(String token) {
       if (tokens.add(token)) {
-        expectedTurnMs = Math.min(expectedTurnMs, out.nowMs() + line.add(token, this));
+        expectedTurnMs = Math.min(expectedTurnMs, out.nowMs() + tenantQueue.add(token, this));
       }
     }
 
@@ -99,22 +99,22 @@ public final class FairQueue {
 
     /** Whether anybody waits for the window that this tenant last used. */
     public boolean isCrowded() {
-      return !line.isEmpty();
+      return !tenantQueue.isEmpty();
     }
 
     /** Whether it has a wave under way while waves take seconds. */
     public boolean isSlow() {
-      return state == State.BEGUN && line.window.isSlow(out.nowMs());
+      return state == State.BEGUN && tenantQueue.inFlightLimit.isSlow(out.nowMs());
     }
 
     /** How long the last wave in that window took, from its turn until it was decided. */
     public long lastWaveMs() {
-      return line.window.lastWaveMs(out.nowMs());
+      return tenantQueue.inFlightLimit.lastWaveMs(out.nowMs());
     }
 
     private void takeTurn(String token) {
       payer = token;
-      line.charge(payer, tenant, cost);
+      tenantQueue.charge(payer, tenant, cost);
       stopWaiting();
       state = State.HAS_TURN;
       hold(cost);
@@ -122,10 +122,10 @@ public final class FairQueue {
 
     /** The turn was used for a wave of that cost. */
     public void begin(long waveCost) {
-      line.charge(payer, tenant, Math.max(0, waveCost - cost));
+      tenantQueue.charge(payer, tenant, Math.max(0, waveCost - cost));
       state = State.BEGUN;
-      line.window.onWaveBegun(this, out.nowMs());
-      cost = line == wide ? waveCost : Math.min(waveCost, window / MIN_NARROW_WAVES);
+      tenantQueue.inFlightLimit.onWaveBegun(this, out.nowMs());
+      cost = tenantQueue == wide ? waveCost : Math.min(waveCost, window / MIN_NARROW_WAVES);
       hold(cost);
     }
 
@@ -138,15 +138,16 @@ public final class FairQueue {
 
     /** Its wave waits for a switch that is slower than the rest. */
     public void onStuck() {
-      line.window.onWaveStuck(this);
+      tenantQueue.inFlightLimit.onWaveStuck(this);
     }
 
     /** Its wave has been committed or aborted, or it has nothing to begin. */
     public void leave() {
       boolean mayWiden =
           !isBehind.getAsBoolean()
-              || (line == wide && line.window.size() < (long) WIDE_WINDOWS * window);
-      line.window.onWaveEnded(this, out.nowMs(), isCrowded() && mayWiden);
+              || (tenantQueue == wide
+                  && tenantQueue.inFlightLimit.size() < (long) WIDE_WINDOWS * window);
+      tenantQueue.inFlightLimit.onWaveEnded(this, out.nowMs(), isCrowded() && mayWiden);
       stopWaiting();
       state = State.IDLE;
       hold(0);
@@ -154,12 +155,12 @@ public final class FairQueue {
 
     private void stopWaiting() {
       while (!tokens.isEmpty()) {
-        line.remove(tokens.removeFirst(), this);
+        tenantQueue.remove(tokens.removeFirst(), this);
       }
     }
 
     private void hold(long amount) {
-      line.window.add(amount - held);
+      tenantQueue.inFlightLimit.add(amount - held);
       held = amount;
     }
   }
@@ -184,14 +185,17 @@ public final class FairQueue {
   }
 
   public boolean isUnused() {
-    return narrow.isEmpty() && wide.isEmpty() && narrow.window.isUnused() && wide.window.isUnused();
+    return narrow.isEmpty()
+        && wide.isEmpty()
+        && narrow.inFlightLimit.isUnused()
+        && wide.inFlightLimit.isUnused();
   }
 
   /** Gives one tenant its turn, if there is room for one that waits. */
   public Optional<TenantId> nextTurn() {
-    for (TenantQueue line : List.of(narrow, wide)) {
-      if (!line.isEmpty() && line.window.hasRoom(out.nowMs())) {
-        TenantQueue.Turn turn = line.next();
+    for (TenantQueue tenantQueue : List.of(narrow, wide)) {
+      if (!tenantQueue.isEmpty() && tenantQueue.inFlightLimit.hasRoom(out.nowMs())) {
+        TenantQueue.Turn turn = tenantQueue.next();
         turn.place().takeTurn(turn.token());
         return Optional.of(turn.place().tenant);
       }

@@ -16,13 +16,13 @@ final class TenantQueue {
     long cost;
   }
 
-  final InFlightLimit window;
+  final InFlightLimit inFlightLimit;
   private final Map<String, TokenLine> byToken = new HashMap<>();
   private DeficitRoundRobin<String> tokens = new DeficitRoundRobin<>();
   private long cost;
 
   TenantQueue(int window) {
-    this.window = new InFlightLimit(window);
+    this.inFlightLimit = new InFlightLimit(window);
   }
 
   boolean isEmpty() {
@@ -38,7 +38,7 @@ final class TenantQueue {
     line.cost += place.cost;
     cost += place.cost;
     long ownAhead = line.cost * line.tenants.turnsBefore(place.tenant) / line.tenants.size();
-    return window.timeToPassMs(Math.min(cost, ownAhead * tokens.size()));
+    return inFlightLimit.timeToPassMs(Math.min(cost, ownAhead * tokens.size()));
   }
 
   void holdBack(String token, TenantId tenant) {

@@ -52,29 +52,29 @@ public final class Reconciler {
   private final Set<SwitchId> withMoreStrays = new TreeSet<>();
   private final Map<SwitchId, Integer> unansweredRemovals = new HashMap<>();
   private final RepairQueue repairs;
-  private final RepairQueue refills;
+  private final RepairQueue repairQueue;
   private long lastFlushMs;
 
   public Reconciler(
       LedgerReplica replica,
       AgentSessions sessions,
       Outbox out,
-      CoreSettings tuning,
+      CoreSettings coreSettings,
       Rollouts rollouts) {
     this.replica = replica;
     this.sessions = sessions;
     this.out = out;
     this.rollouts = rollouts;
-    repairs = new RepairQueue(tuning.repairEntriesPerSecond());
-    refills = new RepairQueue(tuning.refillEntriesPerSecond());
+    repairs = new RepairQueue(coreSettings.repairEntriesPerSecond());
+    repairQueue = new RepairQueue(coreSettings.refillEntriesPerSecond());
   }
 
   public int queuedRepairs() {
-    return repairs.size() + refills.size();
+    return repairs.size() + repairQueue.size();
   }
 
   public int differingSwitches() {
-    return toList.size() + listing.size() + repairs.switchCount() + refills.switchCount();
+    return toList.size() + listing.size() + repairs.switchCount() + repairQueue.switchCount();
   }
 
   public void onFindings(SurveyScheduler.Findings findings) {
@@ -85,7 +85,7 @@ public final class Reconciler {
             .filter(shard -> findings.digests().get(shard) != replica.ledger().digest(id, shard))
             .boxed()
             .toList();
-    sessions.doubts().onSurveyed(id, ofAnyOwner);
+    sessions.suspectSlices().onSurveyed(id, ofAnyOwner);
     List<Integer> differing = ofAnyOwner.stream().filter(replica::owns).toList();
     if (differing.isEmpty()) {
       toList.remove(id);
@@ -109,7 +109,7 @@ public final class Reconciler {
     if (queuedRepairs() > 0) {
       double share =
           Math.max(1.0, replica.ownedShards().size()) / replica.ledger().ownership().shardCount();
-      refills.release(elapsedMs, share, this::start);
+      repairQueue.release(elapsedMs, share, this::start);
       repairs.release(elapsedMs, share, this::start);
     }
     for (SwitchId id : List.copyOf(withMoreStrays)) {
@@ -149,7 +149,7 @@ public final class Reconciler {
               .ifPresentOrElse(
                   report -> compare(id, shards, report.getSliceList()),
                   () -> sessions.surveyAgain(id));
-          if (!isExplained && sessions.doubts().hasFirmSign(id)) {
+          if (!isExplained && sessions.suspectSlices().hasFirmSign(id)) {
             out.count(CoreCounters.Name.DRIFTS_REPORTED);
           }
         });
@@ -158,7 +158,7 @@ public final class Reconciler {
   /** If not, a wrong slice was written while no agent watched. */
   private boolean mayDiffer(SwitchId id) {
     Ledger ledger = replica.ledger();
-    return sessions.doubts().hasFirmSign(id)
+    return sessions.suspectSlices().hasFirmSign(id)
         || ledger.distrusts(id)
         || ledger.evicted().contains(id);
   }
@@ -169,7 +169,7 @@ public final class Reconciler {
     int shardCount = ledger.ownership().shardCount();
     // A switch that keeps listing differences would otherwise be first in line for ever.
     repairs.sendToBack(id);
-    refills.sendToBack(id);
+    repairQueue.sendToBack(id);
     int straysAllowed = MAX_STRAYS_AT_ONCE - repairsUnderWay(id);
     for (int i = 0; i < Math.min(list.getTenantsCount(), list.getDigestsCount()); i++) {
       var number = new TenantNumber(list.getTenants(i));
@@ -194,10 +194,10 @@ public final class Reconciler {
                 number -> !listed.containsKey(number) && shards.contains(number.shard(shardCount)))
             .toList();
     // Commits may have put a few slices on a blank switch before it was listed.
-    RepairQueue queue = 2 * missing.size() > owned.size() ? refills : repairs;
+    RepairQueue queue = 2 * missing.size() > owned.size() ? repairQueue : repairs;
     missing.forEach(number -> enqueue(queue, id, new Repair(number, true)));
     sessions
-        .doubts()
+        .suspectSlices()
         .onListed(
             id, shards, number -> listed.getOrDefault(number, 0L) == expectedDigest(id, number));
   }
@@ -222,9 +222,10 @@ public final class Reconciler {
             .nameOf(number)
             .filter(
                 name ->
-                    sessions.doubts().mayHaveDrifted(id, number) || !rollouts.awaitsWrite(name, id))
+                    sessions.suspectSlices().mayHaveDrifted(id, number)
+                        || !rollouts.awaitsWrite(name, id))
             .isPresent()) {
-      sessions.doubts().onWrong(id, number);
+      sessions.suspectSlices().onWrong(id, number);
     }
   }
 

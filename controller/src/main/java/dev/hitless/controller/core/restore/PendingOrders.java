@@ -26,12 +26,12 @@ final class PendingOrders {
     int unanswered;
   }
 
-  private final AgentSessions switches;
+  private final AgentSessions agentSessions;
   private final Map<SwitchId, Queue> queues = new LinkedHashMap<>();
   private int unanswered;
 
-  PendingOrders(AgentSessions switches) {
-    this.switches = switches;
+  PendingOrders(AgentSessions agentSessions) {
+    this.agentSessions = agentSessions;
   }
 
   void add(SwitchId id, Supplier<Order.Builder> order, Consumer<Report> then) {
@@ -53,7 +53,7 @@ final class PendingOrders {
       while (unanswered < maxUnanswered
           && queue.unanswered < MAX_UNANSWERED_PER_SWITCH
           && !queue.waiting.isEmpty()
-          && switches.isOpen(each.getKey())) {
+          && agentSessions.isOpen(each.getKey())) {
         send(each.getKey(), queue, queue.waiting.remove());
       }
     }
@@ -62,7 +62,7 @@ final class PendingOrders {
   private void send(SwitchId id, Queue queue, Pending pending) {
     unanswered++;
     queue.unanswered++;
-    switches.send(
+    agentSessions.send(
         id,
         pending.order().get(),
         answer -> {

@@ -80,9 +80,9 @@ final class RestoreAttempt {
   private final Underlay underlay;
   private final ShutOutSpines spines;
   private final Outbox out;
-  private final CoreSettings tuning;
+  private final CoreSettings coreSettings;
   private final PendingOrders orders;
-  private final DivergedTenants differences;
+  private final DivergedTenants divergedTenants;
   private final Deque<TenantNumber> waiting = new ArrayDeque<>();
   private final SortedSet<TenantNumber> group = new TreeSet<>();
   private final Deque<TenantNumber> flipped = new ArrayDeque<>();
@@ -103,15 +103,15 @@ final class RestoreAttempt {
       AgentSessions sessions,
       Underlay underlay,
       Outbox out,
-      CoreSettings tuning) {
+      CoreSettings coreSettings) {
     this.underlay = underlay;
     this.replica = replica;
     this.out = out;
-    this.tuning = tuning;
+    this.coreSettings = coreSettings;
     orders = new PendingOrders(sessions);
     spines = new ShutOutSpines(replica, sessions, orders);
     drains = sessions.restoreDrains();
-    differences = new DivergedTenants(replica.ledger());
+    divergedTenants = new DivergedTenants(replica.ledger());
     survey();
   }
 
@@ -138,12 +138,12 @@ final class RestoreAttempt {
   /** Packets of a version that no edge stamps any more get the grace period to arrive (rule 5). */
   private long pauseAfterStepMs() {
     return switch (step) {
-      case LIST -> Math.max(tuning.graceMs(), awaitsRoutes() ? MAX_WAIT_FOR_ROUTES_MS : 0);
+      case LIST -> Math.max(coreSettings.graceMs(), awaitsRoutes() ? MAX_WAIT_FOR_ROUTES_MS : 0);
       case DRAIN ->
           drain != null && drain.isOver()
-              ? Math.ceilDiv(tuning.graceMs(), 2)
-              : Math.max(tuning.graceMs(), PacketDrain.WITHOUT_EVIDENCE_MS);
-      case ECHO -> Math.ceilDiv(tuning.graceMs(), 2);
+              ? Math.ceilDiv(coreSettings.graceMs(), 2)
+              : Math.max(coreSettings.graceMs(), PacketDrain.WITHOUT_EVIDENCE_MS);
+      case ECHO -> Math.ceilDiv(coreSettings.graceMs(), 2);
       case SURVEY, WITHDRAW -> RETRY_MS;
       case EMPTY, TRUST, RENEW, PREPARE, FLIP, COLLECT, CONFIRM, CLEAR_ROUTES, FINISH -> 0;
     };
@@ -206,7 +206,7 @@ final class RestoreAttempt {
           () -> DivergedTenants.listing(replica.ledger(), id),
           report -> {
             anyUnanswered |= !report.hasSliceList();
-            differences.add(id, report.getSliceList());
+            divergedTenants.add(id, report.getSliceList());
           });
     }
     return Step.LIST;
@@ -221,9 +221,9 @@ final class RestoreAttempt {
 
   /** Tenants that only the lost history had go first, which frees their room and attachments. */
   private Step begin() {
-    for (TenantNumber number : differences.tenants()) {
+    for (TenantNumber number : divergedTenants.tenants()) {
       if (replica.ledger().tenant(number).isEmpty()) {
-        differences.switchesToWrite(number).forEach(id -> remove(number, id));
+        divergedTenants.switchesToWrite(number).forEach(id -> remove(number, id));
       } else {
         waiting.add(number);
       }
@@ -265,7 +265,7 @@ final class RestoreAttempt {
    */
   private Step tryDeclinedAgain() {
     for (TenantNumber number : declined) {
-      for (SwitchId id : differences.switchesToWrite(number)) {
+      for (SwitchId id : divergedTenants.switchesToWrite(number)) {
         if (!anyReturned && declining.contains(id)) {
           out.count(CoreCounters.Name.SLICES_WITHDRAWN);
           remove(number, id);
@@ -292,7 +292,7 @@ final class RestoreAttempt {
    */
   private Step write(Step next) {
     for (TenantNumber number : group) {
-      differences.switchesToWrite(number).forEach(id -> write(next, number, id, false));
+      divergedTenants.switchesToWrite(number).forEach(id -> write(next, number, id, false));
     }
     return next;
   }
@@ -318,7 +318,7 @@ final class RestoreAttempt {
         SliceWrites.describe(
             number, slice, whole ? List.of() : slice.generations(), replica.ledger().digestKey(id));
     if (next != Step.COLLECT) {
-      write.addAllKeptStamps(differences.stampsToKeep(number));
+      write.addAllKeptStamps(divergedTenants.stampsToKeep(number));
     }
     return next == Step.PREPARE ? write.clearStamp().setKeepStamp(true) : write;
   }
@@ -343,7 +343,7 @@ final class RestoreAttempt {
 
   private SortedSet<SwitchId> switchesOfFlipped() {
     var switches = new TreeSet<SwitchId>();
-    flipped.forEach(number -> switches.addAll(differences.switchesToWrite(number)));
+    flipped.forEach(number -> switches.addAll(divergedTenants.switchesToWrite(number)));
     return switches;
   }
 

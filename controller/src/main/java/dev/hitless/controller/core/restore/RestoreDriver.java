@@ -18,7 +18,7 @@ public final class RestoreDriver {
   private final AgentSessions sessions;
   private final Underlay underlay;
   private final Outbox out;
-  private final CoreSettings tuning;
+  private final CoreSettings coreSettings;
   private @Nullable RestoreAttempt restore;
   private Epoch ownedSince = Epoch.NONE;
 
@@ -27,12 +27,12 @@ public final class RestoreDriver {
       AgentSessions sessions,
       Underlay underlay,
       Outbox out,
-      CoreSettings tuning) {
+      CoreSettings coreSettings) {
     this.underlay = underlay;
     this.replica = replica;
     this.sessions = sessions;
     this.out = out;
-    this.tuning = tuning;
+    this.coreSettings = coreSettings;
   }
 
   /** Accepting the ledger again counts as a move of the shard, so that also begins afresh. */
@@ -45,7 +45,7 @@ public final class RestoreDriver {
     if (restore == null || !since.equals(ownedSince)) {
       stop();
       ownedSince = since;
-      restore = new RestoreAttempt(replica, sessions, underlay, out, tuning);
+      restore = new RestoreAttempt(replica, sessions, underlay, out, coreSettings);
     }
     restore.flush();
   }

@@ -278,7 +278,7 @@ public final class RestorePlanner {
     return ledger.has(Feature.SAFE_RESTORE)
         && quarantine.getReason() == Quarantine.Reason.UNKNOWN_MARK
         && ledger.distrusts(id)
-        && !ledger.cutOffs().contains(id)
+        && !ledger.isolatedSwitches().contains(id)
         && isAsItSaid(id)
         && (farEnds.isEmpty() || !farEnds.stream().allMatch(this::mayBeClosed));
   }

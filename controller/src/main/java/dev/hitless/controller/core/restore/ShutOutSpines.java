@@ -56,7 +56,7 @@ final class ShutOutSpines {
     return ledger.distrusts(id)
         && sessions.isOpen(id)
         && !ledger.evicted().contains(id)
-        && !ledger.cutOffs().contains(id);
+        && !ledger.isolatedSwitches().contains(id);
   }
 
   private void empty(SwitchId id, Report listed) {

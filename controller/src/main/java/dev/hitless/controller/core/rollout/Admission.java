@@ -59,31 +59,32 @@ final class Admission {
 
   private final LedgerReplica replica;
   private final AgentSessions sessions;
-  private final CoreSettings tuning;
+  private final CoreSettings coreSettings;
 
-  Admission(LedgerReplica replica, AgentSessions sessions, CoreSettings tuning) {
+  Admission(LedgerReplica replica, AgentSessions sessions, CoreSettings coreSettings) {
     this.replica = replica;
     this.sessions = sessions;
-    this.tuning = tuning;
+    this.coreSettings = coreSettings;
   }
 
   /** Judges it as the next step after {@code base}: the committed policy, or a wave's so far. */
-  Judgement judge(PendingCommit request, Tenant tenant, Policy base, WorkBudget budget) {
-    Optional<Blocker> obstacle = obstacleToCall(request.call(), tenant, base);
+  Judgement judge(PendingCommit pendingCommit, Tenant tenant, Policy base, WorkBudget budget) {
+    Optional<Blocker> obstacle = obstacleToCall(pendingCommit.call(), tenant, base);
     if (obstacle.isPresent()) {
       return new Stop(obstacle.get());
     }
-    return switch (request.drafter().draft(tenant, base, budget).orElse(null)) {
+    return switch (pendingCommit.changeResolver().draft(tenant, base, budget).orElse(null)) {
       case null -> new Pending();
       case ResolvedChange.Invalid invalid -> new Stop(invalid.obstacle());
-      case ResolvedChange.Edits edits -> judge(request, tenant, edits, budget);
+      case ResolvedChange.Edits edits -> judge(pendingCommit, tenant, edits, budget);
     };
   }
 
   private Judgement judge(
-      PendingCommit request, Tenant tenant, ResolvedChange.Edits edits, WorkBudget budget) {
+      PendingCommit pendingCommit, Tenant tenant, ResolvedChange.Edits edits, WorkBudget budget) {
     Optional<Blocker> obstacle =
-        obstacleToEdits(request.call(), tenant, edits).map(each -> asMetBy(request, tenant, each));
+        obstacleToEdits(pendingCommit.call(), tenant, edits)
+            .map(each -> asMetBy(pendingCommit, tenant, each));
     // Room is no use to a change that has to wait for a switch, so none is asked or held for it.
     Optional<Stop> stop =
         obstacle
@@ -92,29 +93,29 @@ final class Admission {
             .or(() -> stopForUnreachable(tenant, edits))
             .or(() -> stopForMissingLinks(edits))
             .or(() -> stopForUnderlay(edits))
-            .or(() -> stopForClosedEnds(tenant, edits).filter(_ -> !request.isAutomatic()))
+            .or(() -> stopForClosedEnds(tenant, edits).filter(_ -> !pendingCommit.isAutomatic()))
             .or(() -> obstacle.or(() -> obstacleOfPins(tenant)).map(Stop::new));
     if (stop.isPresent() && cannotFit(stop.get().obstacle())) {
       return stop.get();
     }
-    return switch (request.drafter().examine(edits, budget).orElse(null)) {
+    return switch (pendingCommit.changeResolver().examine(edits, budget).orElse(null)) {
       case ResolvedChange.Invalid invalid -> new Stop(invalid.obstacle());
       case ResolvedChange.Edits valid -> stop.isPresent() ? stop.get() : new Go(valid);
       case null -> {
         // One that is waiting anyway isn't examined again for each commit that passes it.
-        if (stop.isPresent() && stop.get().obstacle().passing() && request.isBlocked()) {
+        if (stop.isPresent() && stop.get().obstacle().passing() && pendingCommit.isBlocked()) {
           yield stop.get();
         }
-        request.drafter().examineOnWorker(tenant, edits);
+        pendingCommit.changeResolver().examineOnWorker(tenant, edits);
         yield new Pending();
       }
     };
   }
 
-  private Blocker asMetBy(PendingCommit request, Tenant tenant, Blocker obstacle) {
+  private Blocker asMetBy(PendingCommit pendingCommit, Tenant tenant, Blocker obstacle) {
     return tenant
         .rollback()
-        .filter(rollback -> rollback.isAttemptedBy(request.id()))
+        .filter(rollback -> rollback.isAttemptedBy(pendingCommit.id()))
         .map(rollback -> rollback.waitingOut(obstacle, replica.ledger().ageMs()))
         .orElse(obstacle);
   }
@@ -141,7 +142,7 @@ final class Admission {
                         edits.result(),
                         switches,
                         call.getProvenance().getDeletes(),
-                        tuning.retention())
+                        coreSettings.retention())
                     .filter(bound -> shared.isEmpty() || !bound.passing()))
         .or(() -> shared);
   }
@@ -211,7 +212,8 @@ final class Admission {
     }
     return isConfirmation(call, tenant)
         ? Optional.empty()
-        : RequestIdQuota.of(replica.ledger(), tuning).obstacleToCommit(tenant, call.getRequestId());
+        : RequestIdQuota.of(replica.ledger(), coreSettings)
+            .obstacleToCommit(tenant, call.getRequestId());
   }
 
   /** A switch has rows for only so many live versions, and a wave would need another. */
@@ -315,7 +317,7 @@ final class Admission {
   }
 
   private boolean mayBeClosed(Port end) {
-    return sessions.links().isUnproven(end)
+    return sessions.cablingReports().isUnproven(end)
         || replica.ledger().isUnready(end.switchId(), end.number());
   }
 
@@ -334,9 +336,12 @@ final class Admission {
   private List<SwitchId> unreachable(Tenant tenant, Change difference, Policy result) {
     Fabric fabric = replica.ledger().fabric();
     SortedSet<SwitchId> needed =
-        replica.ledger().cutOffs().awaitedFor(tenant, result, difference.edits().keySet(), fabric);
+        replica
+            .ledger()
+            .isolatedSwitches()
+            .awaitedFor(tenant, result, difference.edits().keySet(), fabric);
     needed.removeIf(sessions::isUp);
-    needed.addAll(sessions.links().closedTo(tenant.committed(), difference));
+    needed.addAll(sessions.cablingReports().closedTo(tenant.committed(), difference));
     needed.addAll(sessions.witnesses().awaitedFor(tenant));
     for (SwitchId unready : replica.ledger().unready()) {
       Edit edit = difference.edits().get(unready);
@@ -354,7 +359,8 @@ final class Admission {
                   });
       // Packets to a switch that has no rule for them are dropped, whether or not it is cut off.
       boolean losesNothing =
-          replica.ledger().cutOffs().contains(unready) && result.sliceOn(unready).isEmpty();
+          replica.ledger().isolatedSwitches().contains(unready)
+              && result.sliceOn(unready).isEmpty();
       if ((sentTo && !losesNothing) || (edit != null && !edit.put().isEmpty())) {
         needed.add(unready);
       }

@@ -13,7 +13,8 @@ final class BlockedSwitchAdvice {
   static String past(List<SwitchId> named, Tenant tenant, Ledger ledger) {
     List<SwitchId> inTheWay = List.copyOf(ledger.inTheWayOf(tenant));
     return !inTheWay.isEmpty()
-            && named.stream().anyMatch(id -> inTheWay.contains(id) || ledger.cutOffs().contains(id))
+            && named.stream()
+                .anyMatch(id -> inTheWay.contains(id) || ledger.isolatedSwitches().contains(id))
         ? ". " + of(inTheWay, tenant)
         : "";
   }

@@ -18,7 +18,7 @@ import java.util.Map;
  * outcome for the id, and is sent again to a new owner like any other.
  */
 record Cancellations(
-    LedgerReplica replica, PendingCommits backlog, Endings endings, CommitWaiters waiters) {
+    LedgerReplica replica, PendingCommits pendingCommits, Endings endings, CommitWaiters waiters) {
   private static final String REVOKED =
       "its token was revoked while it waited. Send it with another token and request id";
 
@@ -32,23 +32,24 @@ record Cancellations(
         reasons.put(step.getRequestId(), REVOKED);
       }
     }
-    for (PendingCommit request : backlog.requests()) {
+    for (PendingCommit pendingCommit : pendingCommits.requests()) {
       // Without a read, the token might only be newer than this copy of the ledger.
-      if (replica.ledger().lacksToken(request.call().getTokenKey()) && backlog.isFresh(request)) {
-        reasons.put(request.id(), REVOKED);
+      if (replica.ledger().lacksToken(pendingCommit.call().getTokenKey())
+          && pendingCommits.isFresh(pendingCommit)) {
+        reasons.put(pendingCommit.id(), REVOKED);
       }
     }
     waiters
         .cancellations()
         .forEach(
             (requestId, by) -> {
-              if (backlog.isUnderWay(tenant, requestId)) {
+              if (pendingCommits.isUnderWay(tenant, requestId)) {
                 reasons.putIfAbsent(requestId, "it was cancelled by " + by);
               } else {
                 refuseInAdvance(tenant, requestId, by);
               }
             });
-    reasons.forEach((requestId, why) -> backlog.refuse(tenant, requestId, cancelled(why)));
+    reasons.forEach((requestId, why) -> pendingCommits.refuse(tenant, requestId, cancelled(why)));
   }
 
   /** The request may be with its client, or with a controller that is looking for the new owner. */

@@ -49,9 +49,9 @@ final class CapacityHolds {
   /** The one that was extended last comes last. */
   private final LinkedHashMap<String, Hold> bySwitch = new LinkedHashMap<>();
 
-  CapacityHolds(Outbox out, CoreSettings tuning) {
+  CapacityHolds(Outbox out, CoreSettings coreSettings) {
     this.out = out;
-    lengthMs = Math.max(MIN_LENGTH_MS, MAX_GRACE_PERIODS * tuning.graceMs());
+    lengthMs = Math.max(MIN_LENGTH_MS, MAX_GRACE_PERIODS * coreSettings.graceMs());
   }
 
   long lengthMs() {
@@ -84,13 +84,15 @@ final class CapacityHolds {
    * The wait of a commit that would put something where room is held, by its latest draft. None
    * waits for longer than one hold. A rollback's room was kept for it.
    */
-  Optional<Wait.Held> holdOn(PendingCommit request, WakeUpTimer timer) {
+  Optional<Wait.Held> holdOn(PendingCommit pendingCommit, WakeUpTimer timer) {
     forgetOld();
-    if (bySwitch.isEmpty() || request.isAutomatic() || request.edits().isEmpty()) {
+    if (bySwitch.isEmpty() || pendingCommit.isAutomatic() || pendingCommit.edits().isEmpty()) {
       return Optional.empty();
     }
-    long sinceMs = request.waitsFor() instanceof Wait.Held held ? held.sinceMs() : out.nowMs();
-    for (Map.Entry<SwitchId, Edit> each : request.edits().get().difference().edits().entrySet()) {
+    long sinceMs =
+        pendingCommit.waitsFor() instanceof Wait.Held held ? held.sinceMs() : out.nowMs();
+    for (Map.Entry<SwitchId, Edit> each :
+        pendingCommit.edits().get().difference().edits().entrySet()) {
       if (bySwitch.get(each.getKey().value()) instanceof Hold hold
           && !each.getValue().put().isEmpty()
           && !timer.reached(Math.min(hold.untilMs, sinceMs + lengthMs))) {

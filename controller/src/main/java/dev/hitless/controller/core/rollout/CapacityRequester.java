@@ -25,9 +25,9 @@ final class CapacityRequester {
 
   private final LedgerReplica replica;
   private final AgentSessions sessions;
-  private final PeerMessenger post;
+  private final PeerMessenger peerMessenger;
   private final Outbox out;
-  private final CoreSettings tuning;
+  private final CoreSettings coreSettings;
 
   /** Where that commit has lacked room. It needs them all at once, so none is taken out. */
   private final Set<SwitchId> starvedOn = new TreeSet<>();
@@ -39,24 +39,24 @@ final class CapacityRequester {
   CapacityRequester(
       LedgerReplica replica,
       AgentSessions sessions,
-      PeerMessenger post,
+      PeerMessenger peerMessenger,
       Outbox out,
-      CoreSettings tuning) {
+      CoreSettings coreSettings) {
     this.replica = replica;
     this.sessions = sessions;
-    this.post = post;
+    this.peerMessenger = peerMessenger;
     this.out = out;
-    this.tuning = tuning;
+    this.coreSettings = coreSettings;
   }
 
-  boolean isStarved(PendingCommit request) {
-    return request == starved;
+  boolean isStarved(PendingCommit pendingCommit) {
+    return pendingCommit == starved;
   }
 
   /** Called again and again while those commits wait for room. The earliest comes first. */
   void askFor(List<PendingCommit> requests, Tenant tenant) {
     var switches = new TreeSet<SwitchId>();
-    requests.forEach(request -> switches.addAll(shortOn(request)));
+    requests.forEach(pendingCommit -> switches.addAll(shortOn(pendingCommit)));
     if (switches.isEmpty()
         || (out.nowMs() - askedMs < CapacityDemand.REPEAT_MS && asked.containsAll(switches))) {
       return;
@@ -64,7 +64,10 @@ final class CapacityRequester {
     asked = switches;
     askedMs = out.nowMs();
     PendingCommit first =
-        requests.stream().filter(request -> needsAHold(request, tenant)).findFirst().orElse(null);
+        requests.stream()
+            .filter(pendingCommit -> needsAHold(pendingCommit, tenant))
+            .findFirst()
+            .orElse(null);
     if (first != starved) {
       starved = first;
       starvedOn.clear();
@@ -76,20 +79,20 @@ final class CapacityRequester {
     switches.forEach(id -> wanted.addSwitches(id.value()));
     starvedOn.forEach(id -> wanted.addStarvedOn(id.value()));
     for (var member : replica.ledger().ownership().members().keySet()) {
-      post.send(member, PeerMessage.newBuilder().setRoomWanted(wanted));
+      peerMessenger.send(member, PeerMessage.newBuilder().setRoomWanted(wanted));
     }
   }
 
-  private static List<SwitchId> shortOn(PendingCommit request) {
-    return request.waitsFor() instanceof Wait.Room room ? room.on() : List.of();
+  private static List<SwitchId> shortOn(PendingCommit pendingCommit) {
+    return pendingCommit.waitsFor() instanceof Wait.Room room ? room.on() : List.of();
   }
 
-  private boolean needsAHold(PendingCommit request, Tenant tenant) {
-    return request.waitsFor() instanceof Wait.Room room
+  private boolean needsAHold(PendingCommit pendingCommit, Tenant tenant) {
+    return pendingCommit.waitsFor() instanceof Wait.Room room
         && !room.on().isEmpty()
         && room.why().getReason() != Refusal.Reason.CONFLICT
-        && request.times.forRoomMs() >= STARVED_AFTER_GRACE_PERIODS * tuning.graceMs()
-        && request.edits().orElse(null) instanceof ResolvedChange.Edits edits
+        && pendingCommit.times.forRoomMs() >= STARVED_AFTER_GRACE_PERIODS * coreSettings.graceMs()
+        && pendingCommit.edits().orElse(null) instanceof ResolvedChange.Edits edits
         && room.on().stream()
             .allMatch(
                 id ->

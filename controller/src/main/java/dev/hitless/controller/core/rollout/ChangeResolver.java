@@ -31,7 +31,7 @@ final class ChangeResolver {
   private static final long BRIEF_STEPS = 50_000_000;
 
   private final LedgerReplica replica;
-  private final JobScheduler workers;
+  private final JobScheduler jobScheduler;
   private final Outbox out;
   private final Call call;
 
@@ -52,19 +52,19 @@ final class ChangeResolver {
   /** {@code followers} gives those of the requests that may share its wave, in order. */
   ChangeResolver(
       LedgerReplica replica,
-      JobScheduler workers,
+      JobScheduler jobScheduler,
       Outbox out,
-      CoreSettings tuning,
+      CoreSettings coreSettings,
       Call call,
       BooleanSupplier isWanted,
       Supplier<List<ChangeResolver>> followers,
       Runnable onNews) {
     this.followers = followers;
     this.replica = replica;
-    this.workers = workers;
+    this.jobScheduler = jobScheduler;
     this.out = out;
     this.call = call;
-    wide = call.hasCompile() || call.getChange().getEditsCount() > tuning.window() / 4;
+    wide = call.hasCompile() || call.getChange().getEditsCount() > coreSettings.window() / 4;
     this.isWanted = isWanted;
     this.onNews = onNews;
   }
@@ -154,7 +154,7 @@ final class ChangeResolver {
     }
     working = true;
     Archive archive = replica.ledger().archive();
-    workers.submit(
+    jobScheduler.submit(
         new JobScheduler.Job<>(
             Rollback.isReserved(call.getRequestId())
                 ? JobScheduler.duty("rollback")

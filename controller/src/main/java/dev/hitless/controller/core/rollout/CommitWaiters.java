@@ -83,11 +83,11 @@ final class CommitWaiters {
   }
 
   private final LedgerReplica replica;
-  private final PeerMessenger post;
+  private final PeerMessenger peerMessenger;
   private final Outbox out;
   private final WakeUpTimer timer;
-  private final SliceWriter delivery;
-  private final InForceAnnouncer claims;
+  private final SliceWriter sliceWriter;
+  private final InForceAnnouncer inForceAnnouncer;
   private final CallMemoryPools budgets;
   private final Runnable onNews;
   private final Map<ReplyAddress, Waiter> waiters = new LinkedHashMap<>();
@@ -95,21 +95,21 @@ final class CommitWaiters {
 
   CommitWaiters(
       LedgerReplica replica,
-      PeerMessenger post,
+      PeerMessenger peerMessenger,
       Outbox out,
       WakeUpTimer timer,
-      SliceWriter delivery,
-      InForceAnnouncer claims,
+      SliceWriter sliceWriter,
+      InForceAnnouncer inForceAnnouncer,
       CallMemoryPools budgets,
       Runnable onNews) {
     this.budgets = budgets;
     this.onNews = onNews;
     this.replica = replica;
-    this.post = post;
+    this.peerMessenger = peerMessenger;
     this.out = out;
     this.timer = timer;
-    this.delivery = delivery;
-    this.claims = claims;
+    this.sliceWriter = sliceWriter;
+    this.inForceAnnouncer = inForceAnnouncer;
     this.takenOverMs = out.nowMs();
   }
 
@@ -225,7 +225,7 @@ final class CommitWaiters {
           boolean waits =
               each.getValue().requestId.equals(requestId) && each.getValue().outcome.isEmpty();
           if (waits) {
-            post.answer(each.getKey(), answer);
+            peerMessenger.answer(each.getKey(), answer);
           }
           return waits;
         });
@@ -239,7 +239,7 @@ final class CommitWaiters {
           boolean lost =
               waiter.byId && waiter.outcome.isEmpty() && !isUnderWay.test(waiter.requestId);
           if (lost) {
-            post.answer(each.getKey(), CallAnswers.SEND_CHANGE);
+            peerMessenger.answer(each.getKey(), CallAnswers.SEND_CHANGE);
           }
           return lost;
         });
@@ -255,7 +255,7 @@ final class CommitWaiters {
   private boolean isShed(ReplyAddress caller, Waiter waiter) {
     if (waiter.room.isEvicted()) {
       out.count(CoreCounters.Name.CALLS_SHED);
-      post.answer(caller, CallAnswers.SHARE_FULL);
+      peerMessenger.answer(caller, CallAnswers.SHARE_FULL);
     }
     return waiter.room.isEvicted();
   }
@@ -267,7 +267,7 @@ final class CommitWaiters {
     }
     Outcome outcome = waiter.outcome.get();
     if (waiter.isAnotherChangeThan(outcome)) {
-      post.answer(caller, reused(outcome));
+      peerMessenger.answer(caller, reused(outcome));
       return true;
     }
     waiter.clock.ifPresent(
@@ -275,14 +275,14 @@ final class CommitWaiters {
             clock.enter(
                 phaseAfter(outcome, tenant).orElse(clock.phase()),
                 out.nowMs(),
-                delivery.lastConfirmed()));
+                sliceWriter.lastConfirmed()));
     Optional<Answer> answer =
         outcome.hasRefusal()
             ? Optional.of(CallAnswers.refused(outcome.getRefusal()))
             : answerIfDue(tenant, waiter, new Version(outcome.getVersion()));
     answer
         .map(due -> due.toBuilder().setAuditedCallId(outcome.getCallId()).build())
-        .ifPresent(due -> post.answer(caller, timed(due, waiter)));
+        .ifPresent(due -> peerMessenger.answer(caller, timed(due, waiter)));
     return answer.isPresent() || timer.reached(waiter.deadlineMs + CallAnswers.PATIENCE_MS);
   }
 
@@ -290,7 +290,7 @@ final class CommitWaiters {
     return outcome.hasRefusal()
         ? Optional.empty()
         : Optional.of(
-            claims.inForce(tenant).value() < outcome.getVersion()
+            inForceAnnouncer.inForce(tenant).value() < outcome.getVersion()
                 ? CommitPhase.FLIPPING
                 : CommitPhase.COLLECTING);
   }
@@ -321,11 +321,11 @@ final class CommitWaiters {
   }
 
   private Optional<Answer> answerIfDue(Tenant tenant, Waiter waiter, Version version) {
-    Version inForce = claims.inForce(tenant);
-    boolean inDoubt = inForce.isBefore(claims.inherited().min(version));
+    Version inForce = inForceAnnouncer.inForce(tenant);
+    boolean inDoubt = inForce.isBefore(inForceAnnouncer.inherited().min(version));
     boolean mayTakeBack =
         waiter.kind == Call.Kind.STATUS
-            || (waiter.kind == Call.Kind.LOOKUP && !claims.inherited().isBefore(version));
+            || (waiter.kind == Call.Kind.LOOKUP && !inForceAnnouncer.inherited().isBefore(version));
     if (inDoubt && mayTakeBack) {
       return timer.reached(waiter.deadlineMs + CallAnswers.PATIENCE_MS * 3 / 4)
           ? Optional.of(doubt(tenant))
@@ -363,12 +363,12 @@ final class CommitWaiters {
   }
 
   private Answer doubt(Tenant tenant) {
-    List<SwitchId> silent = delivery.pendingFor(claims.inherited());
+    List<SwitchId> silent = sliceWriter.pendingFor(inForceAnnouncer.inherited());
     var answer =
         CallAnswers.undecided(
             ("whether version %s of %s is in force is unknown until %s answers or"
                     + " leaves the fabric. Commits go on, and policyOnly reads the policy")
-                .formatted(claims.inherited(), tenant.id(), Admission.named(silent)))
+                .formatted(inForceAnnouncer.inherited(), tenant.id(), Admission.named(silent)))
             .toBuilder();
     silent.forEach(edge -> answer.getUndecidedBuilder().addPendingSwitches(edge.value()));
     return answer.build();
@@ -379,12 +379,12 @@ final class CommitWaiters {
     if (evicted.isEmpty()) {
       return false;
     }
-    List<SwitchId> behind = delivery.pendingFor(version);
+    List<SwitchId> behind = sliceWriter.pendingFor(version);
     return !behind.isEmpty() && evicted.containsAll(behind);
   }
 
   private Answer standing(Tenant tenant, Version version, Stage stage, Version inForce) {
-    List<SwitchId> pending = stage == Stage.COMMITTED ? delivery.pendingFor(version) : List.of();
+    List<SwitchId> pending = stage == Stage.COMMITTED ? sliceWriter.pendingFor(version) : List.of();
     return standing(replica.ledger(), tenant, version, stage, inForce, pending);
   }
 

@@ -39,10 +39,10 @@ final class DryRuns {
           "this change was not checked by its deadline. Give it a longer timeoutMs");
 
   private final LedgerReplica replica;
-  private final PeerMessenger post;
-  private final JobScheduler workers;
+  private final PeerMessenger peerMessenger;
+  private final JobScheduler jobScheduler;
   private final Outbox out;
-  private final CoreSettings tuning;
+  private final CoreSettings coreSettings;
   private final Admission admission;
   private final Map<ReplyAddress, Run> runs = new LinkedHashMap<>();
   private final Map<String, SequencedSet<Run>> byToken = new LinkedHashMap<>();
@@ -50,16 +50,16 @@ final class DryRuns {
   DryRuns(
       LedgerReplica replica,
       AgentSessions sessions,
-      PeerMessenger post,
-      JobScheduler workers,
+      PeerMessenger peerMessenger,
+      JobScheduler jobScheduler,
       Outbox out,
-      CoreSettings tuning) {
+      CoreSettings coreSettings) {
     this.replica = replica;
-    this.post = post;
-    this.workers = workers;
+    this.peerMessenger = peerMessenger;
+    this.jobScheduler = jobScheduler;
     this.out = out;
-    this.tuning = tuning;
-    admission = new Admission(replica, sessions, tuning);
+    this.coreSettings = coreSettings;
+    admission = new Admission(replica, sessions, coreSettings);
   }
 
   /** Call it after a read of the ledger. A call that is sent again joins its first sending. */
@@ -67,7 +67,7 @@ final class DryRuns {
     if (runs.containsKey(caller)) {
       return;
     } else if (call.getById()) {
-      post.answer(caller, CallAnswers.SEND_CHANGE);
+      peerMessenger.answer(caller, CallAnswers.SEND_CHANGE);
     } else {
       out.count(CoreCounters.Name.DRY_RUNS);
       var run = new Run(caller, call);
@@ -99,7 +99,7 @@ final class DryRuns {
     private final ReplyAddress caller;
     private final Call call;
     private final long deadlineMs;
-    private final ChangeResolver drafter;
+    private final ChangeResolver changeResolver;
     private boolean begun;
 
     /** The answer if the rules are valid, as of the moment when their examination began. */
@@ -109,12 +109,12 @@ final class DryRuns {
       this.caller = caller;
       this.call = call;
       deadlineMs = out.nowMs() + Integer.toUnsignedLong(call.getTimeoutMs());
-      drafter =
+      changeResolver =
           new ChangeResolver(
               replica,
-              workers,
+              jobScheduler,
               out,
-              tuning,
+              coreSettings,
               call,
               () -> runs.get(caller) == this,
               List::of,
@@ -129,7 +129,7 @@ final class DryRuns {
       begun = true;
       if (preview.isPresent()) {
         answer(
-            drafter.latest().orElseThrow() instanceof ResolvedChange.Invalid invalid
+            changeResolver.latest().orElseThrow() instanceof ResolvedChange.Invalid invalid
                 ? refusal(invalid.obstacle())
                 : preview.get());
         return;
@@ -139,7 +139,7 @@ final class DryRuns {
       if (obstacle.isPresent()) {
         answer(refusal(obstacle.get()));
       } else {
-        drafter
+        changeResolver
             .draft(tenant, tenant.committed(), new WorkBudget(0))
             .ifPresent(draft -> onDraft(tenant, draft));
       }
@@ -155,7 +155,7 @@ final class DryRuns {
             answer(refusal(obstacle.get()));
           } else {
             preview = obstacle.map(DryRuns::refusal).or(() -> Optional.of(describe(tenant, edits)));
-            drafter.examineOnWorker(tenant, edits);
+            changeResolver.examineOnWorker(tenant, edits);
           }
         }
       }
@@ -166,7 +166,7 @@ final class DryRuns {
       byToken.computeIfPresent(
           CallMemoryPool.tokenOf(call),
           (_, line) -> line.remove(this) && line.isEmpty() ? null : line);
-      post.answer(caller, answer);
+      peerMessenger.answer(caller, answer);
     }
   }
 

@@ -26,15 +26,15 @@ final class Endings {
 
   private final LedgerReplica replica;
   private final Outbox out;
-  private final CoreSettings tuning;
+  private final CoreSettings coreSettings;
   private final Set<String> refused = new HashSet<>();
   private final List<Verdict> refusals = new ArrayList<>();
   private final Map<String, Answer> unrecorded = new LinkedHashMap<>();
 
-  Endings(LedgerReplica replica, Outbox out, CoreSettings tuning) {
+  Endings(LedgerReplica replica, Outbox out, CoreSettings coreSettings) {
     this.replica = replica;
     this.out = out;
-    this.tuning = tuning;
+    this.coreSettings = coreSettings;
   }
 
   /** It ends with that answer, and has no outcome. */
@@ -61,8 +61,10 @@ final class Endings {
     why = why.length() > MAX_MESSAGE_LENGTH ? why.substring(0, MAX_MESSAGE_LENGTH) + "..." : why;
     Optional<Answer> instead =
         refusal.getReason() == Refusal.Reason.CANCELLED
-            ? RequestIdQuota.of(replica.ledger(), tuning).inPlaceOfCancellation(account, requestId)
-            : RequestIdQuota.of(replica.ledger(), tuning).inPlaceOfRefusal(account, requestId, why);
+            ? RequestIdQuota.of(replica.ledger(), coreSettings)
+                .inPlaceOfCancellation(account, requestId)
+            : RequestIdQuota.of(replica.ledger(), coreSettings)
+                .inPlaceOfRefusal(account, requestId, why);
     if (instead.isPresent()) {
       dismiss(requestId, instead.get());
       return;
@@ -106,11 +108,11 @@ final class Endings {
   }
 
   /** Whether it ends now, or only waits to be ended. */
-  boolean isEnding(PendingCommit request) {
-    return out.nowMs() >= request.deadlineMs()
-        || refused.contains(request.id())
-        || unrecorded.containsKey(request.id())
-        || replica.ledger().lacksToken(request.call().getTokenKey());
+  boolean isEnding(PendingCommit pendingCommit) {
+    return out.nowMs() >= pendingCommit.deadlineMs()
+        || refused.contains(pendingCommit.id())
+        || unrecorded.containsKey(pendingCommit.id())
+        || replica.ledger().lacksToken(pendingCommit.call().getTokenKey());
   }
 
   long refusalBytes() {

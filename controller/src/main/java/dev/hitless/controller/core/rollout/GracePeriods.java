@@ -72,9 +72,9 @@ final class GracePeriods {
 
   private final LedgerReplica replica;
   private final AgentSessions sessions;
-  private final JobScheduler workers;
+  private final JobScheduler jobScheduler;
   private final Outbox out;
-  private final CoreSettings tuning;
+  private final CoreSettings coreSettings;
   private final WakeUpTimer timer;
   private final TenantId id;
   private final Runnable onNews;
@@ -85,17 +85,17 @@ final class GracePeriods {
   GracePeriods(
       LedgerReplica replica,
       AgentSessions sessions,
-      JobScheduler workers,
+      JobScheduler jobScheduler,
       Outbox out,
-      CoreSettings tuning,
+      CoreSettings coreSettings,
       WakeUpTimer timer,
       TenantId id,
       Runnable onNews) {
     this.replica = replica;
     this.sessions = sessions;
-    this.workers = workers;
+    this.jobScheduler = jobScheduler;
     this.out = out;
-    this.tuning = tuning;
+    this.coreSettings = coreSettings;
     this.timer = timer;
     this.id = id;
     this.onNews = onNews;
@@ -109,7 +109,7 @@ final class GracePeriods {
   /** If the ledger knows it first, an earlier owner has seen it. That period gets some slack. */
   private long leftByMs(Version old, Tenant tenant) {
     return old.isBefore(tenant.inForce())
-        ? Math.min(out.nowMs(), replica.flips().leftByMs(id, old) + tuning.graceMs())
+        ? Math.min(out.nowMs(), replica.flips().leftByMs(id, old) + coreSettings.graceMs())
         : out.nowMs();
   }
 
@@ -125,7 +125,7 @@ final class GracePeriods {
       for (Period period : under.served) {
         period.drained = true;
         // Packets that were held up get as much slack as the others.
-        period.endsMs = Math.max(period.beganMs, drain.lateMs()) + tuning.graceMs();
+        period.endsMs = Math.max(period.beganMs, drain.lateMs()) + coreSettings.graceMs();
       }
       return true;
     } else if (under.served.stream()
@@ -191,7 +191,7 @@ final class GracePeriods {
     Fabric fabric = replica.ledger().fabric();
     long sinceMs = served.stream().mapToLong(period -> period.beganMs).max().orElseThrow();
     var harmless = new HashMap<SwitchId, Boolean>();
-    workers.submit(
+    jobScheduler.submit(
         new JobScheduler.Job<>(
             WORKERS_TURN,
             id,
@@ -203,7 +203,7 @@ final class GracePeriods {
                         .drains()
                         .begin(
                             footprint,
-                            sinceMs + tuning.graceMs() / 16,
+                            sinceMs + coreSettings.graceMs() / 16,
                             on -> isExcused(on, versions, harmless),
                             onNews)));
   }
@@ -230,7 +230,7 @@ final class GracePeriods {
   }
 
   private long longestMs() {
-    return Math.max(tuning.graceMs(), PacketDrain.WITHOUT_EVIDENCE_MS);
+    return Math.max(coreSettings.graceMs(), PacketDrain.WITHOUT_EVIDENCE_MS);
   }
 
   /** When the first of them ends without evidence. */

@@ -11,11 +11,11 @@ import java.util.Optional;
  * The first release said it before the ledger heard of it, so its tenants may be in doubt.
  */
 final class InForceAnnouncer {
-  private final SliceWriter delivery;
+  private final SliceWriter sliceWriter;
   private final Version inherited;
 
-  InForceAnnouncer(SliceWriter delivery, Tenant tenant) {
-    this.delivery = delivery;
+  InForceAnnouncer(SliceWriter sliceWriter, Tenant tenant) {
+    this.sliceWriter = sliceWriter;
     this.inherited = mostClaimed(tenant);
   }
 
@@ -40,14 +40,14 @@ final class InForceAnnouncer {
 
   /** Adds to that progress what must be recorded before it is said, or ends a doubt. */
   Optional<Progress> withAnnouncement(Optional<Progress> progress, Tenant tenant) {
-    Version proven = delivery.inForce().max(tenant.announced());
+    Version proven = sliceWriter.inForce().max(tenant.announced());
     boolean exact = !proven.isBefore(inherited);
     if (tenant.announced().isBefore(exact ? proven.max(mostClaimed(tenant)) : proven)) {
       return Optional.of(
           progress
               .map(Progress::toBuilder)
               .orElseGet(Progress::newBuilder)
-              .setInForce(delivery.stamped().value())
+              .setInForce(sliceWriter.stamped().value())
               .setAnnounced(proven.value())
               .setInForceExact(exact)
               .build());

@@ -40,11 +40,11 @@ record LateCommits(LedgerReplica replica, AgentSessions sessions) {
   record TurnAway(Answer answer) implements Ending {}
 
   /** For one that is in no wave, and whose wait has just been checked. */
-  Ending ofWaiting(PendingCommit request, Tenant tenant) {
-    List<SwitchId> blamed = request.toBlameOf(request.times.awaited());
+  Ending ofWaiting(PendingCommit pendingCommit, Tenant tenant) {
+    List<SwitchId> blamed = pendingCommit.toBlameOf(pendingCommit.times.awaited());
     return ending(
-        request,
-        switch (request.waitsFor()) {
+        pendingCommit,
+        switch (pendingCommit.waitsFor()) {
           case Wait.Switches _ ->
               naming(
                   blamed,
@@ -56,8 +56,9 @@ record LateCommits(LedgerReplica replica, AgentSessions sessions) {
                   blamed,
                   ids -> timedOut("while the change waited to hear from " + Admission.named(ids)));
           case Wait.Declined declined -> naming(blamed, _ -> declined.why());
-          case Wait.Room room -> Optional.of(room.why()).filter(_ -> !request.hasLostTime());
-          case Wait.Rollback(Refusal why) -> Optional.of(why).filter(_ -> !request.hasLostTime());
+          case Wait.Room room -> Optional.of(room.why()).filter(_ -> !pendingCommit.hasLostTime());
+          case Wait.Rollback(Refusal why) ->
+              Optional.of(why).filter(_ -> !pendingCommit.hasLostTime());
           case Wait.Earlier(Refusal why) -> Optional.of(why);
           case Wait.Turn _, Wait.Order _, Wait.Begin _, Wait.Prepare _, Wait.Held _ ->
               Optional.empty();
@@ -66,8 +67,10 @@ record LateCommits(LedgerReplica replica, AgentSessions sessions) {
 
   /** For one whose wave is being aborted, since those switches have yet to confirm it. */
   Ending ofBegun(
-      PendingCommit request, List<SwitchId> unprepared, Function<List<SwitchId>, Refusal> why) {
-    return ending(request, naming(request.toBlameOf(unprepared), why));
+      PendingCommit pendingCommit,
+      List<SwitchId> unprepared,
+      Function<List<SwitchId>, Refusal> why) {
+    return ending(pendingCommit, naming(pendingCommit.toBlameOf(unprepared), why));
   }
 
   private static Optional<Refusal> naming(
@@ -75,9 +78,9 @@ record LateCommits(LedgerReplica replica, AgentSessions sessions) {
     return blamed.isEmpty() ? Optional.empty() : Optional.of(why.apply(blamed));
   }
 
-  private Ending ending(PendingCommit request, Optional<Refusal> forCause) {
+  private Ending ending(PendingCommit pendingCommit, Optional<Refusal> forCause) {
     Optional<String> fault = faultOfTheControllers();
-    if (request.isAutomatic()) {
+    if (pendingCommit.isAutomatic()) {
       // It has no caller, and each attempt needs an outcome.
       return new Refuse(
           forCause
@@ -89,17 +92,17 @@ record LateCommits(LedgerReplica replica, AgentSessions sessions) {
               "the deadline passed " + fault.get() + SEND_AGAIN + ", and see: hitless status"));
     } else if (forCause.isPresent()) {
       return new Refuse(forCause.get());
-    } else if (request.hasTimeForItsOwnWorkOnly()) {
+    } else if (pendingCommit.hasTimeForItsOwnWorkOnly()) {
       return new Refuse(timedOut("before the change had been checked and recorded"));
     }
-    return turnAway(request);
+    return turnAway(pendingCommit);
   }
 
-  static TurnAway turnAway(PendingCommit request) {
+  static TurnAway turnAway(PendingCommit pendingCommit) {
     return new TurnAway(
-        request.early
+        pendingCommit.early
             ? TOO_EARLY
-            : request
+            : pendingCommit
                 .waitsFor()
                 .heldFor()
                 .map(

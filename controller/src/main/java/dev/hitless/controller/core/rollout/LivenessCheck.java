@@ -65,7 +65,8 @@ final class LivenessCheck {
   }
 
   /** Has a change that could otherwise begin wait for the switches that are yet to answer. */
-  Admission.Judgement review(Admission.Judgement judgement, PendingCommit request, Tenant tenant) {
+  Admission.Judgement review(
+      Admission.Judgement judgement, PendingCommit pendingCommit, Tenant tenant) {
     if (tenant.harmless().isEmpty()
         || !(judgement instanceof Admission.Go(ResolvedChange.Edits edits))) {
       return judgement;
@@ -73,16 +74,16 @@ final class LivenessCheck {
     Ledger ledger = replica.ledger();
     Set<SwitchId> awaited =
         ledger
-            .cutOffs()
+            .isolatedSwitches()
             .awaitedFor(
                 tenant, edits.result(), edits.difference().edits().keySet(), ledger.fabric());
-    if (request.echoRound.number < MAX_ROUNDS
-        && unheardOf(awaited, request).isEmpty()
+    if (pendingCommit.echoRound.number < MAX_ROUNDS
+        && unheardOf(awaited, pendingCommit).isEmpty()
         && awaited.stream().anyMatch(this::isStale)) {
-      request.echoRound.number++;
-      request.echoRound.sinceMs = out.nowMs();
+      pendingCommit.echoRound.number++;
+      pendingCommit.echoRound.sinceMs = out.nowMs();
     }
-    List<SwitchId> unheard = unheardOf(awaited, request);
+    List<SwitchId> unheard = unheardOf(awaited, pendingCommit);
     ask(unheard);
     List<SwitchId> overdue = unheard.stream().filter(this::isOverdue).toList();
     if (!overdue.isEmpty()) {
@@ -92,12 +93,12 @@ final class LivenessCheck {
     return unheard.isEmpty() ? judgement : new Admission.Unheard(unheard);
   }
 
-  private List<SwitchId> unheardOf(Set<SwitchId> switches, PendingCommit request) {
+  private List<SwitchId> unheardOf(Set<SwitchId> switches, PendingCommit pendingCommit) {
     return switches.stream()
         .filter(
             id ->
                 !(echoes.get(id) instanceof Echoed echo
-                    && echo.sentMs() >= request.echoRound.sinceMs))
+                    && echo.sentMs() >= pendingCommit.echoRound.sinceMs))
         .toList();
   }
 

@@ -33,7 +33,7 @@ final class PendingCommit {
 
   private final Call call;
   private final long arrivedMs;
-  private final ChangeResolver drafter;
+  private final ChangeResolver changeResolver;
 
   /** Empty for a controller's own rollback. */
   final Optional<CallMemoryPool.Claim> memory;
@@ -53,13 +53,13 @@ final class PendingCommit {
       Call call,
       LongSupplier nowMs,
       SwitchDowntimes downtimes,
-      ChangeResolver drafter,
+      ChangeResolver changeResolver,
       Optional<CallMemoryPool.Claim> memory,
       boolean early) {
     this.call = call;
     this.nowMs = nowMs;
     arrivedMs = nowMs.getAsLong();
-    this.drafter = drafter;
+    this.changeResolver = changeResolver;
     this.memory = memory;
     this.early = early;
     times = new WaitTimes(() -> downtimes.listenedUntil(nowMs.getAsLong()), usualWayMs());
@@ -104,7 +104,7 @@ final class PendingCommit {
   long deadlineMs() {
     return arrivedMs
         + Integer.toUnsignedLong(call.getTimeoutMs())
-        + (isAutomatic() ? drafter.workedMs() : 0);
+        + (isAutomatic() ? changeResolver.workedMs() : 0);
   }
 
   /**
@@ -171,7 +171,7 @@ final class PendingCommit {
    */
   void onDrafted() {
     if (call.hasRollbackTo() || call.hasCompile()) {
-      memory.ifPresent(claim -> claim.holdDraft(drafter.bytesHeld()));
+      memory.ifPresent(claim -> claim.holdDraft(changeResolver.bytesHeld()));
     }
   }
 
@@ -196,7 +196,8 @@ final class PendingCommit {
     long spentMs = onTheWayMs + Math.min(nowMs.getAsLong(), deadlineMs()) - arrivedMs;
     return early
         ? -1
-        : allowedMs - (spentMs - drafter.workedMs() - times.beginningMs() - waitedForCauseMs);
+        : allowedMs
+            - (spentMs - changeResolver.workedMs() - times.beginningMs() - waitedForCauseMs);
   }
 
   boolean hasLostTime() {
@@ -216,13 +217,13 @@ final class PendingCommit {
     return ((long) call.getTimeoutMs() + call.getTimeoutUsedMs()) / 4;
   }
 
-  ChangeResolver drafter() {
-    return drafter;
+  ChangeResolver changeResolver() {
+    return changeResolver;
   }
 
   /** Its latest draft, which may no longer hold. */
   Optional<ResolvedChange.Edits> edits() {
-    return drafter.latest().orElse(null) instanceof ResolvedChange.Edits edits
+    return changeResolver.latest().orElse(null) instanceof ResolvedChange.Edits edits
         ? Optional.of(edits)
         : Optional.empty();
   }
@@ -245,8 +246,8 @@ final class PendingCommit {
    * switch.
    */
   boolean interferesWith(PendingCommit other) {
-    return !(drafter.latest().orElse(null) instanceof ResolvedChange.Edits mine
-            && other.drafter.latest().orElse(null) instanceof ResolvedChange.Edits theirs)
+    return !(changeResolver.latest().orElse(null) instanceof ResolvedChange.Edits mine
+            && other.changeResolver.latest().orElse(null) instanceof ResolvedChange.Edits theirs)
         || mine.asked().mayInterfereWith(theirs.asked());
   }
 }

@@ -46,9 +46,9 @@ final class PendingCommits {
 
   private final LedgerReplica replica;
   private final AgentSessions sessions;
-  private final JobScheduler workers;
+  private final JobScheduler jobScheduler;
   private final Outbox out;
-  private final CoreSettings tuning;
+  private final CoreSettings coreSettings;
   private final WakeUpTimer timer;
   private final FairQueue.Place place;
   private final CallMemoryPools budgets;
@@ -65,9 +65,9 @@ final class PendingCommits {
   PendingCommits(
       LedgerReplica replica,
       AgentSessions sessions,
-      JobScheduler workers,
+      JobScheduler jobScheduler,
       Outbox out,
-      CoreSettings tuning,
+      CoreSettings coreSettings,
       WakeUpTimer timer,
       FairQueue.Place place,
       CallMemoryPools budgets,
@@ -80,9 +80,9 @@ final class PendingCommits {
     this.budgets = budgets;
     this.replica = replica;
     this.sessions = sessions;
-    this.workers = workers;
+    this.jobScheduler = jobScheduler;
     this.out = out;
-    this.tuning = tuning;
+    this.coreSettings = coreSettings;
     this.timer = timer;
     this.onNews = onNews;
     this.planner = planner;
@@ -108,9 +108,9 @@ final class PendingCommits {
 
   void add(Call call) {
     if (!requests.containsKey(call.getRequestId())) {
-      PendingCommit request = newRequest(call);
-      requests.put(request.id(), request);
-      request.memory.ifPresent(claim -> claim.moveTo(budgets.ready()));
+      PendingCommit pendingCommit = newRequest(call);
+      requests.put(pendingCommit.id(), pendingCommit);
+      pendingCommit.memory.ifPresent(claim -> claim.moveTo(budgets.ready()));
     }
   }
 
@@ -129,43 +129,52 @@ final class PendingCommits {
     BooleanSupplier isWanted =
         () ->
             find(call.getRequestId())
-                .filter(request -> request.call() == call && out.nowMs() < request.deadlineMs())
+                .filter(
+                    pendingCommit ->
+                        pendingCommit.call() == call && out.nowMs() < pendingCommit.deadlineMs())
                 .isPresent();
     Runnable onDrafted =
         () -> {
           find(call.getRequestId()).ifPresent(PendingCommit::onDrafted);
           onNews.run();
         };
-    var drafter =
+    var changeResolver =
         new ChangeResolver(
-            replica, workers, out, tuning, call, isWanted, () -> followersOf(call), onDrafted);
+            replica,
+            jobScheduler,
+            out,
+            coreSettings,
+            call,
+            isWanted,
+            () -> followersOf(call),
+            onDrafted);
     if (Rollback.isReserved(call.getRequestId())) {
       return new PendingCommit(
-          call, out::nowMs, sessions.silences(), drafter, Optional.empty(), false);
+          call, out::nowMs, sessions.switchDowntimes(), changeResolver, Optional.empty(), false);
     }
     var memory =
         new CallMemoryPool.Claim(call, call.getSerializedSize(), () -> shed(call.getRequestId()));
     return new PendingCommit(
         call,
         out::nowMs,
-        sessions.silences(),
-        drafter,
+        sessions.switchDowntimes(),
+        changeResolver,
         Optional.of(memory),
         sessions.awaitsAgents());
   }
 
   private List<ChangeResolver> followersOf(Call call) {
     return requests.values().stream()
-        .dropWhile(request -> !request.id().equals(call.getRequestId()))
+        .dropWhile(pendingCommit -> !pendingCommit.id().equals(call.getRequestId()))
         .skip(1)
-        .takeWhile(request -> request.waitsFor() instanceof Wait.Turn)
+        .takeWhile(pendingCommit -> pendingCommit.waitsFor() instanceof Wait.Turn)
         .limit(MAX_FOLLOWERS)
-        .map(PendingCommit::drafter)
+        .map(PendingCommit::changeResolver)
         .toList();
   }
 
   Optional<ByteString> fingerprintOf(String requestId) {
-    return find(requestId).map(request -> request.call().getFingerprint());
+    return find(requestId).map(pendingCommit -> pendingCommit.call().getFingerprint());
   }
 
   void bind(String requestId, ByteString fingerprint, String account) {
@@ -210,11 +219,13 @@ final class PendingCommits {
 
   /** Whether one of the chosen requests could be expected to begin if that wave were aborted. */
   boolean couldBeginInPlaceOf(Wave wave, Tenant tenant, Predicate<PendingCommit> chosen) {
-    var budget = new WorkBudget(tuning.inlineSteps());
+    var budget = new WorkBudget(coreSettings.inlineSteps());
     return requests.values().stream()
-        .filter(request -> !wave.includes(request.id()) && !endings.isEnding(request))
+        .filter(
+            pendingCommit -> !wave.includes(pendingCommit.id()) && !endings.isEnding(pendingCommit))
         .filter(chosen)
-        .anyMatch(request -> planner.couldBeginInPlaceOf(wave, request, tenant, budget));
+        .anyMatch(
+            pendingCommit -> planner.couldBeginInPlaceOf(wave, pendingCommit, tenant, budget));
   }
 
   /** Ends the requests whose time is up, other than those that the open wave decides. */
@@ -224,28 +235,28 @@ final class PendingCommits {
             .flatMap(wave -> wave.steps().stream())
             .map(Step::getRequestId)
             .collect(Collectors.toSet());
-    var budget = new WorkBudget(tuning.inlineSteps());
-    for (PendingCommit request : requests.values()) {
-      if (begun.contains(request.id())) {
-        request.await(Wait.PREPARE);
+    var budget = new WorkBudget(coreSettings.inlineSteps());
+    for (PendingCommit pendingCommit : requests.values()) {
+      if (begun.contains(pendingCommit.id())) {
+        pendingCommit.await(Wait.PREPARE);
         continue;
-      } else if (request.waitsFor() instanceof Wait.Begin
-          || request.waitsFor() instanceof Wait.Prepare) {
-        request.await(Wait.TURN);
+      } else if (pendingCommit.waitsFor() instanceof Wait.Begin
+          || pendingCommit.waitsFor() instanceof Wait.Prepare) {
+        pendingCommit.await(Wait.TURN);
       }
-      planner.followWindow(request, tenant);
-      planner.refuseIfOutdated(request, tenant);
-      if (endings.isBeingRefused(request.id())) {
+      planner.followWindow(pendingCommit, tenant);
+      planner.refuseIfOutdated(pendingCommit, tenant);
+      if (endings.isBeingRefused(pendingCommit.id())) {
         continue;
-      } else if (timer.reached(request.deadlineMs())) {
-        planner.lookAgain(request, tenant, budget);
-        end(tenant, request, late.ofWaiting(request, tenant));
-      } else if (!request.isAutomatic()
+      } else if (timer.reached(pendingCommit.deadlineMs())) {
+        planner.lookAgain(pendingCommit, tenant, budget);
+        end(tenant, pendingCommit, late.ofWaiting(pendingCommit, tenant));
+      } else if (!pendingCommit.isAutomatic()
           // One that was in a wave is first in line, and is held to the margin instead.
-          && !request.wasUndone()
-          && timer.reached(request.lastChanceMs(place.lastWaveMs()))
-          && timer.reached(out.nowMs() + request.slackMs() + 1)) {
-        turnAway(request);
+          && !pendingCommit.wasUndone()
+          && timer.reached(pendingCommit.lastChanceMs(place.lastWaveMs()))
+          && timer.reached(out.nowMs() + pendingCommit.slackMs() + 1)) {
+        turnAway(pendingCommit);
       }
     }
   }
@@ -255,12 +266,12 @@ final class PendingCommits {
    * it have waited for those that are {@code stuck}, if they turn out to need them too.
    */
   void onWaveFailed(List<SwitchId> unprepared, List<SwitchId> stuck, long waveMs) {
-    for (PendingCommit request : requests.values()) {
-      if (request.waitsFor() instanceof Wait.Prepare) {
-        request.times.onWaveFailed(unprepared, waveMs);
-        request.onUndone();
-      } else if (request.waitsFor() instanceof Wait.Turn) {
-        request.times.onWaveFailed(stuck, waveMs);
+    for (PendingCommit pendingCommit : requests.values()) {
+      if (pendingCommit.waitsFor() instanceof Wait.Prepare) {
+        pendingCommit.times.onWaveFailed(unprepared, waveMs);
+        pendingCommit.onUndone();
+      } else if (pendingCommit.waitsFor() instanceof Wait.Turn) {
+        pendingCommit.times.onWaveFailed(stuck, waveMs);
       }
     }
   }
@@ -270,18 +281,18 @@ final class PendingCommits {
       Tenant tenant, List<SwitchId> unprepared, Function<List<SwitchId>, Refusal> why) {
     List<PendingCommit> expired =
         requests.values().stream()
-            .filter(request -> request.waitsFor() instanceof Wait.Prepare)
-            .filter(request -> timer.reached(request.deadlineMs()))
+            .filter(pendingCommit -> pendingCommit.waitsFor() instanceof Wait.Prepare)
+            .filter(pendingCommit -> timer.reached(pendingCommit.deadlineMs()))
             .toList();
     out.count(CoreCounters.Name.COMMITS_EXPIRED, expired.size());
     expired.forEach(each -> end(tenant, each, late.ofBegun(each, unprepared, why)));
     return expired;
   }
 
-  private void end(Tenant tenant, PendingCommit request, LateCommits.Ending ending) {
+  private void end(Tenant tenant, PendingCommit pendingCommit, LateCommits.Ending ending) {
     switch (ending) {
-      case LateCommits.Refuse(Refusal why) -> refuse(tenant, request.id(), why);
-      case LateCommits.TurnAway(Answer answer) -> turnAway(request, answer);
+      case LateCommits.Refuse(Refusal why) -> refuse(tenant, pendingCommit.id(), why);
+      case LateCommits.TurnAway(Answer answer) -> turnAway(pendingCommit, answer);
     }
   }
 
@@ -296,10 +307,10 @@ final class PendingCommits {
     marginMs = Math.min(Math.max(2 * marginMs, FIRST_MARGIN_MS), mostMs);
     List<PendingCommit> ready =
         requests.values().stream()
-            .filter(request -> !endings.isEnding(request) && !request.isBlocked())
+            .filter(pendingCommit -> !endings.isEnding(pendingCommit) && !pendingCommit.isBlocked())
             .toList();
     List<PendingCommit> tooLate =
-        ready.stream().filter(request -> lacksMargin(request, tenant)).toList();
+        ready.stream().filter(pendingCommit -> lacksMargin(pendingCommit, tenant)).toList();
     if (tooLate.size() < ready.size()) {
       tooLate.forEach(this::turnAway);
     } else if (ready.isEmpty()) {
@@ -307,25 +318,26 @@ final class PendingCommits {
     }
   }
 
-  private boolean lacksMargin(PendingCommit request, Tenant tenant) {
-    return request.deadlineMs() - out.nowMs() < Math.min(marginMs, 3 * request.quarterMs())
-        && !Rollback.isReserved(request.id())
-        && !Admission.isConfirmation(request.call(), tenant);
+  private boolean lacksMargin(PendingCommit pendingCommit, Tenant tenant) {
+    return pendingCommit.deadlineMs() - out.nowMs()
+            < Math.min(marginMs, 3 * pendingCommit.quarterMs())
+        && !Rollback.isReserved(pendingCommit.id())
+        && !Admission.isConfirmation(pendingCommit.call(), tenant);
   }
 
   void onWaveInTime() {
     marginMs = 0;
   }
 
-  private void turnAway(PendingCommit request) {
-    turnAway(request, LateCommits.turnAway(request).answer());
+  private void turnAway(PendingCommit pendingCommit) {
+    turnAway(pendingCommit, LateCommits.turnAway(pendingCommit).answer());
   }
 
   /** Nothing is recorded, since nothing is wrong with the commit, and it may be sent again. */
-  private void turnAway(PendingCommit request, Answer answer) {
-    if (!endings.isBeingRefused(request.id())) {
+  private void turnAway(PendingCommit pendingCommit, Answer answer) {
+    if (!endings.isBeingRefused(pendingCommit.id())) {
       out.count(CoreCounters.Name.COMMITS_TOO_LATE);
-      endings.dismiss(request.id(), answer);
+      endings.dismiss(pendingCommit.id(), answer);
     }
   }
 
@@ -355,11 +367,12 @@ final class PendingCommits {
     int edges = tenant.committed().edgeCount();
     var tokens = new LinkedHashSet<String>();
     long cost = 0;
-    for (PendingCommit request : requests.values()) {
-      tokens.add(CallMemoryPool.tokenOf(request.call()));
-      cost = Math.max(cost, CommitCost.of(request.call().getChange(), edges));
+    for (PendingCommit pendingCommit : requests.values()) {
+      tokens.add(CallMemoryPool.tokenOf(pendingCommit.call()));
+      cost = Math.max(cost, CommitCost.of(pendingCommit.call().getChange(), edges));
     }
-    if (sessions.doubtsLedger() || requests.values().iterator().next().drafter().isWorking()) {
+    if (sessions.doubtsLedger()
+        || requests.values().iterator().next().changeResolver().isWorking()) {
       place.leave();
       return Optional.empty();
     } else if (!place.ask(tokens, requests.size(), cost)) {
@@ -367,9 +380,11 @@ final class PendingCommits {
       return Optional.empty();
     }
     WavePlanner.Plan plan = planner.plan(requests.values(), tenant);
-    for (PendingCommit request : plan.waiting()) {
-      CallMemoryPool budget = request.isBlocked() ? budgets.blocked() : budgets.ready();
-      request.memory.ifPresent(claim -> claim.moveTo(budget, request.drafter().bytesHeld()));
+    for (PendingCommit pendingCommit : plan.waiting()) {
+      CallMemoryPool callMemoryPool =
+          pendingCommit.isBlocked() ? budgets.blocked() : budgets.ready();
+      pendingCommit.memory.ifPresent(
+          claim -> claim.moveTo(callMemoryPool, pendingCommit.changeResolver().bytesHeld()));
     }
     plan.wave()
         .ifPresentOrElse(
@@ -379,18 +394,18 @@ final class PendingCommits {
 
   /** Those for which the turn is expected to come too late hear of that at once. */
   private void keepWaiting(long turnMs) {
-    for (PendingCommit request : requests.values()) {
-      if (!request.isAutomatic()
-          && !endings.isEnding(request)
-          && !request.isBlocked()
-          && turnMs > request.lastChanceMs(0)) {
-        turnAway(request);
+    for (PendingCommit pendingCommit : requests.values()) {
+      if (!pendingCommit.isAutomatic()
+          && !endings.isEnding(pendingCommit)
+          && !pendingCommit.isBlocked()
+          && turnMs > pendingCommit.lastChanceMs(0)) {
+        turnAway(pendingCommit);
       }
     }
   }
 
   /** Whether the ledger has been read since the request arrived. If not, it will be. */
-  boolean isFresh(PendingCommit request) {
-    return request.isFresh(replica, onNews);
+  boolean isFresh(PendingCommit pendingCommit) {
+    return pendingCommit.isFresh(replica, onNews);
   }
 }

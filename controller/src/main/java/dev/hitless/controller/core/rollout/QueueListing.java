@@ -18,27 +18,30 @@ record QueueListing(
     LedgerReplica replica,
     Outbox out,
     Tenant tenant,
-    PendingCommits backlog,
+    PendingCommits pendingCommits,
     Function<String, CommitPhase> phases) {
   private static final int MAX_SWITCHES_NAMED = 10;
 
   /** {@code unprepared} are the switches that the open wave waits for. */
   List<QueuedCommit> list(List<SwitchId> unprepared) {
     var commits = new ArrayList<QueuedCommit>();
-    for (PendingCommit request : backlog.requests()) {
-      var commit = describe(request.id(), request.call().getProvenance(), request.deadlineMs());
-      long ageMs = out.nowMs() - request.arrivedMs() + request.call().getTimeoutUsedMs();
+    for (PendingCommit pendingCommit : pendingCommits.requests()) {
+      var commit =
+          describe(
+              pendingCommit.id(), pendingCommit.call().getProvenance(), pendingCommit.deadlineMs());
+      long ageMs =
+          out.nowMs() - pendingCommit.arrivedMs() + pendingCommit.call().getTimeoutUsedMs();
       commit.setAgeMs((int) ageMs);
       if (commit.getPhase() == CommitPhase.HELD_BACK) {
-        request.waitsFor().heldFor().ifPresent(commit::setHeldFor);
-        addPending(commit, request.waitsFor().switches());
+        pendingCommit.waitsFor().heldFor().ifPresent(commit::setHeldFor);
+        addPending(commit, pendingCommit.waitsFor().switches());
       } else if (commit.getPhase() == CommitPhase.PREPARING) {
         addPending(commit, unprepared);
       }
       commits.add(commit.build());
     }
     for (Step step : tenant.open().map(Wave::steps).orElse(List.of())) {
-      if (backlog.find(step.getRequestId()).isEmpty()) {
+      if (pendingCommits.find(step.getRequestId()).isEmpty()) {
         long deadlineMs = replica.clocks().toStopwatchMs(step.getDeadlineMs()).orElse(out.nowMs());
         var inherited = describe(step.getRequestId(), step.getProvenance(), deadlineMs);
         addPending(inherited, unprepared);

@@ -20,8 +20,8 @@ import java.util.Optional;
  * rollback is never held up.
  */
 record RequestIdQuota(Archive archive, Retention limits) {
-  static RequestIdQuota of(Ledger ledger, CoreSettings tuning) {
-    return new RequestIdQuota(ledger.archive(), tuning.retention());
+  static RequestIdQuota of(Ledger ledger, CoreSettings coreSettings) {
+    return new RequestIdQuota(ledger.archive(), coreSettings.retention());
   }
 
   /**

@@ -50,14 +50,14 @@ final class Rollout {
 
   private final LedgerReplica replica;
   private final AgentSessions sessions;
-  private final PeerMessenger post;
+  private final PeerMessenger peerMessenger;
   private final Outbox out;
-  private final CoreSettings tuning;
+  private final CoreSettings coreSettings;
   private final WakeUpTimer timer;
-  private final SliceWriter delivery;
+  private final SliceWriter sliceWriter;
   private final VersionCollector collector;
-  private final PendingCommits backlog;
-  private final InForceAnnouncer claims;
+  private final PendingCommits pendingCommits;
+  private final InForceAnnouncer inForceAnnouncer;
   private final CommitWaiters waiters;
   private final Cancellations cancellations;
   private final ConfirmTimer confirmTimer;
@@ -84,10 +84,10 @@ final class Rollout {
   Rollout(
       LedgerReplica replica,
       AgentSessions sessions,
-      PeerMessenger post,
-      JobScheduler workers,
+      PeerMessenger peerMessenger,
+      JobScheduler jobScheduler,
       Outbox out,
-      CoreSettings tuning,
+      CoreSettings coreSettings,
       Tenant tenant,
       FairQueue queue,
       CallMemoryPools budgets,
@@ -95,41 +95,60 @@ final class Rollout {
       Runnable onNews) {
     this.replica = replica;
     this.sessions = sessions;
-    this.post = post;
+    this.peerMessenger = peerMessenger;
     this.out = out;
-    this.tuning = tuning;
+    this.coreSettings = coreSettings;
     this.tenant = tenant;
     this.onNews = onNews;
     timer = new WakeUpTimer(out);
-    delivery = new SliceWriter(replica, sessions, out, tuning, timer, tenant, onNews);
+    sliceWriter = new SliceWriter(replica, sessions, out, coreSettings, timer, tenant, onNews);
     collector =
         new VersionCollector(
-            replica, sessions, workers, out, tuning, timer, delivery, tenant.id(), onNews);
+            replica,
+            sessions,
+            jobScheduler,
+            out,
+            coreSettings,
+            timer,
+            sliceWriter,
+            tenant.id(),
+            onNews);
     place = queue.newPlace(tenant.id());
     confirmTimer = new ConfirmTimer(replica, out, timer);
-    endings = new Endings(replica, out, tuning);
+    endings = new Endings(replica, out, coreSettings);
     var planner =
         new WavePlanner(
             replica,
             sessions,
-            post,
+            peerMessenger,
             out,
-            tuning,
+            coreSettings,
             timer,
-            delivery,
+            sliceWriter,
             endings,
             holds,
             confirmTimer,
             onNews);
-    backlog =
+    pendingCommits =
         new PendingCommits(
-            replica, sessions, workers, out, tuning, timer, place, budgets, planner, endings,
+            replica,
+            sessions,
+            jobScheduler,
+            out,
+            coreSettings,
+            timer,
+            place,
+            budgets,
+            planner,
+            endings,
             onNews);
-    claims = new InForceAnnouncer(delivery, tenant);
-    waiters = new CommitWaiters(replica, post, out, timer, delivery, claims, budgets, onNews);
-    cancellations = new Cancellations(replica, backlog, endings, waiters);
-    progress = new WaveProgress(replica, sessions, out, timer, delivery, backlog, tenant);
-    alarms = new RolloutAlarms(replica, sessions, out, timer, delivery);
+    inForceAnnouncer = new InForceAnnouncer(sliceWriter, tenant);
+    waiters =
+        new CommitWaiters(
+            replica, peerMessenger, out, timer, sliceWriter, inForceAnnouncer, budgets, onNews);
+    cancellations = new Cancellations(replica, pendingCommits, endings, waiters);
+    progress = new WaveProgress(replica, sessions, out, timer, sliceWriter, pendingCommits, tenant);
+    alarms = new RolloutAlarms(replica, sessions, out, timer, sliceWriter);
     times = new RolloutTimes(out);
     tenant.open().map(Wave::steps).ifPresent(this::noteWave);
     out.count(CoreCounters.Name.WAVES_INHERITED, tenant.open().isPresent() ? 1 : 0);
@@ -139,10 +158,10 @@ final class Rollout {
     return new TenantCalls(
         replica,
         sessions,
-        post,
+        peerMessenger,
         out,
-        tuning,
-        backlog,
+        coreSettings,
+        pendingCommits,
         waiters,
         this::follow,
         progress::unprepared,
@@ -151,70 +170,72 @@ final class Rollout {
 
   /** The requests that have no outcome yet. */
   List<QueuedCommit> queued() {
-    return new QueueListing(replica, out, tenant, backlog, this::phaseOf)
+    return new QueueListing(replica, out, tenant, pendingCommits, this::phaseOf)
         .list(tenant.open().map(progress::unprepared).orElse(List.of()));
   }
 
   void onOutcomes(Map<String, Outcome> outcomes) {
-    outcomes.forEach(backlog::onRecorded);
+    outcomes.forEach(pendingCommits::onRecorded);
     waiters.onOutcomes(outcomes);
     outcomes.forEach((requestId, outcome) -> confirmTimer.onOutcome(tenant, requestId, outcome));
   }
 
   boolean awaitsWrite(SwitchId switchId) {
     follow();
-    return delivery
+    return sliceWriter
         .find(switchId)
-        .filter(target -> target.isEdge() || tenant.untidy().contains(switchId))
-        .filter(target -> !target.isSatisfied())
+        .filter(sliceProgress -> sliceProgress.isEdge() || tenant.untidy().contains(switchId))
+        .filter(sliceProgress -> !sliceProgress.isSatisfied())
         .isPresent();
   }
 
   void repair(SwitchId switchId, boolean missing) {
     follow();
-    delivery.suspect(switchId, missing);
+    sliceWriter.suspect(switchId, missing);
   }
 
   void advance() {
     timer.reset();
     follow();
     collector.hasten(waiters.awaitedCollection());
-    delivery.send(collector.isAwaited(tenant));
+    sliceWriter.send(collector.isAwaited(tenant));
     collector.observe(tenant);
     alarms.checkPins(tenant, isPinnedFull());
-    alarms.checkLeftovers(tenant, backlog.size() > 0);
-    if (times.isFlipping() && delivery.inForce().equals(tenant.version())) {
+    alarms.checkLeftovers(tenant, pendingCommits.size() > 0);
+    if (times.isFlipping() && sliceWriter.inForce().equals(tenant.version())) {
       times.onFlipped();
     }
     waiters.answer(tenant);
-    waiters.askForLostChanges(id -> backlog.isUnderWay(tenant, id));
-    backlog.dropDismissed().forEach(waiters::answerUndecided);
+    waiters.askForLostChanges(id -> pendingCommits.isUnderWay(tenant, id));
+    pendingCommits.dropDismissed().forEach(waiters::answerUndecided);
     boolean mayPropose = proposal == null && !replica.ledger().isTooOldToCommit();
     if (mayPropose && !sessions.quarantines().isHeld()) {
       decide();
     } else if (mayPropose && sessions.quarantines().isOnlyPaused()) {
       onlyCancel();
     }
-    waiters.setAside(backlog::isBlocked);
+    waiters.setAside(pendingCommits::isBlocked);
     waiters.time(this::time);
   }
 
   private void decide() {
-    confirmTimer.takeRollback(tenant).ifPresent(backlog::add);
+    confirmTimer.takeRollback(tenant).ifPresent(pendingCommits::add);
     cancellations.refuseCancelled(tenant);
-    backlog.expire(tenant);
+    pendingCommits.expire(tenant);
     Optional<WaveStep> step =
         tenant.open().isPresent() ? conclusionOf(tenant.open().get()) : nextWave();
     tenant.open().ifPresent(wave -> onWaveJudged(wave, step));
-    backlog.dropDismissed().forEach(waiters::answerUndecided);
+    pendingCommits.dropDismissed().forEach(waiters::answerUndecided);
 
     List<Verdict> refusals = endings.takeRefusals();
     boolean preparing =
         tenant.open().isPresent() && !timer.reached(times.phaseBeganMs() + STUCK_MS);
     var record =
-        TenantRecord.newBuilder().addAllRefusals(refusals).addAllBindings(backlog.takeBindings());
+        TenantRecord.newBuilder()
+            .addAllRefusals(refusals)
+            .addAllBindings(pendingCommits.takeBindings());
     progress.newlyBlocking().forEach(id -> record.addBlocking(id.value()));
-    claims
+    inForceAnnouncer
         .withAnnouncement(collector.report(tenant, step, !refusals.isEmpty(), preparing), tenant)
         .ifPresent(record::setProgress);
     if (step.isPresent()
@@ -225,11 +246,11 @@ final class Rollout {
   }
 
   private Optional<WaveStep> nextWave() {
-    if (backlog.size() == 0 || !mayBegin()) {
+    if (pendingCommits.size() == 0 || !mayBegin()) {
       place.leave();
       return Optional.empty();
     }
-    return backlog.nextWave(tenant).map(WaveStep.Begin::new);
+    return pendingCommits.nextWave(tenant).map(WaveStep.Begin::new);
   }
 
   /** Rule 1: commit only when every switch that is needed has confirmed this very attempt. */
@@ -258,7 +279,7 @@ final class Rollout {
   private void onWaveJudged(Wave wave, Optional<WaveStep> step) {
     boolean committing = step.orElse(null) instanceof WaveStep.Commit;
     if (committing) {
-      backlog.onWaveInTime();
+      pendingCommits.onWaveInTime();
       if (wouldEndDueRollback(wave)) {
         confirmTimer.onOvertaken(tenant);
       }
@@ -280,7 +301,7 @@ final class Rollout {
             .open()
             .filter(this::isBeingRefused)
             .map(_ -> new WaveStep.Abort(WaveStep.Cause.CALLED_OFF));
-    backlog.dropDismissed().forEach(waiters::answerUndecided);
+    pendingCommits.dropDismissed().forEach(waiters::answerUndecided);
     List<Verdict> refusals = endings.takeRefusals();
     if (!refusals.isEmpty()) {
       propose(step, TenantRecord.newBuilder().addAllRefusals(refusals));
@@ -337,7 +358,7 @@ final class Rollout {
         confirmTimer.onNewVersion();
       }
       tenant = latest;
-      delivery.follow(latest);
+      sliceWriter.follow(latest);
       progress.follow(latest);
       latest.open().map(Wave::steps).ifPresent(this::noteWave);
     }
@@ -371,7 +392,7 @@ final class Rollout {
       return isPinnedFull();
     }
     return live <= UNPACED_VERSIONS
-        || (timer.reached(times.lastBeginMs() + tuning.graceMs() / 16)
+        || (timer.reached(times.lastBeginMs() + coreSettings.graceMs() / 16)
             && (timer.reached(times.lastBeginMs() + collector.spacingMs()) || isPressed()));
   }
 
@@ -380,12 +401,13 @@ final class Rollout {
   }
 
   private boolean isPressed() {
-    return backlog.requests().stream().anyMatch(request -> timer.reached(request.halfTimeMs()));
+    return pendingCommits.requests().stream()
+        .anyMatch(pendingCommit -> timer.reached(pendingCommit.halfTimeMs()));
   }
 
   private void time(String requestId, PhaseClock clock) {
     CommitPhase phase = phaseOf(requestId);
-    clock.enter(phase, out.nowMs(), delivery.lastConfirmed());
+    clock.enter(phase, out.nowMs(), sliceWriter.lastConfirmed());
     if (phase == CommitPhase.HELD_BACK) {
       heldFor(requestId).ifPresent(clock::heldFor);
     }
@@ -408,7 +430,9 @@ final class Rollout {
   }
 
   private Optional<String> heldFor(String requestId) {
-    return backlog.find(requestId).flatMap(request -> request.waitsFor().heldFor());
+    return pendingCommits
+        .find(requestId)
+        .flatMap(pendingCommit -> pendingCommit.waitsFor().heldFor());
   }
 
   long dueMs() {
@@ -429,12 +453,12 @@ final class Rollout {
   /** Whether it has nothing to do until the time of its old versions is up. */
   boolean isResting() {
     return proposal == null
-        && backlog.size() == 0
+        && pendingCommits.size() == 0
         && waiters.size() == 0
         && !sessions.quarantines().isHeld()
         && tenant.awaitsOnlyPackets()
         && collector.isResting(tenant)
-        && delivery.targets().stream().allMatch(SliceProgress::isSatisfied);
+        && sliceWriter.targets().stream().allMatch(SliceProgress::isSatisfied);
   }
 
   /** In place of a first {@link #advance}, for a tenant that awaits only its packets. */
@@ -447,19 +471,19 @@ final class Rollout {
   boolean isFinished() {
     return proposal == null
         && !tenant.isUnfinished()
-        && backlog.size() == 0
+        && pendingCommits.size() == 0
         && waiters.size() == 0
-        && delivery.isIdle();
+        && sliceWriter.isIdle();
   }
 
   /** The step that the tenant's newest commit is in; empty if it is only being collected. */
   Optional<Effect.Phase> phase() {
     if (tenant.open().isPresent()) {
       return Optional.of(proposal == null ? Effect.Phase.PREPARE : Effect.Phase.COMMIT);
-    } else if (backlog.size() > 0) {
+    } else if (pendingCommits.size() > 0) {
       return Optional.of(proposal == null ? Effect.Phase.QUEUE : Effect.Phase.BEGIN);
     }
-    return delivery.inForce().isBefore(tenant.version())
+    return sliceWriter.inForce().isBefore(tenant.version())
         ? Optional.of(Effect.Phase.FLIP)
         : Optional.empty();
   }
@@ -467,10 +491,10 @@ final class Rollout {
   /** The shard has moved. The controllers that took its calls send them to the new owner. */
   void abandon() {
     place.leave();
-    backlog.abandon();
+    pendingCommits.abandon();
     waiters.abandon();
     collector.abandon();
-    delivery.abandon();
+    sliceWriter.abandon();
     if (proposal != null) {
       proposal.abandon();
     }

@@ -15,7 +15,7 @@ final class RolloutAlarms {
   private final AgentSessions sessions;
   private final Outbox out;
   private final WakeUpTimer timer;
-  private final SliceWriter delivery;
+  private final SliceWriter sliceWriter;
   private boolean alarmedOfPins;
   private boolean stoppedByLeftovers;
   private boolean alarmedOfLeftovers;
@@ -25,12 +25,12 @@ final class RolloutAlarms {
       AgentSessions sessions,
       Outbox out,
       WakeUpTimer timer,
-      SliceWriter delivery) {
+      SliceWriter sliceWriter) {
     this.replica = replica;
     this.sessions = sessions;
     this.out = out;
     this.timer = timer;
-    this.delivery = delivery;
+    this.sliceWriter = sliceWriter;
   }
 
   /** Once, when pinned versions have come to take all of the tenant's rows. */
@@ -51,7 +51,7 @@ final class RolloutAlarms {
       return;
     }
     List<SwitchId> stuck =
-        replica.ledger().inTheWayOf(tenant).stream().filter(delivery::isStuck).toList();
+        replica.ledger().inTheWayOf(tenant).stream().filter(sliceWriter::isStuck).toList();
     stoppedByLeftovers = !stuck.isEmpty();
     alarmedOfLeftovers &= stoppedByLeftovers;
     List<SwitchId> lasting = stuck.stream().filter(this::staysStuck).toList();
@@ -64,7 +64,7 @@ final class RolloutAlarms {
 
   private boolean staysStuck(SwitchId id) {
     return sessions.reaches(id)
-        ? delivery.isDeclining(id)
-        : timer.reached(out.nowMs() + sessions.silences().msUntilAlarming(id));
+        ? sliceWriter.isDeclining(id)
+        : timer.reached(out.nowMs() + sessions.switchDowntimes().msUntilAlarming(id));
   }
 }

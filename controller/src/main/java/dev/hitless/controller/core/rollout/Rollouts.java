@@ -53,14 +53,14 @@ public final class Rollouts {
 
   private final LedgerReplica replica;
   private final AgentSessions sessions;
-  private final PeerMessenger post;
-  private final JobScheduler workers;
+  private final PeerMessenger peerMessenger;
+  private final JobScheduler jobScheduler;
   private final Outbox out;
-  private final CoreSettings tuning;
+  private final CoreSettings coreSettings;
   private final FairQueue queue;
   private final CallMemoryPools budgets;
   private final DryRuns dryRuns;
-  private final CapacityDemand needs;
+  private final CapacityDemand capacityDemand;
   private final CapacityHolds holds;
   private final Map<TenantId, Rollout> active = new LinkedHashMap<>();
 
@@ -81,21 +81,21 @@ public final class Rollouts {
   public Rollouts(
       LedgerReplica replica,
       AgentSessions sessions,
-      PeerMessenger post,
-      JobScheduler workers,
+      PeerMessenger peerMessenger,
+      JobScheduler jobScheduler,
       Outbox out,
-      CoreSettings tuning) {
+      CoreSettings coreSettings) {
     this.replica = replica;
     this.sessions = sessions;
-    this.post = post;
-    this.workers = workers;
+    this.peerMessenger = peerMessenger;
+    this.jobScheduler = jobScheduler;
     this.out = out;
-    this.tuning = tuning;
-    queue = new FairQueue(tuning.window(), out, replica::isBehind);
-    budgets = CallMemoryPools.of(tuning.queuedCalls());
-    dryRuns = new DryRuns(replica, sessions, post, workers, out, tuning);
-    needs = new CapacityDemand(out);
-    holds = new CapacityHolds(out, tuning);
+    this.coreSettings = coreSettings;
+    queue = new FairQueue(coreSettings.window(), out, replica::isBehind);
+    budgets = CallMemoryPools.of(coreSettings.queuedCalls());
+    dryRuns = new DryRuns(replica, sessions, peerMessenger, jobScheduler, out, coreSettings);
+    capacityDemand = new CapacityDemand(out);
+    holds = new CapacityHolds(out, coreSettings);
   }
 
   /**
@@ -117,7 +117,8 @@ public final class Rollouts {
       CommitWaiters.answerIfCollected(
               replica.ledger(), replica.ledger().tenantOrUnborn(id), outcome)
           .filter(_ -> !call.getTimed())
-          .ifPresentOrElse(answer -> post.answer(caller, answer), () -> read(id, caller, call));
+          .ifPresentOrElse(
+              answer -> peerMessenger.answer(caller, answer), () -> read(id, caller, call));
     } else if (replica.isInTouch()) {
       replica.afterRead(() -> read(id, caller, call));
     }
@@ -142,7 +143,7 @@ public final class Rollouts {
   }
 
   public void onRoomWanted(RoomWanted wanted) {
-    needs.onWanted(wanted);
+    capacityDemand.onWanted(wanted);
     holds.onWanted(wanted);
   }
 
@@ -162,10 +163,10 @@ public final class Rollouts {
    * the switches no longer holds; and takes up what the ledger shows unfinished in new shards.
    */
   public void onOwnershipChanged() {
-    Ownership map = replica.ledger().ownership();
+    Ownership ownership = replica.ledger().ownership();
     Map<Integer, Epoch> before = ownedSince;
     ownedSince =
-        replica.ownedShards().stream().collect(Collectors.toMap(shard -> shard, map::since));
+        replica.ownedShards().stream().collect(Collectors.toMap(shard -> shard, ownership::since));
     Predicate<Integer> kept =
         shard -> before.containsKey(shard) && before.get(shard).equals(ownedSince.get(shard));
     out.count(
@@ -173,10 +174,10 @@ public final class Rollouts {
     out.count(
         CoreCounters.Name.SHARDS_GAINED,
         ownedSince.keySet().stream().filter(kept.negate()).count());
-    drop(id -> !kept.test(map.shardOf(id)));
+    drop(id -> !kept.test(ownership.shardOf(id)));
     long delayMs = 0;
     for (Tenant tenant : replica.ledger().unfinishedTenants()) {
-      if (!ownedSince.containsKey(map.shardOf(tenant.id()))) {
+      if (!ownedSince.containsKey(ownership.shardOf(tenant.id()))) {
         continue;
       } else if (awake.containsKey(tenant.id()) || !tenant.awaitsOnlyPackets()) {
         change(tenant.id(), _ -> {});
@@ -237,7 +238,9 @@ public final class Rollouts {
       }
       restingUntilMs.headMap(nowMs, true).clear();
     }
-    needs.take().ifPresent(inTheWay -> stirWhere(active, rollout -> rollout.hastenIf(inTheWay)));
+    capacityDemand
+        .take()
+        .ifPresent(inTheWay -> stirWhere(active, rollout -> rollout.hastenIf(inTheWay)));
     while (!parked.isEmpty() && parked.getFirst().untilMs() < nowMs) {
       parked.removeFirst();
     }
@@ -299,10 +302,10 @@ public final class Rollouts {
     return new Rollout(
         replica,
         sessions,
-        post,
-        workers,
+        peerMessenger,
+        jobScheduler,
         out,
-        tuning,
+        coreSettings,
         tenant,
         queue,
         budgets,

@@ -59,7 +59,7 @@ final class SliceWriter {
   private final WakeUpTimer timer;
   private final Runnable onNews;
   private final Map<SwitchId, SliceProgress> targets = new LinkedHashMap<>();
-  private final UnaffectedEdges bystanders;
+  private final UnaffectedEdges unaffectedEdges;
   private final WriteDelay delay;
   private final Consumer<SwitchId> onOtherWrite = this::join;
   private boolean abandoned;
@@ -77,7 +77,7 @@ final class SliceWriter {
       LedgerReplica replica,
       AgentSessions sessions,
       Outbox out,
-      CoreSettings tuning,
+      CoreSettings coreSettings,
       WakeUpTimer timer,
       Tenant tenant,
       Runnable onNews) {
@@ -88,8 +88,8 @@ final class SliceWriter {
     this.onNews = onNews;
     this.tenant = tenant;
     this.current = SliceProgress.Proof.of(tenant);
-    bystanders = new UnaffectedEdges(replica, tuning);
-    delay = new WriteDelay(replica, sessions.waitingWrites(), out, tuning, timer);
+    unaffectedEdges = new UnaffectedEdges(replica, coreSettings);
+    delay = new WriteDelay(replica, sessions.waitingWrites(), out, coreSettings, timer);
     follow(tenant);
   }
 
@@ -101,11 +101,11 @@ final class SliceWriter {
     Optional<List<SwitchId>> changed =
         next == tenant ? Optional.empty() : next.switchesChangedSince(tenant);
     tenant = next;
-    bystanders.follow(next);
+    unaffectedEdges.follow(next);
     current = SliceProgress.Proof.of(next);
     if (changed.isPresent() && fabric == replica.ledger().fabric()) {
       changed.get().forEach(id -> target(id).follow(next, current));
-      targets.values().forEach(target -> target.prove(current));
+      targets.values().forEach(sliceProgress -> sliceProgress.prove(current));
       return;
     }
     next.untidy().forEach(this::target);
@@ -115,7 +115,7 @@ final class SliceWriter {
     }
     fabric = replica.ledger().fabric();
     targets.keySet().removeIf(id -> fabric.find(id).isEmpty());
-    targets.values().forEach(target -> target.follow(next, current));
+    targets.values().forEach(sliceProgress -> sliceProgress.follow(next, current));
   }
 
   private SliceProgress target(SwitchId id) {
@@ -133,9 +133,9 @@ final class SliceWriter {
 
   /** The switch's digest is not the ledger's. */
   void suspect(SwitchId id, boolean missing) {
-    SliceProgress target = target(id);
-    target.suspect(missing);
-    target.follow(tenant, current);
+    SliceProgress sliceProgress = target(id);
+    sliceProgress.suspect(missing);
+    sliceProgress.follow(tenant, current);
   }
 
   /**
@@ -148,54 +148,57 @@ final class SliceWriter {
       return;
     }
     List<SwitchId> doubted =
-        tenant.collected().isBefore(tenant.version()) ? sessions.doubts().about(tenant) : List.of();
+        tenant.collected().isBefore(tenant.version())
+            ? sessions.suspectSlices().about(tenant)
+            : List.of();
     // An answer waits for these, so they don't wait their turn among the repairs.
     doubted.stream()
         .filter(id -> sessions.reaches(id) && find(id).map(SliceProgress::isSatisfied).orElse(true))
         .forEach(id -> suspect(id, false));
     delay.begin(hurried || !doubted.isEmpty() || !tenant.pins().isEmpty());
     var due = new ArrayList<SliceProgress>();
-    for (SliceProgress target : targets.values()) {
-      if (isDue(target)) {
-        if (!isAwaited(target) && delay.delay(target, tenant)) {
-          sessions.waitingWrites().add(target.id, onOtherWrite);
+    for (SliceProgress sliceProgress : targets.values()) {
+      if (isDue(sliceProgress)) {
+        if (!isAwaited(sliceProgress) && delay.delay(sliceProgress, tenant)) {
+          sessions.waitingWrites().add(sliceProgress.id, onOtherWrite);
         } else {
-          due.add(target);
+          due.add(sliceProgress);
         }
-      } else if ((!target.isSatisfied() || isPinnedShut(target.id)) && !target.isWriting()) {
-        sessions.upgrades().whenOver(target.id, onNews);
+      } else if ((!sliceProgress.isSatisfied() || isPinnedShut(sliceProgress.id))
+          && !sliceProgress.isWriting()) {
+        sessions.upgrades().whenOver(sliceProgress.id, onNews);
       }
     }
     if (!due.isEmpty()) {
       sessions.waitingWrites().onRound(out.nowMs());
     }
     var round = new Round();
-    due.forEach(target -> send(target, round));
+    due.forEach(sliceProgress -> send(sliceProgress, round));
   }
 
-  private boolean isDue(SliceProgress target) {
-    return isOwed(target)
-        && !isPinnedShut(target.id)
-        && timer.reached(target.retryAtMs())
-        && !mayWait(target);
+  private boolean isDue(SliceProgress sliceProgress) {
+    return isOwed(sliceProgress)
+        && !isPinnedShut(sliceProgress.id)
+        && timer.reached(sliceProgress.retryAtMs())
+        && !mayWait(sliceProgress);
   }
 
-  private boolean isAwaited(SliceProgress target) {
-    return target.isEdge() && inForceAt(target).isBefore(tenant.version());
+  private boolean isAwaited(SliceProgress sliceProgress) {
+    return sliceProgress.isEdge() && inForceAt(sliceProgress).isBefore(tenant.version());
   }
 
   /** Another write is leaving for that switch. */
   private void join(SwitchId id) {
-    SliceProgress target = targets.get(id);
-    if (target != null
+    SliceProgress sliceProgress = targets.get(id);
+    if (sliceProgress != null
         && !abandoned
         && !sessions.doubtsLedger()
-        && isDue(target)
+        && isDue(sliceProgress)
         && tenant.revision() == replica.ledger().tenantOrUnborn(tenant.id()).revision()) {
       out.count(CoreCounters.Name.WRITES_JOINED);
       var round = new Round();
       round.waited = true;
-      send(target, round);
+      send(sliceProgress, round);
     }
   }
 
@@ -205,16 +208,18 @@ final class SliceWriter {
     targets.keySet().forEach(id -> sessions.waitingWrites().remove(id, onOtherWrite));
   }
 
-  private boolean isOwed(SliceProgress target) {
-    return !target.isSatisfied() && !target.isWriting() && sessions.reaches(target.id);
+  private boolean isOwed(SliceProgress sliceProgress) {
+    return !sliceProgress.isSatisfied()
+        && !sliceProgress.isWriting()
+        && sessions.reaches(sliceProgress.id);
   }
 
   /** A flip that only collection needs. */
-  private boolean mayWait(SliceProgress target) {
+  private boolean mayWait(SliceProgress sliceProgress) {
     return tenant.open().isEmpty()
-        && target.isEdge()
-        && stampOf(target).isBefore(tenant.version())
-        && inForceAt(target).equals(tenant.version())
+        && sliceProgress.isEdge()
+        && stampOf(sliceProgress).isBefore(tenant.version())
+        && inForceAt(sliceProgress).equals(tenant.version())
         && !timer.reached(committedMs + BYSTANDERS_WAIT_MS);
   }
 
@@ -223,21 +228,21 @@ final class SliceWriter {
     return pin != null && !pin.isWidened();
   }
 
-  private Write writeFor(SliceProgress target, Round round) {
+  private Write writeFor(SliceProgress sliceProgress, Round round) {
     var held = new ArrayList<Slice>();
-    if (!target.needsWhole()) {
+    if (!sliceProgress.needsWhole()) {
       // Every live version was prepared before it was committed, so a healthy switch has them all.
-      tenant.live().forEach(policy -> held.add(policy.sliceOn(target.id).asFlows()));
+      tenant.live().forEach(policy -> held.add(policy.sliceOn(sliceProgress.id).asFlows()));
     }
-    LiveSlice next = target.needsClearing() ? LiveSlice.ABSENT : target.desired();
+    LiveSlice next = sliceProgress.needsClearing() ? LiveSlice.ABSENT : sliceProgress.desired();
     Write.Builder write =
-        SliceWrites.describe(tenant.number(), next, held, target.key)
+        SliceWrites.describe(tenant.number(), next, held, sliceProgress.key)
             .setCommitted(SliceWrites.nameOf(tenant.stamp()))
             .setRollsBack(ConfirmTimer.isRollingBack(tenant))
             .setHasSilentLeftovers(round.hasSilentLeftovers)
-            .setOverwritesHistory(mayHoldLostHistory(target.id))
-            .setBackground(target.isSuspect() && !tenant.isUnfinished());
-    replica.ledger().portsBeside(tenant, target.id).ifPresent(write::setKnownPorts);
+            .setOverwritesHistory(mayHoldLostHistory(sliceProgress.id))
+            .setBackground(sliceProgress.isSuspect() && !tenant.isUnfinished());
+    replica.ledger().portsBeside(tenant, sliceProgress.id).ifPresent(write::setKnownPorts);
     return write.build();
   }
 
@@ -251,63 +256,63 @@ final class SliceWriter {
     Ledger ledger = replica.ledger();
     return ledger.has(Feature.PASSED_PORTS)
         && ledger.distrusts(id)
-        && !ledger.cutOffs().contains(id);
+        && !ledger.isolatedSwitches().contains(id);
   }
 
-  private void send(SliceProgress target, Round round) {
+  private void send(SliceProgress sliceProgress, Round round) {
     if (round.unanswered == 0) {
       round.hasSilentLeftovers = hasSilentLeftovers();
     }
-    Write write = writeFor(target, round);
-    if (target.needsWhole()) {
-      LiveSlice.Size size = target.desired().size();
+    Write write = writeFor(sliceProgress, round);
+    if (sliceProgress.needsWhole()) {
+      LiveSlice.Size size = sliceProgress.desired().size();
       out.count(CoreCounters.Name.ENTRIES_SENT_WHOLE, size.rules() + size.attachments());
     }
-    boolean clears = target.needsClearing();
-    long digest = target.desiredDigest();
+    boolean clears = sliceProgress.needsClearing();
+    long digest = sliceProgress.desiredDigest();
     SliceProgress.Proof proof = current;
-    target.onSent(proof);
+    sliceProgress.onSent(proof);
     writing++;
     round.unanswered++;
-    sessions.waitingWrites().onWrite(target.id);
+    sessions.waitingWrites().onWrite(sliceProgress.id);
     out.count(CoreCounters.Name.WRITES_SENT);
     sessions.send(
-        target.id,
+        sliceProgress.id,
         Order.newBuilder().setWrite(write),
         answer -> {
           writing--;
           if (answer.isEmpty()) {
-            target.onUnknown();
+            sliceProgress.onUnknown();
           } else if (answer.get().hasWritten() && clears) {
-            target.onCleared();
+            sliceProgress.onCleared();
           } else if (answer.get().hasWritten()) {
-            target.onWritten(digest, proof, current);
-            lastConfirmed = Optional.of(target.id);
-            sessions.doubts().onConfirmed(target.id, tenant.number());
+            sliceProgress.onWritten(digest, proof, current);
+            lastConfirmed = Optional.of(sliceProgress.id);
+            sessions.suspectSlices().onConfirmed(sliceProgress.id, tenant.number());
           } else {
             Declined declined = answer.get().getDeclined();
             out.count(
                 declined.getCause() == Declined.Cause.MISMATCH
                     ? CoreCounters.Name.WRITES_MISMATCHED
                     : CoreCounters.Name.WRITES_DECLINED);
-            target.onDeclined(declined, proof, out.nowMs());
-            askForStampIfPinned(target);
+            sliceProgress.onDeclined(declined, proof, out.nowMs());
+            askForStampIfPinned(sliceProgress);
             if (declined.getCause() == Declined.Cause.MISMATCH) {
-              sessions.doubts().onWrong(target.id, tenant.number());
+              sessions.suspectSlices().onWrong(sliceProgress.id, tenant.number());
             }
           }
           if (--round.unanswered > 0 && answer.filter(Report::hasWritten).isPresent()) {
             timer.reached(out.nowMs() + GATHER_MS);
-          } else if (!round.waited || !target.isSatisfied() || !delay.isUnderWay()) {
+          } else if (!round.waited || !sliceProgress.isSatisfied() || !delay.isUnderWay()) {
             onNews.run();
           }
         });
   }
 
-  private void askForStampIfPinned(SliceProgress target) {
-    if (!tenant.pins().containsKey(target.id)
-        || !target.shouldBeAskedForStamp()
-        || !sessions.reaches(target.id)) {
+  private void askForStampIfPinned(SliceProgress sliceProgress) {
+    if (!tenant.pins().containsKey(sliceProgress.id)
+        || !sliceProgress.shouldBeAskedForStamp()
+        || !sessions.reaches(sliceProgress.id)) {
       return;
     }
     int shardCount = replica.ledger().ownership().shardCount();
@@ -315,17 +320,17 @@ final class SliceWriter {
         ListSlices.newBuilder()
             .setShardCount(shardCount)
             .addShards(tenant.number().shard(shardCount))
-            .setDigestKey(DigestKeys.write(target.key));
-    target.onAskedForStamp();
+            .setDigestKey(DigestKeys.write(sliceProgress.key));
+    sliceProgress.onAskedForStamp();
     sessions.send(
-        target.id,
+        sliceProgress.id,
         Order.newBuilder().setListSlices(listing),
         answer -> {
           answer
               .filter(Report::hasSliceList)
               .ifPresentOrElse(
-                  report -> stampIn(report.getSliceList()).ifPresent(target::onStampListed),
-                  target::onStampUnheard);
+                  report -> stampIn(report.getSliceList()).ifPresent(sliceProgress::onStampListed),
+                  sliceProgress::onStampUnheard);
           onNews.run();
         });
   }
@@ -352,14 +357,14 @@ final class SliceWriter {
   }
 
   boolean hasPrepared(SwitchId id, Wave wave) {
-    SliceProgress target = targets.get(id);
-    return target != null
-        && target.proven().attempt() == wave.attempt()
-        && !sessions.links().awaitsProof(id)
+    SliceProgress sliceProgress = targets.get(id);
+    return sliceProgress != null
+        && sliceProgress.proven().attempt() == wave.attempt()
+        && !sessions.cablingReports().awaitsProof(id)
         && !sessions
-            .links()
+            .cablingReports()
             .beginsToUse(id, tenant.committed().sliceOn(id), wave.result().sliceOn(id))
-        && !sessions.links().isMisplaced(id);
+        && !sessions.cablingReports().isMisplaced(id);
   }
 
   /** For a wave whose deadline has passed. */
@@ -412,16 +417,16 @@ final class SliceWriter {
 
   /** The switch stamps nothing older than this. */
   Version stampOf(SwitchId id) {
-    SliceProgress target = targets.get(id);
-    return target == null ? tenant.inForce() : stampOf(target);
+    SliceProgress sliceProgress = targets.get(id);
+    return sliceProgress == null ? tenant.inForce() : stampOf(sliceProgress);
   }
 
-  private Version stampOf(SliceProgress target) {
-    return target.proven().stamp().max(tenant.inForce());
+  private Version stampOf(SliceProgress sliceProgress) {
+    return sliceProgress.proven().stamp().max(tenant.inForce());
   }
 
   private Version inForceAt(SliceProgress edge) {
-    return bystanders.inForceAt(edge.id, stampOf(edge));
+    return unaffectedEdges.inForceAt(edge.id, stampOf(edge));
   }
 
   /** No edge stamps anything older. */
@@ -446,8 +451,8 @@ final class SliceWriter {
 
   private List<SwitchId> inDoubt() {
     return Stream.of(
-            sessions.doubts().awaitedFor(tenant).toList(),
-            sessions.links().about(tenant.committed()),
+            sessions.suspectSlices().awaitedFor(tenant).toList(),
+            sessions.cablingReports().about(tenant.committed()),
             tenant.unclosed())
         .<SwitchId>flatMap(Collection::stream)
         .toList();
@@ -455,9 +460,9 @@ final class SliceWriter {
 
   private Version leastOfEdges(Function<SliceProgress, Version> version) {
     Version least = tenant.version();
-    for (SliceProgress target : targets.values()) {
-      if (target.isEdge()) {
-        least = least.min(version.apply(target));
+    for (SliceProgress sliceProgress : targets.values()) {
+      if (sliceProgress.isEdge()) {
+        least = least.min(version.apply(sliceProgress));
       }
     }
     return least;
@@ -480,8 +485,10 @@ final class SliceWriter {
         ? List.of()
         : Stream.concat(
                 targets.values().stream()
-                    .filter(target -> target.isEdge() && inForceAt(target).isBefore(version))
-                    .map(target -> target.id),
+                    .filter(
+                        sliceProgress ->
+                            sliceProgress.isEdge() && inForceAt(sliceProgress).isBefore(version))
+                    .map(sliceProgress -> sliceProgress.id),
                 inDoubt().stream())
             .distinct()
             .sorted()

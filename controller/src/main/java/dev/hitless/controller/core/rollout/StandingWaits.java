@@ -31,10 +31,10 @@ final class StandingWaits {
   }
 
   /** The wait of a commit that has just been judged, and found short of room. */
-  Wait.Room forRoom(PendingCommit request, Refusal why) {
+  Wait.Room forRoom(PendingCommit pendingCommit, Refusal why) {
     Ledger ledger = replica.ledger();
     List<SwitchId> on =
-        request.edits().stream()
+        pendingCommit.edits().stream()
             .flatMap(
                 edits ->
                     edits.difference().edits().keySet().stream()
@@ -42,22 +42,24 @@ final class StandingWaits {
                             id ->
                                 ledger.obstacleTo(tenant, edits.result(), List.of(id)).isPresent()))
             .toList();
-    return new Wait.Room(on, revisionOf(request, on), why);
+    return new Wait.Room(on, revisionOf(pendingCommit, on), why);
   }
 
   /** It rises with any change to the tenant, the fabric or the use of those switches. */
-  private long revisionOf(PendingCommit request, List<SwitchId> shortOn) {
+  private long revisionOf(PendingCommit pendingCommit, List<SwitchId> shortOn) {
     Ledger ledger = replica.ledger();
     Collection<SwitchId> switches =
-        shortOn.isEmpty() ? request.edits().orElseThrow().difference().edits().keySet() : shortOn;
+        shortOn.isEmpty()
+            ? pendingCommit.edits().orElseThrow().difference().edits().keySet()
+            : shortOn;
     return tenant.revision()
         + ledger.adminRevision()
         + switches.stream().mapToLong(ledger::useRevision).sum();
   }
 
   /** Its wait has just been worked out. */
-  void add(PendingCommit request) {
-    confirmed.add(request);
+  void add(PendingCommit pendingCommit) {
+    confirmed.add(pendingCommit);
   }
 
   /** The commits that wait for room, less those that an earlier one stands for. */
@@ -66,36 +68,36 @@ final class StandingWaits {
   }
 
   /** An automatic rollback is always judged, as what it waits out depends on the time. */
-  boolean stands(PendingCommit request) {
-    if (!request.isBlocked()
-        || request.isAutomatic()
-        || !(request.edits().orElse(null) instanceof ResolvedChange.Edits edits)
+  boolean stands(PendingCommit pendingCommit) {
+    if (!pendingCommit.isBlocked()
+        || pendingCommit.isAutomatic()
+        || !(pendingCommit.edits().orElse(null) instanceof ResolvedChange.Edits edits)
         || edits.basis().fabric() != replica.ledger().fabric()
-        || (request.call().hasBaseVersion()
-            && request.call().getBaseVersion() != tenant.version().value())) {
+        || (pendingCommit.call().hasBaseVersion()
+            && pendingCommit.call().getBaseVersion() != tenant.version().value())) {
       return false;
     } else if (confirmed.stream()
         .limit(MAX_COMPARED)
-        .anyMatch(earlier -> standsFor(earlier, request, edits))) {
+        .anyMatch(earlier -> standsFor(earlier, pendingCommit, edits))) {
       return true;
     }
     boolean unchanged =
-        switch (request.waitsFor()) {
-          case Wait.Room room -> room.revision() == revisionOf(request, room.on());
+        switch (pendingCommit.waitsFor()) {
+          case Wait.Room room -> room.revision() == revisionOf(pendingCommit, room.on());
           case Wait.Switches wait ->
               wait.switches().stream().noneMatch(sessions::isUp)
                   && changesAll(edits, wait.switches());
           default -> false;
         };
     if (unchanged) {
-      add(request);
+      add(pendingCommit);
     }
     return unchanged;
   }
 
   private boolean standsFor(
-      PendingCommit earlier, PendingCommit request, ResolvedChange.Edits edits) {
-    return switch (request.waitsFor()) {
+      PendingCommit earlier, PendingCommit pendingCommit, ResolvedChange.Edits edits) {
+    return switch (pendingCommit.waitsFor()) {
       case Wait.Room room when earlier.waitsFor() instanceof Wait.Room first ->
           isForTableSpace(room)
               && isForTableSpace(first)
@@ -103,7 +105,7 @@ final class StandingWaits {
                   .anyMatch(
                       id ->
                           first.on().contains(id)
-                              && isNoSmaller(request.putsOn(id), earlier.putsOn(id)));
+                              && isNoSmaller(pendingCommit.putsOn(id), earlier.putsOn(id)));
       case Wait.Switches wait when earlier.waitsFor() instanceof Wait.Switches first ->
           first.switches().equals(wait.switches())
               && edits.basis().policy() == tenant.committed()

@@ -33,10 +33,10 @@ import java.util.function.Supplier;
 record TenantCalls(
     LedgerReplica replica,
     AgentSessions sessions,
-    PeerMessenger post,
+    PeerMessenger peerMessenger,
     Outbox out,
-    CoreSettings tuning,
-    PendingCommits backlog,
+    CoreSettings coreSettings,
+    PendingCommits pendingCommits,
     CommitWaiters waiters,
     Supplier<Tenant> latest,
     Function<Wave, List<SwitchId>> unprepared,
@@ -53,18 +53,20 @@ record TenantCalls(
         recorded
             .map(Outcome::getFingerprint)
             .or(() -> tenant.open().flatMap(wave -> wave.step(requestId)).map(Step::getFingerprint))
-            .or(() -> backlog.fingerprintOf(requestId))
+            .or(() -> pendingCommits.fingerprintOf(requestId))
             .filter(first -> !first.equals(call.getFingerprint()));
     Optional<Outcome> outcome =
         recorded.filter(first -> other.isPresent() || Archive.isDecided(first));
-    boolean isNew = outcome.isEmpty() && other.isEmpty() && backlog.find(requestId).isEmpty();
+    boolean isNew =
+        outcome.isEmpty() && other.isEmpty() && pendingCommits.find(requestId).isEmpty();
     if (call.getById()) {
       // Only the change itself can begin a request, or be told that its id is another's.
-      if (other.isEmpty() && (outcome.isPresent() || backlog.isUnderWay(tenant, requestId))) {
+      if (other.isEmpty()
+          && (outcome.isPresent() || pendingCommits.isUnderWay(tenant, requestId))) {
         out.count(CoreCounters.Name.CALLS_JOINED_BY_ID);
         waiters.add(caller, call, outcome, false);
       } else {
-        post.answer(caller, CallAnswers.SEND_CHANGE);
+        peerMessenger.answer(caller, CallAnswers.SEND_CHANGE);
       }
       return;
     }
@@ -72,19 +74,19 @@ record TenantCalls(
     String account = RequestIdQuota.accountOf(tenant, call.getProvenance());
     Optional<Answer> objection =
         mustBind
-            ? RequestIdQuota.of(replica.ledger(), tuning)
+            ? RequestIdQuota.of(replica.ledger(), coreSettings)
                 .inPlaceOfRefusal(account, requestId, "the requestId is in use")
             : sessions.quarantines().whyHeld().filter(_ -> isNew).map(CallAnswers::undecided);
     if (objection.isPresent()) {
-      post.answer(caller, objection.get());
+      peerMessenger.answer(caller, objection.get());
       return;
     }
     if (isNew) {
-      backlog.add(call);
+      pendingCommits.add(call);
     } else if (mustBind) {
       // A queue dies with its owner, and the next might take this call for the first. So it is
       // turned away only once the ledger knows which change the id belongs to.
-      backlog.bind(requestId, other.get(), account);
+      pendingCommits.bind(requestId, other.get(), account);
     }
     waiters.add(caller, call, outcome, isNew);
   }
@@ -96,7 +98,7 @@ record TenantCalls(
     Optional<Outcome> outcome = replica.ledger().archive().outcome(tenant.id(), requestId);
     String account = RequestIdQuota.accountOf(tenant, call.getProvenance());
     Optional<Answer> objection =
-        RequestIdQuota.of(replica.ledger(), tuning)
+        RequestIdQuota.of(replica.ledger(), coreSettings)
             .inPlaceOfCancellation(account, requestId)
             .or(
                 () ->
@@ -106,7 +108,7 @@ record TenantCalls(
                         .filter(_ -> !sessions.quarantines().isOnlyPaused())
                         .map(CallAnswers::undecided));
     if (outcome.isEmpty() && objection.isPresent()) {
-      post.answer(caller, objection.get());
+      peerMessenger.answer(caller, objection.get());
     } else {
       waiters.add(caller, call, outcome, false);
     }
@@ -127,10 +129,10 @@ record TenantCalls(
     Optional<Wave> wave = tenant.open().filter(open -> open.includes(requestId));
     if (outcome.isPresent()) {
       waiters.add(caller, call, outcome, false);
-    } else if (wave.isPresent() || backlog.find(requestId).isPresent()) {
+    } else if (wave.isPresent() || pendingCommits.find(requestId).isPresent()) {
       List<SwitchId> pending =
           wave.map(unprepared)
-              .orElseGet(() -> backlog.find(requestId).orElseThrow().waitsFor().switches());
+              .orElseGet(() -> pendingCommits.find(requestId).orElseThrow().waitsFor().switches());
       var answer =
           CallAnswers.undecided(
               "the commit is under way"
@@ -140,9 +142,9 @@ record TenantCalls(
           .getUndecidedBuilder()
           .addAllPendingSwitches(pending.stream().map(SwitchId::value).toList())
           .setSwitchCount(wave.isPresent() ? neededCount.getAsInt() : pending.size());
-      post.answer(caller, answer.build());
+      peerMessenger.answer(caller, answer.build());
     } else {
-      post.answer(caller, CallAnswers.NOT_FOUND);
+      peerMessenger.answer(caller, CallAnswers.NOT_FOUND);
     }
   }
 }

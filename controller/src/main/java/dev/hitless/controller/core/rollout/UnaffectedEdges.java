@@ -27,13 +27,13 @@ final class UnaffectedEdges {
   }
 
   private final LedgerReplica replica;
-  private final CoreSettings tuning;
+  private final CoreSettings coreSettings;
   private Map<Version, Step> stepsFrom = Map.of();
   private Map<SwitchId, Pin> pins = Map.of();
 
-  UnaffectedEdges(LedgerReplica replica, CoreSettings tuning) {
+  UnaffectedEdges(LedgerReplica replica, CoreSettings coreSettings) {
     this.replica = replica;
-    this.tuning = tuning;
+    this.coreSettings = coreSettings;
   }
 
   void follow(Tenant tenant) {
@@ -54,7 +54,7 @@ final class UnaffectedEdges {
   private Step search(Policy before, Policy after) {
     return new Step(
         after.version(),
-        before.edgeCount() > tuning.fewEdges()
+        before.edgeCount() > coreSettings.fewEdges()
             ? AffectedEdges.of(before, after, replica.ledger().fabric())
             : Optional.empty());
   }

@@ -54,10 +54,10 @@ final class VersionCollector {
   private final LedgerReplica replica;
   private final AgentSessions sessions;
   private final Outbox out;
-  private final CoreSettings tuning;
+  private final CoreSettings coreSettings;
   private final WakeUpTimer timer;
-  private final SliceWriter delivery;
-  private final GracePeriods unstamped;
+  private final SliceWriter sliceWriter;
+  private final GracePeriods gracePeriods;
 
   /** Something waits for the versions before this one to go. */
   private Version wantedBefore = Version.NONE;
@@ -69,26 +69,27 @@ final class VersionCollector {
   VersionCollector(
       LedgerReplica replica,
       AgentSessions sessions,
-      JobScheduler workers,
+      JobScheduler jobScheduler,
       Outbox out,
-      CoreSettings tuning,
+      CoreSettings coreSettings,
       WakeUpTimer timer,
-      SliceWriter delivery,
+      SliceWriter sliceWriter,
       TenantId id,
       Runnable onNews) {
     this.replica = replica;
     this.sessions = sessions;
     this.out = out;
-    this.tuning = tuning;
+    this.coreSettings = coreSettings;
     this.timer = timer;
-    this.delivery = delivery;
-    unstamped = new GracePeriods(replica, sessions, workers, out, tuning, timer, id, onNews);
+    this.sliceWriter = sliceWriter;
+    gracePeriods =
+        new GracePeriods(replica, sessions, jobScheduler, out, coreSettings, timer, id, onNews);
   }
 
   /** Returns whether it is news that something waits for the versions before that one to go. */
   boolean hasten(Version version) {
     boolean news = wantedBefore.isBefore(version);
-    if (news && !unstamped.hasUndrainedBefore(wantedBefore)) {
+    if (news && !gracePeriods.hasUndrainedBefore(wantedBefore)) {
       wantedMs = out.nowMs();
     }
     wantedBefore = wantedBefore.max(version);
@@ -100,28 +101,28 @@ final class VersionCollector {
   }
 
   void observe(Tenant tenant) {
-    unstamped.keepOnly(tenant.live());
-    int before = unstamped.size();
+    gracePeriods.keepOnly(tenant.live());
+    int before = gracePeriods.size();
     findUnstamped(tenant);
-    boolean grew = unstamped.size() > before;
+    boolean grew = gracePeriods.size() > before;
     unstampedMs = grew ? out.nowMs() : unstampedMs;
     if (grew && tenant.untidy().stream().anyMatch(replica.ledger()::isShortOfRoom)) {
       hasten(tenant.version());
     }
     if (isWanted()
-        || unstamped.unservedCount() >= MAX_UNDRAINED
+        || gracePeriods.unservedCount() >= MAX_UNDRAINED
         || tenant.live().size() > LiveSlice.MAX_ROWS - BURST_VERSIONS
-        || unstamped.unservedCountSince(out.nowMs() - BURST_MS) >= BURST_VERSIONS
+        || gracePeriods.unservedCountSince(out.nowMs() - BURST_MS) >= BURST_VERSIONS
         || replica.ledger().evicted().stream().anyMatch(id -> isHeldBy(tenant, id))) {
-      unstamped.drain(wantedBefore);
+      gracePeriods.drain(wantedBefore);
     }
   }
 
   /** A flip that is under way gets a moment, so that one drain serves its version too. */
   private boolean isWanted() {
-    return unstamped.hasUndrainedBefore(wantedBefore)
-        && (!delivery.stamped().isBefore(wantedBefore)
-            || timer.reached(wantedMs + tuning.graceMs() / 4));
+    return gracePeriods.hasUndrainedBefore(wantedBefore)
+        && (!sliceWriter.stamped().isBefore(wantedBefore)
+            || timer.reached(wantedMs + coreSettings.graceMs() / 4));
   }
 
   /** An operator evicts a switch in order to free what it holds. */
@@ -130,12 +131,12 @@ final class VersionCollector {
   }
 
   void abandon() {
-    unstamped.abandon();
+    gracePeriods.abandon();
   }
 
   /** When an old version first goes, if nothing waits for it. */
   long firstDueMs() {
-    return unstamped.firstEndMs();
+    return gracePeriods.firstEndMs();
   }
 
   /**
@@ -144,24 +145,25 @@ final class VersionCollector {
    */
   private void findUnstamped(Tenant tenant) {
     List<Policy> live = tenant.live();
-    if (unstamped.size() == live.size() - 1) {
+    if (gracePeriods.size() == live.size() - 1) {
       return;
     }
     Version passed = tenant.version();
     var pinned = new ArrayList<SliceProgress>();
     Set<SwitchId> evicted = replica.ledger().evicted();
-    for (SliceProgress target : delivery.targets()) {
-      if (!tenant.pins().containsKey(target.id)) {
-        passed = target.isEdge() ? passed.min(delivery.stampOf(target.id)) : passed;
-      } else if (!evicted.contains(target.id)) {
-        pinned.add(target);
+    for (SliceProgress sliceProgress : sliceWriter.targets()) {
+      if (!tenant.pins().containsKey(sliceProgress.id)) {
+        passed =
+            sliceProgress.isEdge() ? passed.min(sliceWriter.stampOf(sliceProgress.id)) : passed;
+      } else if (!evicted.contains(sliceProgress.id)) {
+        pinned.add(sliceProgress);
       }
     }
     for (Policy policy : live) {
       Version version = policy.version();
       if (version.isBefore(passed)
           && pinned.stream().noneMatch(edge -> pins(edge, tenant, version))) {
-        unstamped.begin(policy, tenant);
+        gracePeriods.begin(policy, tenant);
       }
     }
   }
@@ -169,7 +171,8 @@ final class VersionCollector {
   /** The ledger has a range, for any owner. This one also knows which of those it has sent. */
   private boolean pins(SliceProgress edge, Tenant tenant, Version version) {
     Version through = Objects.requireNonNull(tenant.pins().get(edge.id)).through();
-    return new Pin(delivery.stampOf(edge.id), through).covers(version) && edge.mayHaveGot(version);
+    return new Pin(sliceWriter.stampOf(edge.id), through).covers(version)
+        && edge.mayHaveGot(version);
   }
 
   /**
@@ -189,9 +192,9 @@ final class VersionCollector {
     }
     boolean urgent =
         riding
-            || (!preparing && tenant.collected().isBefore(delivery.collected()))
+            || (!preparing && tenant.collected().isBefore(sliceWriter.collected()))
             || progress.getCollectCount() + progress.getWidenCount() + progress.getPinCount() > 0;
-    if (!urgent && (preparing || delivery.isWriting() || mayWaitForCollection(tenant))) {
+    if (!urgent && (preparing || sliceWriter.isWriting() || mayWaitForCollection(tenant))) {
       return Optional.empty();
     }
     confirm(tenant, progress);
@@ -205,19 +208,19 @@ final class VersionCollector {
   /** A successor would write again to the switches that the ledger doesn't show to be done. */
   private boolean mayWaitForCollection(Tenant tenant) {
     boolean ledgerLags =
-        tenant.inForce().isBefore(delivery.stamped())
+        tenant.inForce().isBefore(sliceWriter.stamped())
             || !tenant.leftovers().isEmpty()
             || !tenant.pins().isEmpty();
-    return isCollecting() && !(ledgerLags && timer.reached(unstampedMs + tuning.graceMs()));
+    return isCollecting() && !(ledgerLags && timer.reached(unstampedMs + coreSettings.graceMs()));
   }
 
   private void collect(Progress.Builder progress) {
     if (isCollecting()
         && timer.reached(
             isUnhurried()
-                ? unstamped.lastEndWithinMs(RESTING_GAP_MS)
-                : collectedMs + tuning.graceMs() / 4)) {
-      for (Version version : unstamped.over()) {
+                ? gracePeriods.lastEndWithinMs(RESTING_GAP_MS)
+                : collectedMs + coreSettings.graceMs() / 4)) {
+      for (Version version : gracePeriods.over()) {
         progress.addCollect(version.value());
         collectedMs = out.nowMs();
       }
@@ -226,21 +229,23 @@ final class VersionCollector {
 
   /** Whether some old version is only waiting for its packets. */
   boolean isCollecting() {
-    return unstamped.size() > 0;
+    return gracePeriods.size() > 0;
   }
 
   /** Whether all of them are, and nothing waits for them. */
   boolean isResting(Tenant tenant) {
-    return unstamped.size() == tenant.live().size() - 1 && isUnhurried();
+    return gracePeriods.size() == tenant.live().size() - 1 && isUnhurried();
   }
 
   private boolean isUnhurried() {
-    return unstamped.areResting() && !unstamped.hasUndrainedBefore(wantedBefore);
+    return gracePeriods.areResting() && !gracePeriods.hasUndrainedBefore(wantedBefore);
   }
 
   /** How far apart waves should begin, as things are. */
   long spacingMs() {
-    return unstamped.isHeldUp() ? SPACING_STEP_MS * (unstamped.size() - UNSPACED_VERSIONS) : 0;
+    return gracePeriods.isHeldUp()
+        ? SPACING_STEP_MS * (gracePeriods.size() - UNSPACED_VERSIONS)
+        : 0;
   }
 
   /** A pin only frees later versions, so it is recorded with the commit that makes the next one. */
@@ -248,13 +253,13 @@ final class VersionCollector {
     var doubtful = new TreeSet<SwitchId>();
     if (committing) {
       doubtful.addAll(tenant.committed().edges());
-      delivery.targets().stream()
+      sliceWriter.targets().stream()
           .filter(SliceProgress::isEdge)
-          .forEach(target -> doubtful.add(target.id));
+          .forEach(sliceProgress -> doubtful.add(sliceProgress.id));
     }
     for (SwitchId id : replica.ledger().evicted()) {
-      if (delivery.find(id).filter(SliceProgress::isEdge).isPresent()
-          && delivery.stampOf(id).isBefore(tenant.version())
+      if (sliceWriter.find(id).filter(SliceProgress::isEdge).isPresent()
+          && sliceWriter.stampOf(id).isBefore(tenant.version())
           && !sessions.reaches(id)) {
         doubtful.add(id);
       }
@@ -267,9 +272,9 @@ final class VersionCollector {
     for (SwitchId id : doubtful) {
       Pin pin = tenant.pins().get(id);
       if ((pin == null || pin.isWidened())
-          && (!sessions.isUp(id) || delivery.stampOf(id).isBefore(tooOld))) {
+          && (!sessions.isUp(id) || sliceWriter.stampOf(id).isBefore(tooOld))) {
         progress.addPin(
-            PinRange.newBuilder().setSwitch(id.value()).setFrom(delivery.stampOf(id).value()));
+            PinRange.newBuilder().setSwitch(id.value()).setFrom(sliceWriter.stampOf(id).value()));
       }
     }
     tenant
@@ -278,7 +283,7 @@ final class VersionCollector {
             (id, pin) -> {
               if (!pin.isWidened()
                   && sessions.reaches(id)
-                  && delivery.find(id).filter(SliceProgress::isWriting).isEmpty()) {
+                  && sliceWriter.find(id).filter(SliceProgress::isWriting).isEmpty()) {
                 progress.addWiden(id.value());
               }
             });
@@ -286,12 +291,12 @@ final class VersionCollector {
 
   private void confirm(Tenant tenant, Progress.Builder progress) {
     Set<SwitchId> preparing = new HashSet<>(tenant.open().map(Wave::touched).orElse(List.of()));
-    for (SliceProgress target : delivery.targets()) {
-      SwitchId id = target.id;
-      if (target.isSatisfied()) {
+    for (SliceProgress sliceProgress : sliceWriter.targets()) {
+      SwitchId id = sliceProgress.id;
+      if (sliceProgress.isSatisfied()) {
         if (!preparing.contains(id)
             && (tenant.leftovers().contains(id)
-                || (target.desired().isTidy() && tenant.untidy().contains(id)))) {
+                || (sliceProgress.desired().isTidy() && tenant.untidy().contains(id)))) {
           progress.addConfirmed(id.value());
         }
         Pin pin = tenant.pins().get(id);
@@ -300,11 +305,11 @@ final class VersionCollector {
         }
       }
     }
-    if (tenant.inForce().isBefore(delivery.stamped())) {
-      progress.setInForce(delivery.stamped().value());
+    if (tenant.inForce().isBefore(sliceWriter.stamped())) {
+      progress.setInForce(sliceWriter.stamped().value());
     }
-    if (tenant.collected().isBefore(delivery.collected())) {
-      progress.setCollected(delivery.collected().value());
+    if (tenant.collected().isBefore(sliceWriter.collected())) {
+      progress.setCollected(sliceWriter.collected().value());
     }
   }
 }

@@ -42,13 +42,13 @@ final class WavePlanner {
   private final LedgerReplica replica;
   private final AgentSessions sessions;
   private final Outbox out;
-  private final CoreSettings tuning;
+  private final CoreSettings coreSettings;
   private final WakeUpTimer timer;
-  private final SliceWriter delivery;
+  private final SliceWriter sliceWriter;
   private final Endings endings;
   private final Admission admission;
   private final LivenessCheck liveness;
-  private final CapacityRequester appeal;
+  private final CapacityRequester capacityRequester;
   private final CapacityHolds holds;
   private final ConfirmTimer confirmTimer;
   private final Runnable onNews;
@@ -56,11 +56,11 @@ final class WavePlanner {
   WavePlanner(
       LedgerReplica replica,
       AgentSessions sessions,
-      PeerMessenger post,
+      PeerMessenger peerMessenger,
       Outbox out,
-      CoreSettings tuning,
+      CoreSettings coreSettings,
       WakeUpTimer timer,
-      SliceWriter delivery,
+      SliceWriter sliceWriter,
       Endings endings,
       CapacityHolds holds,
       ConfirmTimer confirmTimer,
@@ -68,16 +68,16 @@ final class WavePlanner {
     this.replica = replica;
     this.sessions = sessions;
     this.out = out;
-    this.tuning = tuning;
+    this.coreSettings = coreSettings;
     this.timer = timer;
-    this.delivery = delivery;
+    this.sliceWriter = sliceWriter;
     this.endings = endings;
     this.onNews = onNews;
     this.holds = holds;
     this.confirmTimer = confirmTimer;
-    admission = new Admission(replica, sessions, tuning);
+    admission = new Admission(replica, sessions, coreSettings);
     liveness = new LivenessCheck(replica, sessions, out, timer, onNews);
-    appeal = new CapacityRequester(replica, sessions, post, out, tuning);
+    capacityRequester = new CapacityRequester(replica, sessions, peerMessenger, out, coreSettings);
   }
 
   /** The wave, if any request can go, and the requests that have to wait. */
@@ -109,8 +109,8 @@ final class WavePlanner {
     return plan;
   }
 
-  private static boolean isBeginning(PendingCommit request) {
-    return request.waitsFor() instanceof Wait.Begin;
+  private static boolean isBeginning(PendingCommit pendingCommit) {
+    return pendingCommit.waitsFor() instanceof Wait.Begin;
   }
 
   /** A new owner gets the requests in any order, so what the present window says still counts. */
@@ -141,72 +141,73 @@ final class WavePlanner {
     long bytes = 0;
     boolean shared = true;
     boolean repeated = false;
-    var budget = new WorkBudget(tuning.inlineSteps());
+    var budget = new WorkBudget(coreSettings.inlineSteps());
     var standing = new StandingWaits(replica, sessions, tenant);
-    for (PendingCommit request : requests) {
+    for (PendingCommit pendingCommit : requests) {
       if (!shared || begin.getStepsCount() == MAX_STEPS || bytes > MAX_SHARED_BYTES) {
         break;
-      } else if (endings.isEnding(request)) {
+      } else if (endings.isEnding(pendingCommit)) {
         continue;
-      } else if (request.waitsFor() instanceof Wait.Rollback
-          || standing.stands(request)
-          || isStillHeld(request, tenant)
-          || isStillBehind(request, tenant, waiting)) {
-        waiting.add(request);
+      } else if (pendingCommit.waitsFor() instanceof Wait.Rollback
+          || standing.stands(pendingCommit)
+          || isStillHeld(pendingCommit, tenant)
+          || isStillBehind(pendingCommit, tenant, waiting)) {
+        waiting.add(pendingCommit);
         continue;
       } else if (begin.getStepsCount() > 0
-          && (request.wasUndone() != repeated || !mayJoin(request.call(), begin, tenant))) {
+          && (pendingCommit.wasUndone() != repeated
+              || !mayJoin(pendingCommit.call(), begin, tenant))) {
         break;
       }
 
       out.count(CoreCounters.Name.COMMITS_JUDGED);
-      Admission.Judgement judgement = admission.judge(request, tenant, policy, budget);
+      Admission.Judgement judgement = admission.judge(pendingCommit, tenant, policy, budget);
       if (judgement instanceof Admission.Pending) {
         // Whatever passed it would change the policy that it is being checked against.
         break;
-      } else if (begin.getStepsCount() > 0 && lacksWayBack(judgement, request, tenant)) {
+      } else if (begin.getStepsCount() > 0 && lacksWayBack(judgement, pendingCommit, tenant)) {
         break;
       } else if (overfillsRecord(judgement, bytes)) {
         break;
       }
-      Optional<Wait> declined = whyDeclined(judgement, request, tenant);
+      Optional<Wait> declined = whyDeclined(judgement, pendingCommit, tenant);
       if (declined.isPresent()) {
-        request.await(declined.get());
-        waiting.add(request);
+        pendingCommit.await(declined.get());
+        waiting.add(pendingCommit);
         continue;
       }
-      switch (liveness.review(judgement, request, tenant)) {
+      switch (liveness.review(judgement, pendingCommit, tenant)) {
         case Admission.Pending _ -> {}
         case Admission.Unheard(List<SwitchId> switches) -> {
-          request.await(new Wait.Echoes(switches));
-          waiting.add(request);
+          pendingCommit.await(new Wait.Echoes(switches));
+          waiting.add(pendingCommit);
         }
-        case Admission.Go _ when request.setback().isPresent() && begin.getStepsCount() > 0 ->
-            waiting.add(request);
-        case Admission.Go go when mayOvertake(request, tenant, waiting) -> {
-          request.await(Wait.BEGIN);
+        case Admission.Go _ when pendingCommit.setback().isPresent() && begin.getStepsCount() > 0 ->
+            waiting.add(pendingCommit);
+        case Admission.Go go when mayOvertake(pendingCommit, tenant, waiting) -> {
+          pendingCommit.await(Wait.BEGIN);
           int skipped = go.edits().result().version().value() - policy.version().value() - 1;
-          Step step = stepOf(request, tenant, go.edits()).setSkipped(skipped).build();
+          Step step = stepOf(pendingCommit, tenant, go.edits()).setSkipped(skipped).build();
           begin.addSteps(step);
           bytes += step.getSerializedSize();
           policy = go.edits().result();
-          shared = request.setback().isEmpty() && !Rollback.isReserved(request.id());
-          repeated = request.wasUndone();
+          shared = pendingCommit.setback().isEmpty() && !Rollback.isReserved(pendingCommit.id());
+          repeated = pendingCommit.wasUndone();
           out.count(CoreCounters.Name.COMMITS_OVERTAKING, waiting.isEmpty() ? 0 : 1);
         }
         case Admission.Go _ -> {
-          request.await(Wait.ORDER);
-          waiting.add(request);
+          pendingCommit.await(Wait.ORDER);
+          waiting.add(pendingCommit);
         }
         case Admission.Stop stop when stop.obstacle().passing() -> {
-          out.count(CoreCounters.Name.COMMITS_HELD_BACK, request.isBlocked() ? 0 : 1);
-          request.await(waitFor(stop, request, standing));
-          standing.add(request);
-          waiting.add(request);
+          out.count(CoreCounters.Name.COMMITS_HELD_BACK, pendingCommit.isBlocked() ? 0 : 1);
+          pendingCommit.await(waitFor(stop, pendingCommit, standing));
+          standing.add(pendingCommit);
+          waiting.add(pendingCommit);
         }
         // Against a wave that may yet be aborted, no judgement is final.
-        case Admission.Stop _ when begin.getStepsCount() > 0 -> waiting.add(request);
-        case Admission.Stop stop -> refuse(request, stop.obstacle(), waiting, tenant);
+        case Admission.Stop _ when begin.getStepsCount() > 0 -> waiting.add(pendingCommit);
+        case Admission.Stop stop -> refuse(pendingCommit, stop.obstacle(), waiting, tenant);
       }
     }
     if (begin.getStepsCount() > 0) {
@@ -219,19 +220,20 @@ final class WavePlanner {
   }
 
   /** Any commit would end the rollback that is due, so only a confirmation goes before it. */
-  void followWindow(PendingCommit request, Tenant tenant) {
-    boolean overtaken = request.isOvertakenIn(tenant);
+  void followWindow(PendingCommit pendingCommit, Tenant tenant) {
+    boolean overtaken = pendingCommit.isOvertakenIn(tenant);
     if (overtaken && !confirmTimer.isOver(tenant)) {
       return;
     }
     boolean waits =
-        !request.isAutomatic()
+        !pendingCommit.isAutomatic()
             && confirmTimer.isOver(tenant)
-            && request.call().getMalformed().isEmpty()
-            && (overtaken || !Admission.isConfirmation(request.call(), tenant))
+            && pendingCommit.call().getMalformed().isEmpty()
+            && (overtaken || !Admission.isConfirmation(pendingCommit.call(), tenant))
             && !cannotBeConfirmed(tenant);
-    if (waits != (request.waitsFor() instanceof Wait.Rollback)) {
-      request.await(waits ? new Wait.Rollback(ConfirmTimer.whyOthersWait(tenant)) : Wait.TURN);
+    if (waits != (pendingCommit.waitsFor() instanceof Wait.Rollback)) {
+      pendingCommit.await(
+          waits ? new Wait.Rollback(ConfirmTimer.whyOthersWait(tenant)) : Wait.TURN);
     }
   }
 
@@ -245,20 +247,23 @@ final class WavePlanner {
     }
     Ledger ledger = replica.ledger();
     Policy confirmed = tenant.committed().renewedAs(ledger.versionAfter(tenant.version()));
-    return !ledger.cutOffs().awaitedFor(tenant, confirmed, List.of(), ledger.fabric()).stream()
+    return !ledger
+        .isolatedSwitches()
+        .awaitedFor(tenant, confirmed, List.of(), ledger.fabric())
+        .stream()
         .allMatch(sessions::isUp);
   }
 
   /** No wait can help it, and the wave that it is behind may outlast it. */
-  void refuseIfOutdated(PendingCommit request, Tenant tenant) {
-    Call call = request.call();
+  void refuseIfOutdated(PendingCommit pendingCommit, Tenant tenant) {
+    Call call = pendingCommit.call();
     if (call.hasBaseVersion()
         && call.getBaseVersion() < tenant.version().value()
-        && (request.waitsFor() instanceof Wait.Rollback
-            || (tenant.open().isPresent() && timer.reached(request.halfTimeMs())))) {
+        && (pendingCommit.waitsFor() instanceof Wait.Rollback
+            || (tenant.open().isPresent() && timer.reached(pendingCommit.halfTimeMs())))) {
       admission
           .obstacleToCall(call, tenant, tenant.committed())
-          .ifPresent(obstacle -> refuse(request, obstacle, List.of(), tenant));
+          .ifPresent(obstacle -> refuse(pendingCommit, obstacle, List.of(), tenant));
     }
   }
 
@@ -270,22 +275,23 @@ final class WavePlanner {
         && others + edits.packed().getSerializedSize() > PackedChanges.MAX_BYTES;
   }
 
-  private static Wait waitFor(Admission.Stop stop, PendingCommit request, StandingWaits standing) {
+  private static Wait waitFor(
+      Admission.Stop stop, PendingCommit pendingCommit, StandingWaits standing) {
     return stop.unreachable().isEmpty()
-        ? standing.forRoom(request, stop.obstacle().refusal())
+        ? standing.forRoom(pendingCommit, stop.obstacle().refusal())
         : new Wait.Switches(stop.unreachable(), stop.obstacle().refusal());
   }
 
   /** A commit behind one that has just got room stands in a line that moves. */
   private static void passRoomOn(Collection<PendingCommit> requests) {
     var begun = new ArrayList<PendingCommit>();
-    for (PendingCommit request : requests) {
-      if (request.waitsFor() instanceof Wait.Begin) {
-        begun.add(request);
-      } else if (request.waitsFor() instanceof Wait.Room room
+    for (PendingCommit pendingCommit : requests) {
+      if (pendingCommit.waitsFor() instanceof Wait.Begin) {
+        begun.add(pendingCommit);
+      } else if (pendingCommit.waitsFor() instanceof Wait.Room room
           && room.on().stream()
               .anyMatch(id -> begun.stream().anyMatch(each -> !each.putsOn(id).isEmpty()))) {
-        request.times.onRoomWentAhead();
+        pendingCommit.times.onRoomWentAhead();
       }
     }
   }
@@ -294,29 +300,29 @@ final class WavePlanner {
     if (requests.isEmpty()) {
       return;
     }
-    appeal.askFor(requests, tenant);
+    capacityRequester.askFor(requests, tenant);
     // Judging costs as much as the change is large, so a long wait is looked at less often.
     long waitedMs = requests.stream().mapToLong(each -> each.times.forRoomMs()).min().orElseThrow();
     timer.reached(out.nowMs() + Math.clamp(waitedMs / 16, MIN_ROOM_POLL_MS, MAX_ROOM_POLL_MS));
   }
 
   /** Brings the wait of a commit up to date whose deadline has come, though it has no turn. */
-  void lookAgain(PendingCommit request, Tenant tenant, WorkBudget budget) {
-    Wait wait = request.waitsFor();
+  void lookAgain(PendingCommit pendingCommit, Tenant tenant, WorkBudget budget) {
+    Wait wait = pendingCommit.waitsFor();
     var standing = new StandingWaits(replica, sessions, tenant);
     if (!(wait instanceof Wait.Room
             || wait instanceof Wait.Switches
             || wait instanceof Wait.Echoes
             || wait instanceof Wait.Earlier)
-        || standing.stands(request)) {
+        || standing.stands(pendingCommit)) {
       return;
     }
-    request.await(
-        switch (admission.judge(request, tenant, tenant.committed(), budget)) {
+    pendingCommit.await(
+        switch (admission.judge(pendingCommit, tenant, tenant.committed(), budget)) {
           case Admission.Stop stop when stop.obstacle().passing() ->
-              waitFor(stop, request, standing);
+              waitFor(stop, pendingCommit, standing);
           case Admission.Stop stop
-              when wait instanceof Wait.Earlier && request.isFresh(replica, onNews) ->
+              when wait instanceof Wait.Earlier && pendingCommit.isFresh(replica, onNews) ->
               new Wait.Earlier(stop.obstacle().refusal());
           case Admission.Pending _ when wait instanceof Wait.Earlier -> Wait.TURN;
           case Admission.Pending _ when wait.switches().stream().noneMatch(sessions::isUp) -> wait;
@@ -329,8 +335,8 @@ final class WavePlanner {
    * earlier step of the same wave puts would never have had any.
    */
   private static boolean lacksWayBack(
-      Admission.Judgement judgement, PendingCommit request, Tenant tenant) {
-    return request.call().getConfirmWithinMs() != 0
+      Admission.Judgement judgement, PendingCommit pendingCommit, Tenant tenant) {
+    return pendingCommit.call().getConfirmWithinMs() != 0
         && judgement instanceof Admission.Go(ResolvedChange.Edits edits)
         && edits.difference().edits().entrySet().stream()
             .anyMatch(
@@ -356,52 +362,54 @@ final class WavePlanner {
    * switch in every commit's way (rule 2).
    */
   private Optional<Wait> whyDeclined(
-      Admission.Judgement judgement, PendingCommit request, Tenant tenant) {
+      Admission.Judgement judgement, PendingCommit pendingCommit, Tenant tenant) {
     if (!(judgement instanceof Admission.Go(ResolvedChange.Edits edits))) {
       return Optional.empty();
     }
     List<SwitchId> declining =
         tenant.harmless().stream()
-            .filter(delivery::isDeclining)
+            .filter(sliceWriter::isDeclining)
             .filter(
                 id ->
                     edits.difference().edits().get(id) instanceof Edit edit
                         && !edit.put().isEmpty())
             .toList();
     if (!declining.isEmpty()) {
-      return Optional.of(new Wait.Declined(declining, delivery.whyUnprepared(declining)));
+      return Optional.of(new Wait.Declined(declining, sliceWriter.whyUnprepared(declining)));
     }
-    return request
+    return pendingCommit
         .setback()
         .filter(setback -> !timer.reached(setback.untilMs()))
         .<Wait>map(PendingCommit.Setback::declined)
-        .or(() -> holdOn(request, tenant));
+        .or(() -> holdOn(pendingCommit, tenant));
   }
 
   /** No commit that is starved itself is held, so no two wait for each other. */
-  private Optional<Wait.Held> holdOn(PendingCommit request, Tenant tenant) {
+  private Optional<Wait.Held> holdOn(PendingCommit pendingCommit, Tenant tenant) {
     return holds
-        .holdOn(request, timer)
-        .filter(_ -> !appeal.isStarved(request))
-        .filter(_ -> leavesTimeToConfirm(request, tenant));
+        .holdOn(pendingCommit, timer)
+        .filter(_ -> !capacityRequester.isStarved(pendingCommit))
+        .filter(_ -> leavesTimeToConfirm(pendingCommit, tenant));
   }
 
   /** A commit that has come in time must not miss its tenant's window for another's sake. */
-  private boolean leavesTimeToConfirm(PendingCommit request, Tenant tenant) {
+  private boolean leavesTimeToConfirm(PendingCommit pendingCommit, Tenant tenant) {
     if (confirmTimer.endsWithin(tenant, CapacityHolds.WINDOW_MARGIN_MS)) {
       confirmTimer.extendOnce(tenant, holds.lengthMs() + CapacityHolds.WINDOW_MARGIN_MS);
     }
     return !confirmTimer.endsWithin(tenant, CapacityHolds.WINDOW_MARGIN_MS)
-        && !(confirmTimer.isExtended() && timer.reached(request.halfTimeMs()));
+        && !(confirmTimer.isExtended() && timer.reached(pendingCommit.halfTimeMs()));
   }
 
-  private boolean isStillHeld(PendingCommit request, Tenant tenant) {
-    return request.waitsFor() instanceof Wait.Held && holdOn(request, tenant).isPresent();
+  private boolean isStillHeld(PendingCommit pendingCommit, Tenant tenant) {
+    return pendingCommit.waitsFor() instanceof Wait.Held
+        && holdOn(pendingCommit, tenant).isPresent();
   }
 
   /** The wave's own room and leftovers may be all that it has to wait for. */
-  boolean couldBeginInPlaceOf(Wave wave, PendingCommit request, Tenant tenant, WorkBudget budget) {
-    return switch (admission.judge(request, tenant, tenant.committed(), budget)) {
+  boolean couldBeginInPlaceOf(
+      Wave wave, PendingCommit pendingCommit, Tenant tenant, WorkBudget budget) {
+    return switch (admission.judge(pendingCommit, tenant, tenant.committed(), budget)) {
       case Admission.Go _ -> true;
       case Admission.Stop(Blocker obstacle, List<SwitchId> unreachable) ->
           obstacle.passing() && wave.touched().containsAll(unreachable);
@@ -410,19 +418,23 @@ final class WavePlanner {
   }
 
   private void refuse(
-      PendingCommit request, Blocker obstacle, List<PendingCommit> waiting, Tenant tenant) {
-    Call call = request.call();
+      PendingCommit pendingCommit, Blocker obstacle, List<PendingCommit> waiting, Tenant tenant) {
+    Call call = pendingCommit.call();
     boolean isMalformed = !call.getMalformed().isEmpty();
-    boolean isCertain = isMalformed || request.isFresh(replica, onNews);
+    boolean isCertain = isMalformed || pendingCommit.isFresh(replica, onNews);
     boolean mayFollowOthers =
         !call.hasBaseVersion() || call.getBaseVersion() > tenant.version().value();
-    if (!isMalformed && mayFollowOthers && followsAny(request, waiting, tenant)) {
+    if (!isMalformed && mayFollowOthers && followsAny(pendingCommit, waiting, tenant)) {
       // What is missing may be just what an earlier request is waiting to bring.
-      request.await(new Wait.Earlier(obstacle.refusal()));
-      waiting.add(request);
+      pendingCommit.await(new Wait.Earlier(obstacle.refusal()));
+      waiting.add(pendingCommit);
     } else if (isCertain) {
       endings.refuse(
-          tenant, request.id(), call.getFingerprint(), call.getProvenance(), obstacle.refusal());
+          tenant,
+          pendingCommit.id(),
+          call.getFingerprint(),
+          call.getProvenance(),
+          obstacle.refusal());
     }
   }
 
@@ -432,43 +444,50 @@ final class WavePlanner {
    * nor a confirmation, nor an automatic rollback, whose time has come whatever has been asked for
    * since.
    */
-  private boolean mayOvertake(PendingCommit request, Tenant tenant, List<PendingCommit> waiting) {
-    return request.isAutomatic()
-        || Admission.isConfirmation(request.call(), tenant)
-        || !followsAny(request, waiting, tenant)
+  private boolean mayOvertake(
+      PendingCommit pendingCommit, Tenant tenant, List<PendingCommit> waiting) {
+    return pendingCommit.isAutomatic()
+        || Admission.isConfirmation(pendingCommit.call(), tenant)
+        || !followsAny(pendingCommit, waiting, tenant)
         || waiting.stream()
             .flatMap(other -> other.waitsFor().switches().stream())
-            .anyMatch(request::changes)
-        || timer.reached(request.halfTimeMs());
+            .anyMatch(pendingCommit::changes)
+        || timer.reached(pendingCommit.halfTimeMs());
   }
 
   /** One that an open window holds back is itself waiting for a later commit. */
   private static boolean followsAny(
-      PendingCommit request, List<PendingCommit> waiting, Tenant tenant) {
+      PendingCommit pendingCommit, List<PendingCommit> waiting, Tenant tenant) {
     return waiting.stream()
-        .filter(request::interferesWith)
+        .filter(pendingCommit::interferesWith)
         .anyMatch(
             other ->
                 !other.isOvertakenIn(tenant)
-                    || request.isOvertakenIn(tenant)
+                    || pendingCommit.isOvertakenIn(tenant)
                     || !(other.waitsFor() instanceof Wait.Rollback));
   }
 
-  private boolean isStillBehind(PendingCommit request, Tenant tenant, List<PendingCommit> waiting) {
-    return (request.waitsFor() instanceof Wait.Order || request.waitsFor() instanceof Wait.Earlier)
-        && request.edits().filter(edits -> edits.basis().policy() == tenant.committed()).isPresent()
-        && !mayOvertake(request, tenant, waiting);
+  private boolean isStillBehind(
+      PendingCommit pendingCommit, Tenant tenant, List<PendingCommit> waiting) {
+    return (pendingCommit.waitsFor() instanceof Wait.Order
+            || pendingCommit.waitsFor() instanceof Wait.Earlier)
+        && pendingCommit
+            .edits()
+            .filter(edits -> edits.basis().policy() == tenant.committed())
+            .isPresent()
+        && !mayOvertake(pendingCommit, tenant, waiting);
   }
 
-  private Step.Builder stepOf(PendingCommit request, Tenant tenant, ResolvedChange.Edits edits) {
-    Call call = request.call();
-    out.emit(new Effect.Timed(Effect.Phase.QUEUE, out.nowMs() - request.arrivedMs()));
+  private Step.Builder stepOf(
+      PendingCommit pendingCommit, Tenant tenant, ResolvedChange.Edits edits) {
+    Call call = pendingCommit.call();
+    out.emit(new Effect.Timed(Effect.Phase.QUEUE, out.nowMs() - pendingCommit.arrivedMs()));
     return Step.newBuilder()
-        .setRequestId(request.id())
+        .setRequestId(pendingCommit.id())
         .setFingerprint(call.getFingerprint())
         .setTokenKey(call.getTokenKey())
         .setChargedTo(admission.chargedTo(call, tenant))
-        .setDeadlineMs(replica.clocks().toAgreedMs(request.deadlineMs()))
+        .setDeadlineMs(replica.clocks().toAgreedMs(pendingCommit.deadlineMs()))
         .setDifference(edits.packed())
         .setProvenance(edits.provenance())
         .setRevives(

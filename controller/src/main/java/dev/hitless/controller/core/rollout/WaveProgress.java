@@ -30,8 +30,8 @@ final class WaveProgress {
   private final AgentSessions sessions;
   private final Outbox out;
   private final WakeUpTimer timer;
-  private final SliceWriter delivery;
-  private final PendingCommits backlog;
+  private final SliceWriter sliceWriter;
+  private final PendingCommits pendingCommits;
   private Tenant tenant;
   private SortedSet<SwitchId> needed = Collections.emptySortedSet();
   private long ownAttempt = -1;
@@ -42,15 +42,15 @@ final class WaveProgress {
       AgentSessions sessions,
       Outbox out,
       WakeUpTimer timer,
-      SliceWriter delivery,
-      PendingCommits backlog,
+      SliceWriter sliceWriter,
+      PendingCommits pendingCommits,
       Tenant tenant) {
     this.replica = replica;
     this.sessions = sessions;
     this.out = out;
     this.timer = timer;
-    this.delivery = delivery;
-    this.backlog = backlog;
+    this.sliceWriter = sliceWriter;
+    this.pendingCommits = pendingCommits;
     this.tenant = tenant;
     follow(tenant);
   }
@@ -107,30 +107,30 @@ final class WaveProgress {
   /** Whether it waits for a dead or declining switch, while others wait for it. */
   boolean isInTheWay(Wave wave, long begunMs) {
     return timer.reached(begunMs + YIELD_MS)
-        && unprepared(wave).stream().anyMatch(delivery::isStuck)
+        && unprepared(wave).stream().anyMatch(sliceWriter::isStuck)
         && (wave.steps().size() > 1 || holdsOthersUp(wave) || holdsARepairUp(wave));
   }
 
   /** The committed slice may fit without the wave's, and is cleared only while none is open. */
   private boolean holdsARepairUp(Wave wave) {
-    return unprepared(wave).stream().anyMatch(delivery::isDecliningRepair);
+    return unprepared(wave).stream().anyMatch(sliceWriter::isDecliningRepair);
   }
 
   /** Ends the wave's commits whose time is up, and notes for the others what it waited for. */
   void onAborting(Wave wave, WaveStep.Cause cause, long begunMs) {
     List<SwitchId> unprepared = unprepared(wave);
-    List<SwitchId> stuck = unprepared.stream().filter(delivery::isStuck).toList();
-    backlog.onWaveFailed(unprepared, stuck, out.nowMs() - begunMs);
+    List<SwitchId> stuck = unprepared.stream().filter(sliceWriter::isStuck).toList();
+    pendingCommits.onWaveFailed(unprepared, stuck, out.nowMs() - begunMs);
     switch (cause) {
       case OUT_OF_TIME -> {
         List<PendingCommit> expired =
-            backlog.expireBegun(tenant, unprepared, delivery::whyUnprepared);
+            pendingCommits.expireBegun(tenant, unprepared, sliceWriter::whyUnprepared);
         if (stuck.isEmpty()) {
-          backlog.onWaveOutOfTime(tenant, expired);
+          pendingCommits.onWaveOutOfTime(tenant, expired);
         }
       }
       case IN_THE_WAY ->
-          unprepared.stream().filter(delivery::isDeclining).forEach(id -> setBack(wave, id));
+          unprepared.stream().filter(sliceWriter::isDeclining).forEach(id -> setBack(wave, id));
       case CALLED_OFF -> {}
     }
   }
@@ -138,28 +138,30 @@ final class WaveProgress {
   /** An automatic rollback makes way only for a confirmation that looks like succeeding. */
   private boolean holdsOthersUp(Wave wave) {
     if (!ConfirmTimer.isRollingBack(tenant)) {
-      return backlog.hasMoreThan(wave);
+      return pendingCommits.hasMoreThan(wave);
     }
-    return backlog.couldBeginInPlaceOf(
+    return pendingCommits.couldBeginInPlaceOf(
         wave,
         tenant,
-        request ->
-            Admission.isConfirmation(request.call(), tenant)
-                && !request.isOvertakenIn(tenant)
-                && request.deadlineMs() - out.nowMs() >= MIN_CONFIRMATION_MS);
+        pendingCommit ->
+            Admission.isConfirmation(pendingCommit.call(), tenant)
+                && !pendingCommit.isOvertakenIn(tenant)
+                && pendingCommit.deadlineMs() - out.nowMs() >= MIN_CONFIRMATION_MS);
   }
 
   /** The commits that need that switch would otherwise take the others into their next wave. */
   private void setBack(Wave wave, SwitchId declining) {
     var setback =
         new PendingCommit.Setback(
-            new Wait.Declined(List.of(declining), delivery.whyUnprepared(List.of(declining))),
+            new Wait.Declined(List.of(declining), sliceWriter.whyUnprepared(List.of(declining))),
             out.nowMs() + YIELD_MS);
     for (Step step : wave.steps()) {
       if (!wave.touched().contains(declining)
           || step.getDifference().getEditsList().stream()
               .anyMatch(edit -> edit.getSwitch().equals(declining.value()))) {
-        backlog.find(step.getRequestId()).ifPresent(request -> request.onSetback(setback));
+        pendingCommits
+            .find(step.getRequestId())
+            .ifPresent(pendingCommit -> pendingCommit.onSetback(setback));
       }
     }
   }
@@ -185,7 +187,7 @@ final class WaveProgress {
    * undone, and whoever still waits for it has it begun again.
    */
   private Optional<Long> deadlineOf(Wave wave, Step step) {
-    return backlog
+    return pendingCommits
         .find(step.getRequestId())
         .filter(_ -> isOwn(wave))
         .map(PendingCommit::deadlineMs)
@@ -198,8 +200,11 @@ final class WaveProgress {
 
   /** Or it is a leftover that no packet can get to. Its links stay closed while it is one. */
   private boolean isPrepared(SwitchId id, Wave wave) {
-    return delivery.hasPrepared(id, wave)
-        || (replica.ledger().cutOffs().isShutOut(id, wave.result(), replica.ledger().fabric())
+    return sliceWriter.hasPrepared(id, wave)
+        || (replica
+                .ledger()
+                .isolatedSwitches()
+                .isShutOut(id, wave.result(), replica.ledger().fabric())
             && !wave.touched().contains(id));
   }
 
@@ -209,7 +214,7 @@ final class WaveProgress {
   List<SwitchId> newlyBlocking() {
     return tenant.leftovers().stream()
         .filter(id -> tenant.committed().sliceOn(id).isEmpty() && !tenant.blocking().contains(id))
-        .filter(id -> delivery.isStuck(id) && isAwaitedUnchanged(id))
+        .filter(id -> sliceWriter.isStuck(id) && isAwaitedUnchanged(id))
         .toList();
   }
 
@@ -219,7 +224,7 @@ final class WaveProgress {
         .map(wave -> needed.contains(id) && !wave.touched().contains(id))
         .orElseGet(
             () ->
-                backlog.requests().stream()
+                pendingCommits.requests().stream()
                     .anyMatch(
                         each -> each.waitsFor().switches().contains(id) && !each.changes(id)));
   }

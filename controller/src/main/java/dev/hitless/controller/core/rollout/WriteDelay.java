@@ -30,13 +30,13 @@ final class WriteDelay {
       LedgerReplica replica,
       WaitingWrites waiting,
       Outbox out,
-      CoreSettings tuning,
+      CoreSettings coreSettings,
       WakeUpTimer timer) {
     this.replica = replica;
     this.waiting = waiting;
     this.out = out;
     this.timer = timer;
-    busyRounds = tuning.window() / WINDOW_PER_ROUND;
+    busyRounds = coreSettings.window() / WINDOW_PER_ROUND;
   }
 
   /** Before each look at the tenant's switches. */
@@ -47,12 +47,12 @@ final class WriteDelay {
   }
 
   /** For a write that no version's coming into force depends on. Returns whether it is to wait. */
-  boolean delay(SliceProgress target, Tenant tenant) {
+  boolean delay(SliceProgress sliceProgress, Tenant tenant) {
     if (!allowed
-        || !target.isRoutine()
-        || tenant.leftovers().contains(target.id)
-        || (target.isEdge() && isFarBehind(target, tenant))
-        || isNearlyFull(target)) {
+        || !sliceProgress.isRoutine()
+        || tenant.leftovers().contains(sliceProgress.id)
+        || (sliceProgress.isEdge() && isFarBehind(sliceProgress, tenant))
+        || isNearlyFull(sliceProgress)) {
       return false;
     }
     untilMs = untilMs == 0 ? out.nowMs() + MAX_MS : untilMs;
@@ -75,8 +75,9 @@ final class WriteDelay {
   }
 
   /** The ledger gives others the room of a collected version at once. */
-  private boolean isNearlyFull(SliceProgress target) {
-    return target.freedEntries() > 0
-        && replica.ledger().freeEntries(target.id) < ROOM_PER_FREED_ENTRY * target.freedEntries();
+  private boolean isNearlyFull(SliceProgress sliceProgress) {
+    return sliceProgress.freedEntries() > 0
+        && replica.ledger().freeEntries(sliceProgress.id)
+            < ROOM_PER_FREED_ENTRY * sliceProgress.freedEntries();
   }
 }

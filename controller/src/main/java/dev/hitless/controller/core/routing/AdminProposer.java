@@ -64,7 +64,7 @@ public final class AdminProposer {
   private final LedgerReplica replica;
   private final AgentSessions sessions;
   private final Outbox out;
-  private final CoreSettings tuning;
+  private final CoreSettings coreSettings;
   private final Deque<Queued> queue = new ArrayDeque<>();
   private final SortedSet<SwitchId> heard = new TreeSet<>();
   private final RecentDigests recent;
@@ -77,15 +77,15 @@ public final class AdminProposer {
   public AdminProposer(
       LedgerReplica replica,
       AgentSessions sessions,
-      PeerMessenger post,
+      PeerMessenger peerMessenger,
       Outbox out,
-      CoreSettings tuning) {
+      CoreSettings coreSettings) {
     this.replica = replica;
     this.sessions = sessions;
     this.out = out;
-    this.tuning = tuning;
+    this.coreSettings = coreSettings;
     recent = new RecentDigests(replica, out);
-    editDelay = new FabricEditDelay(replica, post, out);
+    editDelay = new FabricEditDelay(replica, peerMessenger, out);
   }
 
   public void take(CallId id, AdminRecord change, long deadlineMs) {
@@ -199,7 +199,7 @@ public final class AdminProposer {
       nextSurveyMs = out.nowMs() + RESURVEY_MS;
       recent.keepOnly(id -> isAwaited(id) && sessions.reaches(id));
       Ledger ledger = replica.ledger();
-      Stream.of(ledger.unready(), ledger.evicted(), ledger.cutOffs().closing())
+      Stream.of(ledger.unready(), ledger.evicted(), ledger.isolatedSwitches().closing())
           .flatMap(Set::stream)
           .filter(this::isAwaited)
           .forEach(sessions::surveyAgain);
@@ -286,7 +286,7 @@ public final class AdminProposer {
 
   private RestorePlanner acceptance() {
     return new RestorePlanner(
-        replica.ledger(), sessions.hellos(), sessions::isUnsurveyed, tuning.restoreMargin());
+        replica.ledger(), sessions.hellos(), sessions::isUnsurveyed, coreSettings.restoreMargin());
   }
 
   private boolean awaitsCollection(Queued queued) {
@@ -336,7 +336,7 @@ public final class AdminProposer {
   private List<Set<Port>> unusableLinks() {
     SortedMap<Port, LinkStatus.State> down = sessions.linkStates().down();
     var closed = new HashSet<>(replica.ledger().unreadyPorts());
-    closed.addAll(sessions.links().unprovenPorts());
+    closed.addAll(sessions.cablingReports().unprovenPorts());
     down.forEach(
         (link, state) -> {
           if (!LinkFaults.mayBeAStall(state)) {

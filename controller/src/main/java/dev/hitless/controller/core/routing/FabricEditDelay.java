@@ -20,15 +20,15 @@ final class FabricEditDelay {
   private static final long POLL_MS = 200;
 
   private final LedgerReplica replica;
-  private final PeerMessenger post;
+  private final PeerMessenger peerMessenger;
   private final Outbox out;
   private @Nullable CallId call;
   private long untilMs;
   private long nextLookMs;
 
-  FabricEditDelay(LedgerReplica replica, PeerMessenger post, Outbox out) {
+  FabricEditDelay(LedgerReplica replica, PeerMessenger peerMessenger, Outbox out) {
     this.replica = replica;
-    this.post = post;
+    this.peerMessenger = peerMessenger;
     this.out = out;
   }
 
@@ -51,7 +51,7 @@ final class FabricEditDelay {
     var wanted = RoomWanted.newBuilder();
     inTheWay.forEach(each -> wanted.addSwitches(each.value()));
     for (var member : replica.ledger().ownership().members().keySet()) {
-      post.send(member, PeerMessage.newBuilder().setRoomWanted(wanted));
+      peerMessenger.send(member, PeerMessage.newBuilder().setRoomWanted(wanted));
     }
     return true;
   }

@@ -72,25 +72,25 @@ public final class RequestRouter {
 
   private final LedgerReplica replica;
   private final AgentSessions sessions;
-  private final PeerMessenger post;
+  private final PeerMessenger peerMessenger;
   private final Outbox out;
   private final Map<CallId, Open> calls = new LinkedHashMap<>();
   private final Map<ControllerId, Long> heardMs = new HashMap<>();
-  private final CallMemoryPool shares;
+  private final CallMemoryPool callMemoryPool;
   private long nextScanMs;
 
   public RequestRouter(
       LedgerReplica replica,
       AgentSessions sessions,
-      PeerMessenger post,
+      PeerMessenger peerMessenger,
       Outbox out,
-      CoreSettings tuning) {
+      CoreSettings coreSettings) {
     this.replica = replica;
     this.sessions = sessions;
-    this.post = post;
+    this.peerMessenger = peerMessenger;
     this.out = out;
-    int queuedCalls = tuning.queuedCalls();
-    shares = new CallMemoryPool(OWNERS * queuedCalls, queuedCalls);
+    int queuedCalls = coreSettings.queuedCalls();
+    callMemoryPool = new CallMemoryPool(OWNERS * queuedCalls, queuedCalls);
   }
 
   public int size() {
@@ -107,7 +107,7 @@ public final class RequestRouter {
   public void take(CallId id, Call call, long arrivedMs) {
     var open = new Open(call, arrivedMs, out.nowMs(), () -> shed(id));
     calls.put(id, open);
-    open.room.moveTo(shares);
+    open.room.moveTo(callMemoryPool);
     if (!open.room.isEvicted()) {
       route(id, open);
     }
@@ -157,9 +157,10 @@ public final class RequestRouter {
    * What was sent to that owner may be lost, and so may its answers until it notices the cut too.
    */
   public void onRerouted(ControllerId owner) {
-    Ownership map = replica.ledger().ownership();
+    Ownership ownership = replica.ledger().ownership();
     for (Open open : calls.values()) {
-      if (open.sendings > 0 && map.owners().get(map.shardOf(open.tenant)).equals(owner)) {
+      if (open.sendings > 0
+          && ownership.owners().get(ownership.shardOf(open.tenant)).equals(owner)) {
         open.resendMs = Math.min(open.resendMs, out.nowMs() + REROUTE_DELAY_MS);
       }
     }
@@ -198,12 +199,12 @@ public final class RequestRouter {
    * while its owner and the ledger are at work.
    */
   private boolean mayBeAnsweredSoon(Open open) {
-    Ownership map = replica.ledger().ownership();
+    Ownership ownership = replica.ledger().ownership();
     long silenceMs = CallAnswers.SILENCE_MS + replica.lagMs();
-    if (map.shardCount() == 0 || replica.readingMs() > silenceMs) {
+    if (ownership.shardCount() == 0 || replica.readingMs() > silenceMs) {
       return false;
     }
-    ControllerId owner = map.owners().get(map.shardOf(open.tenant));
+    ControllerId owner = ownership.owners().get(ownership.shardOf(open.tenant));
     return owner.equals(replica.self())
         || (heardMs.getOrDefault(owner, Long.MIN_VALUE) >= out.nowMs() - silenceMs
             && replica.verdict().of(owner).said().getOldestEventMs() <= silenceMs);
@@ -246,7 +247,7 @@ public final class RequestRouter {
     long waitMs = ResendDelay.waitMs(open.sendings, whole ? open.call.getSerializedSize() : 0);
     long spacingMs = open.sendings > 1 ? RESEND_MS_PER_OPEN_CALL * calls.size() : 0;
     open.resendMs = out.nowMs() + Math.max(waitMs, spacingMs);
-    post.send(
+    peerMessenger.send(
         ownership.owners().get(ownership.shardOf(open.tenant)),
         PeerMessage.newBuilder()
             .setIncarnation(replica.incarnation())

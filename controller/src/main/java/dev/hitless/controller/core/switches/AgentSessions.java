@@ -53,13 +53,13 @@ public final class AgentSessions {
   private final LedgerReplica replica;
   private final Outbox out;
   private final SurveyScheduler surveys;
-  private final SuspectSlices doubts;
-  private final CablingReports links;
+  private final SuspectSlices suspectSlices;
+  private final CablingReports cablingReports;
   private final LinkStates linkStates;
   private final LinkDrains drains;
   private final LinkDrains restoreDrains;
   private final WaitingWrites waitingWrites = new WaitingWrites();
-  private final SwitchDowntimes silences = new SwitchDowntimes();
+  private final SwitchDowntimes switchDowntimes = new SwitchDowntimes();
   private final Map<SwitchId, AgentSession> lines = new LinkedHashMap<>();
   private final Map<StreamId, AgentSession> byStream = new HashMap<>();
   private final OpenLinkQuery openLinks = new OpenLinkQuery(lines, this::send);
@@ -69,7 +69,7 @@ public final class AgentSessions {
   private final AgentArrivalBarrier sinceStart = new AgentArrivalBarrier(Integer.MAX_VALUE);
 
   /** The same wait, for writes. It begins again after a silence of the ledger. */
-  private AgentArrivalBarrier doubt = new AgentArrivalBarrier(Integer.MAX_VALUE);
+  private AgentArrivalBarrier agentArrivalBarrier = new AgentArrivalBarrier(Integer.MAX_VALUE);
 
   private long allDialledMs = Long.MAX_VALUE;
   private long lastLedgerNewsMs;
@@ -87,8 +87,8 @@ public final class AgentSessions {
     this.out = out;
     quarantines = new QuarantineRecorder(replica);
     witnesses = new LedgerWitnesses(replica);
-    doubts = new SuspectSlices(replica, this::reaches);
-    links = new CablingReports(replica);
+    suspectSlices = new SuspectSlices(replica, this::reaches);
+    cablingReports = new CablingReports(replica);
     linkStates = new LinkStates(replica, out);
     drains =
         new LinkDrains(
@@ -103,7 +103,7 @@ public final class AgentSessions {
             out,
             this,
             underlay,
-            id -> Optional.ofNullable(lines.get(id)).filter(line -> line.open));
+            id -> Optional.ofNullable(lines.get(id)).filter(agentSession -> agentSession.open));
     surveys = new SurveyScheduler(replica, out, this::send, linkStates, onFindings);
   }
 
@@ -132,18 +132,18 @@ public final class AgentSessions {
 
   /** Whether it would be reachable but for the hold, through which only a restore may send. */
   public boolean isOpen(SwitchId switchId) {
-    AgentSession line = lines.get(switchId);
-    return line != null && line.open;
+    AgentSession agentSession = lines.get(switchId);
+    return agentSession != null && agentSession.open;
   }
 
   /** What each agent that is connected said last, unless its switch is of another cluster. */
   public SortedMap<SwitchId, Hello> hellos() {
     var hellos = new TreeMap<SwitchId, Hello>();
-    for (AgentSession line : lines.values()) {
-      if (line.checksAwaited == 0
-          && line.finding.stream()
+    for (AgentSession agentSession : lines.values()) {
+      if (agentSession.checksAwaited == 0
+          && agentSession.finding.stream()
               .noneMatch(found -> found.getReason() == Quarantine.Reason.OTHER_CLUSTER)) {
-        hellos.put(line.switchId, line.hello);
+        hellos.put(agentSession.switchId, agentSession.hello);
       }
     }
     return hellos;
@@ -151,8 +151,8 @@ public final class AgentSessions {
 
   /** Whether its agent is connected, and this controller has told it nothing since its hello. */
   public boolean isUnsurveyed(SwitchId switchId) {
-    AgentSession line = lines.get(switchId);
-    return line != null && !line.everSurveyed;
+    AgentSession agentSession = lines.get(switchId);
+    return agentSession != null && !agentSession.everSurveyed;
   }
 
   public int upCount() {
@@ -166,7 +166,7 @@ public final class AgentSessions {
 
   /** Whether an agent that is yet to be heard may show that the ledger is behind. */
   public boolean doubtsLedger() {
-    return !doubt.isOver();
+    return !agentArrivalBarrier.isOver();
   }
 
   public boolean vouchesForLedger() {
@@ -176,7 +176,7 @@ public final class AgentSessions {
   /** Another controller has heard the agents, so this one needn't wait for a dead one. */
   public void onVouched() {
     if (doubtsLedger() && replica.isInTouch()) {
-      doubt.end();
+      agentArrivalBarrier.end();
       changes++;
     }
   }
@@ -214,12 +214,12 @@ public final class AgentSessions {
     return changes;
   }
 
-  public SuspectSlices doubts() {
-    return doubts;
+  public SuspectSlices suspectSlices() {
+    return suspectSlices;
   }
 
-  public CablingReports links() {
-    return links;
+  public CablingReports cablingReports() {
+    return cablingReports;
   }
 
   public LinkDrains drains() {
@@ -232,7 +232,8 @@ public final class AgentSessions {
   }
 
   public List<String> linkAlarms() {
-    return Stream.concat(links.alarms(this::reaches).stream(), linkStates.alarms().stream())
+    return Stream.concat(
+            cablingReports.alarms(this::reaches).stream(), linkStates.alarms().stream())
         .toList();
   }
 
@@ -249,8 +250,8 @@ public final class AgentSessions {
     return waitingWrites;
   }
 
-  public SwitchDowntimes silences() {
-    return silences;
+  public SwitchDowntimes switchDowntimes() {
+    return switchDowntimes;
   }
 
   public QuarantineRecorder quarantines() {
@@ -263,19 +264,20 @@ public final class AgentSessions {
    * @param then gets the answer, or nothing if the order was fenced or its fate is unknown
    */
   public void send(SwitchId switchId, Order.Builder order, Consumer<Optional<Report>> then) {
-    AgentSession line = Objects.requireNonNull(lines.get(switchId));
-    surveys.sendIfStale(line);
-    send(line, order, then);
+    AgentSession agentSession = Objects.requireNonNull(lines.get(switchId));
+    surveys.sendIfStale(agentSession);
+    send(agentSession, order, then);
   }
 
-  private void send(AgentSession line, Order.Builder order, Consumer<Optional<Report>> then) {
-    if (order.hasSurvey() && witnesses.isEmptiedAndAwaiting(line.switchId)) {
+  private void send(
+      AgentSession agentSession, Order.Builder order, Consumer<Optional<Report>> then) {
+    if (order.hasSurvey() && witnesses.isEmptiedAndAwaiting(agentSession.switchId)) {
       order.getSurveyBuilder().setAwaitsReceipts(true);
     }
-    line.awaited.put(++lastOrderId, then);
+    agentSession.awaited.put(++lastOrderId, then);
     out.emit(
         new Effect.TellAgent(
-            line.stream,
+            agentSession.stream,
             order
                 .setId(lastOrderId)
                 .setEpoch(replica.ledger().ownership().epoch().value())
@@ -285,32 +287,33 @@ public final class AgentSessions {
   }
 
   public void onReport(StreamId stream, Report report) {
-    AgentSession line = byStream.get(stream);
-    if (line == null) {
+    AgentSession agentSession = byStream.get(stream);
+    if (agentSession == null) {
       if (report.hasHello()) {
         onHello(stream, report.getHello());
       }
     } else if (report.hasDrifted()) {
       out.count(CoreCounters.Name.DRIFTS_REPORTED);
-      BridgeAlarms.of(line.switchId, report.getDrifted()).ifPresent(out::emit);
-      doubts.onDrift(line.switchId);
-      surveys.repeat(line);
+      BridgeAlarms.of(agentSession.switchId, report.getDrifted()).ifPresent(out::emit);
+      suspectSlices.onDrift(agentSession.switchId);
+      surveys.repeat(agentSession);
     } else if (report.hasCabling()) {
-      onCabling(line, report.getCabling());
+      onCabling(agentSession, report.getCabling());
     } else if (report.hasDrained()) {
-      (quarantines.isHeld() ? restoreDrains : drains).onDrained(line.switchId, report.getDrained());
+      (quarantines.isHeld() ? restoreDrains : drains)
+          .onDrained(agentSession.switchId, report.getDrained());
     } else {
-      Consumer<Optional<Report>> then = line.awaited.remove(report.getId());
+      Consumer<Optional<Report>> then = agentSession.awaited.remove(report.getId());
       if (report.hasFenced()) {
-        onFenced(line, report.getFenced());
+        onFenced(agentSession, report.getFenced());
       }
       if (then != null) {
         // A blank switch says nothing for the ledger while those that have rules are still to come.
-        if (report.hasSurveyed() && line.open && !awaitsAgents()) {
-          quarantines.onAgreed(line.switchId);
+        if (report.hasSurveyed() && agentSession.open && !awaitsAgents()) {
+          quarantines.onAgreed(agentSession.switchId);
         }
-        if (report.hasWritten() && stateOf(line.switchId).has(CONFIRMS_NOTHING)) {
-          line.unbelieved.add(then);
+        if (report.hasWritten() && stateOf(agentSession.switchId).has(CONFIRMS_NOTHING)) {
+          agentSession.unbelieved.add(then);
         } else {
           then.accept(report.hasFenced() ? Optional.empty() : Optional.of(report));
         }
@@ -319,46 +322,47 @@ public final class AgentSessions {
   }
 
   private void onHello(StreamId stream, Hello hello) {
-    var line = new AgentSession(stream, new SwitchId(hello.getSwitch()));
-    AgentSession superseded = lines.get(line.switchId);
+    var agentSession = new AgentSession(stream, new SwitchId(hello.getSwitch()));
+    AgentSession superseded = lines.get(agentSession.switchId);
     if (superseded != null) {
       out.emit(new Effect.CloseStream(superseded.stream));
       onLost(superseded.stream);
     }
-    doubts.unrecorded().onHello(line.switchId);
+    suspectSlices.unrecorded().onHello(agentSession.switchId);
     if (hello.hasHighest() && hello.getHighest().getVersion() == 0) {
-      doubts.onBlank(line.switchId);
+      suspectSlices.onBlank(agentSession.switchId);
       // It has tenants' entries, so it has not rebooted, and yet none of its slices is whole.
       out.count(CoreCounters.Name.DRIFTS_REPORTED, hello.getHighest().getTenant() == 0 ? 0 : 1);
     }
-    lines.put(line.switchId, line);
-    byStream.put(stream, line);
-    readBeforeWriting(line, hello);
-    linkStates.onOpenLinks(line.switchId, hello.getLinkPortsList());
-    onCabling(line, hello.getCabling());
+    lines.put(agentSession.switchId, agentSession);
+    byStream.put(stream, agentSession);
+    readBeforeWriting(agentSession, hello);
+    linkStates.onOpenLinks(agentSession.switchId, hello.getLinkPortsList());
+    onCabling(agentSession, hello.getCabling());
   }
 
-  private void onCabling(AgentSession line, Cabling cabling) {
-    changes += links.onReport(line.switchId, cabling) ? 1 : 0;
-    linkStates.onReport(line.switchId, cabling);
-    if (!stateOf(line.switchId).has(CONFIRMS_NOTHING)) {
-      forgetUnbelieved(line);
+  private void onCabling(AgentSession agentSession, Cabling cabling) {
+    changes += cablingReports.onReport(agentSession.switchId, cabling) ? 1 : 0;
+    linkStates.onReport(agentSession.switchId, cabling);
+    if (!stateOf(agentSession.switchId).has(CONFIRMS_NOTHING)) {
+      forgetUnbelieved(agentSession);
     }
   }
 
   /** Each is made again, since the switch may have said something else meanwhile. */
-  private static void forgetUnbelieved(AgentSession line) {
-    var writes = List.copyOf(line.unbelieved);
-    line.unbelieved.clear();
+  private static void forgetUnbelieved(AgentSession agentSession) {
+    var writes = List.copyOf(agentSession.unbelieved);
+    agentSession.unbelieved.clear();
     writes.forEach(then -> then.accept(Optional.empty()));
   }
 
   /** Before anything is decided, so that no answer counts that came after a finding. */
   public void judgeLinks() {
-    if (links.judge()) {
+    if (cablingReports.judge()) {
       changes++;
       List.copyOf(lines.values()).stream()
-          .filter(line -> line.withheld != stateOf(line.switchId).is(MISPLACED))
+          .filter(
+              agentSession -> agentSession.withheld != stateOf(agentSession.switchId).is(MISPLACED))
           .forEach(this::admit);
     }
   }
@@ -366,7 +370,7 @@ public final class AgentSessions {
   /** Has their neighbours ask whether the instances that are now bound are the cabled ones. */
   public void onRebound(List<SwitchId> rebound) {
     Ledger ledger = replica.ledger();
-    links.onLedgerChanged();
+    cablingReports.onLedgerChanged();
     if (!SurveyScheduler.provesLinks(ledger)) {
       return;
     }
@@ -378,9 +382,9 @@ public final class AgentSessions {
           .links()
           .forEach(
               (number, link) -> {
-                AgentSession line = lines.get(link.peer().switchId());
-                if (line != null && line.open) {
-                  news.computeIfAbsent(line, _ -> Neighbour.newBuilder())
+                AgentSession agentSession = lines.get(link.peer().switchId());
+                if (agentSession != null && agentSession.open) {
+                  news.computeIfAbsent(agentSession, _ -> Neighbour.newBuilder())
                       .addCables(
                           SurveyScheduler.cable(
                               link.peer().number(), new Port(id, number), ledger));
@@ -389,17 +393,18 @@ public final class AgentSessions {
     }
     Order.Builder order = Order.newBuilder().setMark(ledger.markForSwitches());
     news.forEach(
-        (line, cables) ->
-            out.emit(new Effect.TellAgent(line.stream, order.setNeighbour(cables).build())));
+        (agentSession, cables) ->
+            out.emit(
+                new Effect.TellAgent(agentSession.stream, order.setNeighbour(cables).build())));
   }
 
   /** Either this replica lags, or it is a zombie; the ledger will say which. */
-  private void onFenced(AgentSession line, Fenced fenced) {
+  private void onFenced(AgentSession agentSession, Fenced fenced) {
     var agentEpoch = new Epoch(fenced.getEpoch());
     out.count(CoreCounters.Name.ORDERS_FENCED);
     if (replica.ledger().ownership().epoch().isBefore(agentEpoch)
-        && new Epoch(line.hello.getEpoch()).isBefore(agentEpoch)) {
-      readBeforeWriting(line, fenced.getEpoch(), fenced.getEpochSeal(), fenced.getMark());
+        && new Epoch(agentSession.hello.getEpoch()).isBefore(agentEpoch)) {
+      readBeforeWriting(agentSession, fenced.getEpoch(), fenced.getEpochSeal(), fenced.getMark());
     }
   }
 
@@ -413,15 +418,18 @@ public final class AgentSessions {
       // A hello that has waited for its read all that time is as old as the rest.
       List<AgentSession> waiting =
           lines.values().stream()
-              .filter(line -> line.checksAwaited > 0 && isLongAgo(line.helloMs))
+              .filter(
+                  agentSession -> agentSession.checksAwaited > 0 && isLongAgo(agentSession.helloMs))
               .toList();
-      waiting.forEach(line -> line.helloIsOld = true);
+      waiting.forEach(agentSession -> agentSession.helloIsOld = true);
       int doubted = openLines + waiting.size();
       if (doubted > 0 && !doubtsLedger()) {
-        doubt = new AgentArrivalBarrier(doubted + quarantines.count());
+        agentArrivalBarrier = new AgentArrivalBarrier(doubted + quarantines.count());
       }
       lines.values().stream()
-          .filter(line -> line.open || (line.withheld && line.checksAwaited == 0))
+          .filter(
+              agentSession ->
+                  agentSession.open || (agentSession.withheld && agentSession.checksAwaited == 0))
           .forEach(this::askAgain);
     }
     lastLedgerNewsMs = out.nowMs();
@@ -431,120 +439,138 @@ public final class AgentSessions {
     return out.nowMs() - timeMs > MAX_LEDGER_SILENCE_MS + replica.lagMs();
   }
 
-  private void askAgain(AgentSession line) {
-    setOpen(line, false);
-    line.checksAwaited++;
+  private void askAgain(AgentSession agentSession) {
+    setOpen(agentSession, false);
+    agentSession.checksAwaited++;
     send(
-        line,
+        agentSession,
         Order.newBuilder().setEcho(Echo.getDefaultInstance()),
         answer -> {
-          line.checksAwaited--;
+          agentSession.checksAwaited--;
           answer
               .map(Report::getEchoed)
               .ifPresent(
                   echoed ->
                       readBeforeWriting(
-                          line, echoed.getEpoch(), echoed.getEpochSeal(), echoed.getMark()));
+                          agentSession,
+                          echoed.getEpoch(),
+                          echoed.getEpochSeal(),
+                          echoed.getMark()));
         });
   }
 
   public void onLost(StreamId stream) {
-    AgentSession line = byStream.remove(stream);
-    if (line != null) {
-      lines.remove(line.switchId);
-      setOpen(line, false);
-      links.onLost(line.switchId);
-      linkStates.onLost(line.switchId);
-      forgetUnbelieved(line);
-      line.awaited.values().forEach(then -> then.accept(Optional.empty()));
+    AgentSession agentSession = byStream.remove(stream);
+    if (agentSession != null) {
+      lines.remove(agentSession.switchId);
+      setOpen(agentSession, false);
+      cablingReports.onLost(agentSession.switchId);
+      linkStates.onLost(agentSession.switchId);
+      forgetUnbelieved(agentSession);
+      agentSession.awaited.values().forEach(then -> then.accept(Optional.empty()));
     }
   }
 
-  private void readBeforeWriting(AgentSession line, long epoch, long epochSeal, Mark mark) {
+  private void readBeforeWriting(AgentSession agentSession, long epoch, long epochSeal, Mark mark) {
     readBeforeWriting(
-        line, line.hello.toBuilder().setEpoch(epoch).setEpochSeal(epochSeal).setMark(mark).build());
+        agentSession,
+        agentSession.hello.toBuilder()
+            .setEpoch(epoch)
+            .setEpochSeal(epochSeal)
+            .setMark(mark)
+            .build());
   }
 
-  private void readBeforeWriting(AgentSession line, Hello hello) {
-    setOpen(line, false);
-    line.hello = hello;
-    line.helloMs = out.nowMs();
-    line.helloIsOld = false;
-    line.checksAwaited++;
+  private void readBeforeWriting(AgentSession agentSession, Hello hello) {
+    setOpen(agentSession, false);
+    agentSession.hello = hello;
+    agentSession.helloMs = out.nowMs();
+    agentSession.helloIsOld = false;
+    agentSession.checksAwaited++;
     replica.afterRead(
         () -> {
-          line.checksAwaited--;
-          if (line.checksAwaited == 0 && byStream.get(line.stream) == line) {
-            line.finding = LedgerDivergenceCheck.examine(line.hello, replica.ledger());
-            admit(line);
-            if ((line.open || line.withheld) && line.helloIsOld) {
-              askAgain(line);
+          agentSession.checksAwaited--;
+          if (agentSession.checksAwaited == 0
+              && byStream.get(agentSession.stream) == agentSession) {
+            agentSession.finding =
+                LedgerDivergenceCheck.examine(agentSession.hello, replica.ledger());
+            admit(agentSession);
+            if ((agentSession.open || agentSession.withheld) && agentSession.helloIsOld) {
+              askAgain(agentSession);
             } else {
-              surveyIfStale(line);
+              surveyIfStale(agentSession);
             }
           }
         });
   }
 
-  private void admit(AgentSession line) {
-    if (line.checksAwaited > 0) {
+  private void admit(AgentSession agentSession) {
+    if (agentSession.checksAwaited > 0) {
       return;
     }
-    line.finding.ifPresent(found -> quarantines.report(line.switchId, found));
+    agentSession.finding.ifPresent(found -> quarantines.report(agentSession.switchId, found));
     QuarantineRecorder.Access access =
-        replica.ledger().fabric().find(line.switchId).isPresent()
-            ? quarantines.accessTo(line.switchId, line.finding)
+        replica.ledger().fabric().find(agentSession.switchId).isPresent()
+            ? quarantines.accessTo(agentSession.switchId, agentSession.finding)
             : QuarantineRecorder.Access.NONE;
-    if (access == QuarantineRecorder.Access.ALL && line.hello.getMark().getPosition() != 0) {
-      quarantines.onAgreed(line.switchId);
+    if (access == QuarantineRecorder.Access.ALL
+        && agentSession.hello.getMark().getPosition() != 0) {
+      quarantines.onAgreed(agentSession.switchId);
     }
-    if (replica.ledger().fabric().find(line.switchId).isPresent()
-        && line.finding.stream()
+    if (replica.ledger().fabric().find(agentSession.switchId).isPresent()
+        && agentSession.finding.stream()
             .noneMatch(found -> found.getReason() == Quarantine.Reason.OTHER_CLUSTER)) {
-      witnesses.onHeard(line.switchId, line.hello);
+      witnesses.onHeard(agentSession.switchId, agentSession.hello);
     }
     // An epoch that is ahead says nothing against the tables.
     if (access == QuarantineRecorder.Access.ALL
-        || line.finding.stream()
+        || agentSession.finding.stream()
             .allMatch(found -> found.getReason() == Quarantine.Reason.EPOCH_AHEAD)) {
-      changes += witnesses.onAgreed(line.switchId, line.hello) ? 1 : 0;
+      changes += witnesses.onAgreed(agentSession.switchId, agentSession.hello) ? 1 : 0;
     }
-    line.withheld = access == QuarantineRecorder.Access.ALL && stateOf(line.switchId).is(MISPLACED);
-    setOpen(line, access == QuarantineRecorder.Access.ALL && !line.withheld);
-    if (access == QuarantineRecorder.Access.RELEASE && !quarantines.isHeld() && !line.releaseSent) {
-      release(line);
+    agentSession.withheld =
+        access == QuarantineRecorder.Access.ALL && stateOf(agentSession.switchId).is(MISPLACED);
+    setOpen(agentSession, access == QuarantineRecorder.Access.ALL && !agentSession.withheld);
+    if (access == QuarantineRecorder.Access.RELEASE
+        && !quarantines.isHeld()
+        && !agentSession.releaseSent) {
+      release(agentSession);
     }
   }
 
   /** Whatever comes of it, only a new hello shows how the switch stands. */
-  private void release(AgentSession line) {
-    line.releaseSent = true;
-    var seen = Release.newBuilder().setEpoch(line.hello.getEpoch()).setMark(line.hello.getMark());
+  private void release(AgentSession agentSession) {
+    agentSession.releaseSent = true;
+    var seen =
+        Release.newBuilder()
+            .setEpoch(agentSession.hello.getEpoch())
+            .setMark(agentSession.hello.getMark());
     seen.setClusterId(replica.ledger().clusterId().value());
     send(
-        line,
+        agentSession,
         Order.newBuilder().setRelease(seen),
-        _ -> out.emit(new Effect.CloseStream(line.stream)));
+        _ -> out.emit(new Effect.CloseStream(agentSession.stream)));
   }
 
-  private void setOpen(AgentSession line, boolean open) {
-    if (line.open != open) {
-      line.open = open;
+  private void setOpen(AgentSession agentSession, boolean open) {
+    if (agentSession.open != open) {
+      agentSession.open = open;
       openLines += open ? 1 : -1;
-      silences.onLineChanged(line.switchId, open);
-      boolean byUpgrade = open ? upgrades.finish(line.stream) : upgrades.includes(line.switchId);
+      switchDowntimes.onLineChanged(agentSession.switchId, open);
+      boolean byUpgrade =
+          open ? upgrades.finish(agentSession.stream) : upgrades.includes(agentSession.switchId);
       changes += byUpgrade ? 0 : 1;
     }
-    surveys.follow(line);
+    surveys.follow(agentSession);
   }
 
   /** The epoch, the fabric, a quarantine or the hold may have changed, for any switch. */
   public void surveyAll() {
     boolean wasHeld = quarantines.isHeld();
     quarantines.follow();
-    doubts.follow();
+    suspectSlices.follow();
     witnesses.follow();
-    links.onLedgerChanged();
+    cablingReports.onLedgerChanged();
     lines.values().forEach(this::admit);
     changes += wasHeld == quarantines.isHeld() ? 0 : 1;
   }
@@ -555,16 +581,17 @@ public final class AgentSessions {
 
   /** Asks a switch for its digests again, in the background. */
   public void surveyAgain(SwitchId switchId) {
-    AgentSession line = lines.get(switchId);
-    if (line != null && line.open) {
-      surveys.repeat(line);
+    AgentSession agentSession = lines.get(switchId);
+    if (agentSession != null && agentSession.open) {
+      surveys.repeat(agentSession);
     }
   }
 
   public void flush() {
     waitingWrites.flush();
     linkStates.flush();
-    silences.advance(out.nowMs(), replica.isInTouch() && !doubtsLedger() && !quarantines.isHeld());
+    switchDowntimes.advance(
+        out.nowMs(), replica.isInTouch() && !doubtsLedger() && !quarantines.isHeld());
     upgrades.expire(out.nowMs() - replica.lagMs());
     if ((awaitsAgents() || doubtsLedger()) && replica.isInTouch()) {
       witnesses.onInTouch();
@@ -574,7 +601,7 @@ public final class AgentSessions {
       int heard = openLines + quarantines.count();
       int switches = replica.ledger().fabric().switches().size();
       sinceStart.observe(heard, switches, out.nowMs(), replica.lagMs());
-      doubt.observe(heard, switches, out.nowMs(), replica.lagMs());
+      agentArrivalBarrier.observe(heard, switches, out.nowMs(), replica.lagMs());
       changes += doubted == doubtsLedger() ? 0 : 1;
       if (awaited && !awaitsAgents()) {
         boolean wasHeld = quarantines.isHeld();
@@ -594,9 +621,9 @@ public final class AgentSessions {
     }
   }
 
-  private void surveyIfStale(AgentSession line) {
+  private void surveyIfStale(AgentSession agentSession) {
     if (!quarantines.isHeld()) {
-      surveys.sendIfStale(line);
+      surveys.sendIfStale(agentSession);
     }
   }
 }

@@ -50,7 +50,7 @@ public final class LinkDrains {
   private final LedgerReplica replica;
   private final UnderlayQuestions underlay;
   private final Outbox out;
-  private final AgentSessions switches;
+  private final AgentSessions agentSessions;
   private final Function<SwitchId, Optional<AgentSession>> reachable;
   private final List<PacketDrain> drains = new ArrayList<>();
   private final Map<SwitchId, Watermark.OfSwitch> bySwitch = new HashMap<>();
@@ -67,13 +67,13 @@ public final class LinkDrains {
   LinkDrains(
       LedgerReplica replica,
       Outbox out,
-      AgentSessions switches,
+      AgentSessions agentSessions,
       UnderlayQuestions underlay,
       Function<SwitchId, Optional<AgentSession>> reachable) {
     this.underlay = underlay;
     this.replica = replica;
     this.out = out;
-    this.switches = switches;
+    this.agentSessions = agentSessions;
     this.reachable = reachable;
   }
 
@@ -241,7 +241,7 @@ public final class LinkDrains {
   }
 
   private boolean leadsNowhere(Port end) {
-    return switches.links().leadsNowhere(end);
+    return agentSessions.cablingReports().leadsNowhere(end);
   }
 
   private boolean canAskAt(Port end) {
@@ -250,7 +250,10 @@ public final class LinkDrains {
 
   private boolean canAskAt(SwitchId id) {
     return SurveyScheduler.provesLinks(replica.ledger())
-        && reachable.apply(id).filter(line -> line.hello.getDrainsLinks()).isPresent();
+        && reachable
+            .apply(id)
+            .filter(agentSession -> agentSession.hello.getDrainsLinks())
+            .isPresent();
   }
 
   private void ask(Watermark.OfLinks links) {
@@ -307,7 +310,7 @@ public final class LinkDrains {
     }
     if (reaches(on.id)) {
       on.onAsked(nowMs);
-      switches.send(
+      agentSessions.send(
           on.id,
           Order.newBuilder().setEcho(Echo.getDefaultInstance()),
           answer -> answer.ifPresent(_ -> on.raiseTo(nowMs)));

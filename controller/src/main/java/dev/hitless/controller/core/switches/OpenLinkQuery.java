@@ -32,11 +32,11 @@ final class OpenLinkQuery {
       return true;
     }
     boolean fresh = true;
-    for (AgentSession line : concerned(ledger).toList()) {
-      if (line.linksAskedMs < sinceMs) {
-        ask(line, nowMs);
+    for (AgentSession agentSession : concerned(ledger).toList()) {
+      if (agentSession.linksAskedMs < sinceMs) {
+        ask(agentSession, nowMs);
       }
-      fresh &= !line.owesLinks || nowMs >= line.linksAskedMs + PATIENCE_MS;
+      fresh &= !agentSession.owesLinks || nowMs >= agentSession.linksAskedMs + PATIENCE_MS;
     }
     return fresh;
   }
@@ -47,28 +47,28 @@ final class OpenLinkQuery {
         .flatMap(each -> each.links().values().stream())
         .map(link -> lines.get(link.peer().switchId()))
         .filter(Objects::nonNull)
-        .filter(line -> line.open && line.everSurveyed);
+        .filter(agentSession -> agentSession.open && agentSession.everSurveyed);
   }
 
-  private void ask(AgentSession line, long nowMs) {
-    line.linksAskedMs = nowMs;
-    line.owesLinks = true;
+  private void ask(AgentSession agentSession, long nowMs) {
+    agentSession.linksAskedMs = nowMs;
+    agentSession.owesLinks = true;
     sender.send(
-        line,
+        agentSession,
         Order.newBuilder().setEcho(Echo.newBuilder().setWithLinks(true)),
         answer -> {
-          line.owesLinks = false;
+          agentSession.owesLinks = false;
           answer
               .map(Report::getEchoed)
               .filter(Echoed::hasOpenLinks)
-              .ifPresent(echoed -> note(line, echoed));
+              .ifPresent(echoed -> note(agentSession, echoed));
         });
   }
 
-  private static void note(AgentSession line, Echoed echoed) {
-    line.everSurveyed = false;
-    line.hello =
-        line.hello.toBuilder()
+  private static void note(AgentSession agentSession, Echoed echoed) {
+    agentSession.everSurveyed = false;
+    agentSession.hello =
+        agentSession.hello.toBuilder()
             .setMark(echoed.getMark())
             .clearLinkPorts()
             .addAllLinkPorts(echoed.getOpenLinks().getPortsList())

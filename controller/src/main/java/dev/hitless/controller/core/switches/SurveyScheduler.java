@@ -67,7 +67,7 @@ public final class SurveyScheduler {
       Optional<GuardSet> guards) {}
 
   interface Sender {
-    void send(AgentSession line, Order.Builder order, Consumer<Optional<Report>> then);
+    void send(AgentSession agentSession, Order.Builder order, Consumer<Optional<Report>> then);
   }
 
   private final LedgerReplica replica;
@@ -149,47 +149,50 @@ public final class SurveyScheduler {
    * Queues a line that is open, and forgets one that isn't. Repairs are dropped while a line is
    * closed, however briefly, so no survey from before then counts.
    */
-  void follow(AgentSession line) {
-    if (line.open && isAwaited(line)) {
-      due.addFirst(line);
-    } else if (line.open) {
-      due.add(line);
+  void follow(AgentSession agentSession) {
+    if (agentSession.open && isAwaited(agentSession)) {
+      due.addFirst(agentSession);
+    } else if (agentSession.open) {
+      due.add(agentSession);
     } else {
-      due.remove(line);
-      surveyedMs.remove(line);
-      line.surveyedEpoch = Epoch.NONE;
+      due.remove(agentSession);
+      surveyedMs.remove(agentSession);
+      agentSession.surveyedEpoch = Epoch.NONE;
     }
   }
 
   /** Commits wait for a rewired switch to hear of its links. Only its first survey goes ahead. */
-  private boolean isAwaited(AgentSession line) {
+  private boolean isAwaited(AgentSession agentSession) {
     Ledger ledger = replica.ledger();
-    return line.surveyedRevision != ledger.surveyRevision() && ledger.isUnready(line.switchId);
+    return agentSession.surveyedRevision != ledger.surveyRevision()
+        && ledger.isUnready(agentSession.switchId);
   }
 
   /** Queues a survey even if the switch has heard all that there is. */
-  void repeat(AgentSession line) {
-    line.surveyedEpoch = Epoch.NONE;
-    follow(line);
+  void repeat(AgentSession agentSession) {
+    agentSession.surveyedEpoch = Epoch.NONE;
+    follow(agentSession);
   }
 
   private void followOwnership() {
-    Ownership map = replica.ledger().ownership();
-    if (followed == null || !followed.epoch().equals(map.epoch())) {
-      neededEpoch = followed != null && isLeftToOthers(followed, map) ? neededEpoch : map.epoch();
-      followed = map;
+    Ownership ownership = replica.ledger().ownership();
+    if (followed == null || !followed.epoch().equals(ownership.epoch())) {
+      neededEpoch =
+          followed != null && isLeftToOthers(followed, ownership) ? neededEpoch : ownership.epoch();
+      followed = ownership;
     }
   }
 
   /** Whoever has gained shards or has just joined tells the switches, and the rest needn't. */
-  private boolean isLeftToOthers(Ownership before, Ownership map) {
-    var announcers = new HashSet<>(map.members().keySet());
-    announcers.removeIf(id -> Objects.equals(map.members().get(id), before.members().get(id)));
-    IntStream.range(0, map.shardCount())
-        .filter(shard -> map.since(shard).equals(map.epoch()))
-        .forEach(shard -> announcers.add(map.owners().get(shard)));
-    return map.epoch().value() == before.epoch().value() + 1
-        && map.level() == before.level()
+  private boolean isLeftToOthers(Ownership before, Ownership ownership) {
+    var announcers = new HashSet<>(ownership.members().keySet());
+    announcers.removeIf(
+        id -> Objects.equals(ownership.members().get(id), before.members().get(id)));
+    IntStream.range(0, ownership.shardCount())
+        .filter(shard -> ownership.since(shard).equals(ownership.epoch()))
+        .forEach(shard -> announcers.add(ownership.owners().get(shard)));
+    return ownership.epoch().value() == before.epoch().value() + 1
+        && ownership.level() == before.level()
         && !announcers.isEmpty()
         && !announcers.contains(replica.self());
   }
@@ -219,33 +222,34 @@ public final class SurveyScheduler {
   }
 
   /** The survey fences the switch and brings it its links, so it goes ahead of any other order. */
-  void sendIfStale(AgentSession line) {
+  void sendIfStale(AgentSession agentSession) {
     Ledger ledger = replica.ledger();
     Epoch epoch = ledger.ownership().epoch();
     long revision = ledger.surveyRevision();
     followOwnership();
     boolean isRecent =
-        !line.surveyedEpoch.isBefore(neededEpoch) && !epoch.isBefore(line.surveyedEpoch);
-    if (!line.open || (isRecent && line.surveyedRevision == revision)) {
+        !agentSession.surveyedEpoch.isBefore(neededEpoch)
+            && !epoch.isBefore(agentSession.surveyedEpoch);
+    if (!agentSession.open || (isRecent && agentSession.surveyedRevision == revision)) {
       return;
     }
-    line.surveyedEpoch = epoch;
-    line.surveyedRevision = revision;
-    line.everSurveyed = true;
-    due.remove(line);
-    surveyedMs.putLast(line, lastFlushMs);
-    Survey.Builder survey = orderFor(ledger, line.switchId);
+    agentSession.surveyedEpoch = epoch;
+    agentSession.surveyedRevision = revision;
+    agentSession.everSurveyed = true;
+    due.remove(agentSession);
+    surveyedMs.putLast(agentSession, lastFlushMs);
+    Survey.Builder survey = orderFor(ledger, agentSession.switchId);
     sender.send(
-        line,
+        agentSession,
         Order.newBuilder().setSurvey(survey),
         answer -> {
           if (answer.isPresent()
               && answer.get().getSurveyed().getDigestsCount() == survey.getShardCount()) {
-            line.declinedSurveys = 0;
-            links.onOpenLinks(line.switchId, survey.getLinkPortsList());
+            agentSession.declinedSurveys = 0;
+            links.onOpenLinks(agentSession.switchId, survey.getLinkPortsList());
             onFindings.accept(
                 new Findings(
-                    line.switchId,
+                    agentSession.switchId,
                     revision,
                     answer.get().getSurveyed().getDigestsList(),
                     answer.get().getSurveyed().getRoutesDigest(),
@@ -255,22 +259,22 @@ public final class SurveyScheduler {
                                 sent.getRevision()
                                     == answer.get().getSurveyed().getGuardsRevision())));
           } else if (answer.isPresent()) {
-            onDeclined(line, answer.get().getDeclined().getDetail());
-          } else if (line.open && line.surveyedEpoch.equals(epoch)) {
-            repeat(line);
+            onDeclined(agentSession, answer.get().getDeclined().getDetail());
+          } else if (agentSession.open && agentSession.surveyedEpoch.equals(epoch)) {
+            repeat(agentSession);
           }
         });
   }
 
-  private void onDeclined(AgentSession line, String why) {
-    line.surveyedEpoch = Epoch.NONE;
-    declined.add(line);
-    if (++line.declinedSurveys % DECLINES_BETWEEN_ALARMS == DECLINES_BEFORE_ALARM) {
+  private void onDeclined(AgentSession agentSession, String why) {
+    agentSession.surveyedEpoch = Epoch.NONE;
+    declined.add(agentSession);
+    if (++agentSession.declinedSurveys % DECLINES_BETWEEN_ALARMS == DECLINES_BEFORE_ALARM) {
       out.emit(
           new Effect.Alarm(
               ("switch %s refuses its links and table limits (%.200s), so its rules are neither"
                       + " checked nor refilled. Check its table limits and its agent's log")
-                  .formatted(line.switchId, why)));
+                  .formatted(agentSession.switchId, why)));
     }
   }
 }

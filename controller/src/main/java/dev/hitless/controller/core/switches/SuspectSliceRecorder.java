@@ -58,19 +58,19 @@ public final class SuspectSliceRecorder {
       return;
     }
     nextMs = out.nowMs() + EVERY_MS;
-    SortedMap<SwitchId, SortedSet<Integer>> firm = sessions.doubts().firm();
+    SortedMap<SwitchId, SortedSet<Integer>> firm = sessions.suspectSlices().firm();
     wrongSinceMs.keySet().retainAll(firm.keySet());
     alarmed.retainAll(firm.keySet());
     firm.keySet().forEach(this::alarmIfLasting);
     if (!proposing && isRecording()) {
       recordChanges(firm);
     }
-    sessions.doubts().unrecorded().age().forEach(sessions::surveyAgain);
+    sessions.suspectSlices().unrecorded().age().forEach(sessions::surveyAgain);
     if (out.nowMs() >= nextSurveyMs) {
       // Or this controller would bring a sign that is long out of date to a shard that it takes
       // over.
       nextSurveyMs = out.nowMs() + RESURVEY_MS;
-      sessions.doubts().firmElsewhere().forEach(sessions::surveyAgain);
+      sessions.suspectSlices().firmElsewhere().forEach(sessions::surveyAgain);
     }
   }
 
@@ -106,10 +106,10 @@ public final class SuspectSliceRecorder {
 
   private void alarmIfLasting(SwitchId id) {
     Ledger ledger = replica.ledger();
-    SwitchDowntimes silences = sessions.silences();
-    long nowMs = silences.listenedMs();
+    SwitchDowntimes switchDowntimes = sessions.switchDowntimes();
+    long nowMs = switchDowntimes.listenedMs();
     long lastedMs = nowMs - wrongSinceMs.computeIfAbsent(id, _ -> nowMs);
-    boolean silent = !sessions.isUp(id) && silences.msUntilAlarming(id) == 0;
+    boolean silent = !sessions.isUp(id) && switchDowntimes.msUntilAlarming(id) == 0;
     if (lastedMs >= (silent ? ALARM_IF_SILENT_MS : ALARM_MS)
         && !ledger.distrusts(id)
         && alarmed.add(id)) {

@@ -168,9 +168,12 @@ public final class SuspectSlices {
     return about(tenant).stream()
         .flatMap(
             id ->
-                ledger.cutOffs().contains(id)
+                ledger.isolatedSwitches().contains(id)
                         && tenant.committed().sliceOn(id).attachmentCount() == 0
-                    ? ledger.cutOffs().openWaysTo(id, tenant.committed(), ledger.fabric()).stream()
+                    ? ledger
+                        .isolatedSwitches()
+                        .openWaysTo(id, tenant.committed(), ledger.fabric())
+                        .stream()
                     : Stream.of(id));
   }
 
@@ -220,7 +223,7 @@ public final class SuspectSlices {
         ? wrong || carries
         : carries
             && (wrong || doubt.drifted.get(shard))
-            && (!ledger.distrusts(id) || ledger.cutOffs().contains(id));
+            && (!ledger.distrusts(id) || ledger.isolatedSwitches().contains(id));
   }
 
   /** Switches may have left the fabric, and shards have come with what their owners knew. */

@@ -96,14 +96,14 @@ public final class SwitchState {
     return switch (condition) {
       case QUARANTINED -> sessions.quarantines().find(id).isPresent();
       // A restore must get to every switch that it hears, and the fabric can't be corrected in one.
-      case MISPLACED -> sessions.links().isMisplaced(id) && !ledger.quarantines().isHeld();
-      case UNPLACED -> sessions.links().isUnplaced(id) && !ledger.quarantines().isHeld();
-      case LINKS_UNPROVEN -> !sessions.links().unprovenAt(id).isEmpty();
+      case MISPLACED -> sessions.cablingReports().isMisplaced(id) && !ledger.quarantines().isHeld();
+      case UNPLACED -> sessions.cablingReports().isUnplaced(id) && !ledger.quarantines().isHeld();
+      case LINKS_UNPROVEN -> !sessions.cablingReports().unprovenAt(id).isEmpty();
       case HELD -> sessions.quarantines().isHeld();
       case DISCONNECTED -> !sessions.isOpen(id) && !sessions.upgrades().includes(id);
       case AGENT_UPGRADING -> !sessions.isOpen(id) && sessions.upgrades().includes(id);
       case UNREADY -> ledger.isUnready(id);
-      case CLOSING_LINKS -> ledger.cutOffs().closing().contains(id);
+      case CLOSING_LINKS -> ledger.isolatedSwitches().closing().contains(id);
       case EVICTED -> ledger.evicted().contains(id);
     };
   }
@@ -136,7 +136,7 @@ public final class SwitchState {
       case LINKS_UNPROVEN ->
           Optional.of(
               "nothing has answered on the links at ports %s of %s, which are closed%s"
-                  .formatted(new TreeSet<>(sessions.links().unprovenAt(id)), id, advice));
+                  .formatted(new TreeSet<>(sessions.cablingReports().unprovenAt(id)), id, advice));
       case HELD, DISCONNECTED, AGENT_UPGRADING, UNREADY, CLOSING_LINKS, EVICTED -> Optional.empty();
     };
   }

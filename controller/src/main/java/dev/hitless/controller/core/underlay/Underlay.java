@@ -52,7 +52,7 @@ public final class Underlay {
 
   private final LedgerReplica replica;
   private final AgentSessions sessions;
-  private final JobScheduler workers;
+  private final JobScheduler jobScheduler;
   private final Outbox out;
   private final LinkDamper damper = new LinkDamper();
   private final UnderlaySweeps sweeps;
@@ -83,14 +83,14 @@ public final class Underlay {
       LedgerReplica replica,
       AgentSessions sessions,
       PeerMessenger peers,
-      JobScheduler workers,
+      JobScheduler jobScheduler,
       Outbox out,
       CoreSettings settings) {
     this.replica = replica;
     this.sessions = sessions;
-    this.workers = workers;
+    this.jobScheduler = jobScheduler;
     this.out = out;
-    sweeps = new UnderlaySweeps(replica, sessions, peers, workers, out, settings);
+    sweeps = new UnderlaySweeps(replica, sessions, peers, jobScheduler, out, settings);
   }
 
   public void drain(ReplyAddress from, DrainUnderlay request) {
@@ -262,7 +262,7 @@ public final class Underlay {
     planned = now;
     isPlanning = true;
     Optional<RoutePlan> before = latest;
-    workers.submit(
+    jobScheduler.submit(
         new JobScheduler.Job<>(
             WORKERS_TURN,
             NO_TENANT,

@@ -50,7 +50,8 @@ final class UnderlaySweeps {
 
   private record Request(ReplyAddress from, BitSet sources, BitSet targets, long arrivedMs) {}
 
-  private record Planned(Sweep sweep, SweepPlan scope, List<Map<SwitchId, List<Integer>>> hops) {}
+  private record Planned(
+      Sweep sweep, SweepPlan sweepPlan, List<Map<SwitchId, List<Integer>>> hops) {}
 
   private static final class Sweep {
     final List<Request> served;
@@ -58,7 +59,7 @@ final class UnderlaySweeps {
     /** It also covers whatever earlier routes may have left anywhere. */
     final boolean isWhole;
 
-    @Nullable SweepPlan scope;
+    @Nullable SweepPlan sweepPlan;
     @Nullable PacketDrain drain;
     long timelyMs;
 
@@ -77,7 +78,7 @@ final class UnderlaySweeps {
   private final LedgerReplica replica;
   private final AgentSessions sessions;
   private final PeerMessenger peers;
-  private final JobScheduler workers;
+  private final JobScheduler jobScheduler;
   private final Outbox out;
   private final CoreSettings settings;
   private final Set<ReplyAddress> known = new HashSet<>();
@@ -103,13 +104,13 @@ final class UnderlaySweeps {
       LedgerReplica replica,
       AgentSessions sessions,
       PeerMessenger peers,
-      JobScheduler workers,
+      JobScheduler jobScheduler,
       Outbox out,
       CoreSettings settings) {
     this.replica = replica;
     this.sessions = sessions;
     this.peers = peers;
-    this.workers = workers;
+    this.jobScheduler = jobScheduler;
     this.out = out;
     this.settings = settings;
   }
@@ -202,7 +203,7 @@ final class UnderlaySweeps {
     Set<Port> links = earlier.equals(List.of(plan)) ? Set.of() : stalled.get();
     Supplier<List<Map<SwitchId, List<Integer>>>> fromAnywhere =
         isSweepingWhole() ? List::of : () -> SweepPlan.hopsFromAnywhere(plan, links);
-    workers.submit(
+    jobScheduler.submit(
         new JobScheduler.Job<>(
             WORKERS_TURN,
             NO_TENANT,
@@ -220,21 +221,23 @@ final class UnderlaySweeps {
       RoutePlan plan,
       List<RoutePlan> earlier,
       Supplier<List<Map<SwitchId, List<Integer>>>> fromAnywhere) {
-    SweepPlan scope = scopeOf(requests, plan);
-    Map<Integer, BitSet> changes = scope.changesSince(earlier);
+    SweepPlan sweepPlan = scopeOf(requests, plan);
+    Map<Integer, BitSet> changes = sweepPlan.changesSince(earlier);
     var steady = new ArrayList<Request>();
     var moved = new ArrayList<Request>();
     for (Request each : requests) {
-      (earlier.isEmpty() || scope.meets(changes, each.sources(), each.targets()) ? moved : steady)
+      (earlier.isEmpty() || sweepPlan.meets(changes, each.sources(), each.targets())
+              ? moved
+              : steady)
           .add(each);
     }
     var planned = new ArrayList<Planned>();
     if (!steady.isEmpty()) {
-      SweepPlan own = moved.isEmpty() ? scope : scopeOf(steady, plan);
+      SweepPlan own = moved.isEmpty() ? sweepPlan : scopeOf(steady, plan);
       planned.add(new Planned(new Sweep(steady, false), own, own.hops()));
     }
     if (!moved.isEmpty()) {
-      planned.add(new Planned(new Sweep(moved, true), scope, fromAnywhere.get()));
+      planned.add(new Planned(new Sweep(moved, true), sweepPlan, fromAnywhere.get()));
     }
     return planned;
   }
@@ -251,7 +254,7 @@ final class UnderlaySweeps {
 
   private void begin(Planned planned) {
     Sweep sweep = planned.sweep();
-    remove(sweep.served, each -> !planned.scope().knowsRoutes(each.sources(), each.targets()));
+    remove(sweep.served, each -> !planned.sweepPlan().knowsRoutes(each.sources(), each.targets()));
     if (sweep.served.isEmpty()) {
       return;
     } else if (sweep.isWhole && planned.hops().isEmpty()) {
@@ -260,7 +263,7 @@ final class UnderlaySweeps {
     }
     sweeps.add(sweep);
     out.count(CoreCounters.Name.UNDERLAY_SWEEPS);
-    sweep.scope = planned.scope();
+    sweep.sweepPlan = planned.sweepPlan();
     sweep.timelyMs = out.nowMs();
     sweep.drain =
         sessions
@@ -301,16 +304,16 @@ final class UnderlaySweeps {
 
   /** One tenant's silent leaf must not hold up the others. They get a sweep that nobody joins. */
   private void releaseBystanders(Sweep sweep, PacketDrain drain) {
-    SweepPlan scope = Objects.requireNonNull(sweep.scope);
+    SweepPlan sweepPlan = Objects.requireNonNull(sweep.sweepPlan);
     SwitchLabels labels = replica.ledger().fabric().labels();
-    if (sweep.isWhole || drain.awaitsAmong(id -> scope.passesThrough(labels.of(id)))) {
+    if (sweep.isWhole || drain.awaitsAmong(id -> sweepPlan.passesThrough(labels.of(id)))) {
       return;
     }
     var free = new ArrayList<Request>();
     for (Request request : sweep.served) {
       IntPredicate mayHold =
           label ->
-              scope.passesThrough(label)
+              sweepPlan.passesThrough(label)
                   || request.sources().get(label)
                   || request.targets().get(label);
       if (!drain.awaitsAmong(id -> mayHold.test(labels.of(id)))) {

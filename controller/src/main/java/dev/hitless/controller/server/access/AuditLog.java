@@ -80,7 +80,7 @@ public final class AuditLog implements AutoCloseable {
   private final AuditQueue denials;
   private final Map<Trail, LastingTrail> lasting;
 
-  private volatile Function<AuditCopy, List<CompletableFuture<Boolean>>> colleagues =
+  private volatile Function<AuditCopy, List<CompletableFuture<Boolean>>> copyToPeers =
       _ -> List.of();
   private volatile IntSupplier voters = () -> 1;
   private volatile long slowUntilNanos = System.nanoTime();
@@ -160,8 +160,8 @@ public final class AuditLog implements AutoCloseable {
 
   /** Where an entry goes as well if the disk is slow. Each result says if it is durable there. */
   public void copyTo(
-      Function<AuditCopy, List<CompletableFuture<Boolean>>> colleagues, IntSupplier voters) {
-    this.colleagues = colleagues;
+      Function<AuditCopy, List<CompletableFuture<Boolean>>> copyToPeers, IntSupplier voters) {
+    this.copyToPeers = copyToPeers;
     this.voters = voters;
   }
 
@@ -245,7 +245,7 @@ public final class AuditLog implements AutoCloseable {
 
   private List<CompletableFuture<Boolean>> withColleagues(
       CompletableFuture<Boolean> own, AuditCopy copy) {
-    return Stream.concat(Stream.of(own), colleagues.apply(copy).stream()).toList();
+    return Stream.concat(Stream.of(own), copyToPeers.apply(copy).stream()).toList();
   }
 
   private static CompletableFuture<Boolean> atLeast(

@@ -57,7 +57,7 @@ public final class ApiServer implements AutoCloseable {
    */
   public record Content(
       List<ApiMethod<?, ?>> endpoints,
-      CallExecutor gateway,
+      CallExecutor callExecutor,
       Supplier<Optional<String>> whyNotReady,
       Supplier<List<String>> restrictions,
       Supplier<String> metrics) {}
@@ -66,7 +66,7 @@ public final class ApiServer implements AutoCloseable {
   private final Server server;
 
   public ApiServer(InetSocketAddress address, Credentials credentials, Content content) {
-    MeterRegistry meters = content.gateway().meters();
+    MeterRegistry meters = content.callExecutor().meters();
     var connections =
         ConnectionBudgets.of(
                 MAX_ANONYMOUS_CONNECTIONS,
@@ -76,7 +76,8 @@ public final class ApiServer implements AutoCloseable {
     CallBudgets.measure(meters, "anonymous_connections", connections.anonymous());
     CallBudgets.measure(meters, "connections", connections.identified());
     var calls = new OpenCalls(new CallBudgets(meters));
-    var entrance = new CallAdmission(content.gateway().tokens(), calls, content.gateway());
+    var callAdmission =
+        new CallAdmission(content.callExecutor().tokens(), calls, content.callExecutor());
     Map<EventExecutor, StallClock> stalls = startStallClocks();
     var pacers = new ConcurrentHashMap<EventExecutor, HandshakePacer>();
     ServerBuilder builder =
@@ -105,8 +106,8 @@ public final class ApiServer implements AutoCloseable {
             .disableServerHeader()
             .addHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'")
             .addHeader(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff");
-    addEndpoints(builder, content, entrance);
-    addPages(builder, content, entrance);
+    addEndpoints(builder, content, callAdmission);
+    addPages(builder, content, callAdmission);
     server = builder.build();
     server.start().join();
     long periodMs = OpenCalls.CHECK_PERIOD.toMillis();
@@ -129,20 +130,21 @@ public final class ApiServer implements AutoCloseable {
     return server.activeLocalPort();
   }
 
-  private static void addEndpoints(ServerBuilder builder, Content content, CallAdmission entrance) {
+  private static void addEndpoints(
+      ServerBuilder builder, Content content, CallAdmission callAdmission) {
     for (ApiMethod<?, ?> endpoint : content.endpoints()) {
       route(builder, endpoint.httpMethod(), endpoint.httpPath())
           .maxRequestLength(RequestLimits.MAX_BYTES)
-          .build(entrance.guard(endpoint, new HttpJsonTransport()));
+          .build(callAdmission.guard(endpoint, new HttpJsonTransport()));
       // The server's own refusal of a large body is not in gRPC's form.
       route(builder, HttpMethod.POST, "/" + endpoint.method().getFullMethodName())
           .maxRequestLength(0)
-          .build(entrance.guard(endpoint, new GrpcTransport()));
+          .build(callAdmission.guard(endpoint, new GrpcTransport()));
     }
     String service = "/" + OperatorGrpc.SERVICE_NAME;
     builder.serviceUnder(service + "/", (context, _) -> GrpcTransport.noSuchCall(context.path()));
-    builder.service(service, entrance.guardPage(GrpcTransport.description()));
-    GrpcTransport.reflection().forEach(each -> builder.service(each, entrance::guardPage));
+    builder.service(service, callAdmission.guardPage(GrpcTransport.description()));
+    GrpcTransport.reflection().forEach(each -> builder.service(each, callAdmission::guardPage));
   }
 
   /** {@link OpenCalls} times the calls. */
@@ -151,7 +153,8 @@ public final class ApiServer implements AutoCloseable {
     return builder.route().methods(method).path(path).requestTimeoutMillis(0);
   }
 
-  private static void addPages(ServerBuilder builder, Content content, CallAdmission entrance) {
+  private static void addPages(
+      ServerBuilder builder, Content content, CallAdmission callAdmission) {
     var scrape = new SingleFlight<>(() -> content.metrics().get().getBytes(UTF_8));
     HttpService metrics =
         (_, _) ->
@@ -180,12 +183,13 @@ public final class ApiServer implements AutoCloseable {
     builder
         .service("/livez", (_, _) -> text(HttpStatus.OK, "alive\n"))
         .service("/readyz", readiness)
-        .service("/metrics", entrance.guardPage(metrics))
-        .service("/openapi.json", entrance.guardPage(openApi))
+        .service("/metrics", callAdmission.guardPage(metrics))
+        .service("/openapi.json", callAdmission.guardPage(openApi))
         .service("/v1", noSuchCall)
         .serviceUnder("/v1/", noSuchCall)
         .serviceUnder(
-            "/", entrance.guardPage(FileService.of(ApiServer.class.getClassLoader(), WEB_PAGE)));
+            "/",
+            callAdmission.guardPage(FileService.of(ApiServer.class.getClassLoader(), WEB_PAGE)));
   }
 
   /** Anybody may ask, so it names nothing. Operators need the API most when this has news. */

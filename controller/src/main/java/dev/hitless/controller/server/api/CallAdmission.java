@@ -32,16 +32,16 @@ final class CallAdmission {
 
   private final TokenCheck tokens;
   private final OpenCalls calls;
-  private final CallExecutor gateway;
+  private final CallExecutor callExecutor;
 
-  CallAdmission(TokenCheck tokens, OpenCalls calls, CallExecutor gateway) {
+  CallAdmission(TokenCheck tokens, OpenCalls calls, CallExecutor callExecutor) {
     this.tokens = tokens;
     this.calls = calls;
-    this.gateway = gateway;
+    this.callExecutor = callExecutor;
   }
 
-  HttpService guard(ApiMethod<?, ?> endpoint, ApiTransport front) {
-    return new Guard(endpoint, front);
+  HttpService guard(ApiMethod<?, ?> endpoint, ApiTransport apiTransport) {
+    return new Guard(endpoint, apiTransport);
   }
 
   /** For what is not a call of the API. It needs no token, and counts for its address. */
@@ -69,22 +69,23 @@ final class CallAdmission {
     };
   }
 
-  private OpenCall openAnonymous(ServiceRequestContext context, Kind kind, ApiTransport front) {
+  private OpenCall openAnonymous(
+      ServiceRequestContext context, Kind kind, ApiTransport apiTransport) {
     return calls.open(
         context,
         kind,
         Connection.holderOf(context.clientAddress()),
         () -> true,
-        problem -> front.encode(problem).toHttpResponse());
+        problem -> apiTransport.encode(problem).toHttpResponse());
   }
 
   private final class Guard implements HttpService {
     private final ApiMethod<?, ?> endpoint;
-    private final ApiTransport front;
+    private final ApiTransport apiTransport;
 
-    Guard(ApiMethod<?, ?> endpoint, ApiTransport front) {
+    Guard(ApiMethod<?, ?> endpoint, ApiTransport apiTransport) {
       this.endpoint = endpoint;
-      this.front = front;
+      this.apiTransport = apiTransport;
     }
 
     @Override
@@ -111,7 +112,7 @@ final class CallAdmission {
 
     /** Answered on the network's thread, however busy the others are. */
     private HttpResponse ping(ServiceRequestContext context, HttpRequest request) {
-      OpenCall call = openAnonymous(context, Kind.PING, front);
+      OpenCall call = openAnonymous(context, Kind.PING, apiTransport);
       try {
         call.takeRoom();
         RequestBody.read(
@@ -120,7 +121,7 @@ final class CallAdmission {
             RequestLimits.maxBytes(endpoint),
             _ -> {
               var pong = endpoint.start(Principal.NOBODY, endpoint.emptyRequest()).get();
-              call.answer(front.encode(pong).toHttpResponse(), 0);
+              call.answer(apiTransport.encode(pong).toHttpResponse(), 0);
             });
       } catch (ProblemException e) {
         call.end(e);
@@ -131,12 +132,12 @@ final class CallAdmission {
     /** The token may have been made through another controller a moment ago. */
     private HttpResponse lookAgain(
         ServiceRequestContext context, HttpRequest request, String hash) {
-      OpenCall waiting = openAnonymous(context, Kind.UNKNOWN_TOKEN, front);
+      OpenCall waiting = openAnonymous(context, Kind.UNKNOWN_TOKEN, apiTransport);
       try {
         waiting.takeRoom();
         Optional<UnauthenticatedCommit> commit =
             endpoint.isCommit()
-                ? Optional.of(UnauthenticatedCommit.of(endpoint, front, context, request))
+                ? Optional.of(UnauthenticatedCommit.of(endpoint, apiTransport, context, request))
                 : Optional.empty();
         waiting.work(
             OpenCall.Work.READ,
@@ -201,8 +202,8 @@ final class CallAdmission {
             call,
             RequestLimits.maxBytes(endpoint),
             body ->
-                gateway.call(
-                    endpoint, caller, call, arrivedNanos.getAsLong(), stalled, body, front));
+                callExecutor.call(
+                    endpoint, caller, call, arrivedNanos.getAsLong(), stalled, body, apiTransport));
       } catch (ProblemException e) {
         call.end(e);
       }
@@ -223,9 +224,9 @@ final class CallAdmission {
 
     private HttpResponse turnAway(
         ServiceRequestContext context, CallExecutor.Caller caller, ProblemException why) {
-      HttpResponse answer = front.encode(why.problem()).toHttpResponse();
+      HttpResponse answer = apiTransport.encode(why.problem()).toHttpResponse();
       return HttpResponse.of(
-          gateway
+          callExecutor
               .turnedAway(endpoint, caller, tenantIn(context), why.problem())
               .thenApply(_ -> answer));
     }

@@ -50,21 +50,21 @@ final class CallBudgets {
 
   CallBudgets(MeterRegistry meters) {
     for (Kind kind : Kind.values()) {
-      var budget =
+      var fairSharePool =
           new FairSharePool(
               (long) kind.maxCalls * CALL_BYTES, (long) kind.maxCallsPerHolder * CALL_BYTES);
-      small.put(kind, budget);
-      measure(meters, kind.name().toLowerCase(Locale.ROOT), budget);
+      small.put(kind, fairSharePool);
+      measure(meters, kind.name().toLowerCase(Locale.ROOT), fairSharePool);
     }
     measure(meters, "large", large);
   }
 
-  static void measure(MeterRegistry meters, String name, FairSharePool budget) {
-    Gauge.builder("hitless.api.budget.used", budget, FairSharePool::used)
+  static void measure(MeterRegistry meters, String name, FairSharePool fairSharePool) {
+    Gauge.builder("hitless.api.budget.used", fairSharePool, FairSharePool::used)
         .description("Bytes that calls hold, or connections")
         .tag("budget", name)
         .register(meters);
-    FunctionCounter.builder("hitless.api.evictions", budget, FairSharePool::evictions)
+    FunctionCounter.builder("hitless.api.evictions", fairSharePool, FairSharePool::evictions)
         .description("Calls and connections that were ended to make room for others")
         .tag("budget", name)
         .register(meters);

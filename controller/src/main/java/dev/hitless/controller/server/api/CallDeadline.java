@@ -23,18 +23,19 @@ public final class CallDeadline {
 
   private final RequestHeaders headers;
   private final Supplier<Duration> stalled;
-  private final AgreedTime clock;
+  private final AgreedTime agreedTime;
 
-  private CallDeadline(RequestHeaders headers, Supplier<Duration> stalled, AgreedTime clock) {
-    this.clock = clock;
+  private CallDeadline(RequestHeaders headers, Supplier<Duration> stalled, AgreedTime agreedTime) {
+    this.agreedTime = agreedTime;
     this.headers = headers;
     this.stalled = stalled;
   }
 
   /** The work, for that call, to be run on any thread. */
   static Runnable of(
-      RequestHeaders headers, Supplier<Duration> stalled, AgreedTime clock, Runnable work) {
-    return () -> ScopedValue.where(CURRENT, new CallDeadline(headers, stalled, clock)).run(work);
+      RequestHeaders headers, Supplier<Duration> stalled, AgreedTime agreedTime, Runnable work) {
+    return () ->
+        ScopedValue.where(CURRENT, new CallDeadline(headers, stalled, agreedTime)).run(work);
   }
 
   /** As the other form, for a call that has no time-out of its own. */
@@ -53,11 +54,11 @@ public final class CallDeadline {
           "this controller stood still for %,d ms, and does not begin a change that may have waited so long"
               .formatted(stalled.toMillis()));
     }
-    if (CURRENT.get().clock.isInDoubt() && stated().isPresent()) {
+    if (CURRENT.get().agreedTime.isInDoubt() && stated().isPresent()) {
       throw ProblemException.askElsewhere(
           "this controller's clock has just jumped, so it can't judge the " + DeadlineHeader.NAME);
     }
-    Instant now = CURRENT.get().clock.now();
+    Instant now = CURRENT.get().agreedTime.now();
     if (stated().filter(now::isAfter).isPresent()) {
       throw ProblemException.askElsewhere(
           "the %s has passed: it is %s by the controllers' clocks"
@@ -70,7 +71,7 @@ public final class CallDeadline {
     if (!CURRENT.isBound()) {
       return time;
     }
-    Instant from = CURRENT.get().clock.earliest().minusNanos(System.nanoTime() - fromNanos);
+    Instant from = CURRENT.get().agreedTime.earliest().minusNanos(System.nanoTime() - fromNanos);
     return stated()
         .filter(deadline -> deadline.isBefore(from.plus(time)))
         .map(deadline -> deadline.isAfter(from) ? Duration.between(from, deadline) : Duration.ZERO)

@@ -75,7 +75,7 @@ public final class CallExecutor {
   private final Supplier<Optional<String>> whyNotServing;
   private final TokenCheck tokens;
   private final AuditLog audit;
-  private final AgreedTime clock;
+  private final AgreedTime agreedTime;
   private final MeterRegistry meters;
 
   /** {@code catchUp} blocks until the tokens are up to date, or throws a ProblemException. */
@@ -84,9 +84,9 @@ public final class CallExecutor {
       Tokens tokens,
       Runnable catchUp,
       AuditLog audit,
-      AgreedTime clock,
+      AgreedTime agreedTime,
       MeterRegistry meters) {
-    this.clock = clock;
+    this.agreedTime = agreedTime;
     this.whyNotServing = whyNotServing;
     this.tokens = new TokenCheck(tokens, catchUp, ClockSample::now);
     this.audit = audit;
@@ -117,7 +117,7 @@ public final class CallExecutor {
       long arrivedNanos,
       Supplier<Duration> stalled,
       ByteString body,
-      ApiTransport front) {
+      ApiTransport apiTransport) {
     Optional<String> closed = endpoint.needsCluster() ? whyNotServing.get() : Optional.empty();
     if (closed.isPresent()) {
       call.end(ProblemException.askElsewhere(closed.get()));
@@ -126,15 +126,16 @@ public final class CallExecutor {
     // The body is let go once it is parsed.
     var unread = new AtomicReference<>(body);
     Supplier<Message> parser =
-        () -> parse(endpoint, call, requireNonNull(unread.getAndSet(null)), front);
+        () -> parse(endpoint, call, requireNonNull(unread.getAndSet(null)), apiTransport);
     var audited = new AuditedCall(audit.controller(), caller.address());
     Supplier<Message> answer =
         () -> audited.serve(() -> run(endpoint, caller, call, audited, parser));
-    Runnable reply = () -> reply(endpoint, call, front, RequestId.within(call.headers(), answer));
+    Runnable reply =
+        () -> reply(endpoint, call, apiTransport, RequestId.within(call.headers(), answer));
     Runnable serve =
         CallArrivalTime.at(
             arrivedNanos - (endpoint.permission().changes() ? stalled.get().toNanos() : 0),
-            CallDeadline.of(call.headers(), stalled, clock, reply));
+            CallDeadline.of(call.headers(), stalled, agreedTime, reply));
     working.incrementAndGet();
     call.work(workOf(endpoint), () -> largeAnswers.within(caller.secretHash(), serve))
         .thenRun(working::decrementAndGet);
@@ -148,13 +149,13 @@ public final class CallExecutor {
   }
 
   private static Message parse(
-      ApiMethod<?, ?> endpoint, OpenCall call, ByteString body, ApiTransport front) {
+      ApiMethod<?, ?> endpoint, OpenCall call, ByteString body, ApiTransport apiTransport) {
     if (call.memory().isSlowToParse() && endpoint.isCommit()) {
-      LargeResponseLimit.awaitTurn(() -> front.skimTimeout(call.context(), body));
+      LargeResponseLimit.awaitTurn(() -> apiTransport.skimTimeout(call.context(), body));
     } else if (call.memory().isSlowToParse()) {
       LargeResponseLimit.awaitTurn();
     }
-    return front.parse(endpoint, call.context(), body, call.memory()::add);
+    return apiTransport.parse(endpoint, call.context(), body, call.memory()::add);
   }
 
   private Message run(
@@ -397,16 +398,17 @@ public final class CallExecutor {
         : problem;
   }
 
-  private void reply(ApiMethod<?, ?> endpoint, OpenCall call, ApiTransport front, Message answer) {
+  private void reply(
+      ApiMethod<?, ?> endpoint, OpenCall call, ApiTransport apiTransport, Message answer) {
     if (call.ending().isDone()) {
       return;
     }
-    AggregatedHttpResponse encoded = front.encode(answer);
+    AggregatedHttpResponse encoded = apiTransport.encode(answer);
     try {
       call.memory().resize(encoded.content().length());
     } catch (ProblemException noRoom) {
       answer = noRoom.problem();
-      encoded = front.encode(answer);
+      encoded = apiTransport.encode(answer);
     }
     counted(endpoint, answer);
     call.answer(encoded.toHttpResponse(), encoded.content().length());

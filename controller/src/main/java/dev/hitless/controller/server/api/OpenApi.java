@@ -33,9 +33,9 @@ final class OpenApi {
   }
 
   static byte[] describe(List<ApiMethod<?, ?>> endpoints) {
-    var description = new OpenApi();
-    endpoints.forEach(description::add);
-    return description.root.toPrettyString().getBytes(StandardCharsets.UTF_8);
+    var openApi = new OpenApi();
+    endpoints.forEach(openApi::add);
+    return openApi.root.toPrettyString().getBytes(StandardCharsets.UTF_8);
   }
 
   private void add(ApiMethod<?, ?> endpoint) {

@@ -47,12 +47,12 @@ final class UnauthenticatedCommit implements Subscriber<HttpObject> {
   /** On the connection's thread. */
   static UnauthenticatedCommit of(
       ApiMethod<?, ?> endpoint,
-      ApiTransport front,
+      ApiTransport apiTransport,
       ServiceRequestContext context,
       HttpRequest request) {
     var held =
         new UnauthenticatedCommit(
-            request, (body, charge) -> front.parse(endpoint, context, body, charge));
+            request, (body, charge) -> apiTransport.parse(endpoint, context, body, charge));
     request.subscribe(held, context.eventLoop());
     return held;
   }

@@ -31,30 +31,30 @@ public final class CoreQueries {
   /** A call's room is shared out only once the core has taken it. */
   private static final long MAX_BACKLOG_MS = 2_000;
 
-  private final CoreLoop decider;
+  private final CoreLoop coreLoop;
   private final ReplicatedLog log;
   private final AtomicLong lastCall = new AtomicLong();
   private final Map<CallId, CompletableFuture<Answer>> waiting = new ConcurrentHashMap<>();
 
-  public CoreQueries(CoreLoop decider, ReplicatedLog log) {
-    this.decider = decider;
+  public CoreQueries(CoreLoop coreLoop, ReplicatedLog log) {
+    this.coreLoop = coreLoop;
     this.log = log;
   }
 
   /** Throws the answer for a client whose call would only lengthen the wait for the core. */
   public void requireKeepingUp() {
-    if (decider.oldestEventMs() > MAX_BACKLOG_MS) {
+    if (coreLoop.oldestEventMs() > MAX_BACKLOG_MS) {
       throw ProblemException.askLater("this controller is seconds behind with its work");
     }
   }
 
   /** That reading of {@link System#nanoTime} on the core's stopwatch. */
   public long stopwatchMs(long nanoTime) {
-    return decider.stopwatchMs(nanoTime);
+    return coreLoop.stopwatchMs(nanoTime);
   }
 
   public AgreedTime agreedTime() {
-    return decider.agreedTime;
+    return coreLoop.agreedTime;
   }
 
   /** Sends an event that the core answers. */
@@ -72,9 +72,10 @@ public final class CoreQueries {
     long lastNanos = System.nanoTime() + timeLeft.plusMillis(CallAnswers.PATIENCE_MS).toNanos();
     boolean done = isDoneWithin(answer, timeLeft);
     while (!done) {
-      long batches = decider.progress().batches();
+      long batches = coreLoop.progress().batches();
       done = isDoneWithin(answer, silence);
-      if (!done && (decider.progress().batches() == batches || System.nanoTime() - lastNanos > 0)) {
+      if (!done
+          && (coreLoop.progress().batches() == batches || System.nanoTime() - lastNanos > 0)) {
         throw ProblemException.askElsewhere("this controller is stuck, or far behind");
       }
     }
@@ -87,7 +88,7 @@ public final class CoreQueries {
     var answer = new CompletableFuture<Answer>();
     waiting.put(id, answer);
     try {
-      decider.post(question.apply(id));
+      coreLoop.post(question.apply(id));
       return wait.apply(answer);
     } finally {
       waiting.remove(id);
@@ -106,12 +107,12 @@ public final class CoreQueries {
 
   /** Sees this replica as it is, which may be behind. */
   public <T> T peek(Function<Controller, T> query) {
-    return query(decider, query);
+    return query(coreLoop, query);
   }
 
   private <T> T query(Executor when, Function<Controller, T> query) {
     return await(
-        CompletableFuture.supplyAsync(() -> query.apply(decider.core()), when), READ_PATIENCE);
+        CompletableFuture.supplyAsync(() -> query.apply(coreLoop.core()), when), READ_PATIENCE);
   }
 
   public void deliver(Effect.Reply reply) {

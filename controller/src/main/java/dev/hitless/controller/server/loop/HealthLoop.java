@@ -29,14 +29,14 @@ public final class HealthLoop implements AutoCloseable {
   private final long startNanos = System.nanoTime();
   private final ControllerId self;
   private final long silenceMs;
-  private final CoreLoop decider;
+  private final CoreLoop coreLoop;
   private volatile ClusterHealth verdict = ClusterHealth.NONE;
   private volatile boolean closed;
 
-  public HealthLoop(ControllerId self, long silenceMs, CoreLoop decider) {
+  public HealthLoop(ControllerId self, long silenceMs, CoreLoop coreLoop) {
     this.self = self;
     this.silenceMs = silenceMs;
-    this.decider = decider;
+    this.coreLoop = coreLoop;
   }
 
   /**
@@ -70,15 +70,15 @@ public final class HealthLoop implements AutoCloseable {
         SyncTimes syncs = log.syncTimes();
         var readings =
             new HealthReadings(
-                decider.progress(),
-                decider.oldestEventMs(),
-                decider.cpuMs(),
+                coreLoop.progress(),
+                coreLoop.oldestEventMs(),
+                coreLoop.cpuMs(),
                 syncs.recentMs(),
                 syncs.waitingMs());
         HealthMonitor.Beat beat = monitor.beat(readings, nowMs());
         out.accept(beat.heartbeat());
         verdict = beat.verdict();
-        decider.follow(verdict);
+        coreLoop.follow(verdict);
         log.tolerateSilence(Duration.ofMillis(verdict.starvedSilenceMs()));
         listen(monitor, nowMs() + monitor.periodMs());
       }

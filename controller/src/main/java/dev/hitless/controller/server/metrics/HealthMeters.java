@@ -12,7 +12,7 @@ import java.util.function.ToLongFunction;
 public final class HealthMeters {
   private HealthMeters() {}
 
-  public static void register(MetricsPage scrapes, Supplier<MemberHealth> own) {
+  public static void register(MetricsPage metricsPage, Supplier<MemberHealth> own) {
     for (Symptom symptom : Symptom.values()) {
       if (symptom.isFault()
           && symptom != Symptom.SILENT
@@ -21,22 +21,22 @@ public final class HealthMeters {
                 "hitless.unfit", () -> own.get().symptom().equals(Optional.of(symptom)) ? 1 : 0)
             .tag("reason", MemberHealth.label(symptom))
             .description("1 for the reason why it should own no shards, if there is one")
-            .register(scrapes.meters());
+            .register(metricsPage.meters());
       }
     }
-    scrapes.flag(
+    metricsPage.flag(
         "on.probation",
         "It was unfit lately, and is given no shards yet",
         () -> own.get().recoveringFrom().isPresent());
-    scrapes.gauge(
+    metricsPage.gauge(
         "decider.wait.seconds",
         "How long its oldest event has waited, or its deciding thread has been stuck",
         seconds(own, said -> Math.max(said.getOldestEventMs(), said.getStalledMs())));
-    scrapes.gauge(
+    metricsPage.gauge(
         "replica.lag.seconds",
         "How long it has waited for a record that another has, or for a read",
         seconds(own, Heartbeat::getReplicaLagMs));
-    scrapes.gauge(
+    metricsPage.gauge(
         "disk.sync.seconds",
         "How long its log's syncs take, or the present one has taken, in steps of 20 ms",
         seconds(own, said -> Math.max(said.getSyncMs(), said.getSyncWaitingMs())));

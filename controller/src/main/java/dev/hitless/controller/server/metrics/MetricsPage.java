@@ -24,19 +24,19 @@ public final class MetricsPage implements AutoCloseable {
   private final PrometheusMeterRegistry meters =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final JvmGcMetrics collections = new JvmGcMetrics();
-  private final CoreLoop decider;
+  private final CoreLoop coreLoop;
   private final CoreMeters core;
   private CompletableFuture<?> sampling = CompletableFuture.completedFuture(true);
   private long sampledNanos = System.nanoTime() - FRESH_NANOS;
   private volatile boolean coreRestored;
 
-  public MetricsPage(ControllerId self, CoreLoop decider) {
-    this.decider = decider;
+  public MetricsPage(ControllerId self, CoreLoop coreLoop) {
+    this.coreLoop = coreLoop;
     core = new CoreMeters(self, meters);
     collections.bindTo(meters);
     new JvmMemoryMetrics().bindTo(meters);
     new UptimeMetrics().bindTo(meters);
-    gauge("decider.backlog", "Tasks that wait for the deciding thread", decider::backlog);
+    gauge("decider.backlog", "Tasks that wait for the deciding thread", coreLoop::backlog);
   }
 
   public MeterRegistry meters() {
@@ -73,7 +73,7 @@ public final class MetricsPage implements AutoCloseable {
   private synchronized CompletableFuture<?> sample() {
     if (sampling.isDone() && System.nanoTime() - sampledNanos >= FRESH_NANOS) {
       sampledNanos = System.nanoTime();
-      sampling = CompletableFuture.runAsync(() -> core.sample(decider.core()), decider);
+      sampling = CompletableFuture.runAsync(() -> core.sample(coreLoop.core()), coreLoop);
     }
     return sampling;
   }

@@ -65,16 +65,16 @@ public final class ControllerServer implements AutoCloseable {
   private final Consumer<Throwable> onFatal;
   private final Logger logger;
   private final Credentials credentials;
-  private final Readiness health;
-  private final HealthLoop lane;
-  private final CoreLoop decider;
+  private final Readiness readiness;
+  private final HealthLoop healthLoop;
+  private final CoreLoop coreLoop;
   private final WorkerThreads workers;
-  private final MetricsPage scrapes;
+  private final MetricsPage metricsPage;
   final AuditLog audit;
-  private final LedgerListener follower;
+  private final LedgerListener ledgerListener;
   private final JoiningMemberPorts newcomerPorts;
   final ServiceContext parts;
-  private final CallExecutor gateway;
+  private final CallExecutor callExecutor;
   private final ApiServer api;
   private final Thread firstAdminWatch;
   private final Thread lostRevocations;
@@ -108,26 +108,26 @@ public final class ControllerServer implements AutoCloseable {
     credentials = Credentials.load(settings.certificates(), Identity.controller(name));
     var random = new SecureRandom();
     long incarnation = random.nextLong();
-    decider =
+    coreLoop =
         new CoreLoop(
             new Controller(
                 settings.name(),
                 incarnation,
                 new DigestKey(random.nextLong(), random.nextLong()),
-                settings.tuning()),
+                settings.coreSettings()),
             onFatal);
-    workers = new WorkerThreads(decider, onFatal);
-    lane = new HealthLoop(settings.name(), settings.tuning().silenceMs(), decider);
-    health = new Readiness(settings.name(), lane::verdict);
-    scrapes = new MetricsPage(settings.name(), decider);
+    workers = new WorkerThreads(coreLoop, onFatal);
+    healthLoop = new HealthLoop(settings.name(), settings.coreSettings().silenceMs(), coreLoop);
+    readiness = new Readiness(settings.name(), healthLoop::verdict);
+    metricsPage = new MetricsPage(settings.name(), coreLoop);
     audit = new AuditLog(settings.dataDirectory().resolve("audit"), name);
     credentials.revocations().keepIn(settings.dataDirectory().resolve("revoked-certificates"));
     var firstAdmin = new AdminToken(settings.certificates());
     var tokens = new Tokens(firstAdmin);
-    var agents = new ConnectedAgents(decider, credentials.revocations(), scrapes.meters());
-    follower =
+    var agents = new ConnectedAgents(coreLoop, credentials.revocations(), metricsPage.meters());
+    ledgerListener =
         new LedgerListener(
-            decider, tokens, credentials.revocations(), agents, health, audit, logger);
+            coreLoop, tokens, credentials.revocations(), agents, readiness, audit, logger);
     newcomerPorts =
         new JoiningMemberPorts(
             credentials, settings.listening().peers(), settings.listening().agents());
@@ -135,30 +135,31 @@ public final class ControllerServer implements AutoCloseable {
     ReplicatedLog.dropUnfinishedBackups(backups);
     var log =
         ReplicatedLog.start(
-            settings.forLog(credentials), follower, newcomerPorts, decider, onFatal::accept);
-    var desk = new CoreQueries(decider, log);
-    var times = new CommitTimes(scrapes.meters());
-    var turnedAway = new RejectedAgents(settings.name(), agents);
-    scrapes.gauge(
+            settings.forLog(credentials), ledgerListener, newcomerPorts, coreLoop, onFatal::accept);
+    var coreQueries = new CoreQueries(coreLoop, log);
+    var times = new CommitTimes(metricsPage.meters());
+    var rejectedAgents = new RejectedAgents(settings.name(), agents);
+    metricsPage.gauge(
         "agents.turned.away",
         "Agents whose switch is not the one they name",
-        turnedAway::alarmingCount);
-    new PortStatuses(agents).addMeters(scrapes.meters());
-    scrapes.gauge(
+        rejectedAgents::alarmingCount);
+    new PortStatuses(agents).addMeters(metricsPage.meters());
+    metricsPage.gauge(
         "backup.fetched.timestamp.seconds",
         "When a backup last left this controller, and was verified",
         new BackupFolder(backups)::lastFetchedSeconds);
-    scrapes.watchDisk(settings.dataDirectory());
+    metricsPage.watchDisk(settings.dataDirectory());
     parts =
         new ServiceContext(
             settings.name(),
-            desk,
+            coreQueries,
             log,
             agents,
-            new PeerStreams(decider, lane, credentials, log::isCertificateOf),
-            new LocalQueries(desk, log, audit, times, turnedAway, firstAdmin, credentials),
+            new PeerStreams(coreLoop, healthLoop, credentials, log::isCertificateOf),
+            new LocalQueries(
+                coreQueries, log, audit, times, rejectedAgents, firstAdmin, credentials),
             credentials,
-            health,
+            readiness,
             times,
             backups);
     audit.copyTo(new AuditReplication(parts.peers())::send, () -> log.status().voters().size());
@@ -174,59 +175,59 @@ public final class ControllerServer implements AutoCloseable {
         Thread.ofVirtual()
             .name("audit-recovery")
             .unstarted(guarded(new AuditRecovery(audit, parts.peers())::run));
-    health.startingUp(this::waitingFor);
-    gateway =
+    readiness.startingUp(this::waitingFor);
+    callExecutor =
         new CallExecutor(
-            health::whyNotServing,
+            readiness::whyNotServing,
             tokens,
             () -> catchUp(tokens),
             audit,
-            desk.agreedTime(),
-            scrapes.meters());
-    addGauges(scrapes, parts, credentials, audit);
+            coreQueries.agreedTime(),
+            metricsPage.meters());
+    addGauges(metricsPage, parts, credentials, audit);
     var content =
         new ApiServer.Content(
             OperatorApi.endpoints(parts),
-            gateway,
-            health::whyNotReady,
-            health::restrictions,
-            scrapes::text);
-    streams = new AgentStreamService(agents, parts.peers(), health::routes);
-    members = new MemberWatch(decider, parts, settings.members());
+            callExecutor,
+            readiness::whyNotReady,
+            readiness::restrictions,
+            metricsPage::text);
+    streams = new AgentStreamService(agents, parts.peers(), readiness::routes);
+    members = new MemberWatch(coreLoop, parts, settings.members());
     when(log.whenVoting(), "peer-port", this::openPeerPort);
     beforeApi.run();
     api = new ApiServer(settings.listening().api(), credentials, content);
   }
 
   private static void addGauges(
-      MetricsPage scrapes, ServiceContext parts, Credentials own, AuditLog audit) {
-    Readiness health = parts.health();
+      MetricsPage metricsPage, ServiceContext parts, Credentials own, AuditLog audit) {
+    Readiness readiness = parts.readiness();
     Optional<String> self = Optional.of(parts.self().value());
-    scrapes.flag("ready", "It should be sent requests", health::isReady);
-    HealthMeters.register(scrapes, () -> health.of(parts.self()));
-    scrapes.flag("has.leader", "It knows a leader of the ledger", health::hasLeader);
-    scrapes.flag("is.leader", "It leads", () -> parts.log().status().leader().equals(self));
-    scrapes.gauge(
+    metricsPage.flag("ready", "It should be sent requests", readiness::isReady);
+    HealthMeters.register(metricsPage, () -> readiness.of(parts.self()));
+    metricsPage.flag("has.leader", "It knows a leader of the ledger", readiness::hasLeader);
+    metricsPage.flag("is.leader", "It leads", () -> parts.log().status().leader().equals(self));
+    metricsPage.gauge(
         "agents.connected", "Agents that have said hello", () -> parts.agents().all().size());
-    scrapes.gauge(
+    metricsPage.gauge(
         "switches.relayed",
         "Switches that it reaches only through another controller",
         () -> parts.agents().all().stream().filter(AgentConnection::isRelayed).count());
-    scrapes.gauge(
+    metricsPage.gauge(
         "peers.relayed",
         "Controllers that it reaches only through a third",
-        () -> health.routes().relays().size());
+        () -> readiness.routes().relays().size());
     FunctionCounter.builder(
             "hitless.certificates.refused", own.revocations(), Revocations::refusedCount)
         .description("Connections that were refused because their certificate is revoked")
-        .register(scrapes.meters());
-    scrapes.gauge("audit.lost", "Audit entries that were not written", audit::lostCount);
-    scrapes.gauge(
+        .register(metricsPage.meters());
+    metricsPage.gauge("audit.lost", "Audit entries that were not written", audit::lostCount);
+    metricsPage.gauge(
         "certificate.expiry.timestamp.seconds",
         "When its certificate expires",
         () -> own.expiry().getEpochSecond());
     var expiries = new CertificateExpiries(parts);
-    scrapes.gauge(
+    metricsPage.gauge(
         "agent.certificate.expiry.timestamp.seconds",
         "When the first certificate of a connected agent expires",
         () ->
@@ -234,7 +235,7 @@ public final class ControllerServer implements AutoCloseable {
   }
 
   private String waitingFor() {
-    if (follower.whenCaughtUp().isDone()) {
+    if (ledgerListener.whenCaughtUp().isDone()) {
       return "it is opening its ports";
     }
     String gate = parts.log().status().waitingFor();
@@ -242,26 +243,26 @@ public final class ControllerServer implements AutoCloseable {
   }
 
   private void catchUp(Tokens tokens) {
-    health
+    readiness
         .whyNotServing()
         .ifPresent(
             why -> {
               throw ProblemException.askElsewhere(why);
             });
-    parts.desk().catchUp();
-    RestoreHandler.requireRevocationsKnown(parts.desk());
-    boolean isUnwitnessed = parts.desk().peek(Controller::awaitsWitnessesOfRevocations);
+    parts.coreQueries().catchUp();
+    RestoreHandler.requireRevocationsKnown(parts.coreQueries());
+    boolean isUnwitnessed = parts.coreQueries().peek(Controller::awaitsWitnessesOfRevocations);
     new RevocationRecovery(parts).honourReceipts();
     tokens.setUnwitnessed(isUnwitnessed);
   }
 
   /** Once it has caught up with the log, it takes its place in the cluster. Returns at once. */
   public void joinWhenCaughtUp() {
-    when(follower.whenCaughtUp(), "join", this::join);
+    when(ledgerListener.whenCaughtUp(), "join", this::join);
   }
 
   CompletableFuture<?> whenCaughtUp() {
-    return follower.whenCaughtUp();
+    return ledgerListener.whenCaughtUp();
   }
 
   private void when(CompletableFuture<?> moment, String thread, Chore chore) {
@@ -275,7 +276,7 @@ public final class ControllerServer implements AutoCloseable {
     }
     newcomerPorts.release();
     members.admit();
-    parts.peers().listen(settings.listening().peers(), parts.own(), streams);
+    parts.peers().listen(settings.listening().peers(), parts.localQueries(), streams);
     admitting = every(PeerStreams.CHECK_PERIOD, members::admit);
   }
 
@@ -283,7 +284,7 @@ public final class ControllerServer implements AutoCloseable {
     if (closed) {
       return;
     }
-    scrapes.includeCore();
+    metricsPage.includeCore();
     openPeerPort();
     Objects.requireNonNull(admitting).cancel(false);
     members.check();
@@ -298,8 +299,8 @@ public final class ControllerServer implements AutoCloseable {
           parts
               .agents()
               .offer(
-                  offers.choose(health.routes(), System.nanoTime() / 1_000_000),
-                  health.tellsAgentsItIsCutOff(parts.agents().sharedRevision()));
+                  offers.choose(readiness.routes(), System.nanoTime() / 1_000_000),
+                  readiness.tellsAgentsItIsCutOff(parts.agents().sharedRevision()));
         });
     // An answer that is sent before the others have dialled back is lost, and costs a retry.
     long deadline = System.nanoTime() + MESH_PATIENCE.toNanos();
@@ -309,20 +310,23 @@ public final class ControllerServer implements AutoCloseable {
     parts.agents().listen(settings.listening().agents(), credentials, streams);
     every(ConnectedAgents.PART_PERIOD, parts.agents()::checkPart);
     if (parts.log().wasStartedByForce()) {
-      decider.execute(follower::oweHoldIfNotAutomatic);
+      coreLoop.execute(ledgerListener::oweHoldIfNotAutomatic);
     }
-    decider.connect(new EffectExecutor(decider, workers, parts, audit, scrapes.meters(), logger));
-    lane.start(parts.log(), this::broadcast, onFatal);
+    coreLoop.connect(
+        new EffectExecutor(coreLoop, workers, parts, audit, metricsPage.meters(), logger));
+    healthLoop.start(parts.log(), this::broadcast, onFatal);
     firstAdminWatch.start();
     lostRevocations.start();
     auditRecovery.start();
-    health.started();
+    readiness.started();
     joined = true;
     logger.info("serving on port {}", settings.listening().api().getPort());
   }
 
   private void broadcast(Heartbeat beat) {
-    parts.peers().broadcast(health.withRevokedRevision(beat, parts.agents().lastChangeRevision()));
+    parts
+        .peers()
+        .broadcast(readiness.withRevokedRevision(beat, parts.agents().lastChangeRevision()));
   }
 
   /** A fixed delay, not a fixed rate: after a pause, checks in a burst would find all silent. */
@@ -345,7 +349,7 @@ public final class ControllerServer implements AutoCloseable {
   }
 
   public boolean isReady() {
-    return health.isReady();
+    return readiness.isReady();
   }
 
   /**
@@ -353,18 +357,18 @@ public final class ControllerServer implements AutoCloseable {
    * process that goes on must then close it.
    */
   public synchronized void leave() throws InterruptedException {
-    health.leave();
+    readiness.leave();
     if (joined && !closed && !parts.peers().others().isEmpty()) {
       try {
-        parts.own().handOver();
+        parts.localQueries().handOver();
       } catch (ProblemException e) {
         logger.warn("stopping without a full handover: {}", e.getMessage());
       }
     }
-    health.close();
-    gateway.drain(DRAIN_PATIENCE);
-    parts.desk().abandonAll();
-    gateway.drain(Duration.ofMillis(500));
+    readiness.close();
+    callExecutor.drain(DRAIN_PATIENCE);
+    parts.coreQueries().abandonAll();
+    callExecutor.drain(Duration.ofMillis(500));
     withdraw();
     logger.info("stopped");
   }
@@ -374,8 +378,8 @@ public final class ControllerServer implements AutoCloseable {
   public synchronized void close() {
     withdraw();
     parts.log().close();
-    decider.close();
-    scrapes.close();
+    coreLoop.close();
+    metricsPage.close();
   }
 
   private void withdraw() {
@@ -383,14 +387,14 @@ public final class ControllerServer implements AutoCloseable {
       return;
     }
     closed = true;
-    health.leave();
-    health.close();
+    readiness.leave();
+    readiness.close();
     firstAdminWatch.interrupt();
     lostRevocations.interrupt();
     auditRecovery.interrupt();
-    lane.close();
-    decider.disconnect();
-    parts.desk().abandonAll();
+    healthLoop.close();
+    coreLoop.disconnect();
+    parts.coreQueries().abandonAll();
     workers.close();
     timers.close();
     newcomerPorts.release();

@@ -26,7 +26,7 @@ public record ControllerSettings(
     List<ControllerAddresses> members,
     boolean joining,
     Duration electionTimeout,
-    CoreSettings tuning) {
+    CoreSettings coreSettings) {
 
   /** The addresses to bind, which may differ from those that others dial. */
   public record Listening(

@@ -27,7 +27,7 @@ import org.slf4j.Logger;
 final class EffectExecutor implements CoreLoop.Outside {
   private static final int MAX_INLINE_RECORD_BYTES = 1 << 20;
 
-  private final CoreLoop decider;
+  private final CoreLoop coreLoop;
   private final WorkerThreads workers;
   private final ServiceContext parts;
   private final AuditLog audit;
@@ -37,13 +37,13 @@ final class EffectExecutor implements CoreLoop.Outside {
   private Epoch epoch = Epoch.NONE;
 
   EffectExecutor(
-      CoreLoop decider,
+      CoreLoop coreLoop,
       WorkerThreads workers,
       ServiceContext parts,
       AuditLog audit,
       MeterRegistry meters,
       Logger logger) {
-    this.decider = decider;
+    this.coreLoop = coreLoop;
     this.workers = workers;
     this.parts = parts;
     this.audit = audit;
@@ -60,7 +60,7 @@ final class EffectExecutor implements CoreLoop.Outside {
     effects.forEach(this::carryOut);
     parts.peers().flush();
     parts.agents().flush();
-    observe(decider.core());
+    observe(coreLoop.core());
     batches.record(System.nanoTime() - beganNanos, TimeUnit.NANOSECONDS);
   }
 
@@ -69,26 +69,26 @@ final class EffectExecutor implements CoreLoop.Outside {
       // A record that the log has no room for is proposed again by the core.
       case Effect.Append append -> append(append);
       case Effect.ReadLedger(long id) ->
-          parts.log().read(() -> decider.deliver(new Event.LedgerRead(id)));
+          parts.log().read(() -> coreLoop.deliver(new Event.LedgerRead(id)));
       case Effect.TellAgent order -> parts.agents().tell(order);
       case Effect.CloseStream close -> parts.agents().supersede(close.stream());
       case Effect.AgentAccepted(StreamId stream) -> parts.agents().accept(stream);
       case Effect.AgentTurnedAway(StreamId stream, TurnAway why) ->
           parts.agents().turnAway(stream, why);
       case Effect.TellPeer message -> parts.peers().tell(message);
-      case Effect.Reply reply -> parts.desk().deliver(reply);
+      case Effect.Reply reply -> parts.coreQueries().deliver(reply);
       case Effect.Compute job -> workers.run(job);
       case Effect.Timed step -> parts.times().record(step);
       case Effect.LinkDown(String message) -> logger.warn("{}", message);
       case Effect.Moving(String why) -> logger.info("moving shards, because {}", why);
       case Effect.RolledBack(TenantId tenant, String requestId, int version) -> {
-        if (!decider.core().ledger().has(Feature.AUDIT_IN_RECORDS)) {
+        if (!coreLoop.core().ledger().has(Feature.AUDIT_IN_RECORDS)) {
           audit.rolledBack(tenant, requestId, version);
         }
       }
       case Effect.Alarm alarm -> {
         logger.error("{}", alarm.message());
-        parts.health().raise(alarm);
+        parts.readiness().raise(alarm);
         alarms.increment();
       }
     }
@@ -98,7 +98,7 @@ final class EffectExecutor implements CoreLoop.Outside {
   private void append(Effect.Append effect) {
     LedgerRecord record = effect.record();
     Withdrawal withdrawal =
-        () -> effect.substituteAt(decider.nowMs()).map(LedgerRecord::toByteArray);
+        () -> effect.substituteAt(coreLoop.nowMs()).map(LedgerRecord::toByteArray);
     Runnable append = () -> parts.log().append(record.toByteArray(), withdrawal);
     if (record.getSerializedSize() > MAX_INLINE_RECORD_BYTES) {
       workers.execute(append);
@@ -108,21 +108,21 @@ final class EffectExecutor implements CoreLoop.Outside {
   }
 
   private void observe(Controller core) {
-    parts.health().setArrived(core.hasArrived());
-    parts.health().setInTouch(core.isReady());
+    parts.readiness().setArrived(core.hasArrived());
+    parts.readiness().setInTouch(core.isReady());
     parts.agents().spread(core.markMissedByAnEdge());
-    Ownership map = core.ledger().ownership();
-    if (!map.epoch().equals(epoch)) {
+    Ownership ownership = core.ledger().ownership();
+    if (!ownership.epoch().equals(epoch)) {
       if (!epoch.equals(Epoch.NONE)) {
-        parts.times().epochChanged(map.epoch().value());
+        parts.times().epochChanged(ownership.epoch().value());
       }
-      epoch = map.epoch();
-      parts.health().setOwners(map.owners());
+      epoch = ownership.epoch();
+      parts.readiness().setOwners(ownership.owners());
       logger.info(
           "epoch {}: this controller owns {} of {} shards",
           epoch,
-          Collections.frequency(map.owners(), parts.self()),
-          map.shardCount());
+          Collections.frequency(ownership.owners(), parts.self()),
+          ownership.shardCount());
     }
   }
 }

@@ -30,11 +30,11 @@ import org.slf4j.Logger;
 
 /** Hands what the log delivers to the core, and keeps up what other threads need of the ledger. */
 final class LedgerListener implements ReplicatedState {
-  private final CoreLoop decider;
+  private final CoreLoop coreLoop;
   private final Tokens tokens;
   private final Revocations revocations;
   private final ConnectedAgents agents;
-  private final Readiness health;
+  private final Readiness readiness;
   private final AuditLog audit;
   private final Logger logger;
   private final CompletableFuture<Boolean> caughtUp = new CompletableFuture<>();
@@ -44,19 +44,19 @@ final class LedgerListener implements ReplicatedState {
   private volatile int level;
 
   LedgerListener(
-      CoreLoop decider,
+      CoreLoop coreLoop,
       Tokens tokens,
       Revocations revocations,
       ConnectedAgents agents,
-      Readiness health,
+      Readiness readiness,
       AuditLog audit,
       Logger logger) {
     this.audit = audit;
     this.agents = agents;
     this.revocations = revocations;
-    this.decider = decider;
+    this.coreLoop = coreLoop;
     this.tokens = tokens;
-    this.health = health;
+    this.readiness = readiness;
     this.logger = logger;
   }
 
@@ -66,23 +66,23 @@ final class LedgerListener implements ReplicatedState {
 
   @Override
   public void restore(Store store) {
-    decider.deliver(new Event.Restored(store));
-    cluster = decider.core().ledger().clusterId();
-    health.setLevel(decider.core().ledger().ownership().level());
+    coreLoop.deliver(new Event.Restored(store));
+    cluster = coreLoop.core().ledger().clusterId();
+    readiness.setLevel(coreLoop.core().ledger().ownership().level());
     followSettings();
   }
 
   @Override
   public void apply(byte[] record) {
-    decider.deliver(new Event.Recorded(UnsafeByteOperations.unsafeWrap(record)));
-    cluster = decider.core().ledger().clusterId();
-    health.setLevel(decider.core().ledger().ownership().level());
-    if (decider.core().ledger().adminRevision() != adminRevision
-        || decider.core().ledger().ownership().level() != level) {
+    coreLoop.deliver(new Event.Recorded(UnsafeByteOperations.unsafeWrap(record)));
+    cluster = coreLoop.core().ledger().clusterId();
+    readiness.setLevel(coreLoop.core().ledger().ownership().level());
+    if (coreLoop.core().ledger().adminRevision() != adminRevision
+        || coreLoop.core().ledger().ownership().level() != level) {
       followSettings();
     }
-    health.setAbandonedRollbacks(decider.core().ledger().abandonedRollbacks().all());
-    decider.flushIfLate();
+    readiness.setAbandonedRollbacks(coreLoop.core().ledger().abandonedRollbacks().all());
+    coreLoop.flushIfLate();
   }
 
   @Override
@@ -99,8 +99,8 @@ final class LedgerListener implements ReplicatedState {
    * operator has confirmed the restore, and hold the cluster again.
    */
   void oweHoldIfNotAutomatic() {
-    if (!decider.core().ledger().has(Feature.AUTOMATIC_HOLD)) {
-      decider.deliver(new Event.StartedByForce());
+    if (!coreLoop.core().ledger().has(Feature.AUTOMATIC_HOLD)) {
+      coreLoop.deliver(new Event.StartedByForce());
     }
   }
 
@@ -116,7 +116,7 @@ final class LedgerListener implements ReplicatedState {
    * may also lack revoked certificates, so its list counts only if no newer one is known.
    */
   private void followSettings() {
-    Ledger ledger = decider.core().ledger();
+    Ledger ledger = coreLoop.core().ledger();
     adminRevision = ledger.adminRevision();
     level = ledger.ownership().level();
     agents.follow(ledger.fabric());
@@ -137,16 +137,16 @@ final class LedgerListener implements ReplicatedState {
       }
       tokens.follow(ledger.settings());
       audit.follow(ledger);
-      health.setAbandonedRollbacks(ledger.abandonedRollbacks().all());
+      readiness.setAbandonedRollbacks(ledger.abandonedRollbacks().all());
       announce(QuarantineMessages.alarms(ledger.quarantines()));
     }
   }
 
   private void announce(List<String> restrictions) {
     restrictions.stream()
-        .filter(each -> !health.restrictions().contains(each))
+        .filter(each -> !readiness.restrictions().contains(each))
         .forEach(each -> logger.error("{}", each));
-    health.setRestrictions(restrictions);
+    readiness.setRestrictions(restrictions);
   }
 
   /** It goes on, since a fault in the code would be on every replica, and would stop them all. */
@@ -159,9 +159,9 @@ final class LedgerListener implements ReplicatedState {
                 ::formatted)
         .ifPresent(
             message -> {
-              decider.execute(() -> decider.core().ledger().distrustSums());
+              coreLoop.execute(() -> coreLoop.core().ledger().distrustSums());
               logger.error("{}", message);
-              health.raise(new Effect.Alarm(message, Optional.empty()));
+              readiness.raise(new Effect.Alarm(message, Optional.empty()));
             });
   }
 
@@ -177,13 +177,13 @@ final class LedgerListener implements ReplicatedState {
 
   @Override
   public boolean canLead() {
-    return health.canLead();
+    return readiness.canLead();
   }
 
   @Override
   public void leaderChanged(Optional<String> leader) {
     logger.info("the ledger's leader is {}", leader.orElse("not known"));
-    health.setLeader(leader.map(ControllerId::new));
-    decider.deliver(new Event.LeaderChanged(leader.map(ControllerId::new)));
+    readiness.setLeader(leader.map(ControllerId::new));
+    coreLoop.deliver(new Event.LeaderChanged(leader.map(ControllerId::new)));
   }
 }

@@ -21,14 +21,14 @@ import org.slf4j.LoggerFactory;
 final class MemberWatch {
   private static final Logger LOG = LoggerFactory.getLogger(MemberWatch.class);
 
-  private final CoreLoop decider;
+  private final CoreLoop coreLoop;
   private final ServiceContext parts;
   private final List<ControllerAddresses> configured;
   private List<Member> known = List.of();
   private Set<ControllerId> knownVoters = Set.of();
 
-  MemberWatch(CoreLoop decider, ServiceContext parts, List<ControllerAddresses> configured) {
-    this.decider = decider;
+  MemberWatch(CoreLoop coreLoop, ServiceContext parts, List<ControllerAddresses> configured) {
+    this.coreLoop = coreLoop;
     this.parts = parts;
     this.configured = configured;
   }
@@ -57,7 +57,7 @@ final class MemberWatch {
     knownVoters = voters;
     SortedMap<ControllerId, ControllerAddresses> all = addresses(members, configured);
     parts.peers().listenTo(members, parts.self());
-    decider.post(new Event.MembersChanged(Set.copyOf(all.keySet()), voters));
+    coreLoop.post(new Event.MembersChanged(Set.copyOf(all.keySet()), voters));
 
     var peers = new TreeMap<ControllerId, String>();
     all.forEach((id, addresses) -> peers.put(id, addresses.peer()));

@@ -10,12 +10,12 @@ import java.util.function.Consumer;
 
 /** Runs the few jobs that {@link JobScheduler} has chosen, and the encoding of large records. */
 final class WorkerThreads implements AutoCloseable {
-  private final CoreLoop decider;
+  private final CoreLoop coreLoop;
   private final ExecutorService threads;
   private volatile boolean closed;
 
-  WorkerThreads(CoreLoop decider, Consumer<Throwable> onFatal) {
-    this.decider = decider;
+  WorkerThreads(CoreLoop coreLoop, Consumer<Throwable> onFatal) {
+    this.coreLoop = coreLoop;
     threads =
         Executors.newCachedThreadPool(
             Thread.ofPlatform()
@@ -34,7 +34,7 @@ final class WorkerThreads implements AutoCloseable {
         () -> {
           Event.Computed result = job.run();
           if (!closed) {
-            decider.post(result);
+            coreLoop.post(result);
           }
         });
   }

@@ -89,7 +89,7 @@ final class AdminCall {
     if (id.isPresent()) {
       change.setCall(note().setState(state().setAnswer(answer.toByteString())));
     }
-    CoreAnswers.administer(parts.desk(), change);
+    CoreAnswers.administer(parts.coreQueries(), change);
     return answer;
   }
 
@@ -98,7 +98,7 @@ final class AdminCall {
     if (id.isPresent()) {
       change.setCall(note());
     }
-    CoreAnswers.administer(parts.desk(), change);
+    CoreAnswers.administer(parts.coreQueries(), change);
   }
 
   /** A token's secret. Once {@link #once} has returned, it is that of the attempt that counted. */
@@ -140,7 +140,7 @@ final class AdminCall {
   }
 
   private CallState claim(CallState read) {
-    var members = parts.desk().read(Ledger::ownership).members();
+    var members = parts.coreQueries().read(Ledger::ownership).members();
     Member self = members.get(parts.self());
     if (self == null) {
       throw ProblemException.askElsewhere("this controller has yet to join the others");
@@ -164,7 +164,7 @@ final class AdminCall {
     boolean resumed = claimed.getRevision() > 1;
     try {
       ByteString key = id.orElseThrow().key();
-      if (resumed && !parts.desk().read(ledger -> ledger.calls().latestWork()).equals(key)) {
+      if (resumed && !parts.coreQueries().read(ledger -> ledger.calls().latestWork()).equals(key)) {
         throw ProblemException.unfinished(
             "an earlier attempt may have done it, and to go on now might undo a later change of"
                 + " the controllers. See hitless cluster status, and use a new request id");
@@ -228,7 +228,7 @@ final class AdminCall {
       throw ProblemException.askLater("too many such calls are under way");
     }
     try {
-      CoreAnswers.note(parts.desk(), note);
+      CoreAnswers.note(parts.coreQueries(), note);
     } finally {
       operatorsRecords.release(note.getByOperator() ? 1 : 0);
     }
@@ -237,7 +237,7 @@ final class AdminCall {
 
   private CallState recorded() {
     ByteString key = id.orElseThrow().key();
-    CallState state = parts.desk().read(ledger -> ledger.calls().find(key));
+    CallState state = parts.coreQueries().read(ledger -> ledger.calls().find(key));
     if (state.getRevision() > 0 && !state.getFingerprint().equals(fingerprint)) {
       throw new ProblemException(
           Problem.newBuilder()

@@ -59,6 +59,6 @@ final class AdminCalls {
   }
 
   private boolean areIdsKept() {
-    return parts.desk().read(ledger -> ledger.has(Feature.ADMIN_REQUEST_IDS));
+    return parts.coreQueries().read(ledger -> ledger.has(Feature.ADMIN_REQUEST_IDS));
   }
 }

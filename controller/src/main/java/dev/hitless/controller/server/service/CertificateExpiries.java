@@ -18,7 +18,7 @@ public record CertificateExpiries(ServiceContext parts) {
 
   public Optional<Instant> firstOfAgents() {
     return parts.agents().all().stream()
-        .flatMap(link -> link.expiry().stream())
+        .flatMap(agentConnection -> agentConnection.expiry().stream())
         .min(Comparator.naturalOrder());
   }
 
@@ -42,8 +42,9 @@ public record CertificateExpiries(ServiceContext parts) {
   private List<String> ofAgents(Instant horizon) {
     List<AgentConnection> ending =
         parts.agents().all().stream()
-            .filter(link -> link.expiry().filter(horizon::isAfter).isPresent())
-            .sorted(Comparator.comparing(link -> link.expiry().orElseThrow()))
+            .filter(
+                agentConnection -> agentConnection.expiry().filter(horizon::isAfter).isPresent())
+            .sorted(Comparator.comparing(agentConnection -> agentConnection.expiry().orElseThrow()))
             .toList();
     return ending.stream()
         .limit(1)

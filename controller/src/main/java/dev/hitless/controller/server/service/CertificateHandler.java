@@ -28,12 +28,12 @@ final class CertificateHandler {
   /** Followed by a serial number, from before its revocation until that has a receipt. */
   private static final String OWED = "owed-certificate-receipt/";
 
-  private final CoreQueries desk;
+  private final CoreQueries coreQueries;
   private final Credentials own;
   private final ReceiptPublisher receipts;
 
   CertificateHandler(ServiceContext parts) {
-    desk = parts.desk();
+    coreQueries = parts.coreQueries();
     own = parts.credentials();
     receipts = new ReceiptPublisher(parts);
   }
@@ -58,7 +58,7 @@ final class CertificateHandler {
   }
 
   private void strike(String note) {
-    CoreAnswers.administer(desk, storing(Setting.newBuilder().setKey(note)));
+    CoreAnswers.administer(coreQueries, storing(Setting.newBuilder().setKey(note)));
   }
 
   /** Asking again changes nothing. */
@@ -76,7 +76,7 @@ final class CertificateHandler {
             .setRevokedBy(call.caller().name())
             .setRevoked(Timestamps.now())
             .build();
-    if (desk.read(ledger -> ledger.has(Feature.REVOCATION_RECEIPTS))) {
+    if (coreQueries.read(ledger -> ledger.has(Feature.REVOCATION_RECEIPTS))) {
       call.makePart(
           storing(
               Setting.newBuilder().setKey(OWED + serial).setValue(ByteString.copyFromUtf8("1"))));
@@ -93,7 +93,7 @@ final class CertificateHandler {
       return false;
     }
     CoreAnswers.administer(
-        desk, storing(settingOf(serial).setValue(revoked.toByteString()).setRevokes(true)));
+        coreQueries, storing(settingOf(serial).setValue(revoked.toByteString()).setRevokes(true)));
     return true;
   }
 
@@ -115,7 +115,7 @@ final class CertificateHandler {
 
   RevokedCertificateList list() {
     return RevokedCertificateList.newBuilder()
-        .addAllCertificates(RevokedCertificates.in(desk.read(Ledger::settings)))
+        .addAllCertificates(RevokedCertificates.in(coreQueries.read(Ledger::settings)))
         .build();
   }
 
@@ -133,7 +133,8 @@ final class CertificateHandler {
   }
 
   private Optional<RevokedCertificate> find(SerialNumber serial) {
-    return desk.read(ledger -> ledger.setting(RevokedCertificates.keyOf(serial)))
+    return coreQueries
+        .read(ledger -> ledger.setting(RevokedCertificates.keyOf(serial)))
         .map(RevokedCertificates::parse);
   }
 

@@ -42,11 +42,11 @@ final class ClusterHandler {
   private static final Duration MEMBERSHIP_PATIENCE = Duration.ofMinutes(10);
 
   private final ServiceContext parts;
-  private final PeerQueryClient colleagues;
+  private final PeerQueryClient peerQueryClient;
 
   ClusterHandler(ServiceContext parts) {
     this.parts = parts;
-    colleagues = new PeerQueryClient(parts.peers());
+    peerQueryClient = new PeerQueryClient(parts.peers());
   }
 
   /** For an admin. */
@@ -56,39 +56,40 @@ final class ClusterHandler {
 
   ClusterStatus status(Principal reader) {
     var rollCall = parts.log().members();
-    Ownership map = parts.desk().read(Ledger::ownership);
+    Ownership ownership = parts.coreQueries().read(Ledger::ownership);
     LogStatus log = parts.log().status();
     var status =
         ClusterStatus.newBuilder()
-            .setEpoch((int) map.epoch().value())
+            .setEpoch((int) ownership.epoch().value())
             .setLeader(log.leader().orElse(""))
             .setAnsweredBy(parts.self().value())
-            .setLevel(map.level())
+            .setLevel(ownership.level())
             .setTerm((int) log.term())
-            .addAllAlarms(parts.health().alarms(reader))
+            .addAllAlarms(parts.readiness().alarms(reader))
             .addAllAlarms(parts.log().alarms())
             .addAllAlarms(new CertificateExpiries(parts).alarms())
             .addAllAlarms(new PortStatuses(parts.agents()).alarms(reader))
-            .addAllAlarms(parts.own().turnedAway().alarms())
-            .addAllAlarms(parts.desk().peek(Controller::linkAlarms));
+            .addAllAlarms(parts.localQueries().rejectedAgents().alarms())
+            .addAllAlarms(parts.coreQueries().peek(Controller::linkAlarms));
     parts
-        .desk()
+        .coreQueries()
         .peek(core -> core.ledger().quarantines().hold())
         .map(QuarantineHandler::describe)
         .ifPresent(status::setHold);
     if (parts.log().wasStartedCold()) {
-      QuarantineMessages.ofUnheardSinceColdStart(parts.desk().peek(Controller::neverHeardSwitches))
+      QuarantineMessages.ofUnheardSinceColdStart(
+              parts.coreQueries().peek(Controller::neverHeardSwitches))
           .ifPresent(status::addAlarms);
     }
-    map.owners().forEach(owner -> status.addShardOwners(owner.value()));
+    ownership.owners().forEach(owner -> status.addShardOwners(owner.value()));
     CoreQueries.await(rollCall, ROLL_CALL_PATIENCE).stream()
-        .map(member -> describe(member, map))
+        .map(member -> describe(member, ownership))
         .sorted(Comparator.comparing(ControllerStatus::getName))
         .forEach(status::addControllers);
     return status.build();
   }
 
-  private ControllerStatus describe(MemberStatus member, Ownership map) {
+  private ControllerStatus describe(MemberStatus member, Ownership ownership) {
     var addresses = ControllerAddresses.of(member.member());
     var id = new ControllerId(addresses.name());
     return ControllerStatus.newBuilder()
@@ -96,24 +97,24 @@ final class ClusterHandler {
         .setVoter(member.voter())
         .setReachable(member.reachable())
         .setCaughtUp(member.caughtUp())
-        .setShardCount(Collections.frequency(map.owners(), id))
-        .setLevel(map.supportedBy(id))
+        .setShardCount(Collections.frequency(ownership.owners(), id))
+        .setLevel(ownership.supportedBy(id))
         .setLedgerAddress(addresses.ledger())
         .setPeerAddress(addresses.peer())
         .setRelease(member.release())
         .setRestartsUnaided(member.restartsUnaided())
         .setStartId(
-            Optional.ofNullable(map.members().get(id))
+            Optional.ofNullable(ownership.members().get(id))
                 .map(joined -> Long.hashCode(joined.getIncarnation()))
                 .orElse(0))
         .addAllCutFrom(
-            parts.health().routes().cutFrom(id).stream().map(ControllerId::value).toList())
+            parts.readiness().routes().cutFrom(id).stream().map(ControllerId::value).toList())
         .setRelayedSwitches(
             (int)
                 parts.agents().all().stream()
-                    .filter(link -> link.relays().containsKey(id.value()))
+                    .filter(agentConnection -> agentConnection.relays().containsKey(id.value()))
                     .count())
-        .setUnfit(parts.health().of(id).whyUnfit().orElse(""))
+        .setUnfit(parts.readiness().of(id).whyUnfit().orElse(""))
         .build();
   }
 
@@ -189,15 +190,15 @@ final class ClusterHandler {
   private Notice handOver(HandOverOrder order) {
     ControllerId id = member(order.getName());
     return id.equals(parts.self())
-        ? parts.own().handOver(order)
-        : colleagues.ask(id, HANDOVER_PATIENCE, peer -> peer.handOver(order));
+        ? parts.localQueries().handOver(order)
+        : peerQueryClient.ask(id, HANDOVER_PATIENCE, peer -> peer.handOver(order));
   }
 
   private ControllerId member(String name) {
     var id = new ControllerId(name);
     if (!id.equals(parts.self()) && !parts.peers().others().contains(id)) {
       // The refusal is final, so it can't rest on a list that may be behind.
-      parts.desk().catchUp();
+      parts.coreQueries().catchUp();
       LogStatus log = parts.log().status();
       throw Stream.concat(log.voters().stream(), log.listeners().stream())
               .anyMatch(each -> each.name().equals(name))

@@ -48,16 +48,16 @@ final class CommitHandler {
   /** About a thousand rules. */
   private static final int LARGE_PREVIEW_BYTES = 24_000;
 
-  private final CoreQueries desk;
+  private final CoreQueries coreQueries;
   private final CommitTimes times;
-  private final Readiness health;
+  private final Readiness readiness;
   private final SingleFlight<Integer> currentLevel;
 
-  CommitHandler(CoreQueries desk, CommitTimes times, Readiness health) {
-    this.desk = desk;
+  CommitHandler(CoreQueries coreQueries, CommitTimes times, Readiness readiness) {
+    this.coreQueries = coreQueries;
     this.times = times;
-    this.health = health;
-    currentLevel = new SingleFlight<>(() -> desk.read(ledger -> ledger.ownership().level()));
+    this.readiness = readiness;
+    currentLevel = new SingleFlight<>(() -> coreQueries.read(ledger -> ledger.ownership().level()));
   }
 
   /** What it returns waits for the outcome, and holds the change only in its packed form. */
@@ -76,7 +76,7 @@ final class CommitHandler {
 
   /** A refusal for the level is final, so it can't rest on a replica that may be behind. */
   private int levelFor(CommitRequest request) {
-    int known = health.level();
+    int known = readiness.level();
     return CommitRequests.needsHigherLevel(request, known).isPresent()
         ? CoreQueries.await(currentLevel.next(), CallExecutor.patienceFor(request))
         : known;
@@ -84,11 +84,11 @@ final class CommitHandler {
 
   private CommitStatus commit(Principal caller, Call call, long began, long mostListed) {
     // No refusal, since a controller of the first release may have made this very commit.
-    if (health.level() == FormatLevel.FIRST_RELEASE
+    if (readiness.level() == FormatLevel.FIRST_RELEASE
         && CoreQueries.await(currentLevel.next(), LATENESS) == FormatLevel.FIRST_RELEASE) {
       throw ProblemException.unfinished(FormatLevel.TOO_OLD_TO_COMMIT);
     }
-    Answer answer = ask(desk, caller, call);
+    Answer answer = ask(coreQueries, caller, call);
     AuditedCall.onAnswer(answer);
     if (answer.hasPreview()) {
       return status(call, answer.getPreview().getBaseTag())
@@ -105,11 +105,12 @@ final class CommitHandler {
     }
     CommitStatus status =
         committed(
-            call, health.restrictions().isEmpty() ? answer : doubtedIfHeld(desk, call, answer));
+            call,
+            readiness.restrictions().isEmpty() ? answer : doubtedIfHeld(coreQueries, call, answer));
     times.record(call.getWait(), Duration.ofNanos(System.nanoTime() - began));
     return call.hasCompile()
         ? status.toBuilder()
-            .addAllWarnings(NetworkRequests.warnings(desk, call, status.getVersion()))
+            .addAllWarnings(NetworkRequests.warnings(coreQueries, call, status.getVersion()))
             .build()
         : status;
   }
@@ -122,36 +123,37 @@ final class CommitHandler {
     }
     // So that one token's lookups can't take the room of another's.
     Call call = lookup.setTokenKey(caller.tokenKey()).build();
-    return committed(call, ask(desk, caller, call));
+    return committed(call, ask(coreQueries, caller, call));
   }
 
-  static Answer ask(CoreQueries desk, Principal caller, Call call) {
-    return viewOf(caller, ask(desk, call));
+  static Answer ask(CoreQueries coreQueries, Principal caller, Call call) {
+    return viewOf(caller, ask(coreQueries, call));
   }
 
-  static Answer ask(CoreQueries desk, Call call) {
+  static Answer ask(CoreQueries coreQueries, Call call) {
     try {
-      long arrivedMs = desk.stopwatchMs(CallArrivalTime.nanos());
+      long arrivedMs = coreQueries.stopwatchMs(CallArrivalTime.nanos());
       Function<CallId, Event> called = id -> new Event.Called(id, call, arrivedMs);
       // An operator needs lookups and cancellations most when the controller is behind.
       if (call.getKind() == Call.Kind.COMMIT || call.getKind() == Call.Kind.VALIDATE) {
-        desk.requireKeepingUp();
-        return desk.askWithin(
+        coreQueries.requireKeepingUp();
+        return coreQueries.askWithin(
             called, CallArrivalTime.leftOf(Duration.ofMillis(call.getTimeoutMs())));
       }
-      return doubtedIfHeld(desk, call, desk.ask(called, LATENESS.plusMillis(call.getTimeoutMs())));
+      return doubtedIfHeld(
+          coreQueries, call, coreQueries.ask(called, LATENESS.plusMillis(call.getTimeoutMs())));
     } catch (ProblemException unknown) {
       throw about(call, unknown.problem().toBuilder());
     }
   }
 
   /** While the switches may hold commits that the ledger has lost, it can call nothing in force. */
-  private static Answer doubtedIfHeld(CoreQueries desk, Call call, Answer answer) {
-    if (!answer.hasCommitted() || !desk.peek(Controller::mayHaveLostRecords)) {
+  private static Answer doubtedIfHeld(CoreQueries coreQueries, Call call, Answer answer) {
+    if (!answer.hasCommitted() || !coreQueries.peek(Controller::mayHaveLostRecords)) {
       return answer;
     }
     var tenant = new TenantId(call.getTenant());
-    Policy policy = desk.peek(core -> core.ledger().tenantOrUnborn(tenant).committed());
+    Policy policy = coreQueries.peek(core -> core.ledger().tenantOrUnborn(tenant).committed());
     List<String> edges =
         policy.switches().stream()
             .filter(id -> policy.sliceOn(id).attachmentCount() > 0)

@@ -21,21 +21,23 @@ final class CoreAnswers {
   private CoreAnswers() {}
 
   /** Returns once the change is in the ledger. It is not begun for a call that is too late. */
-  static void administer(CoreQueries desk, AdminRecord.Builder change) {
+  static void administer(CoreQueries coreQueries, AdminRecord.Builder change) {
     long nowNanos = System.nanoTime();
     CallDeadline.requireInTime();
     Duration left = CallDeadline.shorten(Duration.ofMillis(AdminProposer.TIMEOUT_MS), nowNanos);
-    long deadlineMs = desk.stopwatchMs(nowNanos + left.toNanos());
-    record(desk, id -> new Event.Administered(id, change.build(), deadlineMs));
+    long deadlineMs = coreQueries.stopwatchMs(nowNanos + left.toNanos());
+    record(coreQueries, id -> new Event.Administered(id, change.build(), deadlineMs));
   }
 
   /** What a call has done is noted however late it is. */
-  static void note(CoreQueries desk, CallNote note) {
-    record(desk, id -> new Event.Administered(id, AdminRecord.newBuilder().setCall(note).build()));
+  static void note(CoreQueries coreQueries, CallNote note) {
+    record(
+        coreQueries,
+        id -> new Event.Administered(id, AdminRecord.newBuilder().setCall(note).build()));
   }
 
-  private static void record(CoreQueries desk, Function<CallId, Event> event) {
-    Answer answer = desk.ask(event, ADMIN_PATIENCE);
+  private static void record(CoreQueries coreQueries, Function<CallId, Event> event) {
+    Answer answer = coreQueries.ask(event, ADMIN_PATIENCE);
     if (!answer.hasDone()) {
       throw new ProblemException(problem(answer).build());
     }

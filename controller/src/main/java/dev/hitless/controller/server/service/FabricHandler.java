@@ -25,10 +25,10 @@ final class FabricHandler {
 
   private record Snapshot(Fabric fabric, int revision) {}
 
-  private final CoreQueries desk;
+  private final CoreQueries coreQueries;
 
-  FabricHandler(CoreQueries desk) {
-    this.desk = desk;
+  FabricHandler(CoreQueries coreQueries) {
+    this.coreQueries = coreQueries;
   }
 
   FabricDescription get() {
@@ -134,6 +134,6 @@ final class FabricHandler {
   }
 
   private Snapshot snapshot() {
-    return desk.read(ledger -> new Snapshot(ledger.fabric(), (int) ledger.fabricRevision()));
+    return coreQueries.read(ledger -> new Snapshot(ledger.fabric(), (int) ledger.fabricRevision()));
   }
 }

@@ -33,7 +33,7 @@ public final class FirstAdminWatch implements Runnable {
           "");
 
   private final AdminToken token;
-  private final PeerQueryClient colleagues;
+  private final PeerQueryClient peerQueryClient;
   private final QueueHandler queue;
   private Optional<String> seen;
   private long changedNanos = System.nanoTime();
@@ -41,8 +41,8 @@ public final class FirstAdminWatch implements Runnable {
 
   public FirstAdminWatch(AdminToken token, ServiceContext parts) {
     this.token = token;
-    colleagues = new PeerQueryClient(parts.peers());
-    queue = new QueueHandler(parts.desk(), colleagues);
+    peerQueryClient = new PeerQueryClient(parts.peers());
+    queue = new QueueHandler(parts.coreQueries(), peerQueryClient);
     seen = token.hash();
   }
 
@@ -66,7 +66,7 @@ public final class FirstAdminWatch implements Runnable {
     long beganNanos = System.nanoTime();
     while (true) {
       var answers =
-          colleagues
+          peerQueryClient
               .askAll(peer -> peer.getFirstAdmin(FirstAdminQuery.getDefaultInstance()))
               .values();
       if (answers.stream().flatMap(Optional::stream).anyMatch(FirstAdminState::getAccepted)) {

@@ -10,7 +10,7 @@ import java.util.Collections;
 /**
  * Times the least that a commit can cost: two appends and two rounds to the switches, all empty.
  */
-record LatencyBaseline(CoreQueries desk, ConnectedAgents agents) {
+record LatencyBaseline(CoreQueries coreQueries, ConnectedAgents agents) {
   private static final double NANOS_PER_MS = 1e6;
 
   /** A linearizable read is an empty entry in the log, so it costs what an empty append does. */
@@ -23,7 +23,7 @@ record LatencyBaseline(CoreQueries desk, ConnectedAgents agents) {
     long began = System.nanoTime();
     for (int round = 0; round < 2; round++) {
       long appendBegan = System.nanoTime();
-      desk.catchUp();
+      coreQueries.catchUp();
       ledgerNanos += System.nanoTime() - appendBegan;
       answered = SwitchHandler.echo(links.subList(0, (int) count)).size();
     }

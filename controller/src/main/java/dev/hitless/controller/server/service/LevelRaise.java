@@ -22,27 +22,28 @@ record LevelRaise(ServiceContext parts) {
   /** Takes 0 for the newest level. */
   void raise(int to) {
     int level = to == 0 ? FormatLevel.SUPPORTED : to;
-    int current = parts.desk().read(Ledger::ownership).level();
+    int current = parts.coreQueries().read(Ledger::ownership).level();
     if (level < current || level > FormatLevel.SUPPORTED) {
       throw ProblemException.invalid(
           "can't go to format level %d: the cluster is at %d, which never falls, and %s knows none above %d"
               .formatted(level, current, parts.self(), FormatLevel.SUPPORTED));
     }
-    OwnershipEdits.amend(parts, map -> map.level() >= level, map -> raised(map, level));
+    OwnershipEdits.amend(
+        parts, ownership -> ownership.level() >= level, ownership -> raised(ownership, level));
   }
 
-  private OwnershipRecord.Builder raised(Ownership map, int level) {
+  private OwnershipRecord.Builder raised(Ownership ownership, int level) {
     var older = new TreeSet<String>();
-    Stream.concat(map.members().keySet().stream(), parts.peers().others().stream())
-        .filter(id -> map.supportedBy(id) < level)
+    Stream.concat(ownership.members().keySet().stream(), parts.peers().others().stream())
+        .filter(id -> ownership.supportedBy(id) < level)
         .forEach(id -> older.add(id.value()));
-    Set<SwitchId> evicted = parts.desk().read(Ledger::evicted);
+    Set<SwitchId> evicted = parts.coreQueries().read(Ledger::evicted);
     // An absent agent was found to understand it when it was raised the first time.
-    int ofAbsent = parts.desk().peek(Controller::lostLevel).orElse(0);
+    int ofAbsent = parts.coreQueries().peek(Controller::lostLevel).orElse(0);
     if (ofAbsent < level) {
       older.addAll(notOnThisRelease());
     }
-    for (Fabric.Switch each : parts.desk().read(Ledger::fabric).switches()) {
+    for (Fabric.Switch each : parts.coreQueries().read(Ledger::fabric).switches()) {
       if (!evicted.contains(each.id())
           && parts.agents().find(each.id()).map(AgentConnection::level).orElse(ofAbsent) < level) {
         older.add("the agent of " + each.id());
@@ -54,7 +55,7 @@ record LevelRaise(ServiceContext parts) {
           "not known to understand format level %d: %.400s. Upgrade and start those, or remove or evict them"
               .formatted(level, String.join(", ", older)));
     }
-    return map.raisedTo(level);
+    return ownership.raisedTo(level);
   }
 
   /** The map has the level that each joined with, and one may have gone back a release since. */

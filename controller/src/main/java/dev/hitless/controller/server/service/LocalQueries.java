@@ -48,28 +48,28 @@ public final class LocalQueries extends PeerQueriesGrpc.PeerQueriesImplBase {
   private static final Duration HANDOVER_PATIENCE = Duration.ofSeconds(5);
   private static final Duration ROLL_CALL_PATIENCE = Duration.ofSeconds(5);
 
-  private final CoreQueries desk;
+  private final CoreQueries coreQueries;
   private final ReplicatedLog log;
   private final AuditLog audit;
   private final CommitTimes times;
-  private final RejectedAgents turnedAway;
+  private final RejectedAgents rejectedAgents;
   private final AdminToken firstAdmin;
   private final Credentials credentials;
   final UpgradeLeases upgradeLeases = new UpgradeLeases();
   private final AtomicBoolean handedOver = new AtomicBoolean();
 
   public LocalQueries(
-      CoreQueries desk,
+      CoreQueries coreQueries,
       ReplicatedLog log,
       AuditLog audit,
       CommitTimes times,
-      RejectedAgents turnedAway,
+      RejectedAgents rejectedAgents,
       AdminToken firstAdmin,
       Credentials credentials) {
     this.credentials = credentials;
     this.firstAdmin = firstAdmin;
-    this.turnedAway = turnedAway;
-    this.desk = desk;
+    this.rejectedAgents = rejectedAgents;
+    this.coreQueries = coreQueries;
     this.log = log;
     this.audit = audit;
     this.times = times;
@@ -95,7 +95,7 @@ public final class LocalQueries extends PeerQueriesGrpc.PeerQueriesImplBase {
    */
   synchronized Notice handOver(HandOverOrder order) {
     if (!order.getCallKey().isEmpty()
-        && desk.read(ledger -> ledger.calls().find(order.getCallKey())).getRevision()
+        && coreQueries.read(ledger -> ledger.calls().find(order.getCallKey())).getRevision()
             != order.getCallRevision()) {
       throw ProblemException.askLater("the attempt that asked for this has ended");
     }
@@ -122,7 +122,7 @@ public final class LocalQueries extends PeerQueriesGrpc.PeerQueriesImplBase {
   }
 
   private Answer giveShardsAway(long forMs) {
-    return desk.ask(id -> new Event.HandOver(id, forMs), HANDOVER_PATIENCE);
+    return coreQueries.ask(id -> new Event.HandOver(id, forMs), HANDOVER_PATIENCE);
   }
 
   static void awaitMembership(CompletableFuture<?> step, Duration patience) {
@@ -136,8 +136,8 @@ public final class LocalQueries extends PeerQueriesGrpc.PeerQueriesImplBase {
     }
   }
 
-  RejectedAgents turnedAway() {
-    return turnedAway;
+  RejectedAgents rejectedAgents() {
+    return rejectedAgents;
   }
 
   AuditTrail audit(GetAuditRequest request) {
@@ -145,7 +145,7 @@ public final class LocalQueries extends PeerQueriesGrpc.PeerQueriesImplBase {
   }
 
   Activity activity() {
-    var own = desk.peek(Controller::activity);
+    var own = coreQueries.peek(Controller::activity);
     return times
         .recent()
         .setPreparing(own.queued() + own.beginning() + own.preparing() + own.committing())
@@ -205,12 +205,12 @@ public final class LocalQueries extends PeerQueriesGrpc.PeerQueriesImplBase {
 
   @Override
   public void listTurnedAway(ListTurnedAwayRequest request, StreamObserver<TurnedAwayList> reply) {
-    answer(reply, () -> turnedAway.own(request));
+    answer(reply, () -> rejectedAgents.own(request));
   }
 
   @Override
   public void listQueue(QueueQuery query, StreamObserver<QueuePage> reply) {
-    answer(reply, () -> new LocalQueueListing(desk).list(query));
+    answer(reply, () -> new LocalQueueListing(coreQueries).list(query));
   }
 
   @Override
@@ -239,7 +239,9 @@ public final class LocalQueries extends PeerQueriesGrpc.PeerQueriesImplBase {
   /** A controller votes long before it has loaded the ledger. Until then it asks the others. */
   private boolean isRevoked(SerialNumber serial) {
     if (credentials.revocations().isCurrent()) {
-      return desk.read(ledger -> ledger.setting(RevokedCertificates.keyOf(serial))).isPresent();
+      return coreQueries
+          .read(ledger -> ledger.setting(RevokedCertificates.keyOf(serial)))
+          .isPresent();
     }
     return CoreQueries.await(log.revokedByRollCall(), ROLL_CALL_PATIENCE)
         .orElseThrow(() -> ProblemException.askElsewhere("this controller is loading the ledger"))

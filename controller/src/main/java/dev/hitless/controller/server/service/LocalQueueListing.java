@@ -17,7 +17,7 @@ import java.util.TreeSet;
 import java.util.stream.Gatherers;
 
 /** Lists the undecided commits of this controller's tenants, a few at a time between its work. */
-record LocalQueueListing(CoreQueries desk) {
+record LocalQueueListing(CoreQueries coreQueries) {
   static final Comparator<QueuedCommit> ORDER =
       Comparator.comparing(QueuedCommit::getTenant).thenComparing(QueuedCommit::getRequestId);
 
@@ -25,13 +25,13 @@ record LocalQueueListing(CoreQueries desk) {
 
   QueuePage list(QueueQuery query) {
     var tenants = new ArrayDeque<TenantId>();
-    desk.peek(Controller::activeTenants).stream()
+    coreQueries.peek(Controller::activeTenants).stream()
         .filter(id -> isWanted(id.value(), query))
         .sorted(Comparator.comparing(TenantId::value))
         .forEach(tenants::add);
     var page = QueuePage.newBuilder();
     while (!tenants.isEmpty() && page.getCommitsCount() < query.getLimit()) {
-      desk.peek(core -> takeSome(core, tenants)).stream()
+      coreQueries.peek(core -> takeSome(core, tenants)).stream()
           .filter(commit -> isWanted(commit, query))
           .sorted(ORDER)
           .limit(query.getLimit() - page.getCommitsCount())
@@ -45,14 +45,15 @@ record LocalQueueListing(CoreQueries desk) {
   }
 
   private List<QueuedCommit> betweenOwners(QueueQuery query) {
-    desk.catchUp();
+    coreQueries.catchUp();
     var candidates = new TreeSet<>(ORDER);
-    desk.peek(Controller::outlivingOwners).stream()
+    coreQueries.peek(Controller::outlivingOwners).stream()
         .filter(commit -> isWanted(commit, query))
         .forEach(candidates::add);
     return candidates.stream()
         .gather(Gatherers.windowFixed(MAX_STEPS_AT_ONCE))
-        .flatMap(some -> desk.peek(core -> undecided(core.ledger().archive(), some)).stream())
+        .flatMap(
+            some -> coreQueries.peek(core -> undecided(core.ledger().archive(), some)).stream())
         .limit(query.getLimit())
         .toList();
   }

@@ -52,9 +52,10 @@ final class NetworkRequests {
   /**
    * Those of the version that a call made. They are left out rather than put its outcome in doubt.
    */
-  static List<String> warnings(CoreQueries desk, Call call, int version) {
+  static List<String> warnings(CoreQueries coreQueries, Call call, int version) {
     try {
-      TenantView view = desk.read(ledger -> TenantView.of(ledger, new TenantId(call.getTenant())));
+      TenantView view =
+          coreQueries.read(ledger -> TenantView.of(ledger, new TenantId(call.getTenant())));
       return view.archive()
           .provenance(view.tenant(), new Version(version))
           .<List<String>>map(Provenance::getWarningsList)

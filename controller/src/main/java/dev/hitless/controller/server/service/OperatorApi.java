@@ -45,9 +45,9 @@ public final class OperatorApi {
   }
 
   private void addTenants() {
-    var commits = new CommitHandler(parts.desk(), parts.times(), parts.health());
-    var policies = new PolicyHandler(parts.desk(), new PortStatuses(parts.agents()));
-    var watches = new WatchHandler(parts.desk(), parts.health()::isReady);
+    var commits = new CommitHandler(parts.coreQueries(), parts.times(), parts.readiness());
+    var policies = new PolicyHandler(parts.coreQueries(), new PortStatuses(parts.agents()));
+    var watches = new WatchHandler(parts.coreQueries(), parts.readiness()::isReady);
     endpoints.add(
         new ApiMethod<>(OperatorGrpc.getCommitMethod(), CHANGE_TENANT, commits::start, true));
     add(OperatorGrpc.getGetCommitMethod(), READ_TENANT, commits::get);
@@ -59,16 +59,16 @@ public final class OperatorApi {
   }
 
   private void addQueue() {
-    var queue = new QueueHandler(parts.desk(), new PeerQueryClient(parts.peers()));
+    var queue = new QueueHandler(parts.coreQueries(), new PeerQueryClient(parts.peers()));
     add(OperatorGrpc.getListQueueMethod(), READ, queue::list);
     add(OperatorGrpc.getCancelCommitMethod(), CHANGE_TENANT, queue::cancel);
     addChange(OperatorGrpc.getCancelQueuedMethod(), CHANGE_OWN, queue::cancelPage);
   }
 
   private void addFabric() {
-    var fabrics = new FabricHandler(parts.desk());
-    var switches = new SwitchHandler(parts.desk(), parts.agents());
-    var floor = new LatencyBaseline(parts.desk(), parts.agents());
+    var fabrics = new FabricHandler(parts.coreQueries());
+    var switches = new SwitchHandler(parts.coreQueries(), parts.agents());
+    var floor = new LatencyBaseline(parts.coreQueries(), parts.agents());
     add(OperatorGrpc.getGetFabricMethod(), READ, (_, _) -> fabrics.get());
     addChange(OperatorGrpc.getPutFabricMethod(), ADMINISTER, fabrics::put);
     addChange(OperatorGrpc.getEditFabricMethod(), ADMINISTER, fabrics::edit);
@@ -76,11 +76,11 @@ public final class OperatorApi {
     add(
         OperatorGrpc.getGetDrainMethod(),
         ADMINISTER,
-        (_, request) -> new DrainHandler(parts.desk(), parts.agents()).get(request));
+        (_, request) -> new DrainHandler(parts.coreQueries(), parts.agents()).get(request));
     add(
         OperatorGrpc.getListLinksMethod(),
         READ,
-        (_, request) -> new LinkHandler(parts.desk()).list(request));
+        (_, request) -> new LinkHandler(parts.coreQueries()).list(request));
     add(
         OperatorGrpc.getGetSwitchMethod(),
         READ,
@@ -91,7 +91,10 @@ public final class OperatorApi {
         OperatorGrpc.getListTurnedAwayMethod(),
         READ,
         (_, request) ->
-            parts.own().turnedAway().everywhere(request, new PeerQueryClient(parts.peers())));
+            parts
+                .localQueries()
+                .rejectedAgents()
+                .everywhere(request, new PeerQueryClient(parts.peers())));
     add(OperatorGrpc.getFloorMethod(), INSPECT, (_, request) -> floor.measure(request));
   }
 
@@ -115,7 +118,10 @@ public final class OperatorApi {
         OperatorGrpc.getLeaseUpgradeMethod(),
         ADMINISTER,
         (_, lease) ->
-            parts.own().upgradeLeases.takeEverywhere(lease, new PeerQueryClient(parts.peers())));
+            parts
+                .localQueries()
+                .upgradeLeases
+                .takeEverywhere(lease, new PeerQueryClient(parts.peers())));
     addChange(OperatorGrpc.getBackUpMethod(), ADMINISTER, backups::backUp);
     add(OperatorGrpc.getReadBackupMethod(), INSPECT, (_, request) -> backups.read(request));
     add(
@@ -132,14 +138,18 @@ public final class OperatorApi {
   }
 
   private void addQuarantine() {
-    var calls = new QuarantineHandler(parts.desk());
-    addChange(OperatorGrpc.getReleaseSwitchesMethod(), ADMINISTER, calls::release);
-    addChange(OperatorGrpc.getHoldClusterMethod(), ADMINISTER, (call, _) -> calls.hold(call));
-    addChange(OperatorGrpc.getResumeClusterMethod(), ADMINISTER, (call, _) -> calls.resume(call));
+    var quarantineHandler = new QuarantineHandler(parts.coreQueries());
+    addChange(OperatorGrpc.getReleaseSwitchesMethod(), ADMINISTER, quarantineHandler::release);
+    addChange(
+        OperatorGrpc.getHoldClusterMethod(), ADMINISTER, (call, _) -> quarantineHandler.hold(call));
+    addChange(
+        OperatorGrpc.getResumeClusterMethod(),
+        ADMINISTER,
+        (call, _) -> quarantineHandler.resume(call));
   }
 
   private void addGuards() {
-    var guards = new GuardHandler(parts.desk());
+    var guards = new GuardHandler(parts.coreQueries());
     addChange(OperatorGrpc.getAddGuardMethod(), ADMINISTER, guards::add);
     add(OperatorGrpc.getListGuardsMethod(), READ, (caller, _) -> guards.list(caller));
     addChange(OperatorGrpc.getRemoveGuardMethod(), ADMINISTER, guards::remove);
@@ -159,11 +169,11 @@ public final class OperatorApi {
   private Pong pong() {
     return Pong.newBuilder()
         .setName(parts.self().value())
-        .setKeepsRequestIds(Feature.ADMIN_REQUEST_IDS.isOnAt(parts.health().level()))
-        .setFormatLevel(parts.health().level())
-        .setReady(parts.health().isReady())
-        .addAllOwnsShard(parts.health().ownsShard())
-        .setClock(Timestamps.fromMillis(parts.desk().agreedTime().now().toEpochMilli()))
+        .setKeepsRequestIds(Feature.ADMIN_REQUEST_IDS.isOnAt(parts.readiness().level()))
+        .setFormatLevel(parts.readiness().level())
+        .setReady(parts.readiness().isReady())
+        .addAllOwnsShard(parts.readiness().ownsShard())
+        .setClock(Timestamps.fromMillis(parts.coreQueries().agreedTime().now().toEpochMilli()))
         .build();
   }
 

@@ -22,19 +22,19 @@ final class OverviewHandler {
   private static final int MAX_LISTED = 200;
 
   private final ServiceContext parts;
-  private final PeerQueryClient colleagues;
+  private final PeerQueryClient peerQueryClient;
 
   OverviewHandler(ServiceContext parts) {
     this.parts = parts;
-    colleagues = new PeerQueryClient(parts.peers());
+    peerQueryClient = new PeerQueryClient(parts.peers());
   }
 
   AuditTrail audit(GetAuditRequest request) {
     int limit = Paging.size(request.getLimit(), 100, 10_000);
     GetAuditRequest bounded = GetAuditRequest.newBuilder().setLimit(limit).build();
-    var entries = new ArrayList<>(parts.own().audit(bounded).getEntriesList());
+    var entries = new ArrayList<>(parts.localQueries().audit(bounded).getEntriesList());
     var trail = AuditTrail.newBuilder();
-    colleagues
+    peerQueryClient
         .askAll(peer -> peer.getAudit(bounded))
         .forEach(
             (id, answer) ->
@@ -45,11 +45,12 @@ final class OverviewHandler {
   }
 
   Activity activity(Principal caller) {
-    List<Tenant> unfinished = parts.desk().read(ledger -> List.copyOf(ledger.unfinishedTenants()));
+    List<Tenant> unfinished =
+        parts.coreQueries().read(ledger -> List.copyOf(ledger.unfinishedTenants()));
     List<Tenant> visible =
         unfinished.stream().filter(tenant -> caller.sees(tenant.id().value())).toList();
-    var all = new ArrayList<>(List.of(parts.own().activity()));
-    colleagues
+    var all = new ArrayList<>(List.of(parts.localQueries().activity()));
+    peerQueryClient
         .askAll(peer -> peer.getActivity(GetActivityRequest.getDefaultInstance()))
         .values()
         .stream()

@@ -9,7 +9,7 @@ import dev.hitless.wire.ledger.OwnershipRecord;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
-/** Changes the ownership map for an operator, in competition with the stewards. */
+/** Changes the ownership map for an operator, in competition with the shard balancers. */
 final class OwnershipEdits {
   private static final int MAX_ATTEMPTS = 10;
 
@@ -21,16 +21,16 @@ final class OwnershipEdits {
       Predicate<Ownership> wanted,
       Function<Ownership, OwnershipRecord.Builder> next) {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-      Ownership map = parts.desk().read(Ledger::ownership);
-      if (wanted.test(map)) {
+      Ownership ownership = parts.coreQueries().read(Ledger::ownership);
+      if (wanted.test(ownership)) {
         return;
       }
       var record =
           LedgerRecord.newBuilder()
               .setAuthor(parts.self().value())
               .setTimeMs(System.currentTimeMillis())
-              .setLevel(map.level())
-              .setOwnership(next.apply(map));
+              .setLevel(ownership.level())
+              .setOwnership(next.apply(ownership));
       CallDeadline.requireInTime();
       parts.log().append(record.build().toByteArray());
     }

@@ -33,23 +33,23 @@ final class Paging {
   }
 
   /** In the order of their names, fetched a few at a time so that commits can go on between. */
-  static Stream<TenantSummary> tenantsAfter(CoreQueries desk, Optional<TenantId> after) {
+  static Stream<TenantSummary> tenantsAfter(CoreQueries coreQueries, Optional<TenantId> after) {
     LargeResponseLimit.awaitTurn();
     return Stream.iterate(
-            fetch(desk, after),
+            fetch(coreQueries, after),
             part -> !part.isEmpty(),
-            part -> fetch(desk, Optional.of(new TenantId(part.getLast().getTenant()))))
+            part -> fetch(coreQueries, Optional.of(new TenantId(part.getLast().getTenant()))))
         .flatMap(List::stream);
   }
 
   /** Likewise the committed slices on a switch, in the order of their tenants' numbers. */
-  static Stream<Map.Entry<TenantId, Slice>> slicesOn(CoreQueries desk, SwitchId switchId) {
+  static Stream<Map.Entry<TenantId, Slice>> slicesOn(CoreQueries coreQueries, SwitchId switchId) {
     LargeResponseLimit.awaitTurn();
-    return desk.peek(core -> core.ledger().tenantsOn(switchId)).stream()
+    return coreQueries.peek(core -> core.ledger().tenantsOn(switchId)).stream()
         .gather(Gatherers.windowFixed(SLICES_AT_ONCE))
         .map(
             part ->
-                desk.peek(
+                coreQueries.peek(
                     core ->
                         part.stream()
                             .flatMap(each -> core.ledger().nameOf(each).stream())
@@ -59,7 +59,7 @@ final class Paging {
         .filter(each -> !each.getValue().isEmpty());
   }
 
-  private static List<TenantSummary> fetch(CoreQueries desk, Optional<TenantId> after) {
-    return desk.peek(core -> core.ledger().tenantsAfter(after, TENANTS_AT_ONCE));
+  private static List<TenantSummary> fetch(CoreQueries coreQueries, Optional<TenantId> after) {
+    return coreQueries.peek(core -> core.ledger().tenantsAfter(after, TENANTS_AT_ONCE));
   }
 }

@@ -32,12 +32,12 @@ import java.util.OptionalInt;
 
 /** Reads tenants' policies, present and past. */
 final class PolicyHandler {
-  private final CoreQueries desk;
+  private final CoreQueries coreQueries;
   private final PortStatuses ports;
 
-  PolicyHandler(CoreQueries desk, PortStatuses ports) {
+  PolicyHandler(CoreQueries coreQueries, PortStatuses ports) {
     this.ports = ports;
-    this.desk = desk;
+    this.coreQueries = coreQueries;
   }
 
   TenantPolicy get(GetTenantRequest request) {
@@ -84,7 +84,8 @@ final class PolicyHandler {
   /** Only the shard's owner knows it: the ledger hears of a flip later, with the collection. */
   private int inForceVersion(String tenant) {
     Answer answer =
-        CommitHandler.ask(desk, CommitRequests.about(tenant, "").setKind(Call.Kind.STATUS).build());
+        CommitHandler.ask(
+            coreQueries, CommitRequests.about(tenant, "").setKind(Call.Kind.STATUS).build());
     if (answer.hasNotFound()) {
       throw ProblemException.notFound("there is no tenant " + tenant);
     }
@@ -118,9 +119,9 @@ final class PolicyHandler {
     int size = Paging.size(request.getPageSize(), 1_000, 100_000);
     Optional<TenantId> after =
         Optional.of(request.getPageToken()).filter(token -> !token.isEmpty()).map(TenantId::new);
-    desk.catchUp();
+    coreQueries.catchUp();
     List<TenantSummary> found =
-        Paging.tenantsAfter(desk, after)
+        Paging.tenantsAfter(coreQueries, after)
             .filter(tenant -> tenant.getVersion() != 0 && !tenant.getDeleted())
             .filter(tenant -> tenant.getTenant().startsWith(request.getPrefix()))
             .filter(tenant -> caller.sees(tenant.getTenant()))
@@ -178,6 +179,6 @@ final class PolicyHandler {
 
   private TenantView view(String tenant) {
     var id = new TenantId(tenant);
-    return desk.read(ledger -> TenantView.of(ledger, id));
+    return coreQueries.read(ledger -> TenantView.of(ledger, id));
   }
 }

@@ -18,10 +18,10 @@ import java.util.function.Supplier;
 
 /** Ends quarantines, and begins and ends the hold. */
 final class QuarantineHandler {
-  private final CoreQueries desk;
+  private final CoreQueries coreQueries;
 
-  QuarantineHandler(CoreQueries desk) {
-    this.desk = desk;
+  QuarantineHandler(CoreQueries coreQueries) {
+    this.coreQueries = coreQueries;
   }
 
   Notice release(AdminCall call, ReleaseSwitchesRequest request) {
@@ -34,7 +34,7 @@ final class QuarantineHandler {
     }
     List<SwitchId> switches =
         request.getAll()
-            ? desk.read(ledger -> List.copyOf(ledger.quarantines().current().keySet()))
+            ? coreQueries.read(ledger -> List.copyOf(ledger.quarantines().current().keySet()))
             : request.getSwitchesList().stream().distinct().map(SwitchId::new).toList();
     var release = ReleaseSwitches.newBuilder().setOverwrite(request.getOverwrite());
     switches.forEach(id -> release.addSwitches(id.value()));
@@ -56,7 +56,7 @@ final class QuarantineHandler {
   private Notice standing(AdminCall call, Supplier<Notice> attempt) {
     String done = call.once(Notice.parser(), attempt).getMessage();
     String rest =
-        desk.read(
+        coreQueries.read(
             ledger -> {
               int count = ledger.quarantines().current().size();
               return (count == 0

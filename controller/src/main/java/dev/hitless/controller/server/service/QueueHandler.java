@@ -23,7 +23,7 @@ import java.util.TreeSet;
 import java.util.stream.Gatherers;
 
 /** Lists and cancels the commits that have no outcome yet, whoever owns their tenants. */
-record QueueHandler(CoreQueries desk, PeerQueryClient colleagues) {
+record QueueHandler(CoreQueries coreQueries, PeerQueryClient peerQueryClient) {
   private static final int USUAL_PAGE_SIZE = 100;
   private static final int MAX_PAGE_SIZE = 1_000;
   private static final String SEPARATOR = "/";
@@ -44,9 +44,9 @@ record QueueHandler(CoreQueries desk, PeerQueryClient colleagues) {
     QueueQuery query = wanted.setLimit(size + 1).build();
     // In the middle of a handover two controllers may both have a commit.
     var commits = new TreeSet<>(LocalQueueListing.ORDER);
-    commits.addAll(new LocalQueueListing(desk).list(query).getCommitsList());
+    commits.addAll(new LocalQueueListing(coreQueries).list(query).getCommitsList());
     var page = QueuePage.newBuilder();
-    colleagues
+    peerQueryClient
         .askAll(peer -> peer.listQueue(query))
         .forEach(
             (id, answer) ->
@@ -151,7 +151,7 @@ record QueueHandler(CoreQueries desk, PeerQueryClient colleagues) {
             .setTokenKey(caller.tokenKey())
             .setProvenance(Provenance.newBuilder().setAuthor(caller.name()))
             .build();
-    Answer answer = CommitHandler.ask(desk, caller, call);
+    Answer answer = CommitHandler.ask(coreQueries, caller, call);
     var result = Cancellation.newBuilder().setTenant(tenant).setRequestId(requestId);
     if (answer.hasCommitted()) {
       int version = answer.getCommitted().getVersion();

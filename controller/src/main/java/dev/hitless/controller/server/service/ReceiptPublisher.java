@@ -32,18 +32,18 @@ record ReceiptPublisher(ServiceContext parts) {
 
   /** For a revocation that the ledger has. Throws unless an agent has stored it. */
   void handOut(Receipt.Builder subject) {
-    parts.desk().read(ledger -> receiptIn(ledger, subject)).ifPresent(this::awaitCopies);
+    parts.coreQueries().read(ledger -> receiptIn(ledger, subject)).ifPresent(this::awaitCopies);
   }
 
   /** Likewise, and returns only once no agent that has missed it still obeys the holder. */
   void handOutAndOutwait(Receipt.Builder subject) {
     long lastNanos = System.nanoTime() + Endorsement.LEASE.plus(TELLING).toNanos();
-    Optional<Receipt> receipt = parts.desk().read(ledger -> receiptIn(ledger, subject));
+    Optional<Receipt> receipt = parts.coreQueries().read(ledger -> receiptIn(ledger, subject));
     if (receipt.isEmpty()) {
       return;
     }
     Set<SwitchId> told = awaitCopies(receipt.get());
-    List<SwitchId> all = parts.desk().read(ReceiptPublisher::switchesWithAgents);
+    List<SwitchId> all = parts.coreQueries().read(ReceiptPublisher::switchesWithAgents);
     boolean isLeased = parts.log().status().voters().size() >= 3;
     while (isLeased && !told.containsAll(all) && System.nanoTime() - lastNanos < 0) {
       CoreQueries.pause(POLL);
@@ -68,13 +68,13 @@ record ReceiptPublisher(ServiceContext parts) {
     }
     List<Receipt> all =
         parts
-            .desk()
+            .coreQueries()
             .read(
                 ledger ->
                     subjects.stream().flatMap(each -> receiptIn(ledger, each).stream()).toList());
     if (!all.isEmpty()) {
       for (Receipt receipt : all.subList(0, all.size() - 1)) {
-        direct.forEach(link -> link.handOut(receipt, TIMEOUT));
+        direct.forEach(agentConnection -> agentConnection.handOut(receipt, TIMEOUT));
       }
       awaitCopies(all.getLast());
     }
@@ -91,7 +91,7 @@ record ReceiptPublisher(ServiceContext parts) {
           directLinks().isEmpty()
               ? List.of()
               : parts
-                  .desk()
+                  .coreQueries()
                   .peek(
                       core ->
                           core.ownsFirstShard()
@@ -108,7 +108,9 @@ record ReceiptPublisher(ServiceContext parts) {
   }
 
   private List<AgentConnection> directLinks() {
-    return parts.agents().all().stream().filter(link -> !link.isRelayed()).toList();
+    return parts.agents().all().stream()
+        .filter(agentConnection -> !agentConnection.isRelayed())
+        .toList();
   }
 
   private static Optional<Receipt> receiptIn(Ledger ledger, Receipt.Builder subject) {
@@ -127,10 +129,12 @@ record ReceiptPublisher(ServiceContext parts) {
     Set<SwitchId> copies = ConcurrentHashMap.newKeySet();
     while (System.nanoTime() - lastNanos < 0) {
       List<AgentConnection> direct = directLinks();
-      for (AgentConnection link : direct) {
-        if (asked.add(link)) {
-          link.handOut(receipt, TIMEOUT)
-              .thenAccept(kept -> copies.addAll(kept ? Set.of(link.switchId()) : Set.of()));
+      for (AgentConnection agentConnection : direct) {
+        if (asked.add(agentConnection)) {
+          agentConnection
+              .handOut(receipt, TIMEOUT)
+              .thenAccept(
+                  kept -> copies.addAll(kept ? Set.of(agentConnection.switchId()) : Set.of()));
         }
       }
       if (copies.size() >= Math.clamp(direct.size(), 1, WANTED_COPIES)) {

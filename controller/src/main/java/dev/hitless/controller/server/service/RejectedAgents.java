@@ -57,9 +57,9 @@ public final class RejectedAgents {
   }
 
   /** An agent need not reach every controller, so all are asked. */
-  TurnedAwayList everywhere(ListTurnedAwayRequest request, PeerQueryClient colleagues) {
+  TurnedAwayList everywhere(ListTurnedAwayRequest request, PeerQueryClient peerQueryClient) {
     TurnedAwayList.Builder list = own(request).toBuilder();
-    colleagues
+    peerQueryClient
         .askAll(peer -> peer.listTurnedAway(request))
         .forEach(
             (id, answer) ->
@@ -68,12 +68,12 @@ public final class RejectedAgents {
     return list.build();
   }
 
-  private TurnedAwayAgent describe(AgentConnection link, TurnAway why) {
+  private TurnedAwayAgent describe(AgentConnection agentConnection, TurnAway why) {
     return TurnedAwayAgent.newBuilder()
-        .setSwitch(link.switchId().value())
+        .setSwitch(agentConnection.switchId().value())
         .setController(self.value())
-        .setAddress(link.address())
-        .setCertificate(link.certificate().toString())
+        .setAddress(agentConnection.address())
+        .setCertificate(agentConnection.certificate().toString())
         .setReason(why.getReason().name())
         .setMessage(why.getMessage())
         .build();

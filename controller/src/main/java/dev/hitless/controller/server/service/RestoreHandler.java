@@ -61,15 +61,15 @@ public final class RestoreHandler {
    * Throws if the ledger's tokens can't be trusted, since it may have lost their revocations. Just
    * after a start only the agents can show that, so it waits for them as commits do.
    */
-  public static void requireRevocationsKnown(CoreQueries desk) {
+  public static void requireRevocationsKnown(CoreQueries coreQueries) {
     long beganNanos = System.nanoTime();
-    while (desk.peek(core -> core.doubtsLedger() && !core.mayHaveLostRecords())) {
+    while (coreQueries.peek(core -> core.doubtsLedger() && !core.mayHaveLostRecords())) {
       if (System.nanoTime() - beganNanos > DOUBT_TIMEOUT.toNanos()) {
         throw ProblemException.askElsewhere("this controller is still waiting for the agents");
       }
       CoreQueries.pause(DOUBT_POLL);
     }
-    if (desk.peek(Controller::mayHaveLostRecords)) {
+    if (coreQueries.peek(Controller::mayHaveLostRecords)) {
       throw ProblemException.askElsewhere(
           "the cluster is held, and its ledger may have lost revocations. Only the first admin token"
               + " works until the hold is dealt with: hitless restore. If that token is gone, make one with"
@@ -82,9 +82,9 @@ public final class RestoreHandler {
     var names = new TreeMap<String, String>();
     if (!request.getKeepAllTokens()
         && parts
-            .desk()
+            .coreQueries()
             .read(ledger -> ledger.quarantines().isHeld() && !ledger.quarantines().isRestoring())) {
-      Tokens.in(parts.desk().read(Ledger::settings))
+      Tokens.in(parts.coreQueries().read(Ledger::settings))
           .forEach((key, token) -> names.put(key, token.getName()));
       for (String kept : request.getKeepTokensList()) {
         if (!names.containsValue(kept)) {
@@ -100,7 +100,7 @@ public final class RestoreHandler {
   /** By key, so that none is kept which takes a kept one's name meanwhile. */
   private List<String> keysOfKeptTokens(FinishRestoreRequest request) {
     Set<String> names = Set.copyOf(request.getKeepTokensList());
-    return Tokens.in(parts.desk().read(Ledger::settings)).entrySet().stream()
+    return Tokens.in(parts.coreQueries().read(Ledger::settings)).entrySet().stream()
         .filter(token -> names.contains(token.getValue().getName()))
         .map(Map.Entry::getKey)
         .toList();
@@ -130,9 +130,10 @@ public final class RestoreHandler {
     RestorePlan plan =
         request.getConfirm() ? confirm(call, request) : planIfHeld(tokensToRevoke(request)).build();
     return plan.toBuilder()
-        .setLedgerEpoch((int) parts.desk().read(Ledger::ownership).epoch().value())
+        .setLedgerEpoch((int) parts.coreQueries().read(Ledger::ownership).epoch().value())
         .setConfirmed(
-            request.getConfirm() || parts.desk().read(ledger -> ledger.quarantines().isRestoring()))
+            request.getConfirm()
+                || parts.coreQueries().read(ledger -> ledger.quarantines().isRestoring()))
         .build();
   }
 
@@ -151,7 +152,7 @@ public final class RestoreHandler {
             RestorePlan.parser(),
             () -> {
               // The ledger would refuse a wrong name only once the tokens are gone.
-              Fabric fabric = parts.desk().read(Ledger::fabric);
+              Fabric fabric = parts.coreQueries().read(Ledger::fabric);
               request.getWithoutSwitchesList().forEach(name -> fabric.require(new SwitchId(name)));
               List<String> kept = keysOfKeptTokens(request);
               Map<String, String> tokens = tokensToRevoke(request);
@@ -189,7 +190,7 @@ public final class RestoreHandler {
   }
 
   private RestorePlan.Builder planIfHeld(Map<String, String> tokens) {
-    if (!parts.desk().read(ledger -> ledger.quarantines().isHeld())) {
+    if (!parts.coreQueries().read(ledger -> ledger.quarantines().isHeld())) {
       throw new ProblemException(
           Problem.Reason.CONFLICT, "the cluster is not held, so there is no restore to confirm");
     }
@@ -201,17 +202,17 @@ public final class RestoreHandler {
     parts.agents().all().forEach(AgentConnection::tellOfRevocations);
     Map<SwitchId, Echoed> echoes = SwitchHandler.echo(parts.agents().all());
     new RevocationRecovery(parts).record();
-    Set<SwitchId> unheard = Set.copyOf(parts.desk().peek(Controller::unheardSwitches));
-    Fabric fabric = parts.desk().read(Ledger::fabric);
-    int shardCount = parts.desk().read(Ledger::ownership).shardCount();
-    var comparison = new SliceComparison(parts.desk(), shardCount);
+    Set<SwitchId> unheard = Set.copyOf(parts.coreQueries().peek(Controller::unheardSwitches));
+    Fabric fabric = parts.coreQueries().read(Ledger::fabric);
+    int shardCount = parts.coreQueries().read(Ledger::ownership).shardCount();
+    var comparison = new SliceComparison(parts.coreQueries(), shardCount);
     var plan = RestorePlan.newBuilder().addWarnings(REVOCATIONS_RETURN);
-    parts.desk().read(RestoreHandler::lostRecords).ifPresent(plan::addWarnings);
+    parts.coreQueries().read(RestoreHandler::lostRecords).ifPresent(plan::addWarnings);
     parts
-        .desk()
+        .coreQueries()
         .peek(Controller::lostLevel)
         .ifPresent(level -> plan.addWarnings(RestorePlanner.whyLevelIsLost(level)));
-    plan.addAllWarnings(parts.desk().peek(Controller::restoreWarnings));
+    plan.addAllWarnings(parts.coreQueries().peek(Controller::restoreWarnings));
     for (Fabric.Switch each : fabric.switches()) {
       Echoed echoed = unheard.contains(each.id()) ? null : echoes.get(each.id());
       Optional<SwitchRewrite> rewrite =
@@ -253,7 +254,10 @@ public final class RestoreHandler {
   }
 
   private Optional<SwitchRewrite> compare(SliceComparison comparison, SwitchId id, Echoed echoed) {
-    DigestKey key = parts.desk().peek(core -> core.ledger().digestKey(id));
-    return parts.agents().find(id).flatMap(link -> comparison.of(link, echoed, key));
+    DigestKey key = parts.coreQueries().peek(core -> core.ledger().digestKey(id));
+    return parts
+        .agents()
+        .find(id)
+        .flatMap(agentConnection -> comparison.of(agentConnection, echoed, key));
   }
 }

@@ -84,7 +84,7 @@ public record RevocationRecovery(ServiceContext parts) implements Runnable {
     List<Receipt> shown = parts.agents().receipts().waiting();
     if (!shown.isEmpty()) {
       parts
-          .desk()
+          .coreQueries()
           .read(ledger -> shown.stream().filter(each -> isLost(each, ledger)).toList())
           .forEach(this::honour);
       shown.forEach(parts.agents().receipts()::onCompared);
@@ -96,7 +96,7 @@ public record RevocationRecovery(ServiceContext parts) implements Runnable {
     Map<AgentConnection, Receipt> ends = parts.agents().receipts().pageEnds();
     if (!ends.isEmpty()) {
       parts
-          .desk()
+          .coreQueries()
           .read(
               ledger ->
                   ends.entrySet().stream()
@@ -126,7 +126,7 @@ public record RevocationRecovery(ServiceContext parts) implements Runnable {
       LOG.warn("revoked the token {} again: the ledger had lost that", receipt.getToken());
     }
     var note = Setting.newBuilder().setKey(keyOf(receipt)).setValue(ByteString.copyFromUtf8("1"));
-    CoreAnswers.administer(parts.desk(), AdminRecord.newBuilder().setSetting(note));
+    CoreAnswers.administer(parts.coreQueries(), AdminRecord.newBuilder().setSetting(note));
   }
 
   private static String keyOf(Receipt receipt) {
@@ -147,10 +147,10 @@ public record RevocationRecovery(ServiceContext parts) implements Runnable {
   }
 
   private List<SerialNumber> witnessed() {
-    Fabric fabric = parts.desk().peek(core -> core.ledger().fabric());
+    Fabric fabric = parts.coreQueries().peek(core -> core.ledger().fabric());
     Map<ByteString, Long> answers =
         parts.agents().all().stream()
-            .filter(link -> fabric.find(link.switchId()).isPresent())
+            .filter(agentConnection -> fabric.find(agentConnection.switchId()).isPresent())
             .collect(groupingBy(AgentConnection::remembered, counting()));
     var witnesses = new HashMap<SerialNumber, Long>();
     answers.forEach(

@@ -12,12 +12,12 @@ import java.nio.file.Path;
 /** The parts of a running controller that the API's calls work with. */
 public record ServiceContext(
     ControllerId self,
-    CoreQueries desk,
+    CoreQueries coreQueries,
     ReplicatedLog log,
     ConnectedAgents agents,
     PeerStreams peers,
-    LocalQueries own,
+    LocalQueries localQueries,
     Credentials credentials,
-    Readiness health,
+    Readiness readiness,
     CommitTimes times,
     Path backups) {}

@@ -25,12 +25,12 @@ import java.util.stream.IntStream;
 final class SliceComparison {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-  private final CoreQueries desk;
+  private final CoreQueries coreQueries;
   private final ListSlices everyShard;
 
-  SliceComparison(CoreQueries desk, int shardCount) {
+  SliceComparison(CoreQueries coreQueries, int shardCount) {
     LargeResponseLimit.awaitTurn();
-    this.desk = desk;
+    this.coreQueries = coreQueries;
     everyShard =
         ListSlices.newBuilder()
             .setShardCount(shardCount)
@@ -39,8 +39,9 @@ final class SliceComparison {
   }
 
   /** Asks under the agent's own epoch, which passes its fence without moving it. */
-  Optional<SwitchRewrite> of(AgentConnection link, Echoed agent, DigestKey key) {
-    return link.ask(
+  Optional<SwitchRewrite> of(AgentConnection agentConnection, Echoed agent, DigestKey key) {
+    return agentConnection
+        .ask(
             Order.newBuilder()
                 .setEpoch(agent.getEpoch())
                 .setListSlices(everyShard.toBuilder().setDigestKey(DigestKeys.write(key))),
@@ -49,7 +50,9 @@ final class SliceComparison {
         .filter(Report::hasSliceList)
         .map(
             report ->
-                desk.peek(core -> compare(link.switchId(), report.getSliceList(), core.ledger())));
+                coreQueries.peek(
+                    core ->
+                        compare(agentConnection.switchId(), report.getSliceList(), core.ledger())));
   }
 
   private static SwitchRewrite compare(SwitchId id, SliceList listed, Ledger ledger) {

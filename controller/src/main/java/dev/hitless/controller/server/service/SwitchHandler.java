@@ -45,11 +45,11 @@ final class SwitchHandler {
   private static final Duration LIST_TIMEOUT = Duration.ofSeconds(15);
 
   private final SingleFlight<SwitchList> listing = new SingleFlight<>(this::askAll);
-  private final CoreQueries desk;
+  private final CoreQueries coreQueries;
   private final ConnectedAgents agents;
 
-  SwitchHandler(CoreQueries desk, ConnectedAgents agents) {
-    this.desk = desk;
+  SwitchHandler(CoreQueries coreQueries, ConnectedAgents agents) {
+    this.coreQueries = coreQueries;
     this.agents = agents;
   }
 
@@ -62,7 +62,7 @@ final class SwitchHandler {
 
   private SwitchList askAll() {
     List<SwitchStatus.Builder> all =
-        desk.read(ledger -> recorded(ledger, ledger.fabric().switches()));
+        coreQueries.read(ledger -> recorded(ledger, ledger.fabric().switches()));
     Map<SwitchId, Echoed> echoes = caughtUp(echo(agents.all()));
     var list = SwitchList.newBuilder();
     all.forEach(status -> list.addSwitches(observed(status, echoes)));
@@ -76,7 +76,7 @@ final class SwitchHandler {
     Map<SwitchId, Echoed> echoes = caughtUp(echo(agents.find(id).stream().toList(), withLinks));
     observed(status, echoes);
     status.addAllPorts(new PortStatuses(agents).of(id, caller));
-    Fabric fabric = desk.peek(core -> core.ledger().fabric());
+    Fabric fabric = coreQueries.peek(core -> core.ledger().fabric());
     var ports = new HashSet<Integer>();
     fabric.find(id).ifPresent(spec -> ports.addAll(spec.links().keySet()));
     for (Echoed echoed : echoes.values()) {
@@ -87,12 +87,12 @@ final class SwitchHandler {
                   status.putLinks(
                       link.getPort(), CablingReports.describe(link, echoed.getCabling(), fabric)));
     }
-    for (int port : desk.peek(core -> core.links().closedByLedger(id)).keySet()) {
+    for (int port : coreQueries.peek(core -> core.links().closedByLedger(id)).keySet()) {
       if (status.getLinksOrDefault(port, "").startsWith("proven")) {
         status.putLinks(port, LinkFaults.describe(LinkStatus.State.DISTRUSTED));
       }
     }
-    Paging.slicesOn(desk, id)
+    Paging.slicesOn(coreQueries, id)
         .filter(slice -> caller.sees(slice.getKey().value()))
         .map(
             slice ->
@@ -145,7 +145,7 @@ final class SwitchHandler {
   }
 
   private SwitchStatus.Builder recorded(SwitchId id) {
-    return desk
+    return coreQueries
         .read(ledger -> recorded(ledger, ledger.fabric().find(id).stream().toList()))
         .stream()
         .findFirst()
@@ -190,7 +190,8 @@ final class SwitchHandler {
     var unsurveyed = new HashMap<>(echoes);
     unsurveyed.values().removeIf(echoed -> !echoed.getUnsurveyed());
     if (!unsurveyed.isEmpty()) {
-      desk.read(
+      coreQueries
+          .read(
               ledger ->
                   unsurveyed.entrySet().stream()
                       .filter(each -> isBehind(each.getKey(), each.getValue(), ledger))
@@ -215,7 +216,11 @@ final class SwitchHandler {
             .setReachable(true)
             .setEpoch((int) shown(echoed.getEpoch()))
             .setUsed(echoed.getUsed())
-            .setCertificate(agents.find(id).map(link -> link.certificate().toString()).orElse(""))
+            .setCertificate(
+                agents
+                    .find(id)
+                    .map(agentConnection -> agentConnection.certificate().toString())
+                    .orElse(""))
             .setAgentAddress(agents.find(id).map(AgentConnection::address).orElse(""))
             .putAllRelayed(agents.find(id).map(AgentConnection::relays).orElse(Map.of()))
             .setStartId(agents.find(id).map(AgentConnection::startId).orElse(0))
@@ -234,9 +239,9 @@ final class SwitchHandler {
 
   static Map<SwitchId, Echoed> echo(List<AgentConnection> links, Echo echo) {
     var asked = new HashMap<SwitchId, CompletableFuture<Optional<Report>>>();
-    for (AgentConnection link : links) {
+    for (AgentConnection agentConnection : links) {
       Order.Builder order = Order.newBuilder().setEcho(echo);
-      asked.put(link.switchId(), link.ask(order, ECHO_PATIENCE));
+      asked.put(agentConnection.switchId(), agentConnection.ask(order, ECHO_PATIENCE));
     }
     CompletableFuture.allOf(asked.values().toArray(CompletableFuture<?>[]::new)).join();
     var echoes = new HashMap<SwitchId, Echoed>();

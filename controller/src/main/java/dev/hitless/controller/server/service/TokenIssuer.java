@@ -45,11 +45,11 @@ final class TokenIssuer {
   /** Followed by a token's key: the token, from before its revocation until that has a receipt. */
   private static final String OWED = "owed-receipt/";
 
-  private final CoreQueries desk;
+  private final CoreQueries coreQueries;
   private final ReceiptPublisher receipts;
 
   TokenIssuer(ServiceContext parts) {
-    desk = parts.desk();
+    coreQueries = parts.coreQueries();
     receipts = new ReceiptPublisher(parts);
   }
 
@@ -62,7 +62,7 @@ final class TokenIssuer {
   private TokenInfo tryToCreate(AdminCall call, CreateTokenRequest request, String secret) {
     check(request);
     if (!call.caller().equals(Principal.FIRST_ADMIN)
-        && desk.read(ledger -> ledger.quarantines().isHeld())) {
+        && coreQueries.read(ledger -> ledger.quarantines().isHeld())) {
       throw new ProblemException(
           Problem.Reason.FORBIDDEN,
           "while the cluster is held only the first admin token may make tokens, since a restore"
@@ -146,7 +146,7 @@ final class TokenIssuer {
    */
   void offerOwedReceipts() {
     try {
-      if (desk.read(
+      if (coreQueries.read(
           ledger -> ledger.quarantines().isHeld() && !ledger.quarantines().isRestoring())) {
         return;
       }
@@ -173,7 +173,7 @@ final class TokenIssuer {
   }
 
   private void note(AdminCall call, Map<String, TokenInfo> tokens) {
-    if (desk.read(ledger -> ledger.has(Feature.REVOCATION_RECEIPTS))) {
+    if (coreQueries.read(ledger -> ledger.has(Feature.REVOCATION_RECEIPTS))) {
       tokens.forEach(
           (key, token) ->
               call.makePart(
@@ -182,7 +182,8 @@ final class TokenIssuer {
   }
 
   private void strike(Set<String> notes) {
-    notes.forEach(key -> CoreAnswers.administer(desk, storing(Setting.newBuilder().setKey(key))));
+    notes.forEach(
+        key -> CoreAnswers.administer(coreQueries, storing(Setting.newBuilder().setKey(key))));
   }
 
   private static Receipt.Builder receiptOf(TokenInfo token) {
@@ -193,7 +194,7 @@ final class TokenIssuer {
   boolean revokeAgain(Receipt receipt) {
     Map<String, TokenInfo> named = tokens();
     named.values().removeIf(token -> !subjectOf(token).equals(receipt.getToken()));
-    named.keySet().forEach(key -> CoreAnswers.administer(desk, revoking(key)));
+    named.keySet().forEach(key -> CoreAnswers.administer(coreQueries, revoking(key)));
     return !named.isEmpty();
   }
 
@@ -228,14 +229,14 @@ final class TokenIssuer {
 
   /** The notes of the tokens that are revoked, and may have no receipt. */
   private Map<String, TokenInfo> owedReceipts() {
-    SortedMap<String, ByteString> settings = desk.read(Ledger::settings);
+    SortedMap<String, ByteString> settings = coreQueries.read(Ledger::settings);
     Map<String, TokenInfo> owed = Tokens.under(OWED, settings);
     owed.keySet().removeIf(key -> settings.containsKey(key.substring(OWED.length())));
     return owed;
   }
 
   private Map<String, TokenInfo> tokens() {
-    return Tokens.in(desk.read(Ledger::settings));
+    return Tokens.in(coreQueries.read(Ledger::settings));
   }
 
   private static AdminRecord.Builder revoking(String key) {

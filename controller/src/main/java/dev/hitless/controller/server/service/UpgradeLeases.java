@@ -20,12 +20,12 @@ final class UpgradeLeases {
   private List<Integer> due = List.of();
 
   /** Two that begin at the same moment may both be refused. */
-  UpgradeLease takeEverywhere(UpgradeLease wanted, PeerQueryClient others) {
+  UpgradeLease takeEverywhere(UpgradeLease wanted, PeerQueryClient peerQueryClient) {
     if (wanted.getRunId() == 0 || Integer.toUnsignedLong(wanted.getForMs()) > LONGEST_MS) {
       throw ProblemException.invalid("a lease needs a runId, and lasts an hour at most");
     }
     var before = new ArrayList<>(List.of(requireOwn(takeHere(wanted), wanted)));
-    others
+    peerQueryClient
         .askAll(peer -> peer.leaseUpgrade(wanted))
         .forEach((_, answer) -> answer.ifPresent(held -> before.add(requireOwn(held, wanted))));
     // One that has just restarted remembers nothing.

@@ -60,7 +60,7 @@ final class WatchHandler {
     }
   }
 
-  private final CoreQueries desk;
+  private final CoreQueries coreQueries;
   private final BooleanSupplier ready;
   // All who ask or wait share their looks, so that their number costs the deciding thread nothing.
   private final SingleFlight<Look> current;
@@ -68,10 +68,10 @@ final class WatchHandler {
   private long sharedAtNanos = System.nanoTime() - LOOK_TIMEOUT.toNanos();
   private final AtomicInteger pausing = new AtomicInteger();
 
-  WatchHandler(CoreQueries desk, BooleanSupplier ready) {
-    this.desk = desk;
+  WatchHandler(CoreQueries coreQueries, BooleanSupplier ready) {
+    this.coreQueries = coreQueries;
     this.ready = ready;
-    current = new SingleFlight<>(() -> desk.read(Look::at));
+    current = new SingleFlight<>(() -> coreQueries.read(Look::at));
   }
 
   WatchBatch watch(Principal caller, WatchRequest request) {
@@ -128,7 +128,7 @@ final class WatchHandler {
     if (!commits.isEmpty()) {
       LargeResponseLimit.awaitTurn();
       List<TenantView> views =
-          desk.peek(
+          coreQueries.peek(
               core ->
                   commits.stream()
                       .map(each -> TenantView.of(core.ledger(), each.tenant()))
@@ -156,7 +156,7 @@ final class WatchHandler {
   private synchronized Look sharedLook(Duration maxAge) {
     if (System.nanoTime() - sharedAtNanos >= maxAge.toNanos()) {
       sharedAtNanos = System.nanoTime();
-      shared = desk.peek(core -> Look.at(core.ledger()));
+      shared = coreQueries.peek(core -> Look.at(core.ledger()));
     }
     return shared;
   }

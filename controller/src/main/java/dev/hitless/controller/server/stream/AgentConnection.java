@@ -59,13 +59,13 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
 
   final Runnable onRevoked =
       () -> end(Status.PERMISSION_DENIED.withDescription("its certificate is revoked"));
-  private final ConnectedAgents port;
+  private final ConnectedAgents connectedAgents;
   private final StreamId id;
   private final SwitchId switchId;
   private final MutualTlsServer.Caller caller;
   private final List<String> via;
-  private final InboundWindow inflow;
-  private final OutboundQueue<Orders> outflow;
+  private final InboundWindow inboundWindow;
+  private final OutboundQueue<Orders> outboundQueue;
   private final AtomicLong waitingBytes = new AtomicLong();
   private final AtomicLong unanswered = new AtomicLong();
   private final AtomicLong lastQuestion = new AtomicLong(FIRST_QUESTION);
@@ -91,20 +91,20 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
   private boolean ended;
 
   AgentConnection(
-      ConnectedAgents port,
+      ConnectedAgents connectedAgents,
       StreamId id,
       MutualTlsServer.Caller caller,
       List<String> via,
       ServerCallStreamObserver<Orders> stream) {
-    this.port = port;
+    this.connectedAgents = connectedAgents;
     this.id = id;
     this.caller = caller;
     this.via = via;
     switchId = new SwitchId(caller.name());
     stream.setOnCancelHandler(() -> end(Status.CANCELLED));
-    inflow = new InboundWindow(stream, port.decider());
-    outflow = OutboundQueue.paced(stream, () -> port.maxQueuedBytes(switchId));
-    outflow.send(Orders.getDefaultInstance());
+    inboundWindow = new InboundWindow(stream, connectedAgents.coreLoop());
+    outboundQueue = OutboundQueue.paced(stream, () -> connectedAgents.maxQueuedBytes(switchId));
+    outboundQueue.send(Orders.getDefaultInstance());
   }
 
   public SwitchId switchId() {
@@ -201,7 +201,7 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
   /** Writes carry the sign of life. An agent that awaits admission takes nothing beside that. */
   void sendWithSign(Orders.Builder orders) {
     if (orders.getOrders(0).hasWrite()) {
-      orders.mergeFrom(port.signOfLife());
+      orders.mergeFrom(connectedAgents.signOfLife());
       putOffNextSign();
     }
     send(orders.build());
@@ -215,7 +215,7 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
     if (!takesPieces && orders.getOrdersList().stream().anyMatch(this::allowsPieces)) {
       takesPieces = true;
     }
-    if (!outflow.sendAll(takesPieces ? OrderPieces.split(orders) : List.of(orders))) {
+    if (!outboundQueue.sendAll(takesPieces ? OrderPieces.split(orders) : List.of(orders))) {
       end(Status.RESOURCE_EXHAUSTED.withDescription("the agent doesn't keep up"));
     }
   }
@@ -250,7 +250,7 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
     } else if (reports.hasKept()) {
       Optional.ofNullable(handedOut.get(reports.getKept())).ifPresent(kept -> kept.complete(true));
     } else if (reports.getReceiptsCount() > 0) {
-      port.receipts().add(reports.getReceiptsList(), this);
+      connectedAgents.receipts().add(reports.getReceiptsList(), this);
     } else if (reports.getReportsCount() == 0) {
       relays =
           reports.getRelaysMap().entrySet().stream()
@@ -283,12 +283,12 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
       }
     }
     if (events.isEmpty()) {
-      inflow.skip();
+      inboundWindow.skip();
     } else {
       waitingBytes.addAndGet(bytes);
-      inflow.handOn(
+      inboundWindow.handOn(
           () -> {
-            events.forEach(port::deliver);
+            events.forEach(connectedAgents::deliver);
             waitingBytes.addAndGet(-bytes);
           });
     }
@@ -299,7 +299,7 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
     if (System.nanoTime() - nextChallengeNanos >= 0
         && challenge.getSerializedSize() <= MAX_CHALLENGE_BYTES) {
       nextChallengeNanos = System.nanoTime() + MIN_CHALLENGE_GAP.toNanos();
-      port.countersign(challenge, this);
+      connectedAgents.countersign(challenge, this);
     }
   }
 
@@ -329,7 +329,7 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
       end(
           Status.PERMISSION_DENIED.withDescription(
               "the certificate is for %s, not %.80s".formatted(switchId, named)));
-    } else if (opens && (report.hasClaim() || !claimed) && !port.allowsClaim(switchId)) {
+    } else if (opens && (report.hasClaim() || !claimed) && !connectedAgents.allowsClaim(switchId)) {
       end(Status.RESOURCE_EXHAUSTED.withDescription("this switch's agents claim it too often"));
     } else if (opens) {
       open(report);
@@ -345,23 +345,23 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
     if (!claimed) {
       claimed = true;
       tellOfRevocations();
-      port.announceTo(this);
+      connectedAgents.announceTo(this);
     }
   }
 
   /** The controller that relays a stream tells the agent itself. */
   public synchronized void tellOfRevocations() {
-    RevocationUpdate news = port.revoked();
+    RevocationUpdate revocationUpdate = connectedAgents.revoked();
     if (!isRelayed()) {
-      news.since(told).ifPresent(this::send);
-      remembered = news.asks() ? remembered : ByteString.EMPTY;
-      told = news;
+      revocationUpdate.since(told).ifPresent(this::send);
+      remembered = revocationUpdate.asks() ? remembered : ByteString.EMPTY;
+      told = revocationUpdate;
     }
   }
 
   /** Called every {@link ConnectedAgents#CHECK_PERIOD}. */
   synchronized void check() {
-    if (inflow.checkSilence() > MAX_SILENT_CHECKS) {
+    if (inboundWindow.checkSilence() > MAX_SILENT_CHECKS) {
       end(Status.DEADLINE_EXCEEDED.withDescription("the agent has fallen silent"));
     } else {
       tellOfRevocations();
@@ -373,7 +373,7 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
    * Only after a survey, or it could replace a mark that the ledger has yet to be compared with.
    */
   private void tellOfMissedCommit() {
-    Mark mark = port.toWitness();
+    Mark mark = connectedAgents.toWitness();
     if (isSurveyed && !mark.equals(witnessed) && System.nanoTime() - nextWitnessNanos >= 0) {
       witnessed = mark;
       nextWitnessNanos = System.nanoTime() + MIN_WITNESS_GAP.toNanos();
@@ -393,7 +393,7 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
 
   void sendSignOfLife() {
     putOffNextSign();
-    outflow.sendUnlessBehind(port.signOfLife());
+    outboundQueue.sendUnlessBehind(connectedAgents.signOfLife());
   }
 
   @Override
@@ -409,9 +409,9 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
   synchronized void end(Status why) {
     if (!ended) {
       ended = true;
-      outflow.end(why.asRuntimeException());
+      outboundQueue.end(why.asRuntimeException());
       questions.values().forEach(answer -> answer.complete(Optional.empty()));
-      port.ended(this, why);
+      connectedAgents.ended(this, why);
     }
   }
 }

@@ -58,7 +58,7 @@ public final class ConnectedAgents implements AutoCloseable {
   /** As much as an agent lets wait. */
   private static final long MAX_QUEUED_BYTES = 256 << 20;
 
-  private final CoreLoop decider;
+  private final CoreLoop coreLoop;
   private final Revocations revocations;
   private final MeterRegistry meters;
   private final ClaimRateLimit claims = new ClaimRateLimit();
@@ -69,7 +69,7 @@ public final class ConnectedAgents implements AutoCloseable {
   private final Set<SerialNumber> everShared = ConcurrentHashMap.newKeySet();
   private final ReportedReceipts receipts = new ReportedReceipts();
   private volatile List<String> controllers = List.of();
-  private volatile @Nullable MutualTlsServer port;
+  private volatile @Nullable MutualTlsServer mutualTlsServer;
   private volatile @Nullable AgentStreamService service;
   private volatile int voters;
   private volatile Orders signOfLife = Orders.getDefaultInstance();
@@ -84,17 +84,17 @@ public final class ConnectedAgents implements AutoCloseable {
   private final Set<StreamId> knownToCore = new HashSet<>();
   private final OrderSender sender;
 
-  public ConnectedAgents(CoreLoop decider, Revocations revocations, MeterRegistry meters) {
+  public ConnectedAgents(CoreLoop coreLoop, Revocations revocations, MeterRegistry meters) {
     this.revocations = revocations;
-    this.decider = decider;
+    this.coreLoop = coreLoop;
     this.meters = meters;
-    sender = new OrderSender(streams, decider::fail);
+    sender = new OrderSender(streams, coreLoop::fail);
   }
 
   public void listen(InetSocketAddress address, Credentials credentials, AgentStreamService service)
       throws IOException {
     this.service = service;
-    port =
+    mutualTlsServer =
         new MutualTlsServer(
             address, credentials, Identity.Kind.AGENT, THREADS, service.fromAgents());
   }
@@ -105,17 +105,17 @@ public final class ConnectedAgents implements AutoCloseable {
   AgentConnection open(
       ServerCallStreamObserver<Orders> orders, MutualTlsServer.Caller agent, List<String> via) {
     var id = new StreamId(lastStream.incrementAndGet());
-    var link = new AgentConnection(this, id, agent, via, orders);
-    streams.put(id, link);
-    if (link.isRelayed()) {
+    var agentConnection = new AgentConnection(this, id, agent, via, orders);
+    streams.put(id, agentConnection);
+    if (agentConnection.isRelayed()) {
       // If only this controller's timer was late, the agent hears this first and needs no relay.
-      find(link.switchId()).ifPresent(AgentConnection::sendSignOfLife);
+      find(agentConnection.switchId()).ifPresent(AgentConnection::sendSignOfLife);
       // The connection is the relaying controller's, so no revocation would close it.
-      if (!revocations.watch(agent.certificate(), link.onRevoked)) {
-        link.onRevoked.run();
+      if (!revocations.watch(agent.certificate(), agentConnection.onRevoked)) {
+        agentConnection.onRevoked.run();
       }
     }
-    return link;
+    return agentConnection;
   }
 
   /**
@@ -223,24 +223,25 @@ public final class ConnectedAgents implements AutoCloseable {
     }
   }
 
-  void announceTo(AgentConnection link) {
+  void announceTo(AgentConnection agentConnection) {
     if (!controllers.isEmpty() || voters > 0) {
-      link.send(Orders.newBuilder().addAllControllers(controllers).setVoters(voters).build());
+      agentConnection.send(
+          Orders.newBuilder().addAllControllers(controllers).setVoters(voters).build());
     }
   }
 
-  void countersign(Challenge challenge, AgentConnection link) {
+  void countersign(Challenge challenge, AgentConnection agentConnection) {
     Objects.requireNonNull(service)
         .collectCountersignatures(
             challenge,
-            each -> link.send(Orders.newBuilder().setCountersignature(each).build()),
+            each -> agentConnection.send(Orders.newBuilder().setCountersignature(each).build()),
             this::onUnvouched);
   }
 
   /** With fewer than three voters, agents obey a controller alone. */
   private void onUnvouched() {
     if (voters >= 3) {
-      decider.post(new Event.Unvouched());
+      coreLoop.post(new Event.Unvouched());
     }
   }
 
@@ -248,14 +249,14 @@ public final class ConnectedAgents implements AutoCloseable {
   public void checkPart() {
     long part = checkedParts++ % PARTS;
     long nowNanos = System.nanoTime();
-    for (AgentConnection link : streams.values()) {
-      if (link.id().value() % PARTS == part) {
-        link.check();
+    for (AgentConnection agentConnection : streams.values()) {
+      if (agentConnection.id().value() % PARTS == part) {
+        agentConnection.check();
       }
-      if (link.isSignDue(nowNanos)) {
+      if (agentConnection.isSignDue(nowNanos)) {
         // The sign may vouch for another controller, by the list that the agent has.
-        link.tellOfRevocations();
-        link.sendSignOfLife();
+        agentConnection.tellOfRevocations();
+        agentConnection.sendSignOfLife();
       }
     }
   }
@@ -272,30 +273,32 @@ public final class ConnectedAgents implements AutoCloseable {
 
   public void supersede(StreamId stream) {
     Optional.ofNullable(streams.get(stream))
-        .ifPresent(link -> link.end(Status.ABORTED.withDescription("a newer stream has come")));
+        .ifPresent(
+            agentConnection ->
+                agentConnection.end(Status.ABORTED.withDescription("a newer stream has come")));
   }
 
-  CoreLoop decider() {
-    return decider;
+  CoreLoop coreLoop() {
+    return coreLoop;
   }
 
   /** On the deciding thread. */
   public void accept(StreamId stream) {
-    AgentConnection link = streams.get(stream);
-    if (link != null) {
-      turnedAway.remove(link);
-      bySwitch.put(link.switchId(), link);
+    AgentConnection agentConnection = streams.get(stream);
+    if (agentConnection != null) {
+      turnedAway.remove(agentConnection);
+      bySwitch.put(agentConnection.switchId(), agentConnection);
     }
   }
 
   /** On the deciding thread. */
   public void turnAway(StreamId stream, TurnAway why) {
-    AgentConnection link = streams.get(stream);
-    if (link != null) {
-      bySwitch.remove(link.switchId(), link);
-      turnedAway.put(link, why);
+    AgentConnection agentConnection = streams.get(stream);
+    if (agentConnection != null) {
+      bySwitch.remove(agentConnection.switchId(), agentConnection);
+      turnedAway.put(agentConnection, why);
       LOG.atLevel(why.getReason() == TurnAway.Reason.NOT_IN_FABRIC ? Level.DEBUG : Level.WARN)
-          .log("{}", link.describe(why));
+          .log("{}", agentConnection.describe(why));
     }
   }
 
@@ -310,15 +313,15 @@ public final class ConnectedAgents implements AutoCloseable {
       knownToCore.add(said.stream());
     }
     if (knownToCore.contains(said.stream())) {
-      decider.deliver(said);
+      coreLoop.deliver(said);
     }
   }
 
-  void ended(AgentConnection link, Status why) {
-    streams.remove(link.id());
-    revocations.forget(link.onRevoked);
-    receipts.onEnded(link);
-    bySwitch.remove(link.switchId(), link);
+  void ended(AgentConnection agentConnection, Status why) {
+    streams.remove(agentConnection.id());
+    revocations.forget(agentConnection.onRevoked);
+    receipts.onEnded(agentConnection);
+    bySwitch.remove(agentConnection.switchId(), agentConnection);
     Counter.builder("hitless.agent.streams.ended")
         .description("Streams from agents that have ended, by why")
         .tag("status", why.getCode().name())
@@ -327,19 +330,19 @@ public final class ConnectedAgents implements AutoCloseable {
     if (why.getCode() == Status.Code.PERMISSION_DENIED) {
       LOG.warn("refused an agent: {}", why.getDescription());
     }
-    decider.execute(
+    coreLoop.execute(
         () -> {
           // Once more, since the core may have decided on it just as it ended.
-          bySwitch.remove(link.switchId(), link);
-          turnedAway.remove(link);
-          if (knownToCore.remove(link.id())) {
-            decider.deliver(new Event.AgentLost(link.id()));
+          bySwitch.remove(agentConnection.switchId(), agentConnection);
+          turnedAway.remove(agentConnection);
+          if (knownToCore.remove(agentConnection.id())) {
+            coreLoop.deliver(new Event.AgentLost(agentConnection.id()));
           }
         });
   }
 
   @Override
   public void close() {
-    Optional.ofNullable(port).ifPresent(MutualTlsServer::close);
+    Optional.ofNullable(mutualTlsServer).ifPresent(MutualTlsServer::close);
   }
 }

@@ -84,9 +84,9 @@ final class OrderSender {
   }
 
   private void send(StreamId stream, Message message) {
-    AgentConnection link = streams.get(stream);
-    if (link != null) {
-      link.sendWithSign(message.orders);
+    AgentConnection agentConnection = streams.get(stream);
+    if (agentConnection != null) {
+      agentConnection.sendWithSign(message.orders);
     }
   }
 }

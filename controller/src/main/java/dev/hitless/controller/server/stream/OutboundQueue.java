@@ -41,9 +41,9 @@ final class OutboundQueue<T extends Message> {
    */
   static <T extends Message> OutboundQueue<T> paced(
       CallStreamObserver<T> stream, LongSupplier mostQueuedBytes) {
-    var outflow = new OutboundQueue<>(stream, mostQueuedBytes, PACED_BYTES);
-    stream.setOnReadyHandler(outflow::handOn);
-    return outflow;
+    var outboundQueue = new OutboundQueue<>(stream, mostQueuedBytes, PACED_BYTES);
+    stream.setOnReadyHandler(outboundQueue::handOn);
+    return outboundQueue;
   }
 
   /** Sends them with nothing in between, and is false as {@link #send} is. */

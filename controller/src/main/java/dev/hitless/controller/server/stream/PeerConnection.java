@@ -84,7 +84,7 @@ final class PeerConnection implements AutoCloseable {
     final ManagedChannel channel;
     final Context.CancellableContext streamScope = Context.ROOT.withCancellation();
     final AtomicInteger silentChecks = new AtomicInteger();
-    volatile @Nullable OutboundQueue<PeerMessages> outflow;
+    volatile @Nullable OutboundQueue<PeerMessages> outboundQueue;
     volatile boolean heard;
     volatile boolean failed;
 
@@ -103,12 +103,12 @@ final class PeerConnection implements AutoCloseable {
     }
 
     void send(PeerMessages messages) {
-      Optional.ofNullable(outflow).ifPresent(out -> out.send(messages));
+      Optional.ofNullable(outboundQueue).ifPresent(out -> out.send(messages));
     }
 
     @Override
     public void beforeStart(ClientCallStreamObserver<PeerMessages> stream) {
-      outflow = new OutboundQueue<>(stream, MAX_QUEUED_BYTES);
+      outboundQueue = new OutboundQueue<>(stream, MAX_QUEUED_BYTES);
     }
 
     @Override

@@ -67,7 +67,7 @@ public final class PeerStreams implements AutoCloseable {
     }
   }
 
-  private final CoreLoop decider;
+  private final CoreLoop coreLoop;
   private final HealthLoop health;
   private final Credentials credentials;
   private final BiPredicate<String, SerialNumber> isCertificateOf;
@@ -76,7 +76,7 @@ public final class PeerStreams implements AutoCloseable {
   private final Set<Incoming> incoming = ConcurrentHashMap.newKeySet();
   private volatile Map<String, Long> addedAt = Map.of();
   private volatile long ownAddedAt;
-  private volatile @Nullable MutualTlsServer port;
+  private volatile @Nullable MutualTlsServer mutualTlsServer;
   private volatile boolean serving;
   private long checks;
 
@@ -84,13 +84,13 @@ public final class PeerStreams implements AutoCloseable {
   private final Map<Peer, PeerMessages.Builder> batches = new HashMap<>();
 
   public PeerStreams(
-      CoreLoop decider,
+      CoreLoop coreLoop,
       HealthLoop health,
       Credentials credentials,
       BiPredicate<String, SerialNumber> isCertificateOf) {
     this.isCertificateOf = isCertificateOf;
     this.health = health;
-    this.decider = decider;
+    this.coreLoop = coreLoop;
     this.credentials = credentials;
     dialing = credentials.forDialingControllers();
   }
@@ -105,7 +105,7 @@ public final class PeerStreams implements AutoCloseable {
             return new Incoming((ServerCallStreamObserver<PeerMessages>) back);
           }
         };
-    port =
+    mutualTlsServer =
         new MutualTlsServer(
             address,
             credentials,
@@ -162,7 +162,7 @@ public final class PeerStreams implements AutoCloseable {
   }
 
   private ManagedChannel dial(String address) {
-    EventLoopGroup loops = Objects.requireNonNull(port).loops();
+    EventLoopGroup loops = Objects.requireNonNull(mutualTlsServer).loops();
     return NettyChannelBuilder.forTarget(HostAndPort.asGrpcTarget(address))
         .eventLoopGroup(loops)
         .channelType(EventLoopGroups.socketChannelType(loops))
@@ -282,19 +282,19 @@ public final class PeerStreams implements AutoCloseable {
   @Override
   public void close() {
     connectTo(Map.of());
-    Optional.ofNullable(port).ifPresent(MutualTlsServer::close);
+    Optional.ofNullable(mutualTlsServer).ifPresent(MutualTlsServer::close);
   }
 
   /** A stream that another controller has dialled. */
   private final class Incoming implements StreamObserver<PeerMessages> {
     private final MutualTlsServer.Caller caller = MutualTlsServer.caller();
     private final ControllerId from = new ControllerId(caller.name());
-    private final InboundWindow inflow;
+    private final InboundWindow inboundWindow;
     private final OutboundQueue<PeerMessages> back;
 
     Incoming(ServerCallStreamObserver<PeerMessages> stream) {
       stream.setOnCancelHandler(this::ended);
-      inflow = new InboundWindow(stream, decider);
+      inboundWindow = new InboundWindow(stream, coreLoop);
       back = new OutboundQueue<>(stream, 0);
       incoming.add(this);
       if (serving) {
@@ -305,16 +305,16 @@ public final class PeerStreams implements AutoCloseable {
     @Override
     public void onNext(PeerMessages batch) {
       if (!isMember(caller, batch.getAddedAt())) {
-        inflow.skip();
+        inboundWindow.skip();
       } else if (batch.getMessagesCount() == 1 && batch.getMessages(0).hasHeartbeat()) {
         health.onHeartbeat(from, batch.getMessages(0).getHeartbeat());
-        inflow.skip();
+        inboundWindow.skip();
       } else {
-        inflow.handOn(
+        inboundWindow.handOn(
             () ->
                 batch
                     .getMessagesList()
-                    .forEach(each -> decider.deliver(new Event.PeerSaid(from, each))));
+                    .forEach(each -> coreLoop.deliver(new Event.PeerSaid(from, each))));
       }
     }
 

@@ -40,8 +40,8 @@ public final class ReportedReceipts {
     return key.filter(known -> Receipts.isSealed(receipt, known)).isPresent();
   }
 
-  void onEnded(AgentConnection link) {
-    pageEnds.remove(link);
+  void onEnded(AgentConnection agentConnection) {
+    pageEnds.remove(agentConnection);
   }
 
   /** The agents that may have older receipts, each with the oldest that it has shown. */
@@ -49,8 +49,8 @@ public final class ReportedReceipts {
     return Map.copyOf(pageEnds);
   }
 
-  public void onFollowedUp(AgentConnection link, Receipt pageEnd) {
-    pageEnds.remove(link, pageEnd);
+  public void onFollowedUp(AgentConnection agentConnection, Receipt pageEnd) {
+    pageEnds.remove(agentConnection, pageEnd);
   }
 
   public List<Receipt> waiting() {

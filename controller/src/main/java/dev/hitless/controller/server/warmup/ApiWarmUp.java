@@ -93,7 +93,7 @@ public final class ApiWarmUp {
         Tokens.keyOf(token), TokenInfo.newBuilder().setRole(Role.ADMIN).build().toByteString());
     // So the first call also takes the way of a token that is yet to be looked up.
     Runnable catchUp = () -> tokens.follow(settings);
-    var gateway =
+    var callExecutor =
         new CallExecutor(
             Optional::empty, tokens, catchUp, audit, new AgreedTime(), new SimpleMeterRegistry());
     var commit =
@@ -102,7 +102,7 @@ public final class ApiWarmUp {
             Permission.CHANGE_TENANT,
             (_, request) -> answer(request));
     var content =
-        new ApiServer.Content(List.of(commit), gateway, Optional::empty, List::of, () -> "");
+        new ApiServer.Content(List.of(commit), callExecutor, Optional::empty, List::of, () -> "");
     InetAddress loopback = InetAddress.getLoopbackAddress();
     try (var server = new ApiServer(new InetSocketAddress(loopback, 0), credentials, content)) {
       var address = new InetSocketAddress(loopback, server.port());

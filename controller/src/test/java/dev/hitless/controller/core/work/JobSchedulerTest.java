@@ -18,26 +18,26 @@ import org.junit.jupiter.api.Test;
 
 class JobSchedulerTest {
   private final Outbox out = new Outbox();
-  private final JobScheduler workers = new JobScheduler(out);
+  private final JobScheduler jobScheduler = new JobScheduler(out);
   private final Deque<Event.Computed> running = new ArrayDeque<>();
   private final List<String> finished = new ArrayList<>();
   private boolean wanted = true;
 
   private void submit(String token, String tenant) {
-    workers.submit(
+    jobScheduler.submit(
         new JobScheduler.Job<>(
             token, new TenantId(tenant), () -> wanted, () -> token + " " + tenant, finished::add));
     flush();
   }
 
   private void flush() {
-    workers.flush();
+    jobScheduler.flush();
     out.drain().forEach(effect -> running.add(((Effect.Compute) effect).run()));
   }
 
   private void finishOldest() {
     Event.Computed done = running.remove();
-    workers.onComputed(done.id(), done.result());
+    jobScheduler.onComputed(done.id(), done.result());
     flush();
   }
 
@@ -109,7 +109,7 @@ class JobSchedulerTest {
   }
 
   private void submitWithAttempt(String token, boolean isBrief) {
-    workers.submit(
+    jobScheduler.submit(
         new JobScheduler.Job<>(
             token,
             new TenantId("b"),
@@ -169,6 +169,7 @@ class JobSchedulerTest {
   void aJobThatFailsIsABrokenInvariant() {
     submit("token", "a");
     var failure = new IllegalArgumentException();
-    assertThatThrownBy(() -> workers.onComputed(running.remove().id(), failure)).hasCause(failure);
+    assertThatThrownBy(() -> jobScheduler.onComputed(running.remove().id(), failure))
+        .hasCause(failure);
   }
 }

@@ -12,7 +12,7 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class CallDeadlineTest {
-  private final AgreedTime clock = new AgreedTime();
+  private final AgreedTime agreedTime = new AgreedTime();
 
   @Test
   void aFastClockShortensNoTimeOut() {
@@ -28,7 +28,7 @@ class CallDeadlineTest {
 
   @Test
   void norDoesOneThatMayBeFastWhileNoMajorityAgrees() {
-    clock.setDisputedMs(3_600_000);
+    agreedTime.setDisputedMs(3_600_000);
 
     within(
         Instant.now().plusSeconds(5),
@@ -48,20 +48,20 @@ class CallDeadlineTest {
   /** After a suspend it is the agreed time that is wrong, for a moment. */
   @Test
   void nothingIsBegunJustAfterAJump() {
-    clock.follow(OptionalLong.of(-3_600_000), 0);
+    agreedTime.follow(OptionalLong.of(-3_600_000), 0);
 
     assertThatThrownBy(() -> within(Instant.now().plusSeconds(1_800), CallDeadline::requireInTime))
         .hasMessageContaining("jumped");
   }
 
   private void settle(long leadMs) {
-    clock.follow(OptionalLong.of(leadMs), 0);
-    clock.follow(OptionalLong.of(leadMs), 10_000);
-    clock.follow(OptionalLong.empty(), 20_000);
+    agreedTime.follow(OptionalLong.of(leadMs), 0);
+    agreedTime.follow(OptionalLong.of(leadMs), 10_000);
+    agreedTime.follow(OptionalLong.empty(), 20_000);
   }
 
   private void within(Instant deadline, Runnable work) {
     var headers = RequestHeaders.of(HttpMethod.POST, "/", DeadlineHeader.NAME, deadline.toString());
-    CallDeadline.of(headers, () -> Duration.ZERO, clock, work).run();
+    CallDeadline.of(headers, () -> Duration.ZERO, agreedTime, work).run();
   }
 }

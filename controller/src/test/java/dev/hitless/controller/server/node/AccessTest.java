@@ -250,7 +250,7 @@ class AccessTest {
     cluster
         .node(0)
         .parts
-        .desk()
+        .coreQueries()
         .peek(core -> core.ledger().settings())
         .forEach((key, value) -> stored.append(key).append(value.toStringUtf8()));
 

@@ -172,7 +172,7 @@ class AgentsHearOfRevocationsTest {
       await()
           .atMost(TestCluster.PATIENCE)
           .until(() -> !admin.get("/v1/switches/dead").ok().path("reachable").asBoolean());
-      long before = cluster.node(0).parts.desk().read(Ledger::markForSwitches).getPosition();
+      long before = cluster.node(0).parts.coreQueries().read(Ledger::markForSwitches).getPosition();
 
       String drop =
           "'put': {'rules': [{'switch': 'leaf-1', 'priority': 1, 'action': {'drop': true}}]}";
@@ -256,7 +256,10 @@ class AgentsHearOfRevocationsTest {
         () -> {
           var _ =
               catchThrowable(
-                  () -> node.parts.desk().peek(_ -> held.complete(true) && until.join() == null));
+                  () ->
+                      node.parts
+                          .coreQueries()
+                          .peek(_ -> held.complete(true) && until.join() == null));
         });
     held.join();
   }
@@ -269,7 +272,7 @@ class AgentsHearOfRevocationsTest {
   private static Throwable refusalToSign(ControllerServer node, String serial) {
     var outcome = new CompletableFuture<Countersignature>();
     node.parts
-        .own()
+        .localQueries()
         .countersign(
             Challenge.newBuilder().setCertificate(serial).build(),
             new StreamObserver<>() {

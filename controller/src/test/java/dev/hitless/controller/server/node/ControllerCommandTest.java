@@ -96,7 +96,7 @@ class ControllerCommandTest {
             "--max-token-bytes=7",
             "--max-token-table-percent=8");
 
-    assertThat(options.settings().tuning().retention())
+    assertThat(options.settings().coreSettings().retention())
         .isEqualTo(
             Retention.newBuilder()
                 .setMs(600_000)

@@ -34,12 +34,12 @@ class FailoverTest {
   }
 
   private static List<ControllerId> owners(ControllerServer node) {
-    return node.parts.desk().peek(core -> core.ledger().ownership().owners());
+    return node.parts.coreQueries().peek(core -> core.ledger().ownership().owners());
   }
 
   /** Bears a silence for longer than the test waits. */
   private static ControllerSettings patient(ControllerSettings node) {
-    CoreSettings usual = node.tuning();
+    CoreSettings usual = node.coreSettings();
     return new ControllerSettings(
         node.name(),
         node.dataDirectory(),

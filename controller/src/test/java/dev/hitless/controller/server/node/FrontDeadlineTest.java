@@ -87,7 +87,7 @@ class FrontDeadlineTest {
     Authority.in(certificates).issueAgents(List.of("spare"));
     var tokens = new Tokens(new AdminToken(certificates));
     audit = new AuditLog(folder.resolve("audit"), "c1");
-    var gateway =
+    var callExecutor =
         new CallExecutor(
             Optional::empty,
             tokens,
@@ -124,7 +124,7 @@ class FrontDeadlineTest {
             address,
             Credentials.load(certificates, Identity.controller("c1")),
             new ApiServer.Content(
-                List.of(commit, hold, ping), gateway, Optional::empty, List::of, () -> ""));
+                List.of(commit, hold, ping), callExecutor, Optional::empty, List::of, () -> ""));
     http = Rest.to(address, certificates, AdminToken.read(certificates));
     channel =
         NettyChannelBuilder.forAddress(address)

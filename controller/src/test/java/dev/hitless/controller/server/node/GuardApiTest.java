@@ -38,7 +38,7 @@ class GuardApiTest {
     try (var cluster = new TestCluster(folder, "c1")) {
       cluster.api(0).commit("shop", "{}").ok();
       cluster.api(0).send("POST", "/v1/guards", spec).ok();
-      return cluster.node(0).parts.desk().read(Ledger::guards).getGuards(0);
+      return cluster.node(0).parts.coreQueries().read(Ledger::guards).getGuards(0);
     }
   }
 }

@@ -140,7 +140,7 @@ class HostileInputTest {
                   return cluster
                       .node(0)
                       .parts
-                      .desk()
+                      .coreQueries()
                       .read(ledger -> List.copyOf(ledger.quarantines().current().values()));
                 },
                 found -> !found.isEmpty());

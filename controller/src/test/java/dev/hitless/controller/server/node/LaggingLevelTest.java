@@ -15,7 +15,7 @@ class LaggingLevelTest {
                             'match': {'ipProto': 6, 'opensConnection': true}}]}}""";
     try (var cluster = new TestCluster(folder, "c1")) {
       for (String tenant : new String[] {"a", "b", "c"}) {
-        cluster.node(0).parts.health().setLevel(FormatLevel.FIRST_RELEASE);
+        cluster.node(0).parts.readiness().setLevel(FormatLevel.FIRST_RELEASE);
 
         cluster.api(0).commit(tenant, change).ok();
       }

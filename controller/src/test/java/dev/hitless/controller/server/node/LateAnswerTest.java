@@ -21,7 +21,7 @@ class LateAnswerTest {
       var stuck = new CompletableFuture<Boolean>();
       var freed = new CompletableFuture<Boolean>();
       CompletableFuture.runAsync(
-          () -> cluster.node(0).parts.desk().peek(_ -> stuck.complete(true) && freed.join()),
+          () -> cluster.node(0).parts.coreQueries().peek(_ -> stuck.complete(true) && freed.join()),
           Thread::startVirtualThread);
       try {
         stuck.join();
@@ -42,7 +42,7 @@ class LateAnswerTest {
       var stuck = new CompletableFuture<Boolean>();
       var freed = new CompletableFuture<Boolean>();
       CompletableFuture.runAsync(
-          () -> cluster.node(0).parts.desk().peek(_ -> stuck.complete(true) && freed.join()),
+          () -> cluster.node(0).parts.coreQueries().peek(_ -> stuck.complete(true) && freed.join()),
           Thread::startVirtualThread);
       try {
         stuck.join();

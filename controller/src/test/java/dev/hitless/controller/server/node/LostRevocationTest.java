@@ -162,7 +162,7 @@ class LostRevocationTest {
       }
 
       assertThat(receipts).isEmpty();
-      assertThat(node.parts.desk().read(Ledger::settings).keySet())
+      assertThat(node.parts.coreQueries().read(Ledger::settings).keySet())
           .filteredOn(key -> key.startsWith("owed-receipt/"))
           .hasSize(64);
     }
@@ -302,7 +302,7 @@ class LostRevocationTest {
   void onOldDisksATokenWaitsForTheAgentsAndIsThenRefused() throws Exception {
     try (var node = start()) {
       boolean worked = leaver.sendOnce("GET", "/v1/tokens", "").status() == 200;
-      assertThat(worked && node.parts.desk().peek(core -> core.doubtsLedger()))
+      assertThat(worked && node.parts.coreQueries().peek(core -> core.doubtsLedger()))
           .as("it worked while the agents were awaited")
           .isFalse();
 
@@ -352,7 +352,7 @@ class LostRevocationTest {
   void everyRevocationIsNewsForTheSwitches() throws Exception {
     try (var node = start();
         var _ = keeper(node)) {
-      LongSupplier revision = () -> node.parts.desk().read(Ledger::surveyRevision);
+      LongSupplier revision = () -> node.parts.coreQueries().read(Ledger::surveyRevision);
       long before = revision.getAsLong();
       admin.send("POST", "/v1/tokens", NEW_ADMIN).ok();
       assertThat(revision.getAsLong()).isEqualTo(before);
@@ -411,7 +411,7 @@ class LostRevocationTest {
     loseTheRevocationsOfTheLeaverAndF1();
 
     try (var node = start()) {
-      var key = node.parts.desk().read(Ledger::sealingKey).orElseThrow();
+      var key = node.parts.coreQueries().read(Ledger::sealingKey).orElseThrow();
       Receipt.Builder later = receipts.getFirst().toBuilder();
       for (int each = 0; each < Receipts.PAGE; each++) {
         receipts.add(Receipts.sealed(later.setToken("t" + each), key));

@@ -73,7 +73,7 @@ class MembershipApiTest {
 
       api.send("DELETE", "/v1/cluster/controllers/c2", "").problem(409, "CONFLICT");
 
-      assertThat(cluster.node(1).parts.own().isHandedOver()).isTrue();
+      assertThat(cluster.node(1).parts.localQueries().isHandedOver()).isTrue();
     }
   }
 
@@ -111,7 +111,7 @@ class MembershipApiTest {
           .atMost(TestCluster.PATIENCE)
           .until(() -> early.sendOnce("POST", handover, "{}").json().has("unfinished"));
 
-      assertThat(cluster.node(2).parts.own().isHandedOver()).isFalse();
+      assertThat(cluster.node(2).parts.localQueries().isHandedOver()).isFalse();
     }
   }
 
@@ -126,7 +126,8 @@ class MembershipApiTest {
           .until(() -> shardsOfSecond(api.get("/v1/cluster")) > 0 && peers.isMeshed());
       String handover = "/v1/cluster/controllers/c2/handover";
       api.under("early").send("POST", handover, "{}").ok();
-      ByteString key = cluster.node(0).parts.desk().read(ledger -> ledger.calls().latestWork());
+      ByteString key =
+          cluster.node(0).parts.coreQueries().read(ledger -> ledger.calls().latestWork());
       api.under("later").send("POST", handover, "{'resume': true}").ok();
 
       var ofTheFirstAttempt =

@@ -179,8 +179,8 @@ class OverloadTest {
   private CompletableFuture<Boolean> holdDecidingThread() {
     var held = new CompletableFuture<Boolean>();
     var release = new CompletableFuture<Boolean>();
-    CoreQueries desk = cluster.node(0).parts.desk();
-    CompletableFuture.runAsync(() -> desk.peek(_ -> held.complete(true) && release.join()));
+    CoreQueries coreQueries = cluster.node(0).parts.coreQueries();
+    CompletableFuture.runAsync(() -> coreQueries.peek(_ -> held.complete(true) && release.join()));
     held.join();
     return release;
   }

@@ -60,7 +60,7 @@ class RelayTest {
   void anAgentCannotSpeakForAnotherSwitchWhateverItsHeaderSays() {
     await()
         .atMost(TestCluster.PATIENCE)
-        .until(() -> cluster.node(1).parts.health().routes().reachable().contains(C1));
+        .until(() -> cluster.node(1).parts.readiness().routes().reachable().contains(C1));
     Channel toRelay = cluster.dial(cluster.listening(1).agents(), Identity.agent("spare"));
 
     Status status = play(toRelay, header("c2", "1234")).join();
@@ -112,7 +112,7 @@ class RelayTest {
   void aLargeWriteIsPassedOnInPieces() {
     await()
         .atMost(TestCluster.PATIENCE)
-        .until(() -> cluster.node(1).parts.health().routes().reachable().contains(C1));
+        .until(() -> cluster.node(1).parts.readiness().routes().reachable().contains(C1));
     cluster.api(0).send("PUT", "/v1/fabric", TestCluster.FABRIC.replace("dead", "spare")).ok();
     var largest = new AtomicInteger();
     var attach = MetadataUtils.newAttachHeadersInterceptor(RelayHeader.write(header("c2", "1")));
@@ -136,8 +136,9 @@ class RelayTest {
                           .agents()
                           .find(new SwitchId("spare"))
                           .flatMap(
-                              link ->
-                                  link.ask(Order.newBuilder().setWrite(write), TestCluster.PATIENCE)
+                              agentConnection ->
+                                  agentConnection
+                                      .ask(Order.newBuilder().setWrite(write), TestCluster.PATIENCE)
                                       .join()))
                   .isPresent();
               assertThat(largest.get()).isLessThan(20_000);
@@ -148,7 +149,7 @@ class RelayTest {
   void anOrderWaitsBehindAWriteThatFillsALargeSwitch() {
     await()
         .atMost(TestCluster.PATIENCE)
-        .until(() -> cluster.node(1).parts.health().routes().reachable().contains(C1));
+        .until(() -> cluster.node(1).parts.readiness().routes().reachable().contains(C1));
     String fabric = "{'switches': [{'id': 'spare', 'capacity': 2000000}]}";
     cluster.api(0).send("PUT", "/v1/fabric", fabric).ok();
     cluster.api(1).get("/v1/fabric").ok(); // So the relay knows of the capacity too.
@@ -178,19 +179,19 @@ class RelayTest {
                       .parts
                       .agents()
                       .find(new SwitchId("spare"))
-                      .filter(link -> answersAnEchoBehind(write, link))
+                      .filter(agentConnection -> answersAnEchoBehind(write, agentConnection))
                       .isPresent();
             });
     assertThat(ends).doesNotContain(Status.Code.RESOURCE_EXHAUSTED);
   }
 
   /** A stream takes pieces once it has been surveyed. */
-  private static boolean answersAnEchoBehind(Write.Builder write, AgentConnection link) {
+  private static boolean answersAnEchoBehind(Write.Builder write, AgentConnection agentConnection) {
     var survey = Survey.newBuilder().setLevel(FormatLevel.SUPPORTED);
-    var _ = link.ask(Order.newBuilder().setSurvey(survey), TestCluster.PATIENCE);
-    var _ = link.ask(Order.newBuilder().setWrite(write), TestCluster.PATIENCE);
+    var _ = agentConnection.ask(Order.newBuilder().setSurvey(survey), TestCluster.PATIENCE);
+    var _ = agentConnection.ask(Order.newBuilder().setWrite(write), TestCluster.PATIENCE);
     var echo = Order.newBuilder().setEcho(Echo.getDefaultInstance());
-    return link.ask(echo, TestCluster.PATIENCE).join().isPresent();
+    return agentConnection.ask(echo, TestCluster.PATIENCE).join().isPresent();
   }
 
   private static ClientInterceptor noting(AtomicInteger largestMessage) {

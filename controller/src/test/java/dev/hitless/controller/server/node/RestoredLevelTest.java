@@ -41,7 +41,7 @@ class RestoredLevelTest {
       backup = Files.move(Path.of(made), folder.resolve("backup"));
       admin.send("POST", "/v1/switches/dead/evict", "{}").ok();
       await().atMost(TestCluster.PATIENCE).untilAsserted(() -> raiseTo(to).ok());
-      sealed = cluster.node(0).parts.desk().read(Ledger::markForSwitches);
+      sealed = cluster.node(0).parts.coreQueries().read(Ledger::markForSwitches);
     }
     Files.move(settings.dataDirectory(), folder.resolve("lost"));
     RestoreHandler.seed(backup, settings.ledgerDirectory());

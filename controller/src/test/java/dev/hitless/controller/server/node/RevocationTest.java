@@ -161,7 +161,7 @@ class RevocationTest {
     var held = new CompletableFuture<Boolean>();
     ControllerServer node = cluster.node(follower());
     CompletableFuture.runAsync(
-        () -> node.parts.desk().peek(_ -> held.complete(true) && release.join()));
+        () -> node.parts.coreQueries().peek(_ -> held.complete(true) && release.join()));
     CompletableFuture<Rest.Reply> attempt;
     try {
       held.join();
@@ -218,7 +218,10 @@ class RevocationTest {
           .ignoreExceptions()
           .until(
               () ->
-                  alone.parts.desk().peek(core -> !Tokens.in(core.ledger().settings()).isEmpty()));
+                  alone
+                      .parts
+                      .coreQueries()
+                      .peek(core -> !Tokens.in(core.ledger().settings()).isEmpty()));
       Rest again =
           Rest.to(
               settings.get(2).listening().api(), settings.get(2).certificates(), holder.token());

@@ -24,7 +24,8 @@ class SickControllerTest {
       String sick = leader(cluster.api(0));
       int index = NAMES.indexOf(sick);
       Rest other = cluster.api((index + 1) % NAMES.size());
-      CompletableFuture.runAsync(() -> cluster.node(index).parts.desk().peek(_ -> release.join()));
+      CompletableFuture.runAsync(
+          () -> cluster.node(index).parts.coreQueries().peek(_ -> release.join()));
       try {
         await()
             .atMost(TestCluster.PATIENCE)
@@ -50,18 +51,18 @@ class SickControllerTest {
     try (var cluster = new TestCluster(folder, "c1")) {
       Rest api = cluster.api(0);
       api.commit("acme", "{}").ok();
-      CoreQueries desk = cluster.node(0).parts.desk();
+      CoreQueries coreQueries = cluster.node(0).parts.coreQueries();
       CompletableFuture<String> cancelled;
       try {
         CompletableFuture.runAsync(
-            () -> desk.peek(_ -> release.join()), Thread::startVirtualThread);
+            () -> coreQueries.peek(_ -> release.join()), Thread::startVirtualThread);
         await()
             .atMost(TestCluster.PATIENCE)
             .until(
                 () -> {
                   CompletableFuture.runAsync(
-                      () -> desk.peek(_ -> true), Thread::startVirtualThread);
-                  return catchThrowable(desk::requireKeepingUp) != null;
+                      () -> coreQueries.peek(_ -> true), Thread::startVirtualThread);
+                  return catchThrowable(coreQueries::requireKeepingUp) != null;
                 });
 
         assertThat(api.sendOnce("POST", "/v1/tenants/acme/commits", "{}").text())

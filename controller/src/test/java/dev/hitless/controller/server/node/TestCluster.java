@@ -107,7 +107,7 @@ final class TestCluster implements AutoCloseable {
                 members,
                 true,
                 alone.electionTimeout(),
-                alone.tuning()),
+                alone.coreSettings()),
             failure -> {
               if (!String.valueOf(failure.getMessage()).contains("removed")) {
                 failures.add(failure);

@@ -77,7 +77,7 @@ class UnknownTokenTest {
           tokens.follow(ledger);
         };
     audit = new AuditLog(folder.resolve("audit"), "c1");
-    var gateway =
+    var callExecutor =
         new CallExecutor(
             Optional::empty, tokens, catchUp, audit, new AgreedTime(), new SimpleMeterRegistry());
     var commit =
@@ -92,7 +92,8 @@ class UnknownTokenTest {
         new ApiServer(
             address,
             Credentials.load(certificates, Identity.controller("c1")),
-            new ApiServer.Content(List.of(commit), gateway, Optional::empty, List::of, () -> ""));
+            new ApiServer.Content(
+                List.of(commit), callExecutor, Optional::empty, List::of, () -> ""));
     http = Rest.to(address, certificates, TOKEN);
     channel =
         NettyChannelBuilder.forAddress(address)

@@ -82,8 +82,8 @@ class WatchTest {
           .atMost(TestCluster.PATIENCE)
           .until(
               () -> {
-                parts.log().append(parts.desk().read(WatchTest::quarantineForLostCommits));
-                return parts.desk().read(Ledger::skippedToVersion).value() > 0;
+                parts.log().append(parts.coreQueries().read(WatchTest::quarantineForLostCommits));
+                return parts.coreQueries().read(Ledger::skippedToVersion).value() > 0;
               });
 
       JsonNode batch = api.get("/v1/watch?timeoutMs=1&cursor=" + cursor).ok();

@@ -15,7 +15,7 @@ class OutboundQueueTest {
       Orders.newBuilder().addControllers("x".repeat(98)).build();
 
   private final Reader reader = new Reader();
-  private final OutboundQueue<Orders> outflow = new OutboundQueue<>(reader, 1_000);
+  private final OutboundQueue<Orders> outboundQueue = new OutboundQueue<>(reader, 1_000);
 
   @Test
   void readerThatKeepsUpTakesAnyAmountAndOneThatStallsOnlySoMuch() {
@@ -27,10 +27,10 @@ class OutboundQueueTest {
 
   @Test
   void signOfLifeGoesOnlyToAReaderThatKeepsUp() {
-    outflow.send(HUNDRED_BYTES);
-    outflow.sendUnlessBehind(Orders.getDefaultInstance());
+    outboundQueue.send(HUNDRED_BYTES);
+    outboundQueue.sendUnlessBehind(Orders.getDefaultInstance());
     reader.keepsUp = false;
-    outflow.sendUnlessBehind(Orders.getDefaultInstance());
+    outboundQueue.sendUnlessBehind(Orders.getDefaultInstance());
     assertThat(reader.got).containsExactly(HUNDRED_BYTES, Orders.getDefaultInstance());
   }
 
@@ -39,8 +39,8 @@ class OutboundQueueTest {
     List<Orders> pieces =
         OrderPieces.split(Orders.newBuilder().addControllers("x".repeat(100_000)).build());
     reader.keepsUp = false;
-    assertThat(outflow.sendAll(pieces)).isTrue();
-    assertThat(outflow.sendAll(pieces)).isFalse();
+    assertThat(outboundQueue.sendAll(pieces)).isTrue();
+    assertThat(outboundQueue.sendAll(pieces)).isFalse();
     assertThat(reader.got).hasSizeGreaterThan(1).isEqualTo(pieces);
   }
 
@@ -63,7 +63,7 @@ class OutboundQueueTest {
   }
 
   private long accepted(int messages) {
-    return IntStream.range(0, messages).filter(_ -> outflow.send(HUNDRED_BYTES)).count();
+    return IntStream.range(0, messages).filter(_ -> outboundQueue.send(HUNDRED_BYTES)).count();
   }
 
   private static final class Reader extends CallStreamObserver<Orders> {

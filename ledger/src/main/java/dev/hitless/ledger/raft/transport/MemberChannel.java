@@ -48,10 +48,10 @@ final class MemberChannel {
     return everReplied ? Optional.of(since(repliedNanos)) : Optional.empty();
   }
 
-  <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> call, Q request, Duration deadline) {
+  <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> rpcMethod, Q request, Duration deadline) {
     var reply = new CompletableFuture<R>();
     var options = CallOptions.DEFAULT.withDeadlineAfter(deadline.toNanos(), TimeUnit.NANOSECONDS);
-    var sent = channel.newCall(call.method, options);
+    var sent = channel.newCall(rpcMethod.method, options);
     ClientCalls.asyncUnaryCall(
         sent,
         request,
@@ -78,18 +78,18 @@ final class MemberChannel {
     return reply;
   }
 
-  <Q, R> CompletableFuture<R> callInOrder(RpcMethod<Q, R> call, Q request, Duration deadline) {
+  <Q, R> CompletableFuture<R> callInOrder(RpcMethod<Q, R> rpcMethod, Q request, Duration deadline) {
     if (System.nanoTime() - streamsFromNanos < 0) {
-      return call(call, request, deadline);
+      return call(rpcMethod, request, deadline);
     }
-    return streamFor(call)
+    return streamFor(rpcMethod)
         .send(request, deadline)
         .exceptionallyCompose(
             failure -> {
               Status.Code code = Status.fromThrowable(failure).getCode();
               if (code == Status.Code.UNIMPLEMENTED) {
                 streamsFromNanos = System.nanoTime() + TRY_STREAMS_AGAIN.toNanos();
-                return call(call, request, deadline);
+                return call(rpcMethod, request, deadline);
               }
               redialIfDue(code);
               return CompletableFuture.failedFuture(failure);
@@ -97,19 +97,20 @@ final class MemberChannel {
   }
 
   @SuppressWarnings("unchecked") // Each is kept under its own method.
-  private <Q, R> OutgoingStream<Q, R> streamFor(RpcMethod<Q, R> call) {
+  private <Q, R> OutgoingStream<Q, R> streamFor(RpcMethod<Q, R> rpcMethod) {
     return (OutgoingStream<Q, R>)
         streams.compute(
-            call,
+            rpcMethod,
             (_, last) ->
                 last != null && last.isOpen()
                     ? last
                     : new OutgoingStream<>(
-                        channel.newCall(call.streamed, CallOptions.DEFAULT), this::acceptsReply));
+                        channel.newCall(rpcMethod.streamed, CallOptions.DEFAULT),
+                        this::acceptsReply));
   }
 
-  boolean hasStreamFor(RpcMethod<?, ?> call) {
-    return streams.get(call) instanceof OutgoingStream<?, ?> stream
+  boolean hasStreamFor(RpcMethod<?, ?> rpcMethod) {
+    return streams.get(rpcMethod) instanceof OutgoingStream<?, ?> stream
         && stream.isOpen()
         && stream.hasBeenAnswered();
   }

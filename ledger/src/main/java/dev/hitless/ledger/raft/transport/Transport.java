@@ -114,18 +114,19 @@ public final class Transport implements AutoCloseable {
   }
 
   /** Must come before {@link #listen}. */
-  public <Q, R> void serve(RpcMethod<Q, R> call, Handler<Q, R> handler) {
+  public <Q, R> void serve(RpcMethod<Q, R> rpcMethod, Handler<Q, R> handler) {
     ServerCallHandler<Q, R> unary =
         ServerCalls.asyncUnaryCall((request, observer) -> answer(handler, request, observer));
-    service.addMethod(call.method, admitted(call, unary));
+    service.addMethod(rpcMethod.method, admitted(rpcMethod, unary));
     service.addMethod(
-        call.streamed, admitted(call, (incoming, _) -> streamOf(call, incoming, handler)));
+        rpcMethod.streamed,
+        admitted(rpcMethod, (incoming, _) -> streamOf(rpcMethod, incoming, handler)));
   }
 
   private <Q, R> ServerCallHandler<Q, R> admitted(
-      RpcMethod<Q, R> call, ServerCallHandler<Q, R> handler) {
+      RpcMethod<Q, R> rpcMethod, ServerCallHandler<Q, R> handler) {
     return (incoming, headers) -> {
-      if (isAllowed(call, Peer.of(incoming.getAttributes()))) {
+      if (isAllowed(rpcMethod, Peer.of(incoming.getAttributes()))) {
         return handler.startCall(incoming, headers);
       }
       incoming.close(NO_MEMBER, new Metadata());
@@ -135,18 +136,18 @@ public final class Transport implements AutoCloseable {
 
   /** The caller may be removed or revoked while its stream lasts. */
   private <Q, R> IncomingStream<Q, R> streamOf(
-      RpcMethod<Q, R> call, ServerCall<Q, R> incoming, Handler<Q, R> handler) {
+      RpcMethod<Q, R> rpcMethod, ServerCall<Q, R> incoming, Handler<Q, R> handler) {
     Optional<Peer> caller = Peer.of(incoming.getAttributes());
     return new IncomingStream<>(
         incoming,
         request ->
-            isAllowed(call, caller)
+            isAllowed(rpcMethod, caller)
                 ? replyTo(request, handler)
                 : CompletableFuture.failedFuture(NO_MEMBER.asException()));
   }
 
-  private boolean isAllowed(RpcMethod<?, ?> call, Optional<Peer> caller) {
-    return caller.map(who -> mayCall.test(call, who)).orElse(true);
+  private boolean isAllowed(RpcMethod<?, ?> rpcMethod, Optional<Peer> caller) {
+    return caller.map(who -> mayCall.test(rpcMethod, who)).orElse(true);
   }
 
   /** Under TLS, no other call is served. Must come before {@link #listen}. */
@@ -208,9 +209,9 @@ public final class Transport implements AutoCloseable {
 
   /** The reply completes on a network thread, which must not be blocked. */
   public <Q, R> CompletableFuture<R> call(
-      String member, RpcMethod<Q, R> call, Q request, Duration deadline) {
+      String member, RpcMethod<Q, R> rpcMethod, Q request, Duration deadline) {
     try {
-      return linkTo(member).calls().call(call, request, deadline);
+      return linkTo(member).calls().call(rpcMethod, request, deadline);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -218,17 +219,17 @@ public final class Transport implements AutoCloseable {
 
   /** Cheaper, for what is asked all the time. It waits behind earlier ones, and fails with them. */
   public <Q, R> CompletableFuture<R> callInOrder(
-      String member, RpcMethod<Q, R> call, Q request, Duration deadline) {
+      String member, RpcMethod<Q, R> rpcMethod, Q request, Duration deadline) {
     try {
-      return linkTo(member).streams().callInOrder(call, request, deadline);
+      return linkTo(member).streams().callInOrder(rpcMethod, request, deadline);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
   }
 
   /** Whether {@link #callInOrder} is known to keep the order. With releases before 0.3 it can't. */
-  public synchronized boolean keepsOrder(String member, RpcMethod<?, ?> call) {
-    return links.get(member) instanceof MemberLink link && link.streams().hasStreamFor(call);
+  public synchronized boolean keepsOrder(String member, RpcMethod<?, ?> rpcMethod) {
+    return links.get(member) instanceof MemberLink link && link.streams().hasStreamFor(rpcMethod);
   }
 
   private synchronized List<MemberLink> allLinks() {
@@ -239,10 +240,12 @@ public final class Transport implements AutoCloseable {
    * Calls whoever is at an address, on a connection of its own that no member's calls depend on.
    */
   public <Q, R> CompletableFuture<R> callAt(
-      String address, RpcMethod<Q, R> call, Q request, Duration deadline) {
+      String address, RpcMethod<Q, R> rpcMethod, Q request, Duration deadline) {
     try {
-      MemberChannel link = dial(address, _ -> true);
-      return link.call(call, request, deadline).whenComplete((_, _) -> link.close());
+      MemberChannel memberChannel = dial(address, _ -> true);
+      return memberChannel
+          .call(rpcMethod, request, deadline)
+          .whenComplete((_, _) -> memberChannel.close());
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -32,7 +32,7 @@ final class CutOffWatch {
       return;
     }
     for (Fabric.Switch on : cabling.switches()) {
-      if (ledger.cutOffs().contains(on.id())) {
+      if (ledger.isolatedSwitches().contains(on.id())) {
         cutOff.add(on.id());
         on.links().values().forEach(link -> mayBeClosed.add(link.peer()));
       } else if (!ledger.distrusts(on.id())) {

@@ -27,8 +27,8 @@ final class LedgerDump {
         switches.stream().map(ledger::distrusts).toList());
     add(
         "the cut off",
-        switches.stream().map(ledger.cutOffs()::contains).toList(),
-        ledger.cutOffs().closing());
+        switches.stream().map(ledger.isolatedSwitches()::contains).toList(),
+        ledger.isolatedSwitches().closing());
     add(
         "the wrong switches",
         ledger.wrongSwitches().revision(),

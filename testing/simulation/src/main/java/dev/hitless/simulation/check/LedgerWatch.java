@@ -258,7 +258,7 @@ final class LedgerWatch {
       reachIf(!tenant.harmless().containsAll(tenant.leftovers()), RarePath.MOVED_OFF_SILENT_SWITCH);
       reachIf(!tenant.harmless().isEmpty(), RarePath.COMMITTED_PAST_A_LEFTOVER);
       reachIf(
-          tenant.leftovers().stream().anyMatch(ledger.cutOffs()::contains),
+          tenant.leftovers().stream().anyMatch(ledger.isolatedSwitches()::contains),
           RarePath.COMMITTED_PAST_A_CUT_OFF_SWITCH);
       reachIf(
           Objects.requireNonNull(begun.get(tenant.id())).incarnation() != envelope.getIncarnation(),

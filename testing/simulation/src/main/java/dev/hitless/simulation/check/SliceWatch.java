@@ -269,7 +269,7 @@ final class SliceWatch {
   private boolean isBystander(int stamp) {
     boolean same =
         tenant.at(stamp).attachments().stream().map(Item::on).distinct().count()
-                > scenario.tuning().fewEdges()
+                > scenario.coreSettings().fewEdges()
             && IntStream.rangeClosed(inForce, tenant.latest())
                 .mapToObj(
                     version -> new Paths(scenario.cabling(), tenant.at(stamp), tenant.at(version)))

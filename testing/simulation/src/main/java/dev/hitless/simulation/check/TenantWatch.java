@@ -30,7 +30,7 @@ final class TenantWatch {
     this.engine = engine;
     this.history = history;
     // Controllers count whole milliseconds, so a grace period may be short by less than one.
-    graceMicros = (scenario.tuning().graceMs() - 1) * MILLISECOND;
+    graceMicros = (scenario.coreSettings().graceMs() - 1) * MILLISECOND;
     scenario
         .switchIds()
         .forEach(id -> slices.put(id, new SliceWatch(engine, scenario, id, history)));

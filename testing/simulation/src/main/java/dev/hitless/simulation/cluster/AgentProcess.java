@@ -32,7 +32,7 @@ public final class AgentProcess {
   private final Queue<Runnable> effects = new ArrayDeque<>();
   private final Cluster cluster;
   private final Engine engine;
-  private final SwitchNode site;
+  private final SwitchNode switchNode;
   private final int number;
   private final SwitchId claimed;
   private final Trouble paused;
@@ -49,26 +49,26 @@ public final class AgentProcess {
   private boolean hasClaimed;
   private @Nullable Consumer<Optional<TableCopy>> successor;
 
-  AgentProcess(Cluster cluster, SwitchNode site, SwitchId claimed, int number) {
+  AgentProcess(Cluster cluster, SwitchNode switchNode, SwitchId claimed, int number) {
     this.claimed = claimed;
     this.cluster = cluster;
     this.engine = cluster.engine();
-    this.site = site;
+    this.switchNode = switchNode;
     this.number = number;
     paused = new Trouble(engine);
     rereads = engine.dice().percent(50);
     relays = new RelayChoice(nowMs());
     core = new Agent(claimed);
-    connection = new SwitchConnection(cluster, this, site.roles());
+    connection = new SwitchConnection(cluster, this, switchNode.roles());
   }
 
   SwitchNode site() {
-    return site;
+    return switchNode;
   }
 
   /** Whether its switch is not the one in the fabric that it names. */
   boolean isImpostor() {
-    return cluster.site(claimed) != site;
+    return cluster.site(claimed) != switchNode;
   }
 
   public Trouble paused() {
@@ -109,16 +109,16 @@ public final class AgentProcess {
   }
 
   private void startCore() {
-    if (site.cache().exists()) {
+    if (switchNode.cache().exists()) {
       perform(core.on(new Event.CachesFlows()), engine.nowMicros());
     }
     perform(
-        core.on(new Event.PassesFrames(site.datapath().value() + engine.nowMicros())),
+        core.on(new Event.PassesFrames(switchNode.datapath().value() + engine.nowMicros())),
         engine.nowMicros());
-    if (site.handsOver()) {
+    if (switchNode.handsOver()) {
       perform(core.on(new Event.HasPredecessor()), engine.nowMicros());
     }
-    perform(core.start(site.datapath(), engine.dice().anyLong()), engine.nowMicros());
+    perform(core.start(switchNode.datapath(), engine.dice().anyLong()), engine.nowMicros());
   }
 
   /** Like its socket, it serves one at a time. The answer may never come. */
@@ -180,7 +180,7 @@ public final class AgentProcess {
       engine.note(this, () -> "reconnects to its switch");
       hangUp();
       core = core.afterReconnect();
-      connection = new SwitchConnection(cluster, this, site.roles());
+      connection = new SwitchConnection(cluster, this, switchNode.roles());
       startCore();
     }
   }
@@ -210,9 +210,9 @@ public final class AgentProcess {
     Optional<ControllerProcess> process = controller.process();
     if (isRunning()
         && process.isPresent()
-        && network.carries(site.host(), controller.host())
-        && network.carries(controller.host(), site.host())) {
-      open(new StreamPath(cluster, site.host(), List.of(process.get())));
+        && network.carries(switchNode.host(), controller.host())
+        && network.carries(controller.host(), switchNode.host())) {
+      open(new StreamPath(cluster, switchNode.host(), List.of(process.get())));
     }
   }
 
@@ -230,7 +230,8 @@ public final class AgentProcess {
     }
     List<String> names = offered.stream().map(ControllerId::value).toList();
     for (String wanted : relays.onOffer(names, nowMs())) {
-      StreamPath.through(cluster, site.host(), stream.path().controller(), new ControllerId(wanted))
+      StreamPath.through(
+              cluster, switchNode.host(), stream.path().controller(), new ControllerId(wanted))
           .filter(path -> path.passesReports() && path.passesOrders())
           .filter(path -> path.controller().isRunning() && isRunning())
           .ifPresent(this::relay);
@@ -259,8 +260,8 @@ public final class AgentProcess {
     Long id = streams.get(stream);
     if (id != null) {
       noteHeard(stream);
-      site.cache().onOrder(order);
-      site.heldAnswers().onOrder(order, engine.nowMicros());
+      switchNode.cache().onOrder(order);
+      switchNode.heldAnswers().onOrder(order, engine.nowMicros());
       deliver(new Event.Received(id, List.of(order)), engine.nowMicros());
     }
   }
@@ -316,8 +317,8 @@ public final class AgentProcess {
       case Effect.TurnedAway _ -> engine.note(this, effect::toString);
       case Effect.Serving _ -> {
         engine.note(this, effect::toString);
-        site.listenForSuccessors(this);
-        site.portsWithoutCarrier().forEach(port -> tellOfCarrier(port, false));
+        switchNode.listenForSuccessors(this);
+        switchNode.portsWithoutCarrier().forEach(port -> tellOfCarrier(port, false));
       }
       case Effect.Fact _ -> {}
     }
@@ -339,6 +340,6 @@ public final class AgentProcess {
 
   @Override
   public String toString() {
-    return site + (isImpostor() ? ".impostor-of-" + claimed : ".a" + number);
+    return switchNode + (isImpostor() ? ".impostor-of-" + claimed : ".a" + number);
   }
 }

@@ -39,16 +39,16 @@ public final class CachedFlows {
 
   private final Cluster cluster;
   private final Engine engine;
-  private final SwitchNode site;
+  private final SwitchNode switchNode;
   private final boolean exists;
   private final Map<Key, Verdict> current = new LinkedHashMap<>();
   private final List<Stale> stale = new ArrayList<>();
   private final Map<Order, Long> receivedMicros = new IdentityHashMap<>();
   private final Map<Integer, Write> lastWrites = new HashMap<>();
 
-  CachedFlows(Cluster cluster, SwitchNode site) {
+  CachedFlows(Cluster cluster, SwitchNode switchNode) {
     this.cluster = cluster;
-    this.site = site;
+    this.switchNode = switchNode;
     engine = cluster.engine();
     exists = engine.dice().percent(40);
   }
@@ -81,7 +81,7 @@ public final class CachedFlows {
   private boolean turnsStale(Map.Entry<Key, Verdict> entry) {
     Key key = entry.getKey();
     Verdict cached = entry.getValue();
-    Verdict fresh = site.forward(key.port(), key.frame().array());
+    Verdict fresh = switchNode.forward(key.port(), key.frame().array());
     if (outcome(fresh).equals(outcome(cached))) {
       // It may have passed to another tenant, whose later changes are the ones to contradict it.
       entry.setValue(fresh);
@@ -139,7 +139,7 @@ public final class CachedFlows {
           !contradicted,
           () ->
               "%s answered %s while it still cached %s"
-                  .formatted(site, report.getKindCase(), entry.cached().hits()));
+                  .formatted(switchNode, report.getKindCase(), entry.cached().hits()));
     }
   }
 
@@ -156,7 +156,7 @@ public final class CachedFlows {
 
   private boolean holds(int tenant, Key exit) {
     long vlan = Headers.of(exit.frame().array()).get(Field.VLAN_VID);
-    return site.flows().stream()
+    return switchNode.flows().stream()
         .anyMatch(
             flow ->
                 flow.table() == PipelineLayout.ATTACHMENTS

@@ -107,7 +107,10 @@ public final class Cluster {
   }
 
   public SwitchNode site(SwitchId id) {
-    return sites.stream().filter(site -> site.id().equals(id)).findFirst().orElseThrow();
+    return sites.stream()
+        .filter(switchNode -> switchNode.id().equals(id))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Often the switch that a fault struck last, since trouble and remedies gather in one place. */
@@ -115,8 +118,8 @@ public final class Cluster {
     return engine.dice().percent(60) ? troubled : engine.dice().oneOf(sites);
   }
 
-  public void markTroubled(SwitchNode site) {
-    troubled = site;
+  public void markTroubled(SwitchNode switchNode) {
+    troubled = switchNode;
   }
 
   /** Only one machine of a run has a clock that goes far wrong: the first to be asked for. */

@@ -65,7 +65,7 @@ public final class ControllerProcess {
             node.id(),
             engine.dice().anyLong(),
             new DigestKey(engine.dice().anyLong(), engine.dice().anyLong()),
-            cluster.scenario().tuning());
+            cluster.scenario().coreSettings());
     stuck = new Trouble(engine);
     lane = new SimulatedLane(cluster, this);
     replica = new StandInReplica(cluster, node, disk, stuck, this::deliver);

@@ -28,7 +28,7 @@ public final class SimulatedLane {
     this.process = process;
     engine = cluster.engine();
     node = process.node();
-    monitor = new HealthMonitor(node.id(), cluster.scenario().tuning().silenceMs(), nowMs());
+    monitor = new HealthMonitor(node.id(), cluster.scenario().coreSettings().silenceMs(), nowMs());
     starved = new Trouble(engine);
     arrivals = new Pipe(engine, () -> 0, this::isRunning);
   }

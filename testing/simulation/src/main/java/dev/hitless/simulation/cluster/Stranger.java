@@ -9,10 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Writes to a switch behind its agent's back. */
-public record Stranger(Engine engine, SwitchNode site) {
+public record Stranger(Engine engine, SwitchNode switchNode) {
   /** Removes one rule, makes it drop, or puts an entry of no tenant in its place. */
   public void corruptRule() {
-    List<Flow> rules = site.tables().flows(FlowFilter.ALL.table(PipelineLayout.RULES));
+    List<Flow> rules = switchNode.tables().flows(FlowFilter.ALL.table(PipelineLayout.RULES));
     if (rules.isEmpty()) {
       return;
     }
@@ -26,8 +26,8 @@ public record Stranger(Engine engine, SwitchNode site) {
                     FlowMod.deleteStrict(victim),
                     FlowMod.modifyStrict(victim.withActions(List.of())),
                     FlowMod.add(stray)));
-    engine.note(site, () -> "has " + victim + " hit by " + mod);
-    site.applyAsAStranger(List.of(mod));
+    engine.note(switchNode, () -> "has " + victim + " hit by " + mod);
+    switchNode.applyAsAStranger(List.of(mod));
   }
 
   /** Empties one table, or all. */
@@ -35,17 +35,17 @@ public record Stranger(Engine engine, SwitchNode site) {
     int table = engine.dice().between(0, 2 * PipelineLayout.TABLE_COUNT);
     FlowFilter doomed =
         table < PipelineLayout.TABLE_COUNT ? FlowFilter.ALL.table(table) : FlowFilter.ALL;
-    engine.note(site, () -> "has table " + doomed.table() + " flushed");
-    site.applyAsAStranger(List.of(FlowMod.delete(doomed)));
+    engine.note(switchNode, () -> "has table " + doomed.table() + " flushed");
+    switchNode.applyAsAStranger(List.of(FlowMod.delete(doomed)));
   }
 
   /** As {@code ovs-ofctl replace-flows}: one bundle of what differs. */
   public void restore(List<Flow> saved) {
-    List<Flow> present = site.flows();
+    List<Flow> present = switchNode.flows();
     var mods = new ArrayList<FlowMod>();
     present.stream().filter(f -> !saved.contains(f)).map(FlowMod::deleteStrict).forEach(mods::add);
     saved.stream().filter(f -> !present.contains(f)).map(FlowMod::add).forEach(mods::add);
-    engine.note(site, () -> "has its saved flows put back, by " + mods.size() + " changes");
-    site.applyAsAStranger(mods);
+    engine.note(switchNode, () -> "has its saved flows put back, by " + mods.size() + " changes");
+    switchNode.applyAsAStranger(mods);
   }
 }

@@ -42,7 +42,7 @@ final class SwitchConnection {
 
   private final Cluster cluster;
   private final Engine engine;
-  private final SwitchNode site;
+  private final SwitchNode switchNode;
   private final NavigableMap<Long, Long> openWaits = new TreeMap<>();
   private final AgentProcess agent;
   private final Roles<SwitchConnection> roles;
@@ -56,12 +56,12 @@ final class SwitchConnection {
   SwitchConnection(Cluster cluster, AgentProcess agent, Roles<SwitchConnection> roles) {
     this.cluster = cluster;
     this.engine = cluster.engine();
-    this.site = agent.site();
+    this.switchNode = agent.site();
     this.agent = agent;
     this.roles = roles;
     stalled = new Trouble(engine);
     toSwitch =
-        new Pipe(engine, this::latencyMicros, () -> !site.frozen().isOn() && !stalled.isOn());
+        new Pipe(engine, this::latencyMicros, () -> !switchNode.frozen().isOn() && !stalled.isOn());
     toAgent = new Pipe(engine, this::latencyMicros, agent::isRunning);
     roles.connect(this);
   }
@@ -81,33 +81,33 @@ final class SwitchConnection {
 
   /** False once the switch has rebooted. */
   boolean isUp() {
-    return site.roles() == roles;
+    return switchNode.roles() == roles;
   }
 
   void close() {
     closed = true;
     toAgent.close();
-    site.disown(this);
+    switchNode.disown(this);
     toSwitch.send(
         () -> {
           roles.disconnect(this);
-          site.monitors().remove(this);
+          switchNode.monitors().remove(this);
         });
   }
 
   /** Whether nothing keeps its agent from the switch. */
   boolean isUnhindered() {
-    return agent.isRunning() && isAnswering() && !site.hungDisk().isOn();
+    return agent.isRunning() && isAnswering() && !switchNode.hungDisk().isOn();
   }
 
   boolean isAnswering() {
-    return !site.frozen().isOn() && !stalled.isOn();
+    return !switchNode.frozen().isOn() && !stalled.isOn();
   }
 
   /** Its agent has said hello, and so knows the tables, unless it has been replaced since. */
   void saidHello() {
     if (isUp() && roles.state(this).role() == Role.MASTER) {
-      site.entrust(this);
+      switchNode.entrust(this);
     }
   }
 
@@ -145,15 +145,15 @@ final class SwitchConnection {
 
   /** A question is lost if anything on its way is held up, or if its switch has no cables. */
   void sendFrames(List<PortFrame> frames) {
-    if (cluster.site(site.id()) == site && isUp() && isAnswering()) {
+    if (cluster.site(switchNode.id()) == switchNode && isUp() && isAnswering()) {
       engine.after(ROUND_TRIP_MICROS, () -> frames.forEach(this::carry));
     }
   }
 
   private void carry(PortFrame question) {
-    var link = cluster.scenario().cabling().require(site.id()).links().get(question.port());
+    var link = cluster.scenario().cabling().require(switchNode.id()).links().get(question.port());
     if (link == null
-        || !site.hasCarrier(question.port())
+        || !switchNode.hasCarrier(question.port())
         || cluster.site(link.peer().switchId()).frozen().isOn()) {
       return;
     }
@@ -164,10 +164,10 @@ final class SwitchConnection {
         far.agents().forEach(other -> other.hand(prompt));
         continue;
       }
-      for (Departure handed : site.forward(question.port(), answer.frame()).departures()) {
+      for (Departure handed : switchNode.forward(question.port(), answer.frame()).departures()) {
         if (isListening() && handed.port() == FlowAction.Output.CONTROLLER) {
-          cluster.observer().linkAnswered(new Port(site.id(), question.port()));
-          cluster.observer().crossed(site.id(), far.id());
+          cluster.observer().linkAnswered(new Port(switchNode.id(), question.port()));
+          cluster.observer().crossed(switchNode.id(), far.id());
           hand(new PortFrame(question.port(), handed.frame()));
         }
       }
@@ -193,14 +193,15 @@ final class SwitchConnection {
         () -> {
           openWaits.headMap(number).values().stream()
               .findFirst()
-              .ifPresent(overtaken -> site.heldAnswers().onOvertaking(beganMicros, overtaken));
+              .ifPresent(
+                  overtaken -> switchNode.heldAnswers().onOvertaking(beganMicros, overtaken));
           openWaits.headMap(number, true).clear();
           agent.deliver(new Event.FlowCacheRevised(number, true), beganMicros);
         };
     toSwitch.send(
         () -> {
           if (isUp()) {
-            site.cache().revise(() -> toAgent.send(tell));
+            switchNode.cache().revise(() -> toAgent.send(tell));
           }
         });
   }
@@ -211,7 +212,8 @@ final class SwitchConnection {
     first.thenAccept(
         copy ->
             toAgent.send(() -> agent.deliver(new Event.TablesCopied(copy), engine.nowMicros())));
-    site.listening()
+    switchNode
+        .listening()
         .ifPresent(
             old ->
                 old.askForTables(
@@ -236,7 +238,7 @@ final class SwitchConnection {
       askPredecessor();
       return;
     }
-    if (request instanceof Effect.StoreEpoch && site.hungDisk().isOn()) {
+    if (request instanceof Effect.StoreEpoch && switchNode.hungDisk().isOn()) {
       engine.after(
           10 * Engine.MILLISECOND,
           () -> {
@@ -263,7 +265,7 @@ final class SwitchConnection {
   }
 
   private void pass(Moment moment) {
-    cluster.tripwire().pass(moment, null, site);
+    cluster.tripwire().pass(moment, null, switchNode);
   }
 
   private static boolean onlyLooks(Effect.Request request) {
@@ -280,41 +282,42 @@ final class SwitchConnection {
     try {
       return switch (request) {
         case Effect.Monitor() -> {
-          site.monitors().add(this);
+          switchNode.monitors().add(this);
           yield new Event.Monitoring();
         }
         case Effect.ReadFlows(var filter) ->
-            new Event.FlowsRead(FlowDump.of(site.tables().flows(filter)));
+            new Event.FlowsRead(FlowDump.of(switchNode.tables().flows(filter)));
         case Effect.RequestRole(var role, long generation) -> {
           roles
               .request(this, role, generation)
               .ifPresent(old -> old.tellDemoted(stallOnceMasterMicros > 0));
           if (role == Role.MASTER) {
-            site.tables().setFragmentMode(PipelineLayout.FRAGMENT_MODE);
-            site.cache().onBundle();
+            switchNode.tables().setFragmentMode(PipelineLayout.FRAGMENT_MODE);
+            switchNode.cache().onBundle();
             stalled.lastFor(stallOnceMasterMicros);
           }
           yield new Event.RoleKnown(roles.state(this));
         }
         case Effect.Apply apply -> {
           roles.checkMayWrite(this);
-          site.apply(this, apply.bundle());
+          switchNode.apply(this, apply.bundle());
           yield new Event.Applied();
         }
         case Effect.OpenPorts() -> new Event.Applied();
         case Effect.SetLimits(int capacity, _) -> setLimits(capacity);
         case Effect.SyncInterfaces _ -> throw new IllegalStateException("it names no interfaces");
         case Effect.AskPredecessor() -> throw new IllegalStateException("it is not for the switch");
-        case Effect.ReadDisk() -> site.readDisk(agent);
-        case Effect.TakeOverDisk() -> site.takeOverDisk(agent);
-        case Effect.ReplaceEpoch(Epoch stray, Epoch next) -> site.replaceEpoch(stray, next);
-        case Effect.StoreGeneration(long generation) -> site.storeGeneration(agent, generation);
-        case Effect.StoreCluster(var served) -> site.store(served);
-        case Effect.HideCluster(var served, int _) -> site.store(served);
-        case Effect.StoreEpoch(Epoch epoch, long seal) -> site.storeEpoch(epoch, seal);
+        case Effect.ReadDisk() -> switchNode.readDisk(agent);
+        case Effect.TakeOverDisk() -> switchNode.takeOverDisk(agent);
+        case Effect.ReplaceEpoch(Epoch stray, Epoch next) -> switchNode.replaceEpoch(stray, next);
+        case Effect.StoreGeneration(long generation) ->
+            switchNode.storeGeneration(agent, generation);
+        case Effect.StoreCluster(var served) -> switchNode.store(served);
+        case Effect.HideCluster(var served, int _) -> switchNode.store(served);
+        case Effect.StoreEpoch(Epoch epoch, long seal) -> switchNode.storeEpoch(epoch, seal);
       };
     } catch (OpenFlowException refusal) {
-      engine.note(site, () -> "refuses " + agent + ": " + refusal.error());
+      engine.note(switchNode, () -> "refuses " + agent + ": " + refusal.error());
       return new Event.Refused(refusal.error());
     }
   }
@@ -323,16 +326,16 @@ final class SwitchConnection {
   private Event.Reply setLimits(int capacity) {
     boolean mayWrite = roles.state(this).role() != Role.SLAVE;
     for (int table = 0; table < PipelineLayout.TABLE_COUNT; table++) {
-      if (mayWrite && PipelineLayout.limit(table, capacity) >= site.tables().size(table)) {
-        site.tables().setLimit(table, PipelineLayout.limit(table, capacity));
+      if (mayWrite && PipelineLayout.limit(table, capacity) >= switchNode.tables().size(table)) {
+        switchNode.tables().setLimit(table, PipelineLayout.limit(table, capacity));
       }
     }
-    return new Event.LimitsSet(site.tables().limit(PipelineLayout.RULES));
+    return new Event.LimitsSet(switchNode.tables().limit(PipelineLayout.RULES));
   }
 
   /** Not every switch says so, and no agent may depend on it. */
   private void tellDemoted(boolean surely) {
-    site.disown(this);
+    switchNode.disown(this);
     if (surely || engine.dice().percent(50)) {
       toAgent.send(() -> agent.deliver(new Event.Demoted(), engine.nowMicros()));
     }

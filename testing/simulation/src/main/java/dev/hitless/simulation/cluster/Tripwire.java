@@ -28,7 +28,7 @@ public final class Tripwire {
   }
 
   /** Who took part in the step. */
-  public record Scene(@Nullable ControllerNode controller, @Nullable SwitchNode site) {}
+  public record Scene(@Nullable ControllerNode controller, @Nullable SwitchNode switchNode) {}
 
   private record Trap(Moment moment, Consumer<Scene> action) {}
 
@@ -42,10 +42,10 @@ public final class Tripwire {
     traps.clear();
   }
 
-  void pass(Moment moment, @Nullable ControllerNode controller, @Nullable SwitchNode site) {
+  void pass(Moment moment, @Nullable ControllerNode controller, @Nullable SwitchNode switchNode) {
     for (int i = 0; i < traps.size(); i++) {
       if (traps.get(i).moment() == moment) {
-        traps.remove(i).action().accept(new Scene(controller, site));
+        traps.remove(i).action().accept(new Scene(controller, switchNode));
         return;
       }
     }

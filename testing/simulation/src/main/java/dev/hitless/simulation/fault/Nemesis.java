@@ -72,7 +72,8 @@ public final class Nemesis {
     }
     ControllerNode controller =
         Objects.requireNonNullElseGet(scene.controller(), this::anyController);
-    SwitchNode site = Objects.requireNonNullElseGet(scene.site(), cluster::anyTroubledSwitch);
+    SwitchNode switchNode =
+        Objects.requireNonNullElseGet(scene.switchNode(), cluster::anyTroubledSwitch);
     Fault fault = dice.oneOf(faults);
     long micros = dice.spread(dice.percent(50) ? MILLISECOND : 500 * MILLISECOND, LONGEST_MICROS);
     overAtMicros = Math.max(overAtMicros, engine.nowMicros() + micros);
@@ -80,10 +81,12 @@ public final class Nemesis {
     engine.coverage().add(Volume.FAULTS, 1);
     engine.note(
         "FAULT",
-        () -> "%s at %s, %s for %d ms".formatted(fault, controller, site, micros / MILLISECOND));
-    new Strike(cluster, administrator, controller, site, micros).land(fault);
+        () ->
+            "%s at %s, %s for %d ms"
+                .formatted(fault, controller, switchNode, micros / MILLISECOND));
+    new Strike(cluster, administrator, controller, switchNode, micros).land(fault);
     if (dice.percent(30)) {
-      engine.after(dice.spread(100, SECOND), () -> strikeOrWait(new Scene(controller, site)));
+      engine.after(dice.spread(100, SECOND), () -> strikeOrWait(new Scene(controller, switchNode)));
     }
   }
 

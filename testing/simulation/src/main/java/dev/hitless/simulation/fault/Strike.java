@@ -17,7 +17,7 @@ record Strike(
     Cluster cluster,
     Administrator administrator,
     ControllerNode controller,
-    SwitchNode site,
+    SwitchNode switchNode,
     long micros) {
 
   void land(Fault fault) {
@@ -56,7 +56,7 @@ record Strike(
           target().agents().forEach(agent -> agent.reconnectLeavingBehind(micros));
       case REDIAL -> target().agents().forEach(agent -> agent.redial(controller, micros));
       case WRONG_BRIDGE -> wrongBridge();
-      case TWIN_SWITCH -> impersonate(site.twin().withNewDatapath());
+      case TWIN_SWITCH -> impersonate(switchNode.twin().withNewDatapath());
       case REPLACE_SWITCH -> replaceHardware();
       case FREEZE_SWITCH -> target().frozen().lastFor(micros);
       case HANG_AGENT_DISK -> target().hungDisk().lastFor(micros);
@@ -67,13 +67,13 @@ record Strike(
       case CUT_ORDERS -> cut(controller.host(), target().host());
       case CUT_REPORTS -> cut(target().host(), controller.host());
       case SLOW_CONTROL -> target().host().slow().lastFor(micros);
-      case CORRUPT_RULE -> site.stranger().corruptRule();
+      case CORRUPT_RULE -> switchNode.stranger().corruptRule();
       case KEEP_CORRUPTING -> keepCorrupting();
       case FLUSH_TABLES -> target().stranger().flush();
       case RESTORE_SAVED_FLOWS -> restoreSavedFlows();
       case RESTART_WITH_SAVED_FLOWS -> restartWithSavedFlows();
-      case EVICT -> administrator.evict(site.id());
-      case CHANGE_FABRIC -> administrator.changeFabric(site.id());
+      case EVICT -> administrator.evict(switchNode.id());
+      case CHANGE_FABRIC -> administrator.changeFabric(switchNode.id());
       case RETIRE_SWITCH -> retire();
       case SPLIT_BRAIN -> splitBrain();
     }
@@ -101,7 +101,7 @@ record Strike(
 
   private void restoreSavedFlows() {
     List<Flow> saved = target().flows();
-    cluster.engine().after(micros, () -> site.stranger().restore(saved));
+    cluster.engine().after(micros, () -> switchNode.stranger().restore(saved));
   }
 
   /** A switch that is frozen meanwhile stands for one whose agent waits for flow-restore-wait. */
@@ -113,16 +113,17 @@ record Strike(
         .after(
             micros - restoringMicros,
             () -> {
-              site.reboot();
+              switchNode.reboot();
               if (cluster.engine().dice().percent(50)) {
-                site.frozen().lastFor(restoringMicros + 1);
+                switchNode.frozen().lastFor(restoringMicros + 1);
               }
             });
   }
 
   private void wrongBridge() {
     Dice dice = cluster.engine().dice();
-    SwitchNode bridge = dice.oneOf(cluster.sites().stream().filter(each -> each != site).toList());
+    SwitchNode bridge =
+        dice.oneOf(cluster.sites().stream().filter(each -> each != switchNode).toList());
     if (dice.percent(40)) {
       bridge.loseDisk().reboot();
     }
@@ -135,28 +136,28 @@ record Strike(
       if (cluster.engine().dice().percent(50)) {
         killAgents();
       }
-      cluster.engine().after(micros, on.startAgentOf(site.id())::die);
+      cluster.engine().after(micros, on.startAgentOf(switchNode.id())::die);
     }
   }
 
   private void replaceHardware() {
     if (!administrator.givesDatapaths()) {
       target().loseDisk().withNewDatapath().reboot();
-      cluster.engine().after(micros / 4, () -> administrator.keepReplaced(site));
+      cluster.engine().after(micros / 4, () -> administrator.keepReplaced(switchNode));
     }
   }
 
   private void retire() {
     target().agents().forEach(AgentProcess::reconnect);
-    cutFromControllers(site.host());
-    administrator.retire(site.id(), micros);
+    cutFromControllers(switchNode.host());
+    administrator.retire(switchNode.id(), micros);
   }
 
   private void splitBrain() {
     Engine engine = cluster.engine();
     cutFromControllers(controller.host());
     long delay = engine.dice().percent(30) ? 0 : engine.dice().between(0, (int) micros);
-    var rest = new Strike(cluster, administrator, controller, site, micros - delay);
+    var rest = new Strike(cluster, administrator, controller, switchNode, micros - delay);
     engine.after(delay, rest::leaveToZombie);
   }
 
@@ -167,13 +168,13 @@ record Strike(
       }
     }
     if (cluster.engine().dice().percent(60)) {
-      site.loseDisk().reboot();
+      switchNode.loseDisk().reboot();
     }
   }
 
   private SwitchNode target() {
-    cluster.markTroubled(site);
-    return site;
+    cluster.markTroubled(switchNode);
+    return switchNode;
   }
 
   private void crash(ControllerNode node) {
@@ -243,12 +244,12 @@ record Strike(
 
   private SwitchNode killAgents() {
     target().killAgents();
-    site.unattended().lastFor(micros);
-    return site;
+    switchNode.unattended().lastFor(micros);
+    return switchNode;
   }
 
   private SwitchNode pauseAgents() {
     target().agents().forEach(agent -> agent.paused().lastFor(micros));
-    return site;
+    return switchNode;
   }
 }

@@ -165,8 +165,8 @@ final class BackupRestore {
         silent.isEmpty()
             && cluster.sites().stream()
                 .allMatch(
-                    site ->
-                        MarkEntry.among(site.flows()).getEpoch()
+                    switchNode ->
+                        MarkEntry.among(switchNode.flows()).getEpoch()
                             == ledger.ownership().epoch().value());
     return isShown ? ledger.ownership().level() : 0;
   }
@@ -187,15 +187,15 @@ final class BackupRestore {
   }
 
   private void maybeSilenceOne() {
-    SwitchNode site = dice.oneOf(cluster.sites());
-    if (dice.percent(25) && silent.add(site.id())) {
-      engine.note("FAULT", () -> site + " falls silent");
-      site.killAgents();
-      site.unattended().lastFor(SECOND);
+    SwitchNode switchNode = dice.oneOf(cluster.sites());
+    if (dice.percent(25) && silent.add(switchNode.id())) {
+      engine.note("FAULT", () -> switchNode + " falls silent");
+      switchNode.killAgents();
+      switchNode.unattended().lastFor(SECOND);
       engine.repeat(
           () -> SECOND / 2,
-          () -> silent.contains(site.id()),
-          () -> site.unattended().lastFor(SECOND));
+          () -> silent.contains(switchNode.id()),
+          () -> switchNode.unattended().lastFor(SECOND));
     }
   }
 

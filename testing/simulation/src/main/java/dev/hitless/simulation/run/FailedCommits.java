@@ -56,12 +56,14 @@ final class FailedCommits {
 
   void play() {
     cluster.sites().stream()
-        .filter(site -> !hasEntriesOn(site) && tenant.reaches(tenant.latest(), site.id()))
+        .filter(
+            switchNode ->
+                !hasEntriesOn(switchNode) && tenant.reaches(tenant.latest(), switchNode.id()))
         .findFirst()
         .ifPresent(
-            site -> {
-              failAtPrepare(site);
-              finale.settling().await("after " + site + " came back");
+            switchNode -> {
+              failAtPrepare(switchNode);
+              finale.settling().await("after " + switchNode + " came back");
             });
     var healthy = new ArrayList<>(cluster.sites().stream().filter(this::hasEntriesOn).toList());
     var silent = new ArrayList<SwitchNode>();
@@ -72,7 +74,8 @@ final class FailedCommits {
     if (!silent.isEmpty() && dice.percent(50)) {
       requireMade(change(silent.getFirst().id()));
     }
-    silent.forEach(site -> silence(site, dice.oneOf(List.of(Silence.values())), SILENT_MICROS));
+    silent.forEach(
+        switchNode -> silence(switchNode, dice.oneOf(List.of(Silence.values())), SILENT_MICROS));
     for (int left = silent.isEmpty() ? 0 : dice.between(1, 4); left > 0; left--) {
       int timeoutMs = (int) dice.spread(20, 2_000);
       await(finale.operators().submitWithin(tenant, change(dice.oneOf(silent).id()), timeoutMs));
@@ -116,11 +119,12 @@ final class FailedCommits {
   private void evictWhatIsInTheWay(List<SwitchNode> used) {
     var rest = new ArrayList<>(used);
     for (int count = 0; count < 2; count++) {
-      SwitchNode site = rest.remove(dice.between(0, rest.size() - 1));
+      SwitchNode switchNode = rest.remove(dice.between(0, rest.size() - 1));
       cluster
           .tripwire()
-          .arm(Moment.BEGIN_PROPOSED, _ -> silence(site, Silence.REPORTS_LOST, SILENT_MICROS));
-      await(finale.operators().submitWithin(tenant, change(site.id()), 200));
+          .arm(
+              Moment.BEGIN_PROPOSED, _ -> silence(switchNode, Silence.REPORTS_LOST, SILENT_MICROS));
+      await(finale.operators().submitWithin(tenant, change(switchNode.id()), 200));
       cluster.tripwire().disarm();
     }
     if (!rest.isEmpty() && dice.percent(50)) {
@@ -142,28 +146,30 @@ final class FailedCommits {
    * The switch gets a prepare, and its answer is lost. Where that makes a leftover that is not
    * harmless, the next commit may be refused, but its packets must not meet the prepared rule.
    */
-  private void failAtPrepare(SwitchNode site) {
-    cluster.tripwire().arm(Moment.BEGIN_PROPOSED, _ -> silence(site, Silence.REPORTS_LOST, SECOND));
-    await(finale.operators().submitWithin(tenant, change(site.id()), 200));
+  private void failAtPrepare(SwitchNode switchNode) {
+    cluster
+        .tripwire()
+        .arm(Moment.BEGIN_PROPOSED, _ -> silence(switchNode, Silence.REPORTS_LOST, SECOND));
+    await(finale.operators().submitWithin(tenant, change(switchNode.id()), 200));
     cluster.tripwire().disarm();
     await(finale.operators().submitWithin(tenant, Amendment.NOTHING, 200));
     engine.runFor(SECOND);
   }
 
-  private void silence(SwitchNode site, Silence silence, long micros) {
+  private void silence(SwitchNode switchNode, Silence silence, long micros) {
     for (ControllerNode each : cluster.controllers()) {
       Trouble trouble =
           switch (silence) {
-            case REPORTS_LOST -> cluster.network().cut(site.host(), each.host());
-            case ORDERS_LOST -> cluster.network().cut(each.host(), site.host());
-            case HUNG -> site.frozen();
+            case REPORTS_LOST -> cluster.network().cut(switchNode.host(), each.host());
+            case ORDERS_LOST -> cluster.network().cut(each.host(), switchNode.host());
+            case HUNG -> switchNode.frozen();
           };
       trouble.lastFor(micros);
     }
   }
 
-  private boolean hasEntriesOn(SwitchNode site) {
-    return !tenant.at(tenant.latest()).on(site.id()).isEmpty();
+  private boolean hasEntriesOn(SwitchNode switchNode) {
+    return !tenant.at(tenant.latest()).on(switchNode.id()).isEmpty();
   }
 
   private Amendment change(SwitchId id) {

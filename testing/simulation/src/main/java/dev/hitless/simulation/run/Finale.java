@@ -79,7 +79,7 @@ record Finale(
     Kind kind = chosen.orElse(engine.dice().oneOf(List.of(Kind.values())));
     engine.note("scenario", () -> "finale " + kind);
     engine.coverage().add(kind, 1);
-    SwitchNode site = engine.dice().oneOf(cluster.sites());
+    SwitchNode switchNode = engine.dice().oneOf(cluster.sites());
     var rollback = new LedgerRollback(cluster, referee, operators, administrator);
     administrator.stopWatching();
     switch (kind) {
@@ -99,25 +99,25 @@ record Finale(
           new RepeatedFaults(this, cluster)
               .redialUnderCommits(engine.dice().oneOf(referee.histories()));
       case REBOOT_UNDER_TRAFFIC -> new RepeatedFaults(this, cluster).rebootUnderTraffic();
-      case REBOOT -> reboot(site);
-      case RESTART_WITH_NO_CONTROLLER -> restartWithNoController(site);
-      case CLONE -> outlastClone(site);
-      case UNCABLED_LINK -> new UncabledLink(this, cluster).play(site);
-      case RESTORE_SWAPPED_ATTACHMENTS -> restoreSwappedAttachments(site);
-      case FILL_A_TABLE -> fillAndPassOn(site, engine.dice().oneOf(referee.histories()));
+      case REBOOT -> reboot(switchNode);
+      case RESTART_WITH_NO_CONTROLLER -> restartWithNoController(switchNode);
+      case CLONE -> outlastClone(switchNode);
+      case UNCABLED_LINK -> new UncabledLink(this, cluster).play(switchNode);
+      case RESTORE_SWAPPED_ATTACHMENTS -> restoreSwappedAttachments(switchNode);
+      case FILL_A_TABLE -> fillAndPassOn(switchNode, engine.dice().oneOf(referee.histories()));
       case OUTRUN_COLLECTION -> outrunCollection(engine.dice().oneOf(referee.histories()));
-      case DEAD_SWITCH -> workAround(site);
+      case DEAD_SWITCH -> workAround(switchNode);
       case FAILED_COMMITS -> {
         engine.runFor(AFTERMATH_MICROS);
         new FailedCommits(this).play();
       }
       case PARTIAL_CUT -> new PartialCut(this, cluster).play();
-      case HUNG_SWITCH -> new HungSwitch(this, cluster).play(site);
+      case HUNG_SWITCH -> new HungSwitch(this, cluster).play(switchNode);
       case HEALTH -> new HealthTrial(this).play();
       case STALLED_TRANSIT_SWITCH -> new StalledTransit(this, cluster).play();
-      case ONE_STRAY_EPOCH -> quarantine(site);
+      case ONE_STRAY_EPOCH -> quarantine(switchNode);
       case OLD_DISKS -> rollback.fromOldDisks();
-      case OLD_DISKS_AND_SILENT_EDGES -> loseACommitThatOnlyEdgesSaw(rollback, site);
+      case OLD_DISKS_AND_SILENT_EDGES -> loseACommitThatOnlyEdgesSaw(rollback, switchNode);
       case FORCED_START -> rollback.byForcedStart();
       case RESTORE_BACKUP -> new BackupRestore(this).play();
       case EMPTY_EVERY_TENANT -> emptyEveryTenant();
@@ -159,51 +159,51 @@ record Finale(
   }
 
   /** Tables that many writes have shaped must equal those that one rebuild makes. */
-  private void reboot(SwitchNode site) {
+  private void reboot(SwitchNode switchNode) {
     cluster.engine().runFor(AFTERMATH_MICROS);
-    List<String> before = Rest.canonical(site.flows());
-    site.loseDisk().reboot();
+    List<String> before = Rest.canonical(switchNode.flows());
+    switchNode.loseDisk().reboot();
     cluster.engine().runFor(SECOND);
-    settling.await("and one more after " + site + " rebooted", 4 * SECOND);
-    List<String> after = Rest.canonical(site.flows());
+    settling.await("and one more after " + switchNode + " rebooted", 4 * SECOND);
+    List<String> after = Rest.canonical(switchNode.flows());
     Check.INCREMENTAL_EQUALS_RECOMPUTED.require(
         before.equals(after),
         () ->
             "a rebuild of %s lacks %s and adds %s"
-                .formatted(site, without(before, after), without(after, before)));
+                .formatted(switchNode, without(before, after), without(after, before)));
   }
 
   /** An agent that outlives its switch's tables puts them back by itself. */
-  void restartWithNoController(SwitchNode site) {
+  void restartWithNoController(SwitchNode switchNode) {
     cluster.engine().runFor(AFTERMATH_MICROS);
-    List<String> before = Rest.canonical(site.flows());
+    List<String> before = Rest.canonical(switchNode.flows());
     for (ControllerNode controller : cluster.controllers()) {
-      cluster.network().cut(controller.host(), site.host()).lastFor(3 * SECOND);
+      cluster.network().cut(controller.host(), switchNode.host()).lastFor(3 * SECOND);
     }
-    site.reboot();
+    switchNode.reboot();
     cluster.engine().runFor(2 * SECOND);
-    List<String> after = Rest.canonical(site.flows());
+    List<String> after = Rest.canonical(switchNode.flows());
     Check.FOREIGN_WRITE_MENDED.require(
         before.equals(after),
-        () -> "2 s after a restart, %s lacks %s".formatted(site, without(before, after)));
-    settling.await("after " + site + " restarted with no controller in reach");
+        () -> "2 s after a restart, %s lacks %s".formatted(switchNode, without(before, after)));
+    settling.await("after " + switchNode + " restarted with no controller in reach");
   }
 
   /** A new agent finds an older state, in which each tenant has the place that is now another's. */
-  private void restoreSwappedAttachments(SwitchNode site) {
+  private void restoreSwappedAttachments(SwitchNode switchNode) {
     emptyEveryTenant();
-    attachEveryTenant(site, referee.histories());
-    List<Flow> saved = site.flows();
+    attachEveryTenant(switchNode, referee.histories());
+    List<Flow> saved = switchNode.flows();
     emptyEveryTenant();
-    attachEveryTenant(site, referee.histories().reversed());
-    site.killAgents();
-    site.stranger().restore(saved);
-    settling.await("after " + site + " went back to its saved flows");
+    attachEveryTenant(switchNode, referee.histories().reversed());
+    switchNode.killAgents();
+    switchNode.stranger().restore(saved);
+    settling.await("after " + switchNode + " went back to its saved flows");
   }
 
-  private void attachEveryTenant(SwitchNode site, List<TenantHistory> tenants) {
+  private void attachEveryTenant(SwitchNode switchNode, List<TenantHistory> tenants) {
     for (int i = 0; i < tenants.size(); i++) {
-      var item = new Item(site.id(), new Attachment(1, 1 + i, Attachment.NO_MAC));
+      var item = new Item(switchNode.id(), new Attachment(1, 1 + i, Attachment.NO_MAC));
       requireCollected(
           operators.submit(
               tenants.get(i), Amendment.replacingWith(List.of(item)), Stage.COLLECTED));
@@ -244,27 +244,30 @@ record Finale(
   void fillEveryTable(TenantHistory tenant) {
     emptyEveryTenant();
     attachEveryTenant(cluster.sites().getFirst(), List.of(tenant));
-    cluster.sites().forEach(site -> fill(site, tenant));
+    cluster.sites().forEach(switchNode -> fill(switchNode, tenant));
   }
 
   /** No room has leaked: one rule too many is refused, and exactly what is free can be had. */
-  private int fill(SwitchNode site, TenantHistory tenant) {
-    int free = referee.ledger().fabric().require(site.id()).capacity();
+  private int fill(SwitchNode switchNode, TenantHistory tenant) {
+    int free = referee.ledger().fabric().require(switchNode.id()).capacity();
     for (TenantHistory each : referee.histories()) {
-      free -= each.at(each.latest()).ruleCountOn(site.id());
+      free -= each.at(each.latest()).ruleCountOn(switchNode.id());
     }
     Answer tooMany =
-        answerTo(operators.submit(tenant, Operators.filling(site.id(), free + 1), Stage.COLLECTED));
+        answerTo(
+            operators.submit(
+                tenant, Operators.filling(switchNode.id(), free + 1), Stage.COLLECTED));
     Check.TABLE_BOUNDS.require(
         isTableFull(tooMany),
-        () -> "one rule more than " + site + " has room for was answered with " + tooMany);
-    requireCollected(operators.submit(tenant, Operators.filling(site.id(), free), Stage.COLLECTED));
+        () -> "one rule more than " + switchNode + " has room for was answered with " + tooMany);
+    requireCollected(
+        operators.submit(tenant, Operators.filling(switchNode.id(), free), Stage.COLLECTED));
     return free;
   }
 
   /** Room that one tenant has just given up is waited for by the next, who gets it. */
-  private void fillAndPassOn(SwitchNode site, TenantHistory tenant) {
-    Amendment filling = Operators.filling(site.id(), fill(site, tenant));
+  private void fillAndPassOn(SwitchNode switchNode, TenantHistory tenant) {
+    Amendment filling = Operators.filling(switchNode.id(), fill(switchNode, tenant));
     answerTo(operators.submit(tenant, Amendment.deleting(filling.put()), Stage.COMMITTED));
     TenantHistory next = cluster.engine().dice().oneOf(referee.histories());
     Answer answer = answerTo(operators.submit(next, filling, Stage.COLLECTED));
@@ -304,15 +307,15 @@ record Finale(
   }
 
   /** A dead switch stops no commit that leaves it alone or moves off it, and eviction frees all. */
-  private void workAround(SwitchNode site) {
+  private void workAround(SwitchNode switchNode) {
     Engine engine = cluster.engine();
     engine.runFor(AFTERMATH_MICROS);
-    site.unattended().lastFor(DEAD_MICROS);
-    site.killAgents();
+    switchNode.unattended().lastFor(DEAD_MICROS);
+    switchNode.killAgents();
     engine.runFor(SECOND / 10);
-    commitWithout(site);
-    settling.await("after " + site + " came back");
-    removeBesideASilentNeighbour(site, engine.dice().oneOf(referee.histories()));
+    commitWithout(switchNode);
+    settling.await("after " + switchNode + " came back");
+    removeBesideASilentNeighbour(switchNode, engine.dice().oneOf(referee.histories()));
   }
 
   /** A dead edge still admits a revoked host, and its neighbour can't be told to close the link. */
@@ -342,51 +345,62 @@ record Finale(
     settling.await("after " + edge + " was removed while " + neighbour + " was silent");
   }
 
-  void commitWithout(SwitchNode site) {
+  void commitWithout(SwitchNode switchNode) {
     Engine engine = cluster.engine();
     TenantHistory tenant = engine.dice().oneOf(referee.histories());
     requireCommittedUnlessFull(operators.submit(tenant, Amendment.NOTHING, Stage.COMMITTED));
-    Conversation move = operators.moveOff(tenant, site.id());
-    boolean waitsForEviction = onlyThePinLeavesNoRow(tenant, site.id());
+    Conversation move = operators.moveOff(tenant, switchNode.id());
+    boolean waitsForEviction = onlyThePinLeavesNoRow(tenant, switchNode.id());
     if (!waitsForEviction) {
       requireCommittedUnlessFull(move);
     }
-    administrator.evict(site.id());
+    administrator.evict(switchNode.id());
     requireCommittedUnlessFull(move);
     Check.RIGHT_VERDICT.require(
         !waitsForEviction || move.answer().orElseThrow().hasCommitted(),
-        () -> move + " fits once " + site + " is evicted, and was answered with " + move.answer());
+        () ->
+            move
+                + " fits once "
+                + switchNode
+                + " is evicted, and was answered with "
+                + move.answer());
     operators.awaitCollection(move);
     Check.SETTLES.require(
         engine.runUntil(
             () -> referee.ledger().tenantOrUnborn(tenant.id()).live().size() == 1, 2 * SECOND),
-        () -> site + " is evicted, and " + tenant + "'s old versions are still live");
+        () -> switchNode + " is evicted, and " + tenant + "'s old versions are still live");
   }
 
   /**
    * A quarantine outlasts restarts and stops no other switch, and its end outlasts restarts too.
    */
-  private void quarantine(SwitchNode site) {
+  private void quarantine(SwitchNode switchNode) {
     Engine engine = cluster.engine();
     long ahead = referee.ledger().ownership().epoch().value() + 1_000_000;
-    site.takeStrayEpoch(engine.dice().oneOf(List.of(ahead, Long.MIN_VALUE + 1)));
+    switchNode.takeStrayEpoch(engine.dice().oneOf(List.of(ahead, Long.MIN_VALUE + 1)));
     engine.runFor(SECOND);
     restartAllControllers();
     engine.runFor(AFTERMATH_MICROS);
     for (ControllerProcess process : cluster.runningControllers()) {
       for (SwitchNode other : cluster.sites()) {
         Check.ONE_AGENT_STOPS_NO_OTHER.require(
-            process.core().reaches(other.id()) == (other != site),
-            () -> "%s has a stray epoch, and %s is wrong about %s".formatted(site, process, other));
+            process.core().reaches(other.id()) == (other != switchNode),
+            () ->
+                "%s has a stray epoch, and %s is wrong about %s"
+                    .formatted(switchNode, process, other));
       }
     }
     TenantHistory tenant = engine.dice().oneOf(referee.histories());
     requireCommittedUnlessFull(operators.submit(tenant, Amendment.NOTHING, Stage.COMMITTED));
-    administrator.release(List.of(site.id()), false);
-    settling.await("after " + site + " was released");
+    administrator.release(List.of(switchNode.id()), false);
+    settling.await("after " + switchNode + " was released");
     Check.ONE_AGENT_STOPS_NO_OTHER.require(
-        !referee.ledger().ownership().epoch().isBefore(site.storedEpoch()),
-        () -> site + " was released, and still has epoch " + site.storedEpoch() + " on its disk");
+        !referee.ledger().ownership().epoch().isBefore(switchNode.storedEpoch()),
+        () ->
+            switchNode
+                + " was released, and still has epoch "
+                + switchNode.storedEpoch()
+                + " on its disk");
   }
 
   /**
@@ -414,9 +428,11 @@ record Finale(
     return !fitsNow && fitsUnpinned;
   }
 
-  private long freeRows(SwitchNode site) {
-    return referee.ledger().fabric().require(site.id()).capacity()
-        - site.flows().stream().filter(flow -> flow.table() == PipelineLayout.VERSIONS).count();
+  private long freeRows(SwitchNode switchNode) {
+    return referee.ledger().fabric().require(switchNode.id()).capacity()
+        - switchNode.flows().stream()
+            .filter(flow -> flow.table() == PipelineLayout.VERSIONS)
+            .count();
   }
 
   /** Even a deletion needs a row in the table of versions, which may be full. */

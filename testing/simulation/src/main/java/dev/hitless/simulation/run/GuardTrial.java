@@ -79,7 +79,7 @@ final class GuardTrial {
     guards().forEach(this::insistOnRemoving);
     settle("after all guards were removed");
     require(
-        cluster.sites().stream().allMatch(site -> entriesOn(site).isEmpty()),
+        cluster.sites().stream().allMatch(switchNode -> entriesOn(switchNode).isEmpty()),
         "a guard that was removed is still on a switch");
   }
 
@@ -110,14 +110,14 @@ final class GuardTrial {
   }
 
   /** An entry under another cookie takes the place of a guard's. */
-  private void overwrite(SwitchNode site) {
-    List<Flow> before = entriesOn(site);
+  private void overwrite(SwitchNode switchNode) {
+    List<Flow> before = entriesOn(switchNode);
     Flow victim = before.getFirst();
-    var flows = new ArrayList<>(site.flows());
+    var flows = new ArrayList<>(switchNode.flows());
     flows.add(new Flow(victim.table(), victim.priority(), 1L << 40, victim.match(), List.of()));
-    site.stranger().restore(flows);
+    switchNode.stranger().restore(flows);
     engine.runFor(2 * SECOND);
-    require(entriesOn(site).containsAll(before), "an overwritten guard was not put back");
+    require(entriesOn(switchNode).containsAll(before), "an overwritten guard was not put back");
   }
 
   private void letOneExpire(Guard lasting) {
@@ -132,7 +132,7 @@ final class GuardTrial {
     require(engine.nowMicros() - begunMicros >= LIFE_MICROS, "a guard expired early");
     engine.runFor(2 * SECOND);
     require(
-        cluster.sites().stream().allMatch(site -> entriesOn(site).size() == 1),
+        cluster.sites().stream().allMatch(switchNode -> entriesOn(switchNode).size() == 1),
         "a guard that has expired is still on a switch");
   }
 
@@ -246,8 +246,8 @@ final class GuardTrial {
         2 * SECOND);
   }
 
-  private static List<Flow> entriesOn(SwitchNode site) {
-    return site.flows().stream()
+  private static List<Flow> entriesOn(SwitchNode switchNode) {
+    return switchNode.flows().stream()
         .filter(flow -> flow.table() == PipelineLayout.STAMPS && flow.cookie() == 0)
         .toList();
   }

@@ -217,7 +217,7 @@ final class HealthTrial {
     return map().owners().stream().distinct().sorted().toList();
   }
 
-  private static int shardsOf(ControllerNode node, Ownership map) {
-    return Collections.frequency(map.owners(), node.id());
+  private static int shardsOf(ControllerNode node, Ownership ownership) {
+    return Collections.frequency(ownership.owners(), node.id());
   }
 }

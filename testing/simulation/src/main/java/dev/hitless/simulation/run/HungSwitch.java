@@ -15,23 +15,23 @@ record HungSwitch(Finale finale, Cluster cluster) {
   private static final long HANG_NOTICED_MICROS = 4 * SECOND;
   private static final long HANG_MICROS = 12 * SECOND;
 
-  void play(SwitchNode site) {
+  void play(SwitchNode switchNode) {
     cluster.engine().runFor(CALM_MICROS);
-    site.frozen().lastFor(HANG_MICROS);
+    switchNode.frozen().lastFor(HANG_MICROS);
     cluster.engine().runFor(HANG_NOTICED_MICROS);
-    requireReached(site, false);
-    finale.commitWithout(site);
-    cluster.engine().runUntil(() -> !site.frozen().isOn(), HANG_MICROS);
+    requireReached(switchNode, false);
+    finale.commitWithout(switchNode);
+    cluster.engine().runUntil(() -> !switchNode.frozen().isOn(), HANG_MICROS);
     cluster.engine().runFor(SECOND / 4);
-    requireReached(site, true);
-    finale.settling().await("after " + site + " woke");
+    requireReached(switchNode, true);
+    finale.settling().await("after " + switchNode + " woke");
   }
 
-  private void requireReached(SwitchNode site, boolean expected) {
+  private void requireReached(SwitchNode switchNode, boolean expected) {
     for (ControllerProcess process : cluster.runningControllers()) {
       Check.REACHABLE_IS_TRUE.require(
-          process.core().reaches(site.id()) == expected,
-          () -> "%s takes %s for %sreachable".formatted(process, site, expected ? "un" : ""));
+          process.core().reaches(switchNode.id()) == expected,
+          () -> "%s takes %s for %sreachable".formatted(process, switchNode, expected ? "un" : ""));
     }
   }
 }

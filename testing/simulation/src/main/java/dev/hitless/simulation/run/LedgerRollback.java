@@ -145,9 +145,9 @@ record LedgerRollback(
   /** To before the first tenant, with every switch silent. New tenants with no rules need none. */
   private void goBackUnnoticed() {
     cluster.controllers().forEach(ControllerNode::crash);
-    for (SwitchNode site : cluster.sites()) {
-      site.unattended().lastFor(2 * NOTICE_MICROS);
-      site.killAgents();
+    for (SwitchNode switchNode : cluster.sites()) {
+      switchNode.unattended().lastFor(2 * NOTICE_MICROS);
+      switchNode.killAgents();
     }
     RollbackWatch watch = goBackTo(1);
     cluster.controllers().forEach(ControllerNode::start);
@@ -214,7 +214,7 @@ record LedgerRollback(
 
   private Map<SwitchId, List<Flow>> tables() {
     var tables = new TreeMap<SwitchId, List<Flow>>();
-    cluster.sites().forEach(site -> tables.put(site.id(), site.flows()));
+    cluster.sites().forEach(switchNode -> tables.put(switchNode.id(), switchNode.flows()));
     return tables;
   }
 }

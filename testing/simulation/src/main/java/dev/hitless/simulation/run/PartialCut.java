@@ -81,11 +81,11 @@ record PartialCut(Finale finale, Cluster cluster) {
 
   private void cutSwitches() {
     Dice dice = cluster.engine().dice();
-    for (SwitchNode site : cluster.sites()) {
+    for (SwitchNode switchNode : cluster.sites()) {
       ControllerNode kept = anyController();
       for (ControllerNode each : dice.someOf(cluster.controllers(), 60)) {
         if (each != kept) {
-          cutBothWays(each.host(), site.host());
+          cutBothWays(each.host(), switchNode.host());
         }
       }
     }

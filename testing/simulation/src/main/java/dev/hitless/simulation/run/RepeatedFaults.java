@@ -19,10 +19,10 @@ record RepeatedFaults(Finale finale, Cluster cluster) {
   /** A write that is held up on the old stream arrives after later ones on the new. */
   void redialUnderCommits(TenantHistory tenant) {
     for (int round = 0; round < ROUNDS; round++) {
-      for (SwitchNode site : cluster.sites()) {
-        cluster.markTroubled(site);
+      for (SwitchNode switchNode : cluster.sites()) {
+        cluster.markTroubled(switchNode);
         for (ControllerNode controller : cluster.controllers()) {
-          site.agents().forEach(agent -> agent.redial(controller, ROUND_MICROS));
+          switchNode.agents().forEach(agent -> agent.redial(controller, ROUND_MICROS));
         }
       }
       for (long micros = 0; micros < ROUND_MICROS; micros += COMMIT_GAP_MICROS) {
@@ -36,13 +36,13 @@ record RepeatedFaults(Finale finale, Cluster cluster) {
   /** Packets meet the blank tables, so the flow cache drops them when the slices come back. */
   void rebootUnderTraffic() {
     var traffic = new Traffic(cluster, finale.referee());
-    for (SwitchNode site : cluster.sites()) {
-      cluster.markTroubled(site);
-      site.killAgents();
-      site.loseDisk().reboot();
+    for (SwitchNode switchNode : cluster.sites()) {
+      cluster.markTroubled(switchNode);
+      switchNode.killAgents();
+      switchNode.loseDisk().reboot();
       traffic.burst();
       cluster.engine().runFor(ROUND_MICROS);
-      finale.settling().await("after " + site + " rebooted under traffic");
+      finale.settling().await("after " + switchNode + " rebooted under traffic");
     }
   }
 }

@@ -40,7 +40,7 @@ record StalledTransit(Finale finale, Cluster cluster) {
           .findFirst()
           .ifPresent(
               id -> {
-                if (cluster.scenario().tuning().graceMs() >= MIN_GRACE_MS) {
+                if (cluster.scenario().coreSettings().graceMs() >= MIN_GRACE_MS) {
                   commitDuringStall(tenant, old, id);
                 }
                 commitDuringLongStall(tenant, cluster.site(id));
@@ -65,7 +65,7 @@ record StalledTransit(Finale finale, Cluster cluster) {
       finale.operators().submit(tenant, Amendment.NOTHING, Stage.COLLECTED);
       engine.runFor(gapMicros);
     }
-    engine.runFor(cluster.scenario().tuning().graceMs() / 2 * MILLISECOND);
+    engine.runFor(cluster.scenario().coreSettings().graceMs() / 2 * MILLISECOND);
     var live = finale.referee().ledger().tenantOrUnborn(tenant.id()).live();
     Check.NO_COMMITTED_FLOW_REMOVED.require(
         live.getFirst().version().equals(old),
@@ -78,7 +78,7 @@ record StalledTransit(Finale finale, Cluster cluster) {
   /** Changes that go to the workers share no wave, so each of them needs one of the 32 rows. */
   private long busyGapMicros() {
     boolean shareWaves =
-        cluster.scenario().tuning().inlineSteps() == CoreSettings.DEFAULT.inlineSteps();
+        cluster.scenario().coreSettings().inlineSteps() == CoreSettings.DEFAULT.inlineSteps();
     return (shareWaves ? 50 : 400) * MILLISECOND;
   }
 

@@ -24,24 +24,25 @@ record UncabledLink(Finale finale, Cluster cluster) {
   /** Longer than any stream's end takes to be noticed. */
   private static final long AFTERMATH_MICROS = 6 * SECOND;
 
-  void play(SwitchNode site) {
+  void play(SwitchNode switchNode) {
     Engine engine = cluster.engine();
     TenantHistory tenant = engine.dice().oneOf(finale.referee().histories());
     List<Integer> ports =
-        List.copyOf(cluster.scenario().cabling().require(site.id()).links().keySet());
+        List.copyOf(cluster.scenario().cabling().require(switchNode.id()).links().keySet());
     finale.emptyEveryTenant();
     engine.runFor(AFTERMATH_MICROS);
 
     int port = engine.dice().oneOf(ports);
-    site.unplugCable(port, UNPLUGGED_MICROS);
+    switchNode.unplugCable(port, UNPLUGGED_MICROS);
     var over = new Action.Output(port, Action.Output.NO_VLAN, Action.Output.KEEP_DSCP);
-    var item = new Item(site.id(), new Rule(2, Match.ALL, over));
+    var item = new Item(switchNode.id(), new Rule(2, Match.ALL, over));
     requireWait(tenant, Amendment.putting(List.of(item)), "the link at port " + port);
 
     // For all that the controllers can tell, it is a clone.
-    ports.forEach(each -> site.unplugCable(each, UNPLUGGED_MICROS));
-    site.loseDisk().reboot();
-    requireWait(tenant, Operators.addingRule(site.id(), 1), "a link of the blank " + site);
+    ports.forEach(each -> switchNode.unplugCable(each, UNPLUGGED_MICROS));
+    switchNode.loseDisk().reboot();
+    requireWait(
+        tenant, Operators.addingRule(switchNode.id(), 1), "a link of the blank " + switchNode);
   }
 
   private void requireWait(TenantHistory tenant, Amendment amendment, String link) {

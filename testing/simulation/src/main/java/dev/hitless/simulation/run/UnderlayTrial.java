@@ -125,7 +125,9 @@ record UnderlayTrial(
       next.getLinksBuilderList().forEach(link -> link.setDraining(dice().percent(30)));
       next.getSwitchesBuilderList().forEach(each -> each.setDraining(dice().percent(15)));
       administrator.insistOn(next.build());
-      cluster.sites().forEach(site -> site.frozen().lastFor(dice().between(0, 150) * MILLISECOND));
+      cluster
+          .sites()
+          .forEach(switchNode -> switchNode.frozen().lastFor(dice().between(0, 150) * MILLISECOND));
       engine().after(dice().between(0, 200) * MILLISECOND, this::restartSomething);
       requireNoLossFor(1_500 * MILLISECOND);
     }
@@ -156,8 +158,8 @@ record UnderlayTrial(
       var ends =
           Stream.of(link.getA(), link.getB()).map(end -> FabricSpecs.port(end).switchId()).toList();
       cluster.sites().stream()
-          .filter(site -> !ends.contains(site.id()))
-          .forEach(site -> site.frozen().lastFor(300 * MILLISECOND));
+          .filter(switchNode -> !ends.contains(switchNode.id()))
+          .forEach(switchNode -> switchNode.frozen().lastFor(300 * MILLISECOND));
       administrator.insistOn(next.build());
       requireNoLossFor(400 * MILLISECOND);
     }
@@ -175,20 +177,20 @@ record UnderlayTrial(
   }
 
   /** Its BFD sessions come up at once, and no controller is there to turn the routes away. */
-  private void returnBlank(SwitchNode site) {
+  private void returnBlank(SwitchNode switchNode) {
     List<Port> entrances =
-        cabling().require(site.id()).links().values().stream()
+        cabling().require(switchNode.id()).links().values().stream()
             .map(Fabric.LinkEnd::peer)
             .filter(
                 end ->
                     cabling().require(end.switchId()).links().values().stream()
-                        .anyMatch(link -> !link.peer().switchId().equals(site.id())))
+                        .anyMatch(link -> !link.peer().switchId().equals(switchNode.id())))
             .filter(this::isChosen)
             .toList();
     cluster.members().forEach(ControllerNode::crash);
-    site.loseDisk().reboot();
+    switchNode.loseDisk().reboot();
     for (boolean isDown : List.of(true, false)) {
-      site.tellNeighboursOfBfd(isDown);
+      switchNode.tellNeighboursOfBfd(isDown);
       engine().runFor(SECOND / 4);
     }
     if (dice().percent(50)) {
@@ -196,12 +198,13 @@ record UnderlayTrial(
     }
     engine().runFor(SECOND);
     require(
-        entrances.stream().noneMatch(this::isChosen), site + " has no routes, and is sent frames");
+        entrances.stream().noneMatch(this::isChosen),
+        switchNode + " has no routes, and is sent frames");
     cluster.members().forEach(ControllerNode::start);
-    settling.await("after " + site + " came back blank");
+    settling.await("after " + switchNode + " came back blank");
     require(
         runUntil(() -> entrances.stream().allMatch(this::isChosen), LONGEST_HOLD_MICROS),
-        site + " has its routes, and is still avoided");
+        switchNode + " has its routes, and is still avoided");
   }
 
   private boolean isChosen(Port end) {

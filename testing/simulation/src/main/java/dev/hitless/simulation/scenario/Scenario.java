@@ -20,7 +20,7 @@ import java.util.List;
 public record Scenario(
     Fabric cabling,
     int controllers,
-    CoreSettings tuning,
+    CoreSettings coreSettings,
     int tenants,
     int vlans,
     int commits,
@@ -64,7 +64,7 @@ public record Scenario(
   /** Many tenants of one owner, which lets out one wave at a time. Nothing fails. */
   public static Scenario crowded(Dice dice) {
     CoreSettings usual = CoreSettings.DEFAULT;
-    var tuning =
+    var coreSettings =
         new CoreSettings(
             1,
             usual.silenceMs(),
@@ -80,7 +80,7 @@ public record Scenario(
             // Enough for one change of a rule, and for any number of empty ones.
             199);
     return new Scenario(
-        Blueprint.draw(dice), dice.oneOf(1, 3), tuning, 30, 1, 0, 0, 0, Weather.FAIR);
+        Blueprint.draw(dice), dice.oneOf(1, 3), coreSettings, 30, 1, 0, 0, 0, Weather.FAIR);
   }
 
   private static CoreSettings drawTuning(Dice dice) {
@@ -136,6 +136,6 @@ public record Scenario(
             faults,
             stormMicros / SECOND,
             weather,
-            tuning);
+            coreSettings);
   }
 }

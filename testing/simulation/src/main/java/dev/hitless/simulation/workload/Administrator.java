@@ -64,14 +64,14 @@ public final class Administrator {
   }
 
   /** From now on, runs the command whenever the ledger binds that switch to other hardware. */
-  public void keepReplaced(SwitchNode site) {
+  public void keepReplaced(SwitchNode switchNode) {
     engine.repeat(
         () -> SECOND / 4,
         () -> true,
         () -> {
-          if (!referee.ledger().bindings().of(site.id()).allows(site.datapath())) {
-            var replace = ReplaceHardware.newBuilder().setSwitch(site.id().value());
-            replace.setDatapathId(site.datapath().value());
+          if (!referee.ledger().bindings().of(switchNode.id()).allows(switchNode.datapath())) {
+            var replace = ReplaceHardware.newBuilder().setSwitch(switchNode.id().value());
+            replace.setDatapathId(switchNode.datapath().value());
             send(AdminRecord.newBuilder().setReplaceHardware(replace).build());
           }
         });
@@ -144,11 +144,12 @@ public final class Administrator {
   }
 
   private void raiseLevel(ControllerNode asked, Controller core, int level) {
-    Ownership map = core.ledger().ownership();
-    if (map.shardCount() > 0 && map.level() < level) {
+    Ownership ownership = core.ledger().ownership();
+    if (ownership.shardCount() > 0 && ownership.level() < level) {
       engine.reach(RarePath.LEVEL_RAISE_PROPOSED);
-      var record = LedgerRecord.newBuilder().setAuthor(asked.id().value()).setLevel(map.level());
-      cluster.log().append(asked, record.setOwnership(map.raisedTo(level)).build());
+      var record =
+          LedgerRecord.newBuilder().setAuthor(asked.id().value()).setLevel(ownership.level());
+      cluster.log().append(asked, record.setOwnership(ownership.raisedTo(level)).build());
     }
   }
 
@@ -166,7 +167,7 @@ public final class Administrator {
   }
 
   /** From then on, ends its quarantine and any hold. */
-  public void releaseAfter(SwitchNode site, long micros) {
+  public void releaseAfter(SwitchNode switchNode, long micros) {
     engine.after(
         micros,
         () -> {
@@ -177,10 +178,10 @@ public final class Administrator {
           if (quarantines.isHeld()) {
             send(AdminRecord.newBuilder().setResume(Resume.getDefaultInstance()).build());
           }
-          if (quarantines.current().containsKey(site.id())) {
-            release(List.of(site.id()), false);
+          if (quarantines.current().containsKey(switchNode.id())) {
+            release(List.of(switchNode.id()), false);
           }
-          releaseAfter(site, SECOND / 4);
+          releaseAfter(switchNode, SECOND / 4);
         });
   }
 

@@ -82,7 +82,7 @@ public final class Operators {
 
   /** Between commits that come faster than their versions are collected. */
   public long hotGapMicros() {
-    return Math.max(5, cluster.scenario().tuning().graceMs() / 16) * MILLISECOND;
+    return Math.max(5, cluster.scenario().coreSettings().graceMs() / 16) * MILLISECOND;
   }
 
   public void submitSmall(TenantHistory tenant) {
@@ -252,7 +252,7 @@ public final class Operators {
     var amendment =
         Amendment.replacingWith(
             cluster.sites().stream()
-                .flatMap(site -> Amendments.padding(site.id(), number, 1).stream())
+                .flatMap(switchNode -> Amendments.padding(switchNode.id(), number, 1).stream())
                 .toList());
     Call call = commit(tenant, amendment).setWait(Stage.IN_FORCE).setTimeoutMs(timeoutMs).build();
     insisting.add(register(tenant, call, amendment).insist());

@@ -180,7 +180,7 @@ public final class Traffic {
     Packet next = packet.arrivingAt(link.peer().number(), dscp);
     long heldMicros =
         dice.percent(30) ? dice.spread(MILLISECOND, 10 * SECOND) : dice.between(10, 500);
-    if (heldMicros > (1 + cluster.scenario().tuning().graceMs()) * MILLISECOND) {
+    if (heldMicros > (1 + cluster.scenario().coreSettings().graceMs()) * MILLISECOND) {
       engine.reach(RarePath.PACKET_HELD_PAST_THE_GRACE_PERIOD);
     }
     engine.after(

@@ -124,8 +124,10 @@ class CommitBudgetTest {
     node.start();
     engine.runFor(15 * SECOND);
 
-    Ownership map = referee.ledger().ownership();
-    assertThat(map.owners()).filteredOn(node.id()::equals).hasSize(map.shardCount() / 3);
+    Ownership ownership = referee.ledger().ownership();
+    assertThat(ownership.owners())
+        .filteredOn(node.id()::equals)
+        .hasSize(ownership.shardCount() / 3);
     assertThat(cluster.costs().surveyCount() - before)
         .isBetween(5L * (LEAVES + 1), 6L * (LEAVES + 1));
   }
@@ -159,9 +161,9 @@ class CommitBudgetTest {
   }
 
   private ControllerNode otherThanOwner() {
-    Ownership map = referee.ledger().ownership();
+    Ownership ownership = referee.ledger().ownership();
     return cluster.controllers().stream()
-        .filter(node -> !node.id().equals(map.owners().get(map.shardOf(tenant.id()))))
+        .filter(node -> !node.id().equals(ownership.owners().get(ownership.shardOf(tenant.id()))))
         .findFirst()
         .orElseThrow();
   }

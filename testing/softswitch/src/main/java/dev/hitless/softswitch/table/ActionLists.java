@@ -65,7 +65,7 @@ final class ActionLists {
   private static final int WIDTH = 3;
 
   private final Rows cells = new Rows(WIDTH);
-  private Chains index = new Chains(cells, NEXT_IN_BUCKET);
+  private Chains chains = new Chains(cells, NEXT_IN_BUCKET);
 
   int acquire(List<FlowAction> actions) {
     int list = EMPTY;
@@ -126,7 +126,7 @@ final class ActionLists {
     int cell = list;
     while (cell != EMPTY && addUsers(cell, -1) == 0) {
       int rest = rest(cell);
-      index.remove(hash(cell), cell);
+      chains.remove(hash(cell), cell);
       cells.free(cell);
       cell = rest;
     }
@@ -207,7 +207,7 @@ final class ActionLists {
   /** Trades the caller's use of {@code rest} for a use of the longer list. */
   private int prepend(int kind, long operand, int rest) {
     int hash = hash(kind, operand, rest);
-    for (int cell = index.first(hash); cell != EMPTY; cell = index.after(cell)) {
+    for (int cell = chains.first(hash); cell != EMPTY; cell = chains.after(cell)) {
       if (kind(cell) == kind && operand(cell) == operand && rest(cell) == rest) {
         addUsers(cell, 1);
         release(rest);
@@ -219,8 +219,8 @@ final class ActionLists {
     cells.setInt(cell, KIND, kind);
     cells.setInt(cell, REST, rest);
     addUsers(cell, 1);
-    index.add(hash, cell);
-    if (index.outgrown()) {
+    chains.add(hash, cell);
+    if (chains.outgrown()) {
       reindex();
     }
     return cell;
@@ -228,9 +228,9 @@ final class ActionLists {
 
   /** The rows have just grown, which they do only when none is free. */
   private void reindex() {
-    index = new Chains(cells, NEXT_IN_BUCKET);
+    chains = new Chains(cells, NEXT_IN_BUCKET);
     for (int cell = EMPTY + 1; cell < cells.end(); cell++) {
-      index.add(hash(cell), cell);
+      chains.add(hash(cell), cell);
     }
   }
 

@@ -43,7 +43,7 @@ final class FlowTable {
   /** By row, for the few entries that have any. */
   private final Int2ObjectOpenHashMap<RareWords> rareValues = new Int2ObjectOpenHashMap<>(1);
 
-  private Chains index = new Chains(rows, NEXT_IN_BUCKET);
+  private Chains chains = new Chains(rows, NEXT_IN_BUCKET);
   private Groups groups = new Groups(Bits.ZERO, rows, GROUP_COLUMN);
   private int size;
 
@@ -73,7 +73,7 @@ final class FlowTable {
   /** The row of the entry with exactly this identity. */
   int find(int priority, FlowMatch match) {
     int hash = hash(match.values(), Shapes.coarse(match.masks()));
-    for (int row = index.first(hash); row != NONE; row = index.after(row)) {
+    for (int row = chains.first(hash); row != NONE; row = chains.after(row)) {
       if (priority(row) == priority
           && values(row).equals(match.values())
           && masks(row).equals(match.masks())) {
@@ -94,7 +94,7 @@ final class FlowTable {
       return best;
     }
     for (Bits coarse : coarseShapes.inUse()) {
-      for (int row = index.first(hash(headers, coarse)); row != NONE; row = index.after(row)) {
+      for (int row = chains.first(hash(headers, coarse)); row != NONE; row = chains.after(row)) {
         best = better(best, row, headers);
       }
     }
@@ -120,7 +120,7 @@ final class FlowTable {
     Bits masks = flow.match().masks();
     int row = rows.allocate();
     Bits sharedMasks = size == 0 ? masks : masks.and(groups.sharedMasks);
-    if (index.outgrown() || !sharedMasks.equals(groups.sharedMasks)) {
+    if (chains.outgrown() || !sharedMasks.equals(groups.sharedMasks)) {
       reindex(sharedMasks);
     }
     flow.match().values().write(rows.page(row), rows.offset(row));
@@ -146,7 +146,7 @@ final class FlowTable {
 
   void remove(int row) {
     Bits masks = masks(row);
-    index.remove(hash(values(row), Shapes.coarse(masks)), row);
+    chains.remove(hash(values(row), Shapes.coarse(masks)), row);
     groups.remove(groups.of(values(row)), row);
     actionLists.release(rows.getInt(row, ACTIONS));
     shapes.release(masks);
@@ -164,13 +164,13 @@ final class FlowTable {
 
   /** Rare: the rows must double, or the shared masks lose a bit, which they don't get back. */
   private void reindex(Bits sharedMasks) {
-    index = new Chains(rows, NEXT_IN_BUCKET);
+    chains = new Chains(rows, NEXT_IN_BUCKET);
     groups = new Groups(sharedMasks, rows, GROUP_COLUMN);
     select(FlowFilter.ALL, this::addToIndexes);
   }
 
   private void addToIndexes(int row) {
-    index.add(hash(values(row), Shapes.coarse(masks(row))), row);
+    chains.add(hash(values(row), Shapes.coarse(masks(row))), row);
     groups.add(groups.of(values(row)), row);
   }
 
