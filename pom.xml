@@ -25,6 +25,7 @@
     <module>testing/lab</module>
     <module>testing/simulation</module>
     <module>cli</module>
+    <module>testing/rig</module>
   </modules>
 
   <properties>

@@ -24,33 +24,11 @@
     </dependency>
     <dependency>
       <groupId>dev.hitless</groupId>
-      <artifactId>hitless-softswitch</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.hitless</groupId>
       <artifactId>hitless-client</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.hitless</groupId>
-      <artifactId>hitless-lab</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.hitless</groupId>
-      <artifactId>hitless-simulation</artifactId>
     </dependency>
     <dependency>
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.junit.platform</groupId>
-      <artifactId>junit-platform-launcher</artifactId>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>dev.hitless</groupId>
@@ -121,26 +99,6 @@
         <configuration>
           <outputDirectory>${project.build.directory}/lib</outputDirectory>
         </configuration>
-      </plugin>
-      <plugin>
-        <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.6.1</version>
-        <configuration>
-          <argLine>${test.jvm.flags}</argLine>
-          <classesDirectory>${project.build.outputDirectory}</classesDirectory>
-          <redirectTestOutputToFile>true</redirectTestOutputToFile>
-          <systemPropertyVariables>
-            <hitless.root>${project.basedir}/..</hitless.root>
-          </systemPropertyVariables>
-        </configuration>
-        <executions>
-          <execution>
-            <goals>
-              <goal>integration-test</goal>
-              <goal>verify</goal>
-            </goals>
-          </execution>
-        </executions>
       </plugin>
     </plugins>
   </build>

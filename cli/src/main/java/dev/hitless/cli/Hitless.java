@@ -41,6 +41,8 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.ServiceLoader;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -69,6 +71,12 @@ public final class Hitless {
 
   private static final Pattern ASKS_FOR_JSON =
       Pattern.compile("\0(-o|--output)[\0=]?(?i:json)(\0|\\z)");
+
+  private static final Optional<TestRig> TEST_RIG = ServiceLoader.load(TestRig.class).findFirst();
+
+  /** How the rig's commands begin, so that their user can be told what to install. */
+  private static final List<String> TEST_RIG_WORDS =
+      List.of("probe ", "demo ", "lab ", "simulate ", "switch run ", "switch admin ");
 
   /** In the order of the help. */
   static final List<Map.Entry<String, Class<?>>> COMMANDS =
@@ -108,7 +116,8 @@ public final class Hitless {
 
   private static List<Map.Entry<String, Class<?>>> withTestRig(
       List<Map.Entry<String, Class<?>>> own) {
-    return Stream.concat(own.stream(), TestRig.commands().stream()).toList();
+    return Stream.concat(own.stream(), TEST_RIG.stream().flatMap(rig -> rig.commands().stream()))
+        .toList();
   }
 
   public static void main(String[] args) {
@@ -145,7 +154,7 @@ public final class Hitless {
     var root = new CommandLine(new Hitless());
     (named.isEmpty() ? COMMANDS : named).forEach(each -> root.addSubcommand(each.getValue()));
     if (root.getSubcommands().get("switch") instanceof CommandLine switches) {
-      TestRig.switchCommands().forEach(switches::addSubcommand);
+      TEST_RIG.ifPresent(rig -> rig.switchCommands().forEach(switches::addSubcommand));
     }
     root.getSubcommands().values().forEach(Hitless::shareHelp);
     var exitCodes = new LinkedHashMap<String, String>();
@@ -160,7 +169,9 @@ public final class Hitless {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionStrategy(Hitless::execute)
         .setParameterExceptionHandler(Hitless::explain)
-        .setExecutionExceptionHandler(new FailureHandler(TestRig::explains));
+        .setExecutionExceptionHandler(
+            new FailureHandler(
+                failure -> TEST_RIG.filter(rig -> rig.explains(failure)).isPresent()));
   }
 
   /** An unset variable must not stand for the working folder, or for a new request id. */
@@ -201,7 +212,8 @@ public final class Hitless {
   private static int explain(ParameterException mistake, String[] args) {
     CommandLine command = mistake.getCommandLine();
     PrintWriter err = command.getErr();
-    if (TestRig.isMissingFor(args)) {
+    if (TEST_RIG.isEmpty()
+        && TEST_RIG_WORDS.stream().anyMatch((String.join(" ", args) + " ")::startsWith)) {
       err.printf(
           "error: this command is part of the test rig. Unpack hitless-%s-testing.tar.gz over this installation%n",
           Release.NAME);

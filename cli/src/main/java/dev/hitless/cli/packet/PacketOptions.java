@@ -28,9 +28,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The packet that trace and probe follow, by the names of endpoints or by addresses. */
-final class PacketOptions {
+public final class PacketOptions {
   /** A packet, and the attachment where it enters. */
-  record Sending(Port entry, int vlan, Packet packet) {
+  public record Sending(Port entry, int vlan, Packet packet) {
     Sending as(Packet.State state) {
       return new Sending(entry, vlan, packet.as(state));
     }
@@ -104,11 +104,11 @@ final class PacketOptions {
       description = "Use the endpoints' IPv6 addresses.")
   private boolean ipv6;
 
-  String tenant() {
+  public String tenant() {
     return tenant;
   }
 
-  Sending resolve(ClusterSession session, TenantPolicy policy) {
+  public Sending resolve(ClusterSession session, TenantPolicy policy) {
     boolean usesNames = !to.matches(ADDRESS) || !ATTACHMENT.matcher(from).matches();
     return resolve(usesNames ? VersionHistory.fileOf(session, policy).text() : "");
   }

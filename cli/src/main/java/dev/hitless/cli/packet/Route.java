@@ -20,9 +20,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What trace and probe both report, so that the two can be compared. */
-record Route(String tenant, String packet, List<Step> hops, boolean delivered, String ending) {
+public record Route(
+    String tenant, String packet, List<Step> hops, boolean delivered, String ending) {
   /** The last three are null where the packet hit no rule. */
-  record Step(
+  public record Step(
       @JsonProperty("switch") String switchId,
       int inPort,
       @Nullable Integer version,
@@ -31,7 +32,7 @@ record Route(String tenant, String packet, List<Step> hops, boolean delivered, S
       @Nullable String action) {
 
     /** A packet that the underlay has brought comes in by port 0, which no rule names. */
-    static List<Step> along(List<PacketPath.Stop> stops, @Nullable Integer version) {
+    public static List<Step> along(List<PacketPath.Stop> stops, @Nullable Integer version) {
       var steps = new ArrayList<Step>();
       boolean wasCarried = false;
       for (PacketPath.Stop stop : stops) {
@@ -60,41 +61,41 @@ record Route(String tenant, String packet, List<Step> hops, boolean delivered, S
     }
   }
 
-  static String deliveredAt(String switchId, int port, long vlan) {
+  public static String deliveredAt(String switchId, int port, long vlan) {
     String tag = Attachment.describeVlan("VLAN ", vlan == 0 ? Attachment.UNTAGGED : (int) vlan);
     return "Delivered at %s port %d, %s.".formatted(switchId, port, tag);
   }
 
-  static String droppedByRule(String switchId) {
+  public static String droppedByRule(String switchId) {
     return "Dropped by a rule on " + switchId + ".";
   }
 
-  static String droppedByGuard(String switchId, String guard) {
+  public static String droppedByGuard(String switchId, String guard) {
     return "Dropped on %s by the guard %s. See: hitless guard status %2$s"
         .formatted(switchId, guard);
   }
 
-  static String noRuleMatches(String switchId) {
+  public static String noRuleMatches(String switchId) {
     return "Dropped on " + switchId + ": no rule matches.";
   }
 
-  static String noAttachment(String switchId) {
+  public static String noAttachment(String switchId) {
     return "Dropped on " + switchId + ": the tenant has no attachment there.";
   }
 
-  static String firstFragmentWithoutPorts(String switchId) {
+  public static String firstFragmentWithoutPorts(String switchId) {
     return "Dropped on " + switchId + ": a first fragment must hold its ports.";
   }
 
-  static String foreignSource(String switchId) {
+  public static String foreignSource(String switchId) {
     return "Dropped on " + switchId + ": the source is not among that attachment's addresses.";
   }
 
-  static String protocolZero(String switchId) {
+  public static String protocolZero(String switchId) {
     return "Dropped on " + switchId + ": no packet of IP protocol 0 gets in.";
   }
 
-  static String describe(Packet packet) {
+  public static String describe(Packet packet) {
     boolean isIcmp = packet.isIcmp();
     return "ipProto=%d%s %s to %s%s%s"
         .formatted(
@@ -112,7 +113,7 @@ record Route(String tenant, String packet, List<Step> hops, boolean delivered, S
   }
 
   /** Gives the exit code. */
-  int print(OperatorCommand command) {
+  public int print(OperatorCommand command) {
     return print(command, ending);
   }
 

@@ -1,2 +1,2 @@
-/** The commands that follow one packet: trace in the policy, probe through the switches. */
+/** The command that traces one packet through a policy. */
 package dev.hitless.cli.packet;

@@ -16,7 +16,7 @@ class PlantedBugsApplyTest {
   private static final Path ROOT = Path.of("../..");
 
   @ParameterizedTest
-  @ValueSource(strings = {"testing/simulation/planted", "cli/src/test/planted"})
+  @ValueSource(strings = {"testing/simulation/planted", "testing/rig/src/test/planted"})
   void eachBugStillFindsItsLines(String folder) throws IOException {
     try (Stream<Path> files = Files.list(ROOT.resolve(folder))) {
       List<Path> bugs = files.sorted().toList();

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands that the guides show are parsed, and not run. */
 class DocumentedCommandsTest {
-  private static final String SAMPLES = "../packaging/etc/";
+  private static final String SAMPLES = "../../packaging/etc/";
 
   @ParameterizedTest
   @ValueSource(
@@ -31,7 +31,7 @@ class DocumentedCommandsTest {
       })
   void everyCommandAndOptionExists(String page) throws IOException {
     List<List<String>> commands =
-        Guide.at(Path.of("../docs", page + ".md")).blocks().stream()
+        Guide.at(Path.of("../../docs", page + ".md")).blocks().stream()
             .flatMap(String::lines)
             .filter(line -> !line.contains("…"))
             .map(line -> line.replace("--config /etc/hitless/", "--config " + SAMPLES))

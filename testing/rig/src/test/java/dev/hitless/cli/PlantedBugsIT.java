@@ -28,7 +28,7 @@ import org.junit.platform.launcher.listeners.SummaryGeneratingListener;
  */
 class PlantedBugsIT {
   private static final Path ROOT = Path.of(System.getProperty("hitless.root")).toAbsolutePath();
-  private static final Path BUGS = ROOT.resolve("cli/src/test/planted");
+  private static final Path BUGS = ROOT.resolve("testing/rig/src/test/planted");
   private static final int TEST_FAILED = 3;
 
   static List<String> bugs() throws IOException {

@@ -75,7 +75,7 @@ class ModuleRulesTest {
     MAY_USE.forEach(
         (module, allowed) -> {
           Stream<String> others =
-              Stream.concat(MAY_USE.keySet().stream(), Stream.of("cli"))
+              Stream.concat(MAY_USE.keySet().stream(), Stream.of("cli", "rig"))
                   .filter(other -> !other.equals(module) && !allowed.contains(other));
           noClasses()
               .that()
@@ -116,16 +116,14 @@ class ModuleRulesTest {
 
   /** The release archive lacks it. */
   @Test
-  void onlyItsOwnCommandsUseTheTestRig() {
+  void theCommandDoesNotUseTheTestRig() {
     noClasses()
         .that()
         .resideInAPackage("dev.hitless.cli..")
-        .and()
-        .haveNameNotMatching(".*\\.(TestRig|ProbeCommand|EdgeProbe|TracedProbe)\\b.*")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(
-            packages(Stream.of("lab", "simulation", "softswitch", "checker", "testdisk")))
+            packages(Stream.of("rig", "lab", "simulation", "softswitch", "checker", "testdisk")))
         .check(CODE);
   }
 

@@ -1,4 +1,4 @@
-package dev.hitless.cli.packet;
+package dev.hitless.rig;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 

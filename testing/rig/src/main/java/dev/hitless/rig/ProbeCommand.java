@@ -1,11 +1,13 @@
-package dev.hitless.cli.packet;
+package dev.hitless.rig;
 
 import dev.hitless.agent.core.pipeline.GuardEntries;
 import dev.hitless.agent.core.pipeline.Ipv6Matches;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.RuleFlows;
 import dev.hitless.cli.guard.GuardCommand;
+import dev.hitless.cli.packet.PacketOptions;
 import dev.hitless.cli.packet.PacketOptions.Sending;
+import dev.hitless.cli.packet.Route;
 import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;

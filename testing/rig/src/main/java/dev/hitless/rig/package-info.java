@@ -1,0 +1,2 @@
+/** What the test rig adds to the hitless command. */
+package dev.hitless.rig;
