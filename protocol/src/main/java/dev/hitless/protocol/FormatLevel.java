@@ -25,8 +25,11 @@ public final class FormatLevel {
   /** The level of release 0.6.0. */
   public static final int SIXTH_RELEASE = 9;
 
+  /** The level of release 0.7.0. */
+  public static final int SEVENTH_RELEASE = 10;
+
   /** The highest level that this build understands. */
-  public static final int SUPPORTED = SIXTH_RELEASE;
+  public static final int SUPPORTED = SEVENTH_RELEASE;
 
   /** Why nothing is committed at {@link #FIRST_RELEASE}, whose data still opens and replicates. */
   public static final String TOO_OLD_TO_COMMIT =
