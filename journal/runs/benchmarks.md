@@ -18,7 +18,7 @@ The table is older than the fixes of 0.2.0, whose cost is in M and N. Its last c
 
 | | goal | reached | baseline | |
 |---|---|---|---|---|
-| Promises broken, in any run | 0 | 0 in A to L. On earlier commits, probes were dropped [on a starved machine](../starved-machine.md), [in a starved `chaos` on Open vSwitch](lab-runs.md#runs-on-open-vswitch), [three in `chaos` on many machines](many-machines.md#chaos), and 929,290 while tables were refilled [after every switch lost power](many-machines.md#power-loss). **That last run failed, and nothing since is shown to mend it** | 0 | met in these runs |
+| Promises broken, in any run | 0 | 0 in A to L. On earlier commits, probes were dropped [on a starved machine](../decisions/starved-machine.md), [in a starved `chaos` on Open vSwitch](lab-runs.md#runs-on-open-vswitch), [three in `chaos` on many machines](many-machines.md#chaos), and 929,290 while tables were refilled [after every switch lost power](many-machines.md#power-loss). **That last run failed, and nothing since is shown to mend it** | 0 | met in these runs |
 | **`release`: p99** | **250** | **106**: 98, 113, 99 (A). 164 on 14 machines; 186 and 165 on 34 (F) | 153: 162, 151, 143 (A). 281 on 14 machines (F) | **met** |
 | `steady`: p99 of `small`; of `path` | 25 | 31; 36 (B) | 40; 46 (B) | **missed** |
 | `steady`: p99 of `wide`; of `pinpoint` | 100 | 147; 33, of under 50 commits each (B). Of over 1,000 each at a quarter size: 132; 54 to 65 (B′) | 150; 43 (B). 133; 67 to 74 (B′) | `wide` **missed** |
@@ -44,9 +44,9 @@ The table is older than the fixes of 0.2.0, whose cost is in M and N. Its last c
 
 **What is in the way.**
 
-- For `small` and `path` in `steady`, the floor: its p99 alone is 22 to 32 ms in B. [A single ledger write](../one-ledger-write.md) saved 4 ms and was not kept.
-- For `wide`, the owner's one deciding thread checks and records 10,000 rules, and then the slowest of 500 switches decides. [The journal](../where-a-commit-spends-its-time.md) has each step.
-- For `burst` and capacity, probably the machine's CPU. That is unproven: each keeps only 21 to 23 of its 32 virtual cores busy, of which the controllers take 7 to 9, and the agents, switches and lab the rest. [Relieving the deciding threads](../store-writes.md) didn't help.
+- For `small` and `path` in `steady`, the floor: its p99 alone is 22 to 32 ms in B. [A single ledger write](../decisions/one-ledger-write.md) saved 4 ms and was not kept.
+- For `wide`, the owner's one deciding thread checks and records 10,000 rules, and then the slowest of 500 switches decides. [The journal](../decisions/where-a-commit-spends-its-time.md) has each step.
+- For `burst` and capacity, probably the machine's CPU. That is unproven: each keeps only 21 to 23 of its 32 virtual cores busy, of which the controllers take 7 to 9, and the agents, switches and lab the rest. [Relieving the deciding threads](../decisions/store-writes.md) didn't help.
 - `burst`'s slowest commits fall in its first three seconds, probably while code is being compiled; but later seconds have commits of 200 to 400 ms too.
 - For a kill at the peak, two controllers do the work of three, on a machine where the third is starting again. Commits stay slow until the burst ends.
 - Collection is a further record and a further round to the switches after a grace period of 500 ms, so it is late whenever commits are.
@@ -141,12 +141,12 @@ scripts/benchmark e92d93a c171da5 burst --scale 0.25 --seconds 20 --seed 971    
 |---|---|---|---|---|---|---|
 | Full size, about `173ce01`; builds ran beside it | 67 | 633 | 682 | 1,147 | 1,655 | 983 |
 | Full size, `d3c850e` | 62 | 540 | 626 | 1,335 | 2,074 | 1,350 |
-| Full size, `7ab4459`, which has [a writer that was removed](../store-writes.md); builds ran beside it | 107 | 1,129 | 1,170 | 1,857 | 3,157 | 1,615 |
+| Full size, `7ab4459`, which has [a writer that was removed](../decisions/store-writes.md); builds ran beside it | 107 | 1,129 | 1,170 | 1,857 | 3,157 | 1,615 |
 | A quarter, baseline | 202, 251, 168 | 786; 1,408; 985 | 855; 1,844; 1,080 | 1,490; 1,595; 1,982 | 1,951; 2,323; 2,781 | 1,255; 1,515; 1,383 |
 | A quarter, `c171da5` | 201, 179, 184 | 961; 1,497; 1,573 | 1,102; 1,989; 2,346 | 1,162; 1,116; 1,129 | 1,517; 1,787; 2,031 | 1,381; 1,463; 1,501 |
 
-In all three rounds the later commit is better across the kill, and **worse in the tail of the first round**. We haven't found out why; the [throttle](../admitting-by-delay.md) and the
-[window](../wide-waves.md) both make some commits wait when the cluster falls behind. Those runs warmed up for 5 s and not 10. Other full-size runs are in [the journal](../collectors-and-pages.md).
+In all three rounds the later commit is better across the kill, and **worse in the tail of the first round**. We haven't found out why; the [throttle](../decisions/admitting-by-delay.md) and the
+[window](../decisions/wide-waves.md) both make some commits wait when the cluster falls behind. Those runs warmed up for 5 s and not 10. Other full-size runs are in [the journal](../decisions/collectors-and-pages.md).
 
 During the kill in the third row, `hitless_switches_unreconciled` was back at 0 on both survivors 1.7 s after the shards had moved.
 
@@ -182,7 +182,7 @@ commits. With no fault of a controller, **the later commit is no faster**, and i
 | `7ab4459`, with the writer | 11; 40 | 12; 45 | 16; 50 | 22; 59 | 38; **88** | 292; 1,238 |
 | baseline\* | 11; 39 | 13; 45 | 19; 54 | 36; 82 | 68; **211** | 1,692; 4,954 |
 
-The machine was quiet; [one more run](../store-writes.md) was not. At 5,000 a second the lab always stopped sending, with 10,000 unanswered. All that it had sent were committed.
+The machine was quiet; [one more run](../decisions/store-writes.md) was not. At 5,000 a second the lab always stopped sending, with 10,000 unanswered. All that it had sent were committed.
 
 \* The baseline's own lab can't give up or time a recovery. So in H to K it was started by the later lab, and with the later JVM flags, by adding
 `--class-path "$(scripts/build-commit e92d93a)/cli/target/lib/*"` and, in all but I, `--controller-jvm=-Xmx3g`.
@@ -197,7 +197,7 @@ HITLESS_JAVA_OPTS=-Xmx48g ./hitless lab run --workload w --report soak.json \
 
 **`c171da5` passed**: 72,000 commits under 76 million probes and 27 faults, with none refused and no promise broken. Smaller labs shared the machine, at a load average of 40 to 120.
 Apart from the cold start, the slowest commit took 3.5 s, as another lab started. The cold start came when the machine was busiest: commits flowed after 58 s, the slowest took 77 s, and it took two minutes to catch up. That sets the run's p99, which is 33 s; the p50 is 19 ms.
-An earlier soak (`df5adea`, seed 9100) **failed**, with 292 commits timed out at that point, and led to [a fix](../starved-machine.md#a-cold-start-at-full-size).
+An earlier soak (`df5adea`, seed 9100) **failed**, with 292 commits timed out at that point, and led to [a fix](../decisions/starved-machine.md#a-cold-start-at-full-size).
 
 | medians of five minutes, MiB | from 10 min | 25 min | 40 min | 55 min |
 |---|---|---|---|---|
@@ -227,7 +227,7 @@ echo '{"atMs":5000,"do":"killController","forMs":3000,"target":"all"}' > w/fault
 ./hitless lab run --workload w --report report.json --warm-up-s 3
 ```
 
-On `d3c850e` and a quiet machine nothing was refused, and the slowest commit took 23 s. On `5ee9665`, at a load average of 140, **578 of 1,200 timed out**. With [the fix](../starved-machine.md#a-cold-start-at-full-size),
+On `d3c850e` and a quiet machine nothing was refused, and the slowest commit took 23 s. On `5ee9665`, at a load average of 140, **578 of 1,200 timed out**. With [the fix](../decisions/starved-machine.md#a-cold-start-at-full-size),
 beside 64 busy loops and at a load average of 105, nothing was refused, and the slowest commit took 47 s.
 
 The baseline\* had a nearly quiet machine, `--seed 9601 --seconds 150`, and the faults below, of which the last waited until the controllers had recovered. It refused nothing, and its slowest commit took 21 s. **It restarts sooner** than the later commits did.

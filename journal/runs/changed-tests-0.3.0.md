@@ -45,4 +45,4 @@ Tests that only followed a new signature, and planted bugs that only followed th
 | `RollingAgentUpgrade` | `62c1bdfe` | Stricter: 503s had hidden its planted bug, and each commit must now be made in its own time |
 | `StallClockTest`, `SwitchTroubleIT`, `OperatorIT`, `ReleaseIT`, `OpenVswitchConformanceTest`, `flow-restore-wait-ignored` | `efd091f5`, `b55ac1df`, `f461a94f`, `026d35e5`, `fa9ce386` | As strict: each follows a change of the product or takes a race out, and keeps its assertion |
 | The contract's VLANs | `3c5177ee` | As strict. The new tests of matches had run the shared counter past 4,094, and had only been tried by themselves |
-| `Operators.beginNothingUnasked` | with [two late seeds](../two-seeds-after-the-merge.md) | As strict: no check changed. Only a straggler whose id has no outcome is left out, and only in the last trial A later reading found it [slightly looser](../two-seeds-after-the-merge.md) |
+| `Operators.beginNothingUnasked` | with [two late seeds](../bugs/two-seeds-after-the-merge.md) | As strict: no check changed. Only a straggler whose id has no outcome is left out, and only in the last trial A later reading found it [slightly looser](../bugs/two-seeds-after-the-merge.md) |

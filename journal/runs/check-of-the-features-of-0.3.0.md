@@ -40,7 +40,7 @@ and from it were dropped until 0.1 s after it woke. The likely cause is that the
 | gap | now |
 |---|---|
 | No 503 was questioned | `needless-503` and `no-outcome`, each with a forgery that it notices. The runs above had neither. The kept record of seed 45021 has six of the second, most of them on starved controllers after a cold start |
-| The simulation missed the planted wrong clock, and its last trial dropped some reuses of ids | [Both are mended](../two-seeds-after-the-merge.md) |
+| The simulation missed the planted wrong clock, and its last trial dropped some reuses of ids | [Both are mended](../bugs/two-seeds-after-the-merge.md) |
 | The strict chaos excused dropped probes and wrong refusals | It excuses nothing |
 
 Under dense faults only 100 to 400 commits of a run meet 7 s with no fault at all. Most requests with no outcome are still not judged: they had little time, were abandoned, or met no majority.
@@ -100,7 +100,7 @@ These runs had four cores, which several builds and a whole `./check` were using
 
 So no whole run under load has passed on the released code, and the last upgrade that passed is of `b7f65bee`. Starvation is the likely cause in seed 52008, and only a run on free cores can show that.
 
-The simulation's [new dating of held answers](../overtaken-waits.md) was read, and is as strict for every write of a tenant that changes a flow.
+The simulation's [new dating of held answers](../decisions/overtaken-waits.md) was read, and is as strict for every write of a tenant that changes a flow.
 
 ## Not checked
 

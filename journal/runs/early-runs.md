@@ -18,7 +18,7 @@ be, across 144 wide commits, 125 narrow ones and 3 kills of a controller. 74 wav
 while nine edges couldn't flip, and 46 were held back by an edge that they concerned.
 
 Earlier runs found two defects: a delete on a switch that is not in the fabric was refused, and
-[`inForceVersion` went back](../in-force-after-a-takeover.md). One more gave up at a load average of about 500, when a
+[`inForceVersion` went back](../decisions/in-force-after-a-takeover.md). One more gave up at a load average of about 500, when a
 restarted controller was not ready within three minutes. Trying the API by hand found two others: a refused request with an id like
 `unconfirmed-5-1` cancelled a pending rollback, and a capacity above 2³¹ was reported as negative. All four were fixed.
 
@@ -39,7 +39,7 @@ At `c171da5`, on labs of five or six switches, by scripts that were not kept. No
 
 ## Overload
 
-One run each, on 14 cores that nothing else used, of a machine whose others were busy ([all of them](../overload-measured.md)). Times are in ms.
+One run each, on 14 cores that nothing else used, of a machine whose others were busy ([all of them](../decisions/overload-measured.md)). Times are in ms.
 
 | | goal | run | result |
 |---|---|---|---|
@@ -60,7 +60,7 @@ The runs below are from before the fair queue. On a shared 32-core machine with 
 | 24,000 commits in 4 s from 900 tenants | no collapse | `flood`, 48 switches | Each committed within 15.1 s. The other tenants' p50 over the next 50 s was 9, but their **p99 was 8,226** |
 
 In both shared `fairness` runs the machine's load changed by more than the margin. They were made at `b7352d6` and `7816f1a`, `pressure` at the second, and `flood` at `a6cf8d3`.
-These differ in how they [admit commits](../admitting-by-delay.md). [Every run of `pressure` and `chaos`](lab-runs.md#pressure-and-chaos) is listed.
+These differ in how they [admit commits](../decisions/admitting-by-delay.md). [Every run of `pressure` and `chaos`](lab-runs.md#pressure-and-chaos) is listed.
 
 Table use and uncollected rules in that `pressure` run; every [report](../../docs/lab.md#the-report) has these plots:
 
@@ -94,7 +94,7 @@ machine:
 | The config file; certificates and keys | they work, or the error says what is wrong | `SettingsFuzzTest` | 21,661; 25,254 |
 | The agent's epoch file; the audit trail | no other line is lost | `FenceFileTest`, `AuditFileTest` | 21,176; 38,003 |
 
-These are searches of minutes, and [shallow for a member's disk](../fuzzing.md). Calls that change the members or
+These are searches of minutes, and [shallow for a member's disk](../decisions/fuzzing.md). Calls that change the members or
 take a backup are left out, and so are the streams between controllers, which get only random bytes (`HostileInputTest`).
 A damaged line of the epoch file is skipped with a warning, and rule 8 covers for it as for a lost disk.
 
@@ -110,16 +110,16 @@ A damaged line of the epoch file is skipped with a warning, and rule 8 covers fo
 | A damaged `admin.sha256` gave an error that didn't name the file | fuzzing | `SettingsFuzzTest` |
 | A snapshot with a damaged manifest opened as an earlier state | damaging files | `BadDiskTest.aDamagedFileStopsTheStart` |
 | A deposed leader's step-down held up every vote for 5 s | the log's tests | `ReplicatedLogTest.aDeposedLeadersReplicatorsNeverWaitForItsLock` |
-| A follower [committed a deposed leader's first entry](../first-entry-committed.md) | a first start on a busy machine | `InboundRaftFilterTest` |
+| A follower [committed a deposed leader's first entry](../decisions/first-entry-committed.md) | a first start on a busy machine | `InboundRaftFilterTest` |
 | A paused candidate could count a vote for longer than the start gate outwaits it | reading the code | `VotingWindowTest` |
 | A leader that was still warming up left a paused controller's shards unserved for 8 s | the lab | `MembershipTest.aLeaderThatIsNotAtWorkYieldsToTheMemberThatIs` |
-| Starved controllers [moved shards to and fro](../starved-machine.md) | the lab | `HealthMonitorTest` |
+| Starved controllers [moved shards to and fro](../decisions/starved-machine.md) | the lab | `HealthMonitorTest` |
 | Controller and agent spun when a switch declined its survey | Open vSwitch with a small table | `RepairTest.aSwitchThatDeclinesSurveysIsAskedSeldomAndRebuiltOnceItAnswers` |
 | Three tenants that queued for a dead switch could get all others shed | testing overload | `QueueTest.tenantsThatQueueForADeadSwitchAreShedBeforeTheOthers` |
-| Empty tables were [refilled too slowly](../refilling-tables.md), and each refill searched all tenants | power loss | `RebuildTest`; `RepairTest.theLedgerKnowsEachSwitchsTenantsWithoutASearch` |
-| Two releases side by side would have [disagreed on a begin](../format-levels.md) that took a table's last row | reading the code | `TableUsageTest.theLastRowOfTheVersionsTableIsKeptForDeletes` |
+| Empty tables were [refilled too slowly](../decisions/refilling-tables.md), and each refill searched all tenants | power loss | `RebuildTest`; `RepairTest.theLedgerKnowsEachSwitchsTenantsWithoutASearch` |
+| Two releases side by side would have [disagreed on a begin](../decisions/format-levels.md) that took a table's last row | reading the code | `TableUsageTest.theLastRowOfTheVersionsTableIsKeptForDeletes` |
 | After a takeover, a lookup could take `COLLECTED` back | reading the code | `CollectionTest` |
-| A version was said to be in force at an evicted edge that stamped a collected version [in between](../fewer-flips.md) | `IN_FORCE_IS_TRUE`, 1 seed of 100,000 | `BystandersTest.anEvictedEdgeThatMayStampACollectedVersionIsNoBystander` |
+| A version was said to be in force at an evicted edge that stamped a collected version [in between](../decisions/fewer-flips.md) | `IN_FORCE_IS_TRUE`, 1 seed of 100,000 | `BystandersTest.anEvictedEdgeThatMayStampACollectedVersionIsNoBystander` |
 | An unconfirmed commit was undone up to 10 s late if another had just been undone | `SETTLES`, 1 seed of 100,000 | `RollbackTest` |
 | A quiet link never noticed that its other end had lost power | power loss | `SilentDeathTest` |
 
@@ -148,5 +148,5 @@ updates in place. They are made by one atomic bundle for each switch, leaves fir
 
 The installation, the renewal of certificates, the change of authority, and backup and restore were followed on systemd 252, in
 four containers with a network namespace each: three controllers, and an agent beside Open vSwitch.
-[An entry in the project's journal](../first-install.md) has what happened. Separate physical hosts were not
+[An entry in the project's journal](../decisions/first-install.md) has what happened. Separate physical hosts were not
 tried.

@@ -25,4 +25,4 @@ Flight recordings of one controller gave these shares of its deciding thread's t
 
 That thread had 48% of the controller's samples in loading, and 39% later. The agents' port had 18%, and the API's threads 19 to 22%.
 After each epoch, every switch with a write on its way is suspect until its next survey, and each step of each rollout looked through them. So faults made every commit dearer.
-[What was done about it](../deciding-thread.md).
+[What was done about it](../decisions/deciding-thread.md).

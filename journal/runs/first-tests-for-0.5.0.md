@@ -1,7 +1,7 @@
 # Testing 0.4.0, and the first fixes of 0.5.0
 
 Seven models tested real processes on a very busy machine, with scripts of their own that are not kept here. Each find has an entry under its id, or in the entry of the fix that it broke.
-See also [the verdicts on the promises](promises-of-0.4.0.md), [the suspicions](../suspicions-of-0.4.0.md) and [the second reading](second-reading-for-0.5.0.md).
+See also [the verdicts on the promises](promises-of-0.4.0.md), [the suspicions](../decisions/suspicions-of-0.4.0.md) and [the second reading](second-reading-for-0.5.0.md).
 
 ## The main job
 
@@ -17,8 +17,8 @@ Three controllers, and Linux hosts on the user-space datapath with network files
 | part | finds | only read |
 |---|---|---|
 | The start gate, the audit trail, files and rollbacks | Four regressions and two gaps | L10, 3-L1, 3-T14, 3-T22, 3-A5, 3-T38 |
-| Links, ports and refills | Two regressions and four gaps. [One regression is kept](../cable-moved-unseen.md), as a cost | 3-T39, 3-T40 |
-| Rollouts and the underlay | [One regression](../rebooted-switch-got-no-routes.md) | 3-T27, K37, T5 |
+| Links, ports and refills | Two regressions and four gaps. [One regression is kept](../bugs/cable-moved-unseen.md), as a cost | 3-T39, 3-T40 |
+| Rollouts and the underlay | [One regression](../bugs/rebooted-switch-got-no-routes.md) | 3-T27, K37, T5 |
 | The tracker, fragments and adoption | That one, and three more | K34, 3-X5, 3-T46 |
 
 No second model has tried to break the fixes of deadlines, revocations, restores and 3-T49, or the mends of these finds.

@@ -11,9 +11,9 @@ Nobody has tried to break the mends of those 16, or the fixes of adoption, `trac
 
 | failure | outcome |
 |---|---|
-| Seed 1572 | [The judge was wrong](../seeds-that-the-judge-got-wrong.md) |
+| Seed 1572 | [The judge was wrong](../bugs/seeds-that-the-judge-got-wrong.md) |
 | The planted bug `sweep-forgets-earlier-routes` was not caught | `CarriedVersions.stallUntilRoutedAround` is aimed at it. 4 of its 100 seeds now catch it |
-| The kernel's guest | [Open](../bystander-reordered.md) |
+| The kernel's guest | [Open](../bugs/bystander-reordered.md) |
 
 ## What the fixes cost together
 

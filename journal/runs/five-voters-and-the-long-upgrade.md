@@ -18,5 +18,5 @@ The judge excuses those only while its own process is late too. No run had a `ne
 
 ## `RollingUpgradeIT`
 
-It has its 240 s of commits again, and the 5 s that wait for the raise. [Its one failure](../refusals-that-were-right.md) was a refusal by 0.2.0, from which it no longer starts.
+It has its 240 s of commits again, and the 5 s that wait for the raise. [Its one failure](../decisions/refusals-that-were-right.md) was a refusal by 0.2.0, from which it no longer starts.
 From `9af0c8e3`, on four cores that other tests shared, it passed in its one run: 4,900 commits, none refused, and none of 303,495 probes lost. Nothing in the product was changed for it.

@@ -8,18 +8,18 @@ delay later faults beyond its limit, which failed a run. Faults no longer wait.
 ## Old failed runs
 
 The runs that had failed at or before `9aeba45`, and that its review found unmended. A run counts as mended only if the system was fixed, and it then passed unchanged on the cores that it had. **One is.**
-The new runs had `58725898` with [the fix for a dead agent](../dead-agent-waited-its-turn.md), on eight cores of a machine whose load average was 60 to 140. None mixed versions, lost a commit or took a stale write.
+The new runs had `58725898` with [the fix for a dead agent](../bugs/dead-agent-waited-its-turn.md), on eight cores of a machine whose load average was 60 to 140. None mixed versions, lost a commit or took a stale write.
 
 | old run | cause | fix | new run |
 |---|---|---|---|
-| The simulation's seed 727215 | The starved leader compared its disk with stale heartbeats | [`80480471`](../compared-with-stale-heartbeats.md) | **Mended.** It fails at `9aeba45`, and passes the same trial there with only that fix. It passes now too, but has become another trial |
-| `chaos` 0.1, seed 8103, 8 cores: 22 wrongly refused. Twice before it had no verdict | A killed agent's successor waited 15 s, as if its switch were still served | [It no longer waits](../dead-agent-waited-its-turn.md) | **Failed**: 373 wrongly refused, and 12 of 831,365 probes dropped. That agent served after 0.4 s, though not amid its process's upgrade this time. A controller needed 47 s and more to vote again, so the faults piled up and the second upgrade gave up. The ten drops shown were at rebooted switches, within 2 s of their excuses' ends (U7). The build was worse, by [a bug that has since been fixed](#seed-8103-on-both-builds). The seed still fails. A first try was stopped while it loaded, to save memory |
+| The simulation's seed 727215 | The starved leader compared its disk with stale heartbeats | [`80480471`](../bugs/compared-with-stale-heartbeats.md) | **Mended.** It fails at `9aeba45`, and passes the same trial there with only that fix. It passes now too, but has become another trial |
+| `chaos` 0.1, seed 8103, 8 cores: 22 wrongly refused. Twice before it had no verdict | A killed agent's successor waited 15 s, as if its switch were still served | [It no longer waits](../bugs/dead-agent-waited-its-turn.md) | **Failed**: 373 wrongly refused, and 12 of 831,365 probes dropped. That agent served after 0.4 s, though not amid its process's upgrade this time. A controller needed 47 s and more to vote again, so the faults piled up and the second upgrade gave up. The ten drops shown were at rebooted switches, within 2 s of their excuses' ends (U7). The build was worse, by [a bug that has since been fixed](#seed-8103-on-both-builds). The seed still fails. A first try was stopped while it loaded, to save memory |
 | `chaos` 0.1, seed 8101, 8 cores: 16 wrongly refused; before that 111 and 20 | Slow restarts left no majority. The commits that waited then met rebooting switches | None for slow restarts | **Failed**, and spoiled by builds on the same cores: 595 wrongly refused, and 36,207 of 932,568 probes dropped. Controllers were killed again before they had loaded, and the lab gave up waiting for one. The ten drops shown were at a spine that rebooted while all controllers were down, and was not served for 126 s. The history has no excuse for that reboot |
 | `chaos` 0.1, seed 9304, and 0.02, seeds 4101 and 8103, 8 cores: 21, 1 and 4 refused | Those that were read had no majority, by slow restarts | None | Not run again: there was no fix to try |
 | The release day at full size and on Open vSwitch, 32 cores: 66 and 39 wrongly refused | A fault took the leader while another controller was restarting | None. Two of three are then down, and promise 3 allows the refusal | Not run again: the workload is not in this repository, and only eight cores were free |
 | The release day on 32 Open vSwitches, 8 cores: 89 wrongly refused | Far too few cores | None | Not run again, for want of the workload. In its place ran `release --scale 0.0134 --seconds 150` on 32 Open vSwitches, with the leader's kill moved to 30 s, and agents upgraded four at a time. It **failed**: one commit of 3,000 timed out, as the leader was paused while c2 restarted in the upgrade, which took 214 s. None of 469,618 probes was dropped |
-| All hosts lose power at full size: 929,290 probes dropped, 10 out of order | 40 million rules can't be refilled in 5 s (U7). The ten were [drops that looked like a later version](../drop-looked-like-a-later-version.md) | None | Not run again: it had 112 cores on 14 machines |
-| `scripts/strict-chaos`, 4 cores: 34 probes dropped, 21 and 39 refused | Refills later than 5 s (U7), and slow restarts | [Partly](../slow-reboots.md) | **Failed** [at `659d77ce`](#while-late-answers-and-reboots-were-mended), and [on 11 cores](#the-strict-chaos-to-its-end). One more try was ended halfway, by a slip in a script that watched its memory |
+| All hosts lose power at full size: 929,290 probes dropped, 10 out of order | 40 million rules can't be refilled in 5 s (U7). The ten were [drops that looked like a later version](../bugs/drop-looked-like-a-later-version.md) | None | Not run again: it had 112 cores on 14 machines |
+| `scripts/strict-chaos`, 4 cores: 34 probes dropped, 21 and 39 refused | Refills later than 5 s (U7), and slow restarts | [Partly](../bugs/slow-reboots.md) | **Failed** [at `659d77ce`](#while-late-answers-and-reboots-were-mended), and [on 11 cores](#the-strict-chaos-to-its-end). One more try was ended halfway, by a slip in a script that watched its memory |
 | `ChaosIT`, 4 cores: 7 to 496 probes dropped | Those that were read met a refill later than 5 s (U7) | The same | Not run again on four cores, for lack of time. It has [failed twice since](#check-and-the-simulation-while-the-bugs-of-9aeba45-were-mended) on a busy machine, for the same cause |
 | `lab fault` on Open vSwitch, 4 cores: 33 dropped. `steady` with reboots, 3 cores: 201 dropped | An agent took 4.2 s to start, and a refill 6.7 s (U7) | The same | Not run again: U7 is open, and their faults were not kept |
 | One reboot trial of six with paused controllers | Unknown: its logs were lost | None | Not run again: there is neither a script nor a fix |
@@ -40,13 +40,13 @@ The same workload ran twice more, one run after the other, on the same eight cor
 The times to voting include later kills of the same controller. **Slow restarts are not new**: in an upgrade, a controller served again 38 to 51 s after it had stopped at `9aeba45`, and 30 to 58 s at `6fbd7a8c`.
 In both, 10 to 20 s go by before the start gate opens, and 20 to 35 s more, as a rule, before it serves. The new build had five to six times as many refusals in both runs, with an eighth of the probes.
 
-**That was a regression**, and [it is fixed](../countersigning-while-loading.md): a controller that loaded its ledger voted, and vouched for nobody. Five more runs show it, in this order. They had eight cores of their own, which the
+**That was a regression**, and [it is fixed](../bugs/countersigning-while-loading.md): a controller that loaded its ledger voted, and vouched for nobody. Five more runs show it, in this order. They had eight cores of their own, which the
 workload keeps full, on a machine whose other cores were busy. The workload was generated by `2f39f20`, and run with `--probe-rate 2000 --switches-per-process 24`. **All five failed.** None mixed versions, lost a commit or took a stale write.
 
 | build | wrongly refused | no majority | a switch was down | others | dropped | median commit | all three killed, to commits |
 |---|---|---|---|---|---|---|---|
 | `a51df92e` | **406** | 114 | about 20 | about 272 time-outs, nearly all while one controller served alone and another started | 0 of 901,704 | 9.8 s | 38 and 25 s |
-| `9aeba45` | **21** | 0 | 20, behind [dead agents](../dead-agent-waited-its-turn.md) | 1 time-out among those | 0 of 773,174 | 1.2 s | 25 and 25 s |
+| `9aeba45` | **21** | 0 | 20, behind [dead agents](../bugs/dead-agent-waited-its-turn.md) | 1 time-out among those | 0 of 773,174 | 1.2 s | 25 and 25 s |
 | `a51df92e`, with vouching taken out of the agents, as an experiment | **34** | 15 | 10 | 9 time-outs | 223 of 879,898 | 5.3 s | 30 and 24 s |
 | `2109d2b6`, the fix | **5** | 0 | 5 | 0 | 0 of 823,329 | 2.4 s | 34 and 28 s |
 | The same again | **18** | 0 | 12 | 6, among a leader's pauses and deaths; not traced further | 46 of 904,733 | 7.0 s | 29 and 21 s |
@@ -124,9 +124,9 @@ The same reader's scripts tried the two mends of `fb12777d`, on real processes a
 
 | run | result |
 |---|---|
-| [An admin token tries to make another](../hold-and-restore-kept-tokens.md) while a restore is confirmed | passed, 3 of 3: it got a 403, and was revoked |
+| [An admin token tries to make another](../bugs/hold-and-restore-kept-tokens.md) while a restore is confirmed | passed, 3 of 3: it got a 403, and was revoked |
 | The same, but it ends the hold first, and holds the cluster again afterwards | **failed**, 3 of 3: the new token outlived the restore. A paused agent slowed the confirmation, and the script knew when that began |
-| [A wrong start's leader runs on](../wrong-start-erased-newer-disks.md), and the two newer disks start 12 s apart | passed: both waited, and all had the acknowledged version once the third was emptied |
+| [A wrong start's leader runs on](../bugs/wrong-start-erased-newer-disks.md), and the two newer disks start 12 s apart | passed: both waited, and all had the acknowledged version once the third was emptied |
 | Both start together, after the wrong start's leader was paused 34 times; and after 40 changes of leader | both passed |
 
 ### A later check
@@ -151,7 +151,7 @@ The same reader's scripts, on real processes at `659d77ce`. These are all their 
 | script | result |
 |---|---|
 | A distrusted edge returns while its tenants commit elsewhere, about 30 times a second | **failed**, 3 of 3, with 50 or 100 ms each way to its agent: its links stayed closed until the commits ended. It passed with 25 ms, with none, and twice with no commits |
-| A commit with 15 s on a slow switch, beside its tenant's commits with 500 ms on another | **failed**, 5 of 6, beside 40 a second: it was refused. Beside 10 a second it was only delayed, and one run never slowed the switch. No control failed. At `f518d002`, after [the fix](../commits-that-undid-others.md), it passed 4 of 4 |
+| A commit with 15 s on a slow switch, beside its tenant's commits with 500 ms on another | **failed**, 5 of 6, beside 40 a second: it was refused. Beside 10 a second it was only delayed, and one run never slowed the switch. No control failed. At `f518d002`, after [the fix](../bugs/commits-that-undid-others.md), it passed 4 of 4 |
 | An evicted edge returns under such commits, and its agent is paused 15 s later | passed, 6 of 6, with 50 to 150 ms: no probe was lost. Once, with 150 ms, it still counted as evicted |
 
 ### The last check
@@ -161,21 +161,21 @@ By a reader who wrote none of the system, on eight cores at a load average of 7 
 | seed | commit | options | versions | probes | result |
 |---|---|---|---|---|---|
 | 4801 | `14a3d518` | Light, `--upgrade-from` `9aeba45`, `--faults none --seconds 1` | 5,690 | 428,756 | passed |
-| 4802 | `a30c8c19` | `--quick-compiler --rate 20 --seconds 120 --gap 1.5` | 1,896 | 442,806 | **failed**: a leaf [crashed](../answer-crashed-the-switch.md) as its agent was upgraded, and was down for 145 s. So `crash`, `never-serves` and `no-exit`. Every `wrong-refusal` and `wrong-reason` named it, and all 55,039 drops were of tenants with hosts there. Also `rebuilt-late` as the other five rebooted (U7). 49 faults |
+| 4802 | `a30c8c19` | `--quick-compiler --rate 20 --seconds 120 --gap 1.5` | 1,896 | 442,806 | **failed**: a leaf [crashed](../bugs/answer-crashed-the-switch.md) as its agent was upgraded, and was down for 145 s. So `crash`, `never-serves` and `no-exit`. Every `wrong-refusal` and `wrong-reason` named it, and all 55,039 drops were of tenants with hosts there. Also `rebuilt-late` as the other five rebooted (U7). 49 faults |
 | 4803 | `a30c8c19` | The same, `--dataplane ovs` | 1,523 | 98,952 | passed, with 46 faults |
 | 4804 | `a30c8c19` | `--quick-compiler --drills restore,fine-print,drift,removal,drained-window` | | | **failed**, and not finished: a leaf crashed likewise during the restore, which then waited for it. The rest was not judged |
 | 4804 | `c681bb17` | The same, with the fix of that crash | 1,161 | 50,811 | **failed**: one `in-force-on-drift`, the write with no agent (K9) |
 | 4802 | `c681bb17` | As before | 1,334 | 301,752 | **failed**: `rebuilt-late` and `dropped-after-reboot`, as all six switches rebooted (U7). By the judge as it is now, also one `alarm`, of a failed commit. 51 faults |
 | 4805 | `c681bb17` | As 4801 | 5,213 | 327,175 | passed |
-| 4806 | `c681bb17` | `--dataplane ovs --quick-compiler --rate 20 --seconds 70 --gap .4`, with eight of the "more faults" and `tamper`, and tables [set to drop a miss](../miss-went-on.md) | 1,175 | 54,364 | **failed**: one `alarm`, of a switch that was found wrong. It passed a judge that took such alarms, which was [then withdrawn](changed-tests.md). 42 faults |
+| 4806 | `c681bb17` | `--dataplane ovs --quick-compiler --rate 20 --seconds 70 --gap .4`, with eight of the "more faults" and `tamper`, and tables [set to drop a miss](../bugs/miss-went-on.md) | 1,175 | 54,364 | **failed**: one `alarm`, of a switch that was found wrong. It passed a judge that took such alarms, which was [then withdrawn](changed-tests.md). 42 faults |
 
 The same reader's scripts, on real processes. These are all their runs.
 
 | script | result |
 |---|---|
 | Connections open and close at a built-in spine | **failed** at `a30c8c19`: it crashed after 4 s and 7,206 connections. At `c681bb17` it bore 125,460 in 40 s |
-| [Confirmations beside a blocked `replace`](../confirmation-behind-a-replacement.md), at `ed30be4b` | passed twice, with 16 and 8 tenants. The rollback was late |
-| [A flood of link reports, and a lost identity entry](../link-reports-and-false-clones.md), at `ed30be4b` | passed, once each |
+| [Confirmations beside a blocked `replace`](../bugs/confirmation-behind-a-replacement.md), at `ed30be4b` | passed twice, with 16 and 8 tenants. The rollback was late |
+| [A flood of link reports, and a lost identity entry](../bugs/link-reports-and-false-clones.md), at `ed30be4b` | passed, once each |
 
 ### A check with more kinds of fault
 
@@ -195,7 +195,7 @@ Its first draft also failed 5001, since it gave a rebooted switch 30 s whether o
 | 5004 | `d29382e3` | `--dataplane ovs`: restarts with saved flows under an agent that runs, is paused, or is down from before the save; `handover` | 1,421 | 78,125 | passed, with 31 faults |
 | 5005 | `d29382e3` | Five voters, the faults of controllers, and a sixth voter | 1,250 | 135,231 | **failed**: `members`, since the sixth was no voter after 150 s, of which the last 60 had no fault; and 12 `wrong-refusal`. In that time a read took 0.5 s and the leader missed its roll calls. Starved cores (U8) are the likely cause, and it was not traced. 22 faults |
 | 5006 | `d29382e3` | Tables of 1,000, switches and controllers paused for 20 s and more, lowered capacities, `agent-upgrade`, `handover`, `evict` | 1,292 | 118,873 | **failed**: 786 `dropped` and an `alarm`. A leaf that was in the way of a tenant's commits (K14) was evicted, which closed its links. 37 faults |
-| 5007 | `1a69c147` | As 5004 without `handover`, and with agents killed after the save | 1,247 | 77,559 | **failed**: `flow-missing`, twice: an agent that returned deleted saved flows that were right, which is [the cost of the latch](../saved-flows.md#the-latch). No mix |
+| 5007 | `1a69c147` | As 5004 without `handover`, and with agents killed after the save | 1,247 | 77,559 | **failed**: `flow-missing`, twice: an agent that returned deleted saved flows that were right, which is [the cost of the latch](../bugs/saved-flows.md#the-latch). No mix |
 | 5008 | `1a69c147` | `--drills fine-print,in-force,failed-commit,hostile-window,founder,forced-start,old-disks` | 2,666 | 99,402 | **failed**: two `waited-for-unchanged` (K14), and `reused-number` in `old-disks` (K2) |
 | 5009 | `1a69c147` | `--leaves 18`, short pauses of switches, `agent-pause`, `handover`, `slow-control` | 758 | 96,145 | passed, with 77 faults |
 | 5010 | `1a69c147` | Five voters and `--rate 8`: `pause`, `isolate`, and two of the three disks with the last commits lost while the third sleeps | 527 | 44,276 | passed, with 12 faults |
@@ -216,7 +216,7 @@ On **five cores** of a machine whose load average was 60 to 200, at `6a6a6a66` u
 |---|---|
 | The check under load, seed 5011 again: `--upgrade-from` `9aeba45`, `--faults none --seconds 1 --quick-compiler --rate 20 --probe-rate 1000` | **failed**: one `answered-late` (U8), of 4.6 s, at a controller that had just gone back to `9aeba45`. Nothing else, in 7,063 versions and 663,563 probes. It took 12.5 minutes |
 | A link holds a packet for 3 to 8 s while its tenant commits: with no other fault, with either agent or both killed, with both restarted, and with the owner killed | none of 7 packets lost. The script then **gave up**, since the killed owner was not ready after 90 s, beside two other labs, and its logs were not kept. That case passed when run again beside one lab, with the mend below |
-| A tenant is moved off a wrong cable that has been pulled out | **failed**: `COLLECTED` after 60.2 s, and after 0.8 s with the cable still in. With [the mend](../slow-links.md), 0.8 s. A first try had no verdict, since its leaf had no other link |
+| A tenant is moved off a wrong cable that has been pulled out | **failed**: `COLLECTED` after 60.2 s, and after 0.8 s with the cable still in. With [the mend](../bugs/slow-links.md), 0.8 s. A first try had no verdict, since its leaf had no other link |
 | One tenant commits without pause as its link is cut, with that mend | 25 commits in 8 s, the slowest in 0.78 s. Before the cut, 35 and 0.43 s |
 | 1,770 rules into a table of 2,000, beside three busy tenants | passed three times, in 1.6 to 1.7 s. All 206 other commits succeeded, the slowest in 0.9 s |
 | A window of 2 s ends beside a blocked `replace`, a blocked change, and one that names its `baseVersion` | passed: each rolled back after 2.1 s. The first two followed it, and the third was a `CONFLICT` |
@@ -226,7 +226,7 @@ On **five cores** of a machine whose load average was 60 to 200, at `6a6a6a66` u
 
 The first run of seed 5011 had not hung: its logs show steady progress until a time-out's SIGTERM, after 430 s. That also ended the process that dumps tables, and the check then waited for it for ever. It now ignores that signal.
 
-The alarms of seeds 5002 and 5006 are from before [their fix](../false-alarms.md), and are what it forbids. In 5006 the leaf had been cut off for under 4 s. In 5002 they came as the controller returned from faults of its own,
+The alarms of seeds 5002 and 5006 are from before [their fix](../bugs/false-alarms.md), and are what it forbids. In 5006 the leaf had been cut off for under 4 s. In 5002 they came as the controller returned from faults of its own,
 about two switches that were running again, and were whole 3 and 5 s later.
 
 ### With every fix
@@ -238,9 +238,9 @@ The faults in words and the second judge are those of the check above. No run mi
 | seed | commit | options | versions | probes | result |
 |---|---|---|---|---|---|
 | 5801 | `7df9f48d` | Every link delayed by 40 ms, and all faults | | | **not made**: the reader had included a restart of Open vSwitch, on the built-in switch. Not judged |
-| 5802 | `6306298e` | `--drills restore,false-marks,revoked-controller,founder,forced-start,old-disks` | 2,388 | 98,671 | **failed**, in `old-disks` alone: `reused-number` (K2), and 234 `dropped` in 2 s, which is [what is left of U9](../restore-closed-open-links.md) and was new |
+| 5802 | `6306298e` | `--drills restore,false-marks,revoked-controller,founder,forced-start,old-disks` | 2,388 | 98,671 | **failed**, in `old-disks` alone: `reused-number` (K2), and 234 `dropped` in 2 s, which is [what is left of U9](../bugs/restore-closed-open-links.md) and was new |
 | 5803 | `085038fa` | `--gap .7`. Every link delayed by 40 ms, switches paused for 50 ms to 10 s, control paths of up to 1.2 s, `handover`, `late-call`, and agents and controllers that are cut off, paused or replaced | 1,350 | 237,581 | passed, with 61 faults and no loss excused |
-| 5804 | `47fce72a` | `--dataplane ovs --gap .5`. Restarts with saved flows under an agent that runs, is paused, is down or is killed after the save; `kill`, `handover`, `agent-upgrade`, `cut-control`, `tamper`, `late-call` | 814 | 83,949 | **failed**: `flow-missing` at two leaves, whose agents returned during an outage of the controllers and deleted saved flows ([the cost of the latch](../saved-flows.md#the-latch)). Two `wrong-reason`, while the majority's second member was still starting: probably [the wait for its word](verdicts.md#what-was-found). 69 faults |
+| 5804 | `47fce72a` | `--dataplane ovs --gap .5`. Restarts with saved flows under an agent that runs, is paused, is down or is killed after the save; `kill`, `handover`, `agent-upgrade`, `cut-control`, `tamper`, `late-call` | 814 | 83,949 | **failed**: `flow-missing` at two leaves, whose agents returned during an outage of the controllers and deleted saved flows ([the cost of the latch](../bugs/saved-flows.md#the-latch)). Two `wrong-reason`, while the majority's second member was still starting: probably [the wait for its word](verdicts.md#what-was-found). 69 faults |
 | 5805 | `47fce72a` | `--probe-rate 1000`, `--upgrade-from` `9aeba45`, `--faults none --seconds 1` | 5,243 | 318,727 | passed |
 | 5806 | `47fce72a` | The check's own faults | 1,094 | 283,615 | **failed**: 24 `dropped` in 60 ms. A rebooted leaf was evicted while it was blank, which [closes its links](../../docs/overload.md#silent-switches). They opened 0.6 s after a dump had shown it whole, where the judge's excuse ends, and 1.3 s after its refill began. 63 faults |
 | 5807 | `47fce72a` | The same, `--dataplane ovs` | 1,571 | 81,489 | passed, with 49 faults |
@@ -254,7 +254,7 @@ The same reader's scripts, on real processes, and all their runs:
 | script | result |
 |---|---|
 | A leaf is added while a spine's agent is down, as above | passed at `461315e3`: no commit was refused, and the rollback came |
-| One controller warms up, a second is killed, and a leaf's agent restarts | **failed** at `47fce72a`, 2 of 2: commits of 2 s on that leaf were refused until 7.7 s after its agent served, while one on another leaf was committed. It passed at `9aeba45`, 2 of 2, and with [the fix](../countersigning-while-warming-up.md), 2 of 2 |
+| One controller warms up, a second is killed, and a leaf's agent restarts | **failed** at `47fce72a`, 2 of 2: commits of 2 s on that leaf were refused until 7.7 s after its agent served, while one on another leaf was committed. It passed at `9aeba45`, 2 of 2, and with [the fix](../bugs/countersigning-while-warming-up.md), 2 of 2 |
 
 ## A check that found a livelock
 
@@ -263,7 +263,7 @@ No run mixed versions, read stale data or lost a commit.
 
 | seed | commit | options | versions | probes | result |
 |---|---|---|---|---|---|
-| 6001 | `58725898` | `--quick-compiler --probe-rate 1000` | 2,018 | 439,377 | **failed**: 15 `wrong-refusal`, on starved controllers (U8). One tenant had wave after wave aborted for 7 s, which led to [a livelock](../old-commits-undid-every-wave.md). 75 faults |
+| 6001 | `58725898` | `--quick-compiler --probe-rate 1000` | 2,018 | 439,377 | **failed**: 15 `wrong-refusal`, on starved controllers (U8). One tenant had wave after wave aborted for 7 s, which led to [a livelock](../bugs/old-commits-undid-every-wave.md). 75 faults |
 | 6002 | `58725898` | The review's, `--dataplane ovs --probe-rate 500` | 116 | 127,516 | passed, with 56 faults, but shows little: most commits got no outcome |
 | 6003 | `58725898` | `--quick-compiler --dataplane ovs --probe-rate 500 --seconds 100` | 1,140 | 132,898 | passed, with 52 faults |
 | 6004 | `58725898` | The review's, `--probe-rate 1000 --seconds 100 --gap 2`, and the quick compiler | 969 | 151,661 | **failed**: one `wrong-refusal`. It waited 7 s behind its tenant's other commits, while a leaf rebooted and a record took up to 1.6 s. Not traced further. 14 faults |
@@ -284,7 +284,7 @@ On **three cores** of a machine whose load average was 60 to 80.
 | run | result |
 |---|---|
 | The simulation, seeds 5400 to 5699, and `KnownCablingBugsIT` | passed |
-| The check under load at `90a63f44`, seed 4451, light, `--seconds 110 --gap .4`, with the kinds of fault of that seed's first run, whose options were not kept | **failed**: `rebuilt-late` and `dropped-after-reboot` (U7), one `answered-late` (U8), and three `flow-missing`: a leaf still lacked deleted rules 6 s after its agent served, during a handover and other agents' starts. Its agent's log has them put back after 7 to 9 s. Agents took up to 40 s and more to serve. Both [alarms](../false-alarms.md) that were raised were true by the judge. 89 faults, 153 versions and 158,331 probes |
+| The check under load at `90a63f44`, seed 4451, light, `--seconds 110 --gap .4`, with the kinds of fault of that seed's first run, whose options were not kept | **failed**: `rebuilt-late` and `dropped-after-reboot` (U7), one `answered-late` (U8), and three `flow-missing`: a leaf still lacked deleted rules 6 s after its agent served, during a handover and other agents' starts. Its agent's log has them put back after 7 to 9 s. Agents took up to 40 s and more to serve. Both [alarms](../bugs/false-alarms.md) that were raised were true by the judge. 89 faults, 153 versions and 158,331 probes |
 
 ## While late answers and reboots were mended
 
@@ -292,7 +292,7 @@ Each run was made once, on **four cores** of a machine whose load average was 60
 
 | run | commit | result |
 |---|---|---|
-| `scripts/strict-chaos` | `659d77ce` | **failed**: 201 of 3,224 commits wrongly refused, 8,250 probes dropped and 7 [out of order](../slow-reboots.md). It took 9 minutes, with all four cores busy. A controller needed over a minute to serve again, so the faults piled up and left no majority. The drops that were read were at a rebooted switch |
+| `scripts/strict-chaos` | `659d77ce` | **failed**: 201 of 3,224 commits wrongly refused, 8,250 probes dropped and 7 [out of order](../bugs/slow-reboots.md). It took 9 minutes, with all four cores busy. A controller needed over a minute to serve again, so the faults piled up and left no majority. The drops that were read were at a rebooted switch |
 | The check under load, seed 2902 | `fed85628` | **failed**: ten `answered-late` (U8), by up to 5.4 s, at controllers that had begun to serve within the last 10 s. Some got no answer before the client gave up. None was a 503 for a token's check. Nothing else, in 40 faults, 1,050 versions and 268,149 probes |
 | Seed 2903, on Open vSwitch | `fed85628` | **failed**: ten `rebuilt-late` (U7), all in the same reboot as before. Its agent reached the switch after 5.7 s, and served after 9.4 s. One `answered-late` (U8), 12 s after a controller began to serve: a 503 that waits for nothing took 4.6 s. Nothing else, in 57 faults and 399,535 probes |
 
@@ -315,28 +315,28 @@ On a busy machine of 32 cores.
 |---|---|---|
 | `release --scale 0.25 --seed 4901`, on 19 cores | `14a3d518` | **not judged**: its caller's time limit ended it after the last commit |
 | The same | `a30c8c19` | passed: 600 switches, 6,000 commits with none refused, 7,784,326 probes with none lost, and nothing rewritten. The agents' upgrade took 251 s |
-| The simulation's seeds 1 to 3,000 | `6786bb1c` | **failed** at seed 2819: [a proof was lost](../proof-lost-behind-a-hello.md). They passed with that and the later mends |
+| The simulation's seeds 1 to 3,000 | `6786bb1c` | **failed** at seed 2819: [a proof was lost](../bugs/proof-lost-behind-a-hello.md). They passed with that and the later mends |
 | The planted bugs, the integration tests and the quick audit | `6786bb1c` | passed |
-| The testers' scripts for [a busy edge](../edge-always-a-flip-behind.md), [stale slices](../slices-waited-for-room.md), [a bridge's groups](../set-up-wiped-a-bridge.md) and [the switch's crash](../answer-crashed-the-switch.md) | each fix's branch | passed, once each |
+| The testers' scripts for [a busy edge](../bugs/edge-always-a-flip-behind.md), [stale slices](../bugs/slices-waited-for-room.md), [a bridge's groups](../bugs/set-up-wiped-a-bridge.md) and [the switch's crash](../bugs/answer-crashed-the-switch.md) | each fix's branch | passed, once each |
 
 ## While links were first drained
 
-Each run was made once, on **four cores** of a machine whose load average was 90 to 160. "Before" is `195772e6`, and "after" has [the fix](../slow-links.md).
+Each run was made once, on **four cores** of a machine whose load average was 90 to 160. "Before" is `195772e6`, and "after" has [the fix](../bugs/slow-links.md).
 
 | run | result |
 |---|---|
 | The review's script for stalled switches and a slow link, after | passed: none of 15 packets lost |
-| A tester's script for [a starved commit](../starved-of-room.md), before | passed: it committed after 1.6 s |
+| A tester's script for [a starved commit](../bugs/starved-of-room.md), before | passed: it committed after 1.6 s |
 | `steady --scale 0.02 --rate 200`, after, in 96 processes and more | **failed, with no verdict**: far too much for the cores. 40 commits a second were done, 2,768 wrongly refused and 28,289 probes dropped, and the lab often heard nothing from the switches for seconds. It was not run before. A `pressure` that followed was stopped |
 | `steady --scale 0.005 --rate 100 --seconds 40` | Overloaded too. Before, it **failed**: 15 wrongly refused, and `collectedMs` was 3,236 at the median and 27,588 at p99. After, it passed, with 8,433 and 28,825 |
 | `steady --scale 0.001 --rate 20 --seconds 30`, after, at a load average of up to 200 | passed, though starved: a small commit took 1,461 ms at the median, and collection 1,407 |
 | The same on Open vSwitch, without the fix (`8d6bac6a`), at a load average of 121 | passed, overloaded: 12 commits a second, and `collectedMs` 10,042 at the median |
 | The same with it (`9842feee`), at 200 | **failed**: 6 a second, 50 probes dropped and 2 out of order. The ten that the report shows, of several tenants, all entered leaf-1 within 0.3 s |
-| Once more to compare, at 132 | **failed**: 13 a second, `collectedMs` 8,225, and one probe of 119,951 dropped. It was sent after its version was in force, and 5 s before the older one was `COLLECTED`. Both losses look like [full queues of a starved switch](../paused-open-vswitch.md), to which the new frames would add. That was not shown |
+| Once more to compare, at 132 | **failed**: 13 a second, `collectedMs` 8,225, and one probe of 119,951 dropped. It was sent after its version was in force, and 5 s before the older one was `COLLECTED`. Both losses look like [full queues of a starved switch](../decisions/paused-open-vswitch.md), to which the new frames would add. That was not shown |
 
 ## What draining links costs
 
-"With" is `bc9b0bc5`, and "without" is the same with [the fix](../slow-links.md) taken out. They ran in turn on **eight cores** of a machine whose load average was 50 to 125, and a build sometimes shared those cores.
+"With" is `bc9b0bc5`, and "without" is the same with [the fix](../bugs/slow-links.md) taken out. They ran in turn on **eight cores** of a machine whose load average was 50 to 125, and a build sometimes shared those cores.
 These are all of the runs of `steady --scale 0.001 --rate 20 --seconds 30 --no-aot`, but for one that was started by mistake and stopped within seconds. **All passed, and none dropped a probe.** Times are in ms, as median / p99.
 
 | switches | probes a run | in force, without | with | `collectedMs`, without | with |
@@ -372,7 +372,7 @@ Of the probes through that spine from 39 to 54 s, 234 of 2,420 were lost on that
 | As it is | **failed**: one commit wrongly refused, and in force took 22 s at the median. None of 178,707 probes dropped | 0 | 0 |
 | leaf-1 stopped for 0.6 s, four times before the commits and four times under them | **failed**: seven wrongly refused, and 4 of 180,492 probes dropped. All four entered leaf-1 within 0.2 s, as it woke from a stop under commits | 4 | 0 |
 
-The earlier drops had that look too, and one of them carried its tenant's last version, in force for 12 s, which nothing could collect. It is [the overrun of `dummy` ports](../paused-open-vswitch.md), which was seen before links were drained. Whether the drains' frames make it likelier is still not shown.
+The earlier drops had that look too, and one of them carried its tenant's last version, in force for 12 s, which nothing could collect. It is [the overrun of `dummy` ports](../decisions/paused-open-vswitch.md), which was seen before links were drained. Whether the drains' frames make it likelier is still not shown.
 
 **The slow collection in `chaos` is mostly its faults' doing.** 103 of its 180 tenants use core-2 and spine-4. One or the other was slow, cut off or rebooting from 16 to 56 s, but for 2.2 s from 29.7 s. In both runs the uncollected rules rose alike until then, to 1,750 and 1,917.
 Without drains they fell to 93 in that gap. With them they only fell to 1,667, and stayed until 57 s, which is the p99 of 41 s. In a core such a backlog goes 0.9 s after the slowness ends. In that run commits took up to 6.5 s just then, waiting for core-1, which 93 tenants use.
@@ -380,7 +380,7 @@ By our estimate nearly half of all versions waited for some switch, so the media
 
 ## While links were first proven
 
-Five cores of a machine whose load average was about 85, just before [that fix](../proving-links.md) landed.
+Five cores of a machine whose load average was about 85, just before [that fix](../bugs/proving-links.md) landed.
 
 | run | result |
 |---|---|
@@ -393,7 +393,7 @@ Five cores of a machine whose load average was about 85, just before [that fix](
 
 ## A second reading of the proof of links
 
-Five cores of a machine whose load average was about 60. Each run was made once, on `6786bb1c` and then with [its mends](../link-reports-and-false-clones.md).
+Five cores of a machine whose load average was about 60. Each run was made once, on `6786bb1c` and then with [its mends](../bugs/link-reports-and-false-clones.md).
 
 | run | `6786bb1c` | mended |
 |---|---|---|
@@ -411,9 +411,9 @@ Three cores of a machine whose load average was about 80.
 
 | run | commit | result |
 |---|---|---|
-| The review's three cases of a failed commit (K14) | shortly before `f351dbde` | **failed** in two, as [it must](../in-the-way-of-other-commits.md): they were refused until the switches were evicted, and then came into force. The first case passed |
+| The review's three cases of a failed commit (K14) | shortly before `f351dbde` | **failed** in two, as [it must](../bugs/in-the-way-of-other-commits.md): they were refused until the switches were evicted, and then came into force. The first case passed |
 | The old echo (U4) | the same | passed, with its control |
-| A tester's commit that Open vSwitch declines | with its [fix](../declined-commit-held-its-tenant.md) | passed, 3 of 3 |
+| A tester's commit that Open vSwitch declines | with its [fix](../bugs/declined-commit-held-its-tenant.md) | passed, 3 of 3 |
 
 A second reader's, at `743acc63`, on five cores at a load average of 70 to 130, and on Open vSwitch unless it says otherwise. In each script a switch with a dead agent holds a refused commit, and is probed.
 
@@ -450,11 +450,11 @@ Five cores of a machine whose load average was 60 to 130, often shared with a bu
 | Two rounds of cold starts under load, cut short and repeated, with one controller of `9aeba45` | All passed the gate, and none of 11,924 probes was lost. The script **failed**, since it takes any refusal for a fault: four commits were `TIMED_OUT` across the outages |
 | The review's script for K11's token | **not made**: it waits for an answer other than 503. Changed to ask once, the token got 503 for both calls |
 | A full and a hung audit file, a renewal, a reinstated and a replaced controller, all under load; then old disks and a restore | passed: 1,347 commits, with one gap of 2.2 s when a running controller was revoked, and none of 17,867 probes lost |
-| Reinstating during a hold | **failed**: [it was revoked again](../reinstated-and-revoked-again.md). The run was stopped at its time limit, before its cases with a restore. With the fix, all three cases passed |
+| Reinstating during a hold | **failed**: [it was revoked again](../bugs/reinstated-and-revoked-again.md). The run was stopped at its time limit, before its cases with a restore. With the fix, all three cases passed |
 
 ## A second reading of the audit trail and of eleven small fixes
 
-Three cores of a machine whose load average was 60 to 130, often shared with a build or a second lab. On `8af03da3`, or with the [fix of closed ports](../closed-port-at-a-silent-switch.md) where it says so.
+Three cores of a machine whose load average was 60 to 130, often shared with a build or a second lab. On `8af03da3`, or with the [fix of closed ports](../bugs/closed-port-at-a-silent-switch.md) where it says so.
 
 | run | result |
 |---|---|
@@ -485,13 +485,13 @@ At `8d6bac6a` unless it says otherwise, on four cores of a machine whose load av
 | run | result |
 |---|---|
 | Under load, an agent hears one controller while the others are killed and paused, and loses its disk | No probe of 32,645 was lost. The script **failed** for one `TIMED_OUT`, which blamed the majority that had been paused |
-| Then two controllers are removed, and the agent restarts; then it loses its disk again, with three addresses | passed; **failed**: [it obeyed nobody](../second-controller-vouches.md#what-is-left) |
+| Then two controllers are removed, and the agent restarts; then it loses its disk again, with three addresses | passed; **failed**: [it obeyed nobody](../bugs/second-controller-vouches.md#what-is-left) |
 | Under load from `9aeba45`: new agents, new controllers, old agents, new ones, and the raise. Then revocations, and a restore from before the raise | passed, with no probe of 28,758 lost. A first try was **not finished**, since it shared the cores with the run above |
 | Revocations with no agent and with one, then old disks, then empty ones | passed: all that had been acknowledged was revoked again, and the empty disks were held |
 | A thief against an agent that was down; that lost its disk; that has one address | passed; passed; it took the switch, as documented |
 | One agent's key opens 53,000 streams in 30 s, each with a challenge | passed: none of 152 commits failed, nor any without the challenges |
 | 105 revocations with 303 agents, and a failover | All succeeded. The script then **failed** by a slip of its own |
-| [A cable is moved while the neighbour's agent is down](../placed-by-an-old-answer.md), at a later commit without its fix; with it | **failed**; passed |
+| [A cable is moved while the neighbour's agent is down](../bugs/placed-by-an-old-answer.md), at a later commit without its fix; with it | **failed**; passed |
 | A neighbour's stolen key calls a switch of `9aeba45` a clone, with that fix | passed |
 
 ## A second reading of countersigning in the warm-up, and of missing receipts
@@ -506,7 +506,7 @@ At `6fbd7a8c`, on four cores of a machine whose load average was 60 to 105. Each
 | One of five warms up, and is asked to sign by and for revoked certificates, and without a majority | passed |
 | A token that a restore has revoked, after a second restore | passed |
 | Revocations with no agent, repeated after a restart; then two restores with 100 tokens | passed: 30 tokens beyond the 64 receipts worked again, as documented |
-| The controller that confirms a restore is killed half way | **failed**: [5 of 60 tokens](../missing-receipts.md#the-tokens-that-a-restore-revokes) worked again after a second restore |
+| The controller that confirms a restore is killed half way | **failed**: [5 of 60 tokens](../bugs/missing-receipts.md#the-tokens-that-a-restore-revokes) worked again after a second restore |
 
 ## While the last bugs of agents were mended
 
@@ -514,8 +514,8 @@ Three cores of a shared machine, on real processes and each on its fix's branch.
 
 | run | result |
 |---|---|
-| The tester's script for [T3](../older-rules-over-saved-flows.md), with older and with newer saved flows | passed, once each |
-| The tester's script for [T1](../older-agent-ousts.md), with an agent of `9aeba45` | passed, once |
+| The tester's script for [T3](../bugs/older-rules-over-saved-flows.md), with older and with newer saved flows | passed, once each |
+| The tester's script for [T1](../bugs/older-agent-ousts.md), with an agent of `9aeba45` | passed, once |
 | `IdentityIT` and `KnownAgentBugsIT`, once each | passed. `RollingUpgradeIT` followed them, and was **not finished** when the time limit of the whole run came. Run alone, it passed |
 
 ## While the last bugs of restores were mended
@@ -524,7 +524,7 @@ Three cores of a shared machine, at `a90bcb68`.
 
 | run | result |
 |---|---|
-| The tester's script for [T2](../token-outlived-a-restore.md) | passed: the holder made its token three times of three, and none outlived the restore |
+| The tester's script for [T2](../bugs/token-outlived-a-restore.md) | passed: the holder made its token three times of three, and none outlived the restore |
 | `RestoreIT`, `QuarantineIT`, `MembersIT` | passed, once each |
 
 ## With trust by link
@@ -534,10 +534,10 @@ The controls are `0f61569f` with that one fix taken out.
 
 | run | result |
 |---|---|
-| Seed 5802, with [trust by link](../restore-closed-open-links.md#the-rest-trust-by-link) | **failed**: `reused-number` (K2). No probe of 18,916 was dropped, but a leaf was quarantined first, and not a spine |
+| Seed 5802, with [trust by link](../bugs/restore-closed-open-links.md#the-rest-trust-by-link) | **failed**: `reused-number` (K2). No probe of 18,916 was dropped, but a leaf was quarantined first, and not a spine |
 | Seed 5808, staged, at `0f61569f` | **failed**: `reused-number` (K2). No probe of 20,895 was dropped. A try before it was **not made**, for a mistake in the script that staged it |
 | Its control | **failed**: `reused-number`, and 372 `dropped` |
-| On Open vSwitch, a link is moved while one end's agent is [paused](../question-before-the-survey.md) | passed: it closed no link on waking. The control closed it. Once each, with no tenant on that link |
+| On Open vSwitch, a link is moved while one end's agent is [paused](../bugs/question-before-the-survey.md) | passed: it closed no link on waking. The control closed it. Once each, with no tenant on that link |
 | `RestoreIT`, `QuarantineIT`, `KnownCablingBugsIT`; the simulation's seeds 601 to 900, 150 that end with old disks and 60 with a backup | passed, once each |
 
 ## A second reading of trust by link and of long paths
@@ -549,7 +549,7 @@ Three cores of a machine whose load average was 60 to 80, at `585b1711` for the 
 | Old disks, and two leaves close their links to a quarantined spine before the hold. The restore waits for a paused agent, a leaf's agent loses its disk, and all controllers restart | passed on the built-in switch: packets met both histories until the quarantine (K2), and none after it. No probe was lost on the open links |
 | The same on Open vSwitch, then confirmed again without the paused agent | passed likewise. Only the switch that was left out lost probes on links that had been open |
 | One leaf closes its link, and all controllers restart in the hold, before the restore is confirmed, at `149f5fb4` | passed on the built-in switch: that link stayed closed to the lost history, and the open ones lost no probe |
-| Short pauses follow a packet along a row of ten switches, and then a long one | passed, 12 of 12. So did its control with four askings, so it [shows no gain](../long-paths.md) |
+| Short pauses follow a packet along a row of ten switches, and then a long one | passed, 12 of 12. So did its control with four askings, so it [shows no gain](../bugs/long-paths.md) |
 
 ## A second reading of the last fixes of restores
 
@@ -564,7 +564,7 @@ Real processes and the built-in switch on four cores of a shared machine, at `4c
 | Restarts and cold starts beside dead listeners, a restore beside a running one, and a newcomer with a backup | passed |
 | Four starts of a controller without the first admin's file, and 30 commits while one audit file hangs | passed |
 | Reinstatements across a restore and a restart, and three tokens made during a confirmation | passed |
-| Commits' deadlines while all audit files hang | **failed**: [answered after 5.3 s for 1 s](../audit-outlasted-the-deadline.md). After the change it took 2.7 s, and so **failed** still: the script allows 2 s |
+| Commits' deadlines while all audit files hang | **failed**: [answered after 5.3 s for 1 s](../bugs/audit-outlasted-the-deadline.md). After the change it took 2.7 s, and so **failed** still: the script allows 2 s |
 
 ## A second reading of the latch, and of the last fixes of large writes
 
@@ -576,9 +576,9 @@ Three cores of a machine whose load average was about 60. All ran once, on three
 | Five restarts with `ovs-save` | passed |
 | 5,000 false answers a second on a link; as many questions | no link was closed, and commits took 1.4 s. The questions' answers share the link, which **lost** 15 of 2,138 packets, probably in its dummy port's queue. The other path lost none |
 | A link that a tenant uses is moved while an agent is down | **not made**: the edit is refused |
-| The same with a link that nobody uses, with the agent killed; paused | passed; the woken agent **closed** the link, as [is known](../question-before-the-survey.md) of one that has missed the edit. The other path lost no packet |
-| Commits of 5,700 attachments, with agents upgraded and killed | passed. A stranger's deletion of the delivery table then also cost that tenant 35 packets that it had spared, as [described](../large-bundles.md#whole-slices-and-attachments) |
-| [The connection broken during a large commit](../mend-after-a-reconnection.md) | **failed**, three times of three; passed with the fix |
+| The same with a link that nobody uses, with the agent killed; paused | passed; the woken agent **closed** the link, as [is known](../bugs/question-before-the-survey.md) of one that has missed the edit. The other path lost no packet |
+| Commits of 5,700 attachments, with agents upgraded and killed | passed. A stranger's deletion of the delivery table then also cost that tenant 35 packets that it had spared, as [described](../bugs/large-bundles.md#whole-slices-and-attachments) |
+| [The connection broken during a large commit](../bugs/mend-after-a-reconnection.md) | **failed**, three times of three; passed with the fix |
 
 ## A second reading of the rarer large writes, and of keep-alives
 
@@ -591,7 +591,7 @@ Six cores at a load average of 45 to 95, on `585b1711`, once each. A relay aimed
 | 6343 | Level 4, controllers and some agents of `9aeba45`, 23 faults | no mix in 82,554. 614 lost in such a pause. **Five met an older version**, in three flips |
 | 6344 | Level 5, tables with little room, 25 faults, no lowered limits | passed: 70,522 probes, no bundle over 2,000 changes |
 | 6345, 6346 | No faults: `9aeba45`; level 4 without a flow cache | passed |
-| 6348 | No faults, 2,000 flows and small commits | **failed** on `9aeba45` too, and passed without a flow cache: [a known issue](../flow-cache-lag.md#a-flip-reaches-flows-a-moment-apart) |
+| 6348 | No faults, 2,000 flows and small commits | **failed** on `9aeba45` too, and passed without a flow cache: [a known issue](../decisions/flow-cache-lag.md#a-flip-reaches-flows-a-moment-apart) |
 | 6349 | 3,600 attachments, 6 faults | passed: 24,663 probes. An alarm that a killed agent's switch had not confirmed a repair was still listed 3 s after the last commit was in force, which was not traced |
 | | Built-in switches over TCP, and an agent, paused | nothing lost. The script then ended on a mistake of its own, before it checked versions |
 | | 60,000 rules over TCP, twice | the fillings took 61 and 66 s, and kept their connections. The script gave up the first replacement after 60 s. The second was in force but not collected after 120 s, with its connection kept, and **2,359 of 5,834 probes had not arrived** a second later. That was not traced: 50,000 rules shared one match, and the switch was probably still committing. The build was also replaced under that run |
@@ -602,24 +602,24 @@ Three cores of a machine whose load average was about 70, on real processes.
 
 | run | commit | result |
 |---|---|---|
-| [The slow control path](../slow-control-path.md), direct and through a relay | the fix's branch | both passed at the first try |
-| [Commits of 80,000 rules beside traffic](../large-bundles.md), on Open vSwitch | `9aeba45` | **failed**, as it should: 39,448 packets lost |
+| [The slow control path](../bugs/slow-control-path.md), direct and through a relay | the fix's branch | both passed at the first try |
+| [Commits of 80,000 rules beside traffic](../bugs/large-bundles.md), on Open vSwitch | `9aeba45` | **failed**, as it should: 39,448 packets lost |
 | The same | the fix's branch | passed, with none lost |
 | The same, with the agent killed in each commit | `51998807` | **not made** twice, since the script's own thread took the new agent with it. The second try lost 16 packets first |
 | The same, after each of two more fixes | the fixes' branch | **failed** both times: 8,314 and then 2,725 packets lost, all in the replacements |
 | A second reader's large commits on Open vSwitch under faults and traffic, on five cores: seed 1, and seed 2 mixed with `9aeba45` | `9ff06b6f` | passed, with 15 and 12 faults and 29,356 and 30,030 packets. A first try was **not made**, by a slip in its script |
 | The same with nearly full tables, seed 3 | the next fix's branch | passed, with 7 faults and 26,261 packets |
-| [A cancelled version in an overfull table](../overfull-table.md) | `9ff06b6f`; `9aeba45`; the fix's branch | **failed**; passed; passed |
+| [A cancelled version in an overfull table](../bugs/overfull-table.md) | `9ff06b6f`; `9aeba45`; the fix's branch | **failed**; passed; passed |
 | Three refills over a slow, relayed path, beside commits | the same branch | passed. An earlier one on `9ff06b6f` was **not judged**: its script waited for a count of rules that those commits had raised |
-| The same with one replacement, and the bundles logged; then with a higher priority for the switch, and more counting | `59d55011` with the later fix of [saved flows](../saved-flows.md) | **failed** both times: 1,953 and 7,175 packets lost, mostly while the script counted the rules. In the second the replacement timed out |
+| The same with one replacement, and the bundles logged; then with a higher priority for the switch, and more counting | `59d55011` with the later fix of [saved flows](../bugs/saved-flows.md) | **failed** both times: 1,953 and 7,175 packets lost, mostly while the script counted the rules. In the second the replacement timed out |
 | The same, counting with `dump-tables`, which walks no table | the same | passed, with none lost |
-| [Saved flows](../saved-flows.md) after an aborted upgrade, and after a lost disk, three restarts each | the fix's branch | both passed at the first try |
-| [Saved flows](../saved-flows.md#the-latch), with the agent killed before each of three restarts | `9aeba45`; the latch's branch | **failed**: 1,380, 1,559 and 1,464 denied packets arrived; passed, and it forwarded again 4 to 6 s after the agent was started, at a load average of 65 |
-| The same under a running agent, and the tester's script for [a miss that goes on](../miss-went-on.md) | the same branch | both passed |
+| [Saved flows](../bugs/saved-flows.md) after an aborted upgrade, and after a lost disk, three restarts each | the fix's branch | both passed at the first try |
+| [Saved flows](../bugs/saved-flows.md#the-latch), with the agent killed before each of three restarts | `9aeba45`; the latch's branch | **failed**: 1,380, 1,559 and 1,464 denied packets arrived; passed, and it forwarded again 4 to 6 s after the agent was started, at a load average of 65 |
+| The same under a running agent, and the tester's script for [a miss that goes on](../bugs/miss-went-on.md) | the same branch | both passed |
 | The check under load, seed 4901: Light, `--dataplane ovs --upgrade-from` `9aeba45`, `--faults none --seconds 1`, on four cores at a load average of about 110 | `1a69c147` | **failed**: two `answered-late` and one `wrong-reason` while controllers were upgraded, which were not traced, and `protocol-zero`, whose bursts all began under agents of `9aeba45`. None of 781,587 probes was found dropped or mixed otherwise |
-| [A whole slice mended, and many attachments written](../large-bundles.md#whole-slices-and-attachments), under Linux hosts' traffic | before each fix; after it | **failed**; passed. A first try was **not made**, since its script waited for more repairs than were needed |
+| [A whole slice mended, and many attachments written](../bugs/large-bundles.md#whole-slices-and-attachments), under Linux hosts' traffic | before each fix; after it | **failed**; passed. A first try was **not made**, since its script waited for more repairs than were needed |
 | The check under load, seed 4902: Light, `--dataplane ovs --seconds 70 --gap 1.5`, on four cores at a load average of about 115 | `4c6cd579` | **failed**: one `rebuilt-late`, of a rebooted switch whose new agent took 7.4 s to serve (U7). Nothing else, with 23 faults and 256,397 probes |
-| [Fifteen reboots of a switch and its agent](../slow-reboots.md) | `51998807`, and two variants | 2.7 to 3.7 s each. An earlier try was **not made**, by a slip in its script |
+| [Fifteen reboots of a switch and its agent](../bugs/slow-reboots.md) | `51998807`, and two variants | 2.7 to 3.7 s each. An earlier try was **not made**, by a slip in its script |
 
 ## `./check` and the simulation while the bugs of `9aeba45` were mended
 
@@ -628,11 +628,11 @@ All on a busy machine of 32 cores.
 | run | commit | result |
 |---|---|---|
 | The simulation's seeds | a branch before `0eff9149` | **failed** at seed 2713, which the fix of U2 had broken. `0eff9149` mends it |
-| The same | a branch before `792983eb` | **failed** at seed 837: [stale heartbeats](../compared-with-stale-heartbeats.md) |
-| `./check` | `0eff9149` | **failed**: [a planted bug was not caught](../half-planted-bug.md). Its end was not seen |
-| `./check` | `2494707e` | **failed**: a test didn't compile strictly, and [the client's calls stayed with a stuck controller](../calls-stayed-with-a-stuck-controller.md) |
+| The same | a branch before `792983eb` | **failed** at seed 837: [stale heartbeats](../bugs/compared-with-stale-heartbeats.md) |
+| `./check` | `0eff9149` | **failed**: [a planted bug was not caught](../bugs/half-planted-bug.md). Its end was not seen |
+| `./check` | `2494707e` | **failed**: a test didn't compile strictly, and [the client's calls stayed with a stuck controller](../bugs/calls-stayed-with-a-stuck-controller.md) |
 | All of `./check`'s tests, at a load average of 60 to 110 | `9827dad5` | **failed**: two planted bugs quoted lines that had moved. `ChaosIT` dropped 432 probes and had 6 out of order. The ten drops that it printed were on two rebooted switches, which were refilled after 7.7 and 28 s (U7); the six were not traced |
-| The same, at a load average of 90 to 130 | `a4da998a` | **failed**: `ChaosIT` dropped 201 probes. The ten that it printed were on a rebooted switch that was refilled after 8.4 s (U7). Seed 1220 found [a hello that outlived a forced start](../hello-outlived-a-forced-start.md). `clock-trims-request-ids` was not caught, since the trimming had moved out of the line that it patched; it now patches both |
+| The same, at a load average of 90 to 130 | `a4da998a` | **failed**: `ChaosIT` dropped 201 probes. The ten that it printed were on a rebooted switch that was refilled after 8.4 s (U7). Seed 1220 found [a hello that outlived a forced start](../bugs/hello-outlived-a-forced-start.md). `clock-trims-request-ids` was not caught, since the trimming had moved out of the line that it patched; it now patches both |
 
 ## The last builds
 
@@ -648,10 +648,10 @@ Seeds 9,000,001 to 9,100,000 of the simulation ran at `68c93cf1`. **Nine failed.
 
 | seed | what broke | outcome |
 |---|---|---|
-| 9021186, 9040953 | A starved leader handed over for no cause | [Fixed](../compared-with-stale-heartbeats.md#heartbeats-that-had-waited), and they pass |
-| 9032133 | A commit that had waited for room timed out, and named sound switches | [The reason is fixed](../room-at-the-last-moment.md), and it passes |
-| 9048178, 9092974 | A start gate stayed shut | [Fixed](../listener-erased.md), and they pass |
-| 9058344 | A burst timed out with no fault | Open: [U10](../burst-timed-out.md) |
+| 9021186, 9040953 | A starved leader handed over for no cause | [Fixed](../bugs/compared-with-stale-heartbeats.md#heartbeats-that-had-waited), and they pass |
+| 9032133 | A commit that had waited for room timed out, and named sound switches | [The reason is fixed](../bugs/room-at-the-last-moment.md), and it passes |
+| 9048178, 9092974 | A start gate stayed shut | [Fixed](../bugs/listener-erased.md), and they pass |
+| 9058344 | A burst timed out with no fault | Open: [U10](../bugs/burst-timed-out.md) |
 | 9088496 | A version went while a stalled switch held its packets | Fixed, and it passes: see the end of this page |
 | 9081878 | A new agent put a stranger's entry back | Open: U11 |
 | 9098141 | A switch with a stray epoch was not in quarantine | The trial is wrong, and is unchanged. It gave the switch the very epoch from which an operator had released it before, and that release still held |
@@ -664,7 +664,7 @@ Once each, at `00d2c1e4`, on three cores of a busy machine. The eviction of a wr
 |---|---|
 | A commit with 15 s on a slow control path, among 40 a second with 500 ms | 4 of 4 committed, in 4.7 to 7.2 s. At `659d77ce`, 5 of 6 had been refused. The hasty ones still all timed out meanwhile |
 | A commit that begins to send to the switch of a failed first commit, on Open vSwitch (K14) | **failed**: refused, now with the way out. After the eviction it was `IN_FORCE`, and none of 1,209 probes met the refused rule |
-| The check under load, seed 4201, `--drills drift` | **failed**: one `in-force-on-drift`, the write with no agent, [as it must](../switches-in-doubt.md#what-cant-be-fixed) (K9). Nothing else was found |
+| The check under load, seed 4201, `--drills drift` | **failed**: one `in-force-on-drift`, the write with no agent, [as it must](../bugs/switches-in-doubt.md#what-cant-be-fixed) (K9). Nothing else was found |
 
 ## While `IN_FORCE` was mended
 
@@ -674,7 +674,7 @@ The review's scripts and two tests, once each, on three cores at a load average 
 |---|---|
 | The owner and an edge's agent die after the answer (K13) | The answer stood, and the tenant could be read |
 | An evicted edge is removed while the spine's agent is down (K9) | The removal was refused, since the old version is kept for a minute. With a wait of 64 s it was taken, and the revocation stayed `COMMITTED` while the host got in |
-| A stranger deletes a deny (K9) | **failed**, [as it must](../switches-in-doubt.md#what-cant-be-fixed): a denied packet followed 8 of 40 answers under a live agent, and 5 of 5 with the agent down |
+| A stranger deletes a deny (K9) | **failed**, [as it must](../bugs/switches-in-doubt.md#what-cant-be-fixed): a denied packet followed 8 of 40 answers under a live agent, and 5 of 5 with the agent down |
 | `SwitchTroubleIT`, `ZombieIT` | The first passed. The second was **not finished**: the run was stopped for lack of time |
 
 A second reader's runs of the check under load, with `--quick-compiler` and lowered rates, on four cores at a load average of about 100. The first three are of `59d55011`.
@@ -682,7 +682,7 @@ A second reader's runs of the check under load, with `--quick-compiler` and lowe
 | seed | run | result |
 |---|---|---|
 | 2801 | `--drills in-force,drift,removal` | **failed**: one `in-force-on-drift`, the write with no agent (K9). The other steps passed |
-| 2802 | `removal`, with an edit that also enters a new leaf on the same ports | **failed**: `in-force-after-removal`, [since fixed](../replaced-edge.md) |
+| 2802 | `removal`, with an edit that also enters a new leaf on the same ports | **failed**: `in-force-after-removal`, [since fixed](../bugs/replaced-edge.md) |
 | 2803 | `--leaves 18 --seconds 90`: 54 faults, 223 versions, 63,438 probes | **failed**: two `answered-late` (U8), by about 5 s, from a controller that was just starting. Nothing else |
 | 2804 | As 2802, with the fix | passed: `COMMITTED` with the spine pending, and `COLLECTED` once it was back |
 | 2805 | `59d55011`, `--upgrade-from` `9aeba45`, no faults | **not finished**, and not judged: it was stopped after 400 s for lack of time, in the second upgrade and before the level rose |
@@ -698,9 +698,9 @@ drains, evictions and renewed certificates, one after another, under about 6 com
 | Random procedures from `9aeba45` to level 5, seeds 4202 and 4204; at level 5 on Open vSwitch, seed 4205 | passed: 57 procedures, 6,755 commits and 220,653 probes. One commit timed out |
 | Restores of a backup of level 4 after the raise: seed 4203 on Open vSwitch, and seed 4206 at `c3002884` | passed: 20 procedures and 83,205 probes. The later build refused the restore until the level was raised again |
 | A restore after a link in use was drained and removed, and its port given to a host | **failed**, 2 of 2: step 5 couldn't remove the link, and a tenant's packets then came out at that host. Its control passed |
-| [Seven interrupted refills](../repairs-forgotten.md) (S1) | passed |
-| [Stale slices](../slices-waited-for-room.md) (K25) | passed in six cases, and **failed** in both with long commits open |
-| [The set-up of a bridge](../set-up-wiped-a-bridge.md) (K16) | **failed** every time with 1,000 groups, or a table named in an action. Both passed with the mended commands |
+| [Seven interrupted refills](../bugs/repairs-forgotten.md) (S1) | passed |
+| [Stale slices](../bugs/slices-waited-for-room.md) (K25) | passed in six cases, and **failed** in both with long commits open |
+| [The set-up of a bridge](../bugs/set-up-wiped-a-bridge.md) (K16) | **failed** every time with 1,000 groups, or a table named in an action. Both passed with the mended commands |
 
 ## A second reading of the fixes of wrong switches, rollbacks and busy edges
 
@@ -708,11 +708,11 @@ Real processes on five cores of a machine whose load was about 80, at `31fd5372`
 
 | run | result |
 |---|---|
-| [A patient commit among hasty ones](../commits-that-undid-others.md) | passed, 4 of 4 |
-| [A busy edge](../edge-always-a-flip-behind.md) that was evicted; one that was distrusted, with its tenants in one shard | passed, 3 of 3 and 2 of 2 |
-| [A wrong and silent spine](../wrong-switch-forgotten.md), a restart of all controllers, an eviction and its return; a drift under commits, then silence and a failover | passed |
+| [A patient commit among hasty ones](../bugs/commits-that-undid-others.md) | passed, 4 of 4 |
+| [A busy edge](../bugs/edge-always-a-flip-behind.md) that was evicted; one that was distrusted, with its tenants in one shard | passed, 3 of 3 and 2 of 2 |
+| [A wrong and silent spine](../bugs/wrong-switch-forgotten.md), a restart of all controllers, an eviction and its return; a drift under commits, then silence and a failover | passed |
 | The same at level 4, with one controller and most agents of `9aeba45` | as documented: the old controller's tenants were `IN_FORCE`, and all were after the restart. Two earlier tries failed in the script |
-| [A rollback on a full switch](../declined-rollback-given-up.md), twice | **void**: the switch took the rollback |
+| [A rollback on a full switch](../bugs/declined-rollback-given-up.md), twice | **void**: the switch took the rollback |
 | The simulation, seeds 4450 to 4749 | passed |
 | The check under load, seed 4451: 68 reboots, drifts, evictions, failovers and kills of agents in 110 s, `--quick-compiler --rate 20 --probe-rate 1000` | **failed**: `dropped-after-reboot`, `rebuilt-late`, three `wrong-refusal`s and `alarm`. Agents took 5 s and more to start, which is the likely cause of the first three, and not a proven one. The alarms were about leaves that were wrong and whose agents were down, and the judge doesn't expect that new alarm. No mixed version and no lost commit |
 
@@ -775,22 +775,22 @@ Real processes on five cores, at a load average of 70 to 100. "Mended" is `9ff06
 
 | run | commit | result |
 |---|---|---|
-| [A wrong start's disk beside two newer ones](../wrong-start-erased-newer-disks.md) | `9ff06b6f` | passed |
+| [A wrong start's disk beside two newer ones](../bugs/wrong-start-erased-newer-disks.md) | `9ff06b6f` | passed |
 | The same, with its controller left running | `9ff06b6f` | **failed**: five commits were erased |
 | The same | mended | **failed**: they waited as they should, but were not ready 25 s after the next start |
 | The same, with 120 s for that start | mended | passed, after 40 s |
-| [A hold and a restore on old disks](../hold-and-restore-kept-tokens.md) | `9ff06b6f` | passed |
+| [A hold and a restore on old disks](../bugs/hold-and-restore-kept-tokens.md) | `9ff06b6f` | passed |
 | The same, while a revived token makes others | `9ff06b6f` | **failed**: 2 of 6 outlived the restore |
 | The same, beginning before the hold | mended | passed: none of 31 |
 | Three pairs of crashes of all controllers under load, then two restores | `9ff06b6f` | passed |
 | Two such pairs at level 4, beside a controller of `9aeba45` | `9ff06b6f` | **failed** by its script: all passed the gate and nothing was lost, but one commit was refused as `TIMED_OUT` at a start |
-| [Cancelling during 24 handovers](../cancel-missed-commits.md) | `9ff06b6f` | passed |
-| [The time of a rollback](../rollback-time-named-late.md) | `9ff06b6f` | passed |
-| [A dead newcomer](../dead-newcomer.md), then [founders' disks from before five voters](../old-disks-of-five.md) | `9ff06b6f` | passed, but the first `add` gave no answer in 120 s |
+| [Cancelling during 24 handovers](../bugs/cancel-missed-commits.md) | `9ff06b6f` | passed |
+| [The time of a rollback](../bugs/rollback-time-named-late.md) | `9ff06b6f` | passed |
+| [A dead newcomer](../bugs/dead-newcomer.md), then [founders' disks from before five voters](../bugs/old-disks-of-five.md) | `9ff06b6f` | passed, but the first `add` gave no answer in 120 s |
 
 ## A second reading of the fixes of confirm windows, tokens' bounds and a restore's plan
 
-Real processes on five cores, at a load average of 70 to 120. "Mended" has [the mend](../rollback-and-a-busy-agent.md) that these runs led to.
+Real processes on five cores, at a load average of 70 to 120. "Mended" has [the mend](../bugs/rollback-and-a-busy-agent.md) that these runs led to.
 
 | run | commit | result |
 |---|---|---|
@@ -800,8 +800,8 @@ Real processes on five cores, at a load average of 70 to 120. "Mended" has [the 
 | A drained or removed path | `743acc63` | passed |
 | Windows and a token's sums through an upgrade from `9aeba45`, a raise and restarts, twice | `743acc63` | **failed** by its script, which first crashed and then misread the policies. The replicas' sums agreed in both |
 | The same, with the script put right | mended | passed: the sums matched the policies, and eight windows were rolled back within 1.5 s of their ends |
-| [A lost removal](../plan-hid-a-lost-removal.md), twice, and its control | `743acc63` | **not finished**: the script expected the removed switch to be reachable. The second got as far as the plan, which warned. The control passed |
-| [A restore with `--join`](../restore-of-joiners.md) | `743acc63` | refused, as it should be |
+| [A lost removal](../bugs/plan-hid-a-lost-removal.md), twice, and its control | `743acc63` | **not finished**: the script expected the removed switch to be reachable. The second got as far as the plan, which warned. The control passed |
+| [A restore with `--join`](../bugs/restore-of-joiners.md) | `743acc63` | refused, as it should be |
 
 ## A second reading of the fixes of clients, access and agents
 
@@ -809,8 +809,8 @@ Real processes on four cores of a shared machine, at `659d77ce` unless another c
 
 | run | result |
 |---|---|
-| Odd request ids (seed 4101) and versions, and `get --source` piped into `apply` | **failed**, and again when repeated: [five ids](../odd-version-and-id.md) couldn't be looked up, a comment that ends in a lone carriage return took a deny with it, and a file in braces was refused |
-| 92,000 cancellations of nothing | **failed**: [they erased the audit trail](../idle-cancellations.md). It passed at `299dc401` |
+| Odd request ids (seed 4101) and versions, and `get --source` piped into `apply` | **failed**, and again when repeated: [five ids](../bugs/odd-version-and-id.md) couldn't be looked up, a comment that ends in a lone carriage return took a deny with it, and a file in braces was refused |
+| 92,000 cancellations of nothing | **failed**: [they erased the audit trail](../bugs/idle-cancellations.md). It passed at `299dc401` |
 | Open vSwitch's tables set to go on after a miss, over OpenFlow 1.1 | **failed**: a host with no attachment reached a tenant. The control passed |
 | 18 other disturbances of a bridge, such as strange flows, a paused database and a change of protocols | passed |
 | Random network files against real frames on Open vSwitch, seed 4102 | passed: 9 files, 8,100 frames |
@@ -824,12 +824,12 @@ Real processes on four cores of a shared machine, at `659d77ce` unless another c
 
 ## A second reading of the last fixes of agents and deadlines
 
-Real processes on three cores of a shared machine, at `31fd5372`. The last three rows also had [the mend](../level-from-a-ping.md) of the failed one.
+Real processes on three cores of a shared machine, at `31fd5372`. The last three rows also had [the mend](../bugs/level-from-a-ping.md) of the failed one.
 
 | run | result |
 |---|---|
 | From `9aeba45` on Open vSwitch under traffic: agents upgraded and taken back under old and under new controllers, the level raised, older agents started again, 3,000 rules deleted | passed: 3,065 commits, none refused, and none of 52,258 probes lost. Commits once waited 1.7 s, as a controller was replaced |
-| [Short time-outs](../token-check-outlasts-the-call.md) with a dead agent, new tokens, no majority and random pauses, seed 4501 | passed: no answer of 1,827 was wrong. One came 3.5 s late, among pauses of up to 2.5 s that also hit the controller that was asked |
+| [Short time-outs](../bugs/token-check-outlasts-the-call.md) with a dead agent, new tokens, no majority and random pauses, seed 4501 | passed: no answer of 1,827 was wrong. One came 3.5 s late, among pauses of up to 2.5 s that also hit the controller that was asked |
 | `apply` at level 5 while one controller starts, and the others are paused for 150 ms at a time | passed: 8 applies |
 | The same with a path that stalls for 1.2 s at a time, seed 4502 | **failed**: 4 of 6 applies let replies open connections. With no controller starting, none of 6 |
 | That again | passed: 6 applies |
@@ -843,9 +843,9 @@ Four cores of a machine whose load average was 60 to 220. The cases are the revi
 | run | commit | result |
 |---|---|---|
 | `RollingUpgradeIT`, beside other tests on the same cores | the fixes' branch, before `eb2df52b` | **failed** as NOT OBSERVED: the lab twice heard nothing from some switches, once for 6.9 s. All 1,000 commits went through |
-| [The late chunk](../late-chunk.md), twice | the fixes' branch, before `eb2df52b` | **not made**: it gave up waiting for the snapshot to be under way. The cause was not found |
+| [The late chunk](../bugs/late-chunk.md), twice | the fixes' branch, before `eb2df52b` | **not made**: it gave up waiting for the snapshot to be under way. The cause was not found |
 | The late chunk, once with a set-up that accepts either sender, and once as it is | the same | passed |
-| The late chunk; [the refilled founder](../founder-elects-itself.md), with and without a paused third controller | `0eff9149` | all three passed at the first try |
+| The late chunk; [the refilled founder](../bugs/founder-elects-itself.md), with and without a paused third controller | `0eff9149` | all three passed at the first try |
 
 ## While confirm windows and tokens' bounds were mended
 
@@ -853,14 +853,14 @@ Three cores, at `47f1bccd`, once each. The cases are those of the review and the
 
 | run | result |
 |---|---|
-| [A hostile tenant](../token-bounds.md) | passed: no name, no attachment, no full table, and 100 tenants |
-| [A neighbour takes a rollback's room](../way-back-taken.md), changed to let the neighbour be refused | passed |
-| [A drained or removed path, and a stalled ledger](../windows-that-failed.md) | both passed |
+| [A hostile tenant](../bugs/token-bounds.md) | passed: no name, no attachment, no full table, and 100 tenants |
+| [A neighbour takes a rollback's room](../bugs/way-back-taken.md), changed to let the neighbour be refused | passed |
+| [A drained or removed path, and a stalled ledger](../bugs/windows-that-failed.md) | both passed |
 | The rollback of 400,000 rules on Open vSwitch | **not finished**: it was stopped after 270 s, in its last probe, and what it had printed was lost. So that fix has been seen to work only in a test of the core |
 
 ## The queue on 14 cores
 
-One run each, with seed 1, `--probe-rate 2000` and 14 cores of a shared machine. [The journal](../overload-measured.md) has their times.
+One run each, with seed 1, `--probe-rate 2000` and 14 cores of a shared machine. [The journal](../decisions/overload-measured.md) has their times.
 
 | run | commit | commits | result |
 |---|---|---|---|
@@ -881,7 +881,7 @@ One run each, with seed 1, `--probe-rate 2000` and 14 cores of a shared machine.
 
 ## With the strict lab
 
-Since `5be7a65` [no fault waits, and excuses end when the contract says](../strict-fault-tests.md). These are all the runs made
+Since `5be7a65` [no fault waits, and excuses end when the contract says](../decisions/strict-fault-tests.md). These are all the runs made
 while that and `powerLoss` were built. Each had seed 1 and **four cores** of a shared machine, on which a controller takes 10 to 30 s to restart.
 The runs further down are older, and had the softer lab.
 
@@ -895,7 +895,7 @@ The runs further down are older, and had the softer lab.
 | Ten Open vSwitches, each paused for 2.5 s | `5be7a65` | 225 | **failed**: 39 probes dropped |
 | The same, with no commit until afterwards | `5be7a65` | 1 | **failed**: 17 probes dropped |
 | A rebooted switch's agent is stalled for 25 s, undeclared | `5be7a65` | 225 | failed, as it must: 10,364 probes dropped |
-| `PowerLossTest`, `FencePowerLossTest` | `f730233` | | **failed**, all six: [data was lost](../power-loss.md#what-it-found). They pass since `d1ec2f0` |
+| `PowerLossTest`, `FencePowerLossTest` | `f730233` | | **failed**, all six: [data was lost](../decisions/power-loss.md#what-it-found). They pass since `d1ec2f0` |
 | `PowerLossIT` | `34b8efd`, before a rebase | 1,200 | **failed**: 10 leftover rules. The lab took the ledger's mark for a tenant's flow |
 | `PowerLossIT` | `4e8f3f1`, which mends that | 1,200 | passed |
 | `steady`, scale 0.005, 150 commits/s with 60 s each; five losses of power, two of them of all, and an empty disk | `4e8f3f1` | 15,000 | passed; the slowest commit took 105 s |
@@ -907,11 +907,11 @@ No run of `chaos` mixed versions, lost a commit or took a stale write. What we r
 - With 24 switches to a process, the upgrade's first step took 28 s, so the leader was killed while the second controller was restarting. There
   was no majority for 11.6 s, and 38 of the 39 refused commits were due as that began. Many were told `SWITCH_UNREACHABLE`, which misled. They are now told `TIMED_OUT`, and why.
 
-The losses on Open vSwitch are not slowness, and [were the lab's wiring](../paused-open-vswitch.md#the-second-reading). The same workload
+The losses on Open vSwitch are not slowness, and [were the lab's wiring](../decisions/paused-open-vswitch.md#the-second-reading). The same workload
 **failed** twice more while that was found out, with 42 and 74 probes dropped, and passed once the lab had flow control. So did one run at `513893e` in which pauses of up to 8 s
 overlapped a cut link, a reboot and a loss of power.
 
-`./check` at `0be3be3`, on 32 cores with other labs beside it, **failed** twice. `MembersIT` had found [a real fault](../promoting-a-member.md), and
+`./check` at `0be3be3`, on 32 cores with other labs beside it, **failed** twice. `MembersIT` had found [a real fault](../decisions/promoting-a-member.md), and
 `ZombieIT` [was out of date](changed-tests.md). `ChaosIT` passed in that run. All of `./check` passed at `28eed45`.
 
 `scripts/strict-chaos` passed once, at `28eed45`, with **32 cores to itself**: 3,224 commits, none wrongly refused, and 380,179 probes. Its p99 was 9.9 s and its
@@ -947,7 +947,7 @@ took 3 to 7 s to prepare a wave. Two of 9304's were a fault of the queue, mended
 ## While the fair queue was built
 
 500 one-rule commits a second from 4,000 tenants, with the leader paused for 5 s every 10 s. The whole lab had four cores, at a load average of
-90 to 190 (not noted for the first run). [The journal](../fair-queue.md) describes the builds.
+90 to 190 (not noted for the first run). [The journal](../decisions/fair-queue.md) describes the builds.
 
 | seconds | build | wrongly refused | result |
 |---|---|---|---|
@@ -975,8 +975,8 @@ end one controller stayed away while the other two restarted in turn. These are 
 
 Seeds 100,001 to 105,766 of the simulation ran at `a6f13010`. Seed 102766 **failed**: on a starved cluster, a commit timed out behind its own tenant's slow wave.
 It passed on that build once such a wait counted as one for a turn.
-Seeds 105,767 to 108,766 ran at `5c920a83`. Seed 105961 **failed**, which was [mended later](../silence-taken-for-good-news.md): a version was collected while a frozen switch
-[with no stream to the owner](../stretching-the-grace.md#limits) held its packets.
+Seeds 105,767 to 108,766 ran at `5c920a83`. Seed 105961 **failed**, which was [mended later](../bugs/silence-taken-for-good-news.md): a version was collected while a frozen switch
+[with no stream to the owner](../decisions/stretching-the-grace.md#limits) held its packets.
 
 ## While the partial faults, `peak` and `gray` were added to the lab
 
@@ -1001,7 +1001,7 @@ Each had seed 1, 10 or 12 switches, and **four cores** of a machine with a load 
 ## Agents upgraded on busy cores
 
 `release` with seed 70205 and no fault but one upgrade of all agents at once, with `--no-aot --probe-rate 300`, on four cores of a shared machine.
-[The journal](../agent-upgrade-refusals.md) has the causes.
+[The journal](../decisions/agent-upgrade-refusals.md) has the causes.
 
 | scale, rate, switches to a process | commit | commits | result |
 |---|---|---|---|
@@ -1022,7 +1022,7 @@ All at `f84f6aa`, on virtual machines of 8 cores. None broke a promise.
 | `peak --scale 0.1 --rate 100 --seed 2512` | one, which it starved | **failed**: 1,142 of 30,000 wrongly refused. The controllers' upgrade ran into the kill, and there were 36 elections |
 | `gray --scale 0.1 --seed 2511` | one, which it starved | **failed**: one wide commit, due 4.5 s before three of its switches hung, was not prepared by then |
 
-The same three workloads then passed, on other such machines, after [changes to retries](../overload-measured.md), hedges, the heap and the judge of health. They refused nothing, and were slow.
+The same three workloads then passed, on other such machines, after [changes to retries](../decisions/overload-measured.md), hedges, the heap and the judge of health. They refused nothing, and were slow.
 
 | run | commit | p50; p99; slowest, in ms | |
 |---|---|---|---|
@@ -1049,12 +1049,12 @@ none of the 6,000 commits of a run was refused, and no rule was read back or rew
 | 0.1 | 8104 | 626,941 | 162 | 328 | 530 | 530 | 728 |
 | 0.1 | 8105 | 625,509 | 135 | 150 | 365 | 365 | 630 |
 
-Earlier, seeds 3101 to 3105 passed at both scales at `c26a651`, after [failing](../starved-machine.md) on an earlier commit and a busier machine.
+Earlier, seeds 3101 to 3105 passed at both scales at `c26a651`, after [failing](../decisions/starved-machine.md) on an earlier commit and a busier machine.
 Three of those runs reported 1,853 to 4,325 rules rewritten. The lab counted by when it *heard* of a write, so a lab that lagged overcounted.
 `ObservingTest` reproduces that, and the lab now goes by the switch's own time. Four more seeds passed at 0.02, at `becffd7` and `00d871d`.
 
 **Being busy caused no election.** `burst` at scale 0.02 without its fault (seed 7101, `00d871d`) made 30,000 commits at 500 a second, at a
-load average of 50 to 120 and a p99 of 1,382 ms, with no election and no shard moved. A machine [starved](../starved-machine.md)
+load average of 50 to 120 and a p99 of 1,382 ms, with no election and no shard moved. A machine [starved](../decisions/starved-machine.md)
 for longer than the election time-out still causes them.
 
 ## Pressure and chaos
@@ -1083,8 +1083,8 @@ average of 20 to 330. One dropped probes; no other broke a promise, none accepte
 | `chaos` | 0.1 | 8102 | `2f39f20` | 8,660 | 222 | 85.9 | 14,626 | **failed**: faults began late, and 446 probes were dropped |
 | `chaos` | 0.1 | 8103 | `2f39f20` | 8,660 | 0 | 86.3 | 10,784 | **failed**: faults began late |
 
-The six at `2f39f20` ran beside other labs, at a load average of 155 to 190; [the journal](../starved-machine.md#six-labs-at-once-and-a-cold-start) says what went wrong.
-The lab's way of delaying faults was wrong, and [was replaced](../checker-and-workloads.md) in `1e50ad7`. Earlier `chaos` runs on a starved
+The six at `2f39f20` ran beside other labs, at a load average of 155 to 190; [the journal](../decisions/starved-machine.md#six-labs-at-once-and-a-cold-start) says what went wrong.
+The lab's way of delaying faults was wrong, and [was replaced](../decisions/checker-and-workloads.md) in `1e50ad7`. Earlier `chaos` runs on a starved
 machine dropped probes across rebooted switches, and refused commits.
 
 ### Since then
@@ -1138,7 +1138,7 @@ promise broken or a commit wrongly accepted, and the uncollected rules always en
 | `pressure` | 0.1 | 9315 | `faf9bdc` | 2,564 | 0 | 100.0 | 4,904 | passed |
 
 The load average was 50 to 145. The failures fell beside a full-size soak or, for 9313, a full-size load. A seed was run again only after a change to the system, and 9304 at 0.1 was not.
-Two runs of seed 9302 were stopped after two minutes, to make way for a fix. [The journal](../starved-machine.md#beside-a-soak) has the causes.
+Two runs of seed 9302 were stopped after two minutes, to make way for a fix. [The journal](../decisions/starved-machine.md#beside-a-soak) has the causes.
 
 ## Runs on Open vSwitch
 
@@ -1165,7 +1165,7 @@ The probe rate is 2,000/s where none is given. From seed 15273 down, but for the
 **The two failures of `chaos`** mixed no versions and lost no commit. In both, starved controllers took up to a minute to restart,
 so that later faults began too late, and commits that should have succeeded timed out: 994 and 11.
 
-- Seed 32471 dropped 4 probes just after pauses. That was [the lab's wiring](../paused-open-vswitch.md). The change that hid it has been undone.
+- Seed 32471 dropped 4 probes just after pauses. That was [the lab's wiring](../decisions/paused-open-vswitch.md). The change that hid it has been undone.
 - Seed 30119 dropped 3,814 probes. All of them had to cross one of the three rebooted switches after its 5 s of excuse. The
   ledger could not keep a leader, and one rebuild began 25 s after the agent was back. 81 probes also counted as out of
   order, probably because on Open vSwitch a loss looks like a denial, and so like a later version. The seed's later pass doesn't
@@ -1173,14 +1173,14 @@ so that later faults began too late, and commits that should have succeeded time
 
 The comparison with OVN is in [against-ovn.md](against-ovn.md).
 
-Scripts on real processes measured [the rarer large writes](../large-bundles.md#the-rarer-writes), [reading many attachments](../large-dumps.md#attachments), [a pause in a staged flip](../flip-taken-back.md)
-and [a switch whose host vanishes](../vanished-switch.md). Those pages have each run, the failed ones too.
+Scripts on real processes measured [the rarer large writes](../bugs/large-bundles.md#the-rarer-writes), [reading many attachments](../bugs/large-dumps.md#attachments), [a pause in a staged flip](../bugs/flip-taken-back.md)
+and [a switch whose host vanishes](../bugs/vanished-switch.md). Those pages have each run, the failed ones too.
 
 ## The strict chaos, to its end
 
 `scripts/strict-chaos --may-fail 600` at `97867c4a`, on 11 cores of a machine at a load average of about 100, **failed**, and was excused: 775 of 511,719 probes were dropped, 2 counted as out of order, and 26 of 3,224 commits were wrongly refused.
 Nothing was mixed, and no commit was lost. A controller took 68 s to restart. The drops and refusals that were read are all at switches which had rebooted and were not yet back (U7).
-The two probes out of order [were one more such drop](../drop-looked-like-a-later-version.md), which looked like a later version.
+The two probes out of order [were one more such drop](../bugs/drop-looked-like-a-later-version.md), which looked like a later version.
 
 ## A second reading of the wave's margin, the listener's ledger and the hidden flows
 
@@ -1188,7 +1188,7 @@ Scripts on real processes, once each, on three cores of a busy machine.
 
 | what | commit | result |
 |---|---|---|
-| Open vSwitch: a manager, `disable-in-band` unset, other settings, mirrors | `585b1711` | **failed**: [a mirror into a VLAN leaked](../mirror-into-a-vlan.md), once the flow cache was purged. So did the control, with the setting removed and no agent |
+| Open vSwitch: a manager, `disable-in-band` unset, other settings, mirrors | `585b1711` | **failed**: [a mirror into a VLAN leaked](../bugs/mirror-into-a-vlan.md), once the flow cache was purged. So did the control, with the setting removed and no agent |
 | That mirror, and a new agent | with its fix | It leaked until the command that the refusing agent gave was run (K31) |
 | A patient commit beside hasty ones that fail, three times | `585b1711`; with `6fbd7a8c` | All committed in both, so this didn't show what the core's bench did |
 | The order of a steady stream through two outages and a controller's death | `237ddd0f` | No verdict: cut off after 135 s |
@@ -1206,8 +1206,8 @@ Scripts on real processes: three controllers and two agents at `68c93cf1`, on si
 | Tokens that a refused confirmation had noted, and the next one kept | They worked after a restore |
 | Level 4: a backup of `9aeba45`, its agents, then one of its controllers and a kill half way | Only the kept token was left. No receipts, as documented |
 | 420 tokens, four refusals half way | Each said so. One agent's receipts grew to 256; the other had missed them, and saved the earlier revocation |
-| Two controllers paused for 11 s and an agent stopped half way, twice | **failed**: [exit code 3, and no word of the revoked tokens](../restore-refused-half-way.md) |
-| 4,006 tokens, no fault | **failed**: [six attempts pushed out all receipts](../missing-receipts.md#a-confirmation-that-was-broken-off), and a revoked administrator's token worked again |
+| Two controllers paused for 11 s and an agent stopped half way, twice | **failed**: [exit code 3, and no word of the revoked tokens](../bugs/restore-refused-half-way.md) |
+| 4,006 tokens, no fault | **failed**: [six attempts pushed out all receipts](../bugs/missing-receipts.md#a-confirmation-that-was-broken-off), and a revoked administrator's token worked again |
 | That backup at `a51df92e` | 65 receipts after fourteen attempts. Cut off before the second restore's verdict |
 | Two earlier tries with that backup | No verdict: the script's switches had other datapath ids, and were turned away |
 
@@ -1290,10 +1290,10 @@ Scripts on real processes, on six cores of a busy machine. Once each, on `0832bd
 | A confirmation with two controllers paused and an agent stopped | Passed: the refusal spoke of the revoked tokens |
 | Thirteen more forged sources, an honest one with odd characters, and `-o json` | Passed |
 | A hold at each controller while a restore waits | Refused at all three |
-| A hold while a confirmation revokes tokens | Answered with success, and [ended by the restore](../hold-in-a-restore.md) |
+| A hold while a confirmation revokes tokens | Answered with success, and [ended by the restore](../bugs/hold-in-a-restore.md) |
 | Under load: three added members spelt otherwise, a rolling move of one, then two more, with `--moved` on all | Passed: 543 commits, 12,344 probes, none lost or wrong. Two commits timed out while the rolling move left no majority |
 | Lone members that are spelt otherwise replace each other | Passed, since the one that is removed names the other as it goes |
-| Such members grow to three, and the first is killed | **failed**, twice: [every switch was unreachable](../moved-member-disowned-itself.md). Passed with one spelling, and on the release before, where a first try ended in a mistake of the script |
+| Such members grow to three, and the first is killed | **failed**, twice: [every switch was unreachable](../bugs/moved-member-disowned-itself.md). Passed with one spelling, and on the release before, where a first try ended in a mistake of the script |
 | Founders that each spell their own address for agents otherwise | **failed**, also on the release before: 502 and 448 streams ended in 5 s, and no commit succeeded. Passed with one spelling |
 
 ## A second reading of the budget of receipts, and of four small fixes
@@ -1305,11 +1305,11 @@ On real processes and six busy cores, at `a5684a17`.
 | Two controllers are killed for 12, 0, 12 and 20 s and start slowly, or are paused for 17 s | Passed: no `SWITCH_UNREACHABLE`. After the kills 137 commits were refused because nobody could vouch |
 | One controller and one agent are dead | Passed: that switch was named 7 times of 7, and the other took commits |
 | Wrong names in `restore --confirm` and `certs` | Passed: nothing changed |
-| `certs --days 9999999`, and a larger number | **Failed**: [the key is replaced, and the certificate can't be read](../typo-changed-something.md). Nor can that of `9aeba45` |
+| `certs --days 9999999`, and a larger number | **Failed**: [the key is replaced, and the certificate can't be read](../bugs/typo-changed-something.md). Nor can that of `9aeba45` |
 | Four refused edits of links | Passed: only ports in use were named. A first try had a wrong field in three of them |
 | Members that spell their address otherwise, and one death | Passed |
 | 4,006 tokens, no fault | Passed: 65 receipts after six attempts |
-| A restore of 70 tokens with the agents down, and later one of three administrators | **Failed**, 2 of 2: [those got no receipt](../missing-receipts.md#a-confirmation-that-was-broken-off). Passed with the agents up, and at `0832bd5d` |
+| A restore of 70 tokens with the agents down, and later one of three administrators | **Failed**, 2 of 2: [those got no receipt](../bugs/missing-receipts.md#a-confirmation-that-was-broken-off). Passed with the agents up, and at `0832bd5d` |
 | The confirming controller is killed as the ledger is accepted, and the call is repeated under a new id | **Failed**, 2 of 2: no receipts. Passed under the same id, and at `0832bd5d` |
 
 ## Room that came at the last moment
@@ -1318,7 +1318,7 @@ In the simulation.
 
 | run | result |
 |---|---|
-| Seed 9032133 at `9bb329fc` | **Failed**: [sound switches were blamed](../room-at-the-last-moment.md) |
+| Seed 9032133 at `9bb329fc` | **Failed**: [sound switches were blamed](../bugs/room-at-the-last-moment.md) |
 | That seed with the fix | Passed. The commit is refused as `TABLE_FULL` |
 | Seeds 1 to 1000 with the fix | Passed |
 | The three planted bugs in the changed files | All were caught |
@@ -1349,8 +1349,8 @@ On real processes and eight busy cores, at `9bb329fc`.
 
 | run | result |
 |---|---|
-| Seed 9088496 | **Failed**. Passed after [its fix](../stale-appeal.md) |
-| Seed 9081878 | **Failed**, and [is left](../stray-put-back.md) |
+| Seed 9088496 | **Failed**. Passed after [its fix](../bugs/stale-appeal.md) |
+| Seed 9081878 | **Failed**, and [is left](../bugs/stray-put-back.md) |
 | Seeds 1 to 3000, after that fix | Passed |
 
 ## A second reading of countersigning while loading

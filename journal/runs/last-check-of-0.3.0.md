@@ -4,7 +4,7 @@ This follows [the check of the features](check-of-the-features-of-0.3.0.md). A m
 and ran [the check under load](../../docs/audit.md#overlapping-faults-under-load). Each run had five cores of a shared machine of 32, on which builds and `./check` also ran. Those of `6360799d` had four, and the check asks for eight.
 The machine's load average is beside each. No run was repeated to make it pass.
 
-**It found three wrong answers.** Two are mended: SCTP passed a network file's filter on Open vSwitch, and `apply` called a tenant unchanged while another file of it waited. [A time-out that comes early](#fresh-seeds) stayed open in 0.3.0, since its fix was held back. [0.4.0 mends it](../early-time-out-after-a-pause.md).
+**It found three wrong answers.** Two are mended: SCTP passed a network file's filter on Open vSwitch, and `apply` called a tenant unchanged while another file of it waited. [A time-out that comes early](#fresh-seeds) stayed open in 0.3.0, since its fix was held back. [0.4.0 mends it](../bugs/early-time-out-after-a-pause.md).
 No run under load mixed versions, lost an acknowledged commit, gave one request two outcomes, or read stale data.
 
 ## The promises
@@ -60,7 +60,7 @@ All but 41005 had the quick compiler, and 20 or 30 commits a second. `7a08c00b` 
 
 In 53007, one tenant's packets from a rebooted leaf were still lost 3 s after all others passed. The cluster then had no majority for 23 s, and they were lost until it had. Why that tenant came last was not traced.
 
-In 53003 and 52009, the commits with no outcome were invalid, or had a `baseVersion` that was out of date already. They waited up to 8 s behind their tenant's others, and got a 503 in place of a refusal. That is U13. A later build no longer showed it in 53003, but never landed. It was [mended in 0.4.0](../refusal-behind-a-silent-switch.md).
+In 53003 and 52009, the commits with no outcome were invalid, or had a `baseVersion` that was out of date already. They waited up to 8 s behind their tenant's others, and got a 503 in place of a refusal. That is U13. A later build no longer showed it in 53003, but never landed. It was [mended in 0.4.0](../bugs/refusal-behind-a-silent-switch.md).
 
 ### A link that can't answer
 
@@ -74,7 +74,7 @@ That explains all 711 drops in the kept record of 52004, whose two late refills 
 
 | change | tried | found |
 |---|---|---|
-| Stored data | About 240 reads at each controller, 9,000 flows, tokens and repeats: with one new controller, all, one back, after the raise, and after a cold start with one empty disk. From `5b814263`, `6f7b23b2` and `7a08c00b` to `6f524d4c` | No read differed. From `7a08c00b` the script **failed**, since the entries that answer ARP are [rewritten once](../meters-and-saved-flows.md). With those left out for that build, all three passed on `6360799d` |
+| Stored data | About 240 reads at each controller, 9,000 flows, tokens and repeats: with one new controller, all, one back, after the raise, and after a cold start with one empty disk. From `5b814263`, `6f7b23b2` and `7a08c00b` to `6f524d4c` | No read differed. From `7a08c00b` the script **failed**, since the entries that answer ARP are [rewritten once](../bugs/meters-and-saved-flows.md). With those left out for that build, all three passed on `6360799d` |
 | The log and the tables of `7a08c00b` | A replay with a removal that is now refused. New agents under packets, tracked replies and ARP, on both kinds of switch | Nothing. A first run failed by the script's mistake |
 | Builds of level 6 side by side | Files without a `mac`, a deletion, and a return from the earlier build on an old disk | **Three.** The manual now forbids that mixture |
 | K34, K35, the last path | The scripts that had shown the first two, with Linux hosts. Removing the last spine, and all links | Nothing |

@@ -15,7 +15,7 @@ From 0.2.0, tracking and the guard began after the raise, since level 5 has neit
 **These are second runs.** The first ones from 0.3.0 and 0.5.0 each lost one probe, at the moment when the script, which numbered them by port, reached its own guard's port 445. In the first from 0.2.0, at a load average of 170, a killed agent
 took 11 s to return and one commit was truthfully refused. Another took 11 s and was answered `COMMITTED`, probably by the paused controller.
 
-**One kind of connection was cut,** and the run from 0.3.0 leaves it out: TCP from a port below 32,768 to one above, under a rule without ports, that opened at level 6. The first file applied after the raise cuts it. From 0.5.0 it lasts. That is [mended since](../guess-cut-an-old-connection.md).
+**One kind of connection was cut,** and the run from 0.3.0 leaves it out: TCP from a port below 32,768 to one above, under a rule without ports, that opened at level 6. The first file applied after the raise cuts it. From 0.5.0 it lasts. That is [mended since](../bugs/guess-cut-an-old-connection.md).
 
 It then mixed 0.5.0 and 0.6.0 at random, and raised the level halfway, through 16 faults: all controllers killed, one again in mid-start, agents killed or paused in mid-takeover, three agents at once,
 a paused database, and emptied disks. None of 124,492 datagrams and probes was lost or mixed, no connection cut, and none of 1,008 commits refused, with a time-out of 60 s. The slowest took 24.5 s, while all controllers were starting again.

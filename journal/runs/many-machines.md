@@ -30,7 +30,7 @@ anything restarted, each agent's file was compared with the highest epoch in its
 | Restarting a host's 24 processes | 12 to 22 s | 17 to 29 s |
 | Commits refused | 275 | 1,458 |
 
-The drops were a real fault: [empty tables were refilled too slowly](../refilling-tables.md). **The lab calls
+The drops were a real fault: [empty tables were refilled too slowly](../decisions/refilling-tables.md). **The lab calls
 both runs failed**, because their workload expects every commit to succeed, while switches were off for longer than a
 commit's 10 s. The refusals that it printed all say `SWITCH_UNREACHABLE`. In both runs it also missed the table changes
 of spines and cores after their first power loss, which has been fixed since. Their final tables were checked.
@@ -209,7 +209,7 @@ partitions are yours to make and [declare](../../docs/lab.md#on-several-hosts). 
 
 Against the baseline the seeds were 8401 (`steady --seconds 200`), 8402 (`steady --scale 4 --rate 20 --seconds 120`) and 8403 (`release`).
 Controllers were started with `--controller-jvm=-Xmx16g`, and those of `c171da5` also with `--controller-jvm=-XX:SoftMaxHeapSize=12g`.
-Both drivers had `-XX:+UseZGC -Xmx26g -XX:SoftMaxHeapSize=18g`, which `HITLESS_JAVA_OPTS` sets. Don't repeat that: a heap that grows [stalls the driver](../observing-many-hosts.md).
+Both drivers had `-XX:+UseZGC -Xmx26g -XX:SoftMaxHeapSize=18g`, which `HITLESS_JAVA_OPTS` sets. Don't repeat that: a heap that grows [stalls the driver](../decisions/observing-many-hosts.md).
 
 The other seeds were 7302 and 21 (`steady --seconds 200`), 25 (`chaos --seconds 420`), 26 (all hosts at full size:
 `steady --rate 20 --seconds 300`) and 11 (power loss: `steady --scale 0.02 --seconds 240 --rate 50`). Their driver had `-Xmx26g`.

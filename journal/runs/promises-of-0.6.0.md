@@ -27,7 +27,7 @@ A model ran these on three cores of a machine whose load average reached 175. "H
 | 154 | held in part | B3, with one controller: a light token queued for 16 ms, and a heavy one for 145. With three (B1, B2) the cores were full first, and both waited alike |
 | 170, 171 | held in part | O1, O2, with Prometheus 2.42: all 28 rules load and find their metrics. Four fired in time, and eight were pending. An agent that is `NOT_IN_FABRIC` raises no alert, on purpose |
 | 174 | held in part | deb: install, upgrade and purge under a private root, with no systemd |
-| 96 | **broken** | A1, A2: without `mac`, an endpoint gets half of its ARP budget ([3-T103](../learning-halves-arp-answers.md)). The rest of it held in H1 and H2 |
+| 96 | **broken** | A1, A2: without `mac`, an endpoint gets half of its ARP budget ([3-T103](../bugs/learning-halves-arp-answers.md)). The rest of it held in H1 and H2 |
 | 173 | **broken** | proto: the archive's `operator.proto` imports a file that it lacks, which is mended since (3-T95). Its steps were not run |
 | 23, 40, 50, 51, 71, 73, 77, 80, 81, 92, 94, 112, 120, 121, 122, 123, 124, 125, 126, 127, 128, 129, 132, 135, 147, 148, 151, 157, 165, 166, 175 | not checked | Of these, only 127 had no verdict for 0.5.0 either |
 

@@ -146,7 +146,7 @@ As [overload.md](../../docs/overload.md) describes them.
 | A [network file](../../docs/networks.md) compiles to what it says, and a mistake in it is named | `CompilerTest`, `MistakesTest`, `OperatorIT` |
 | [The commands](../../docs/cli.md) and their exit codes; a saved plan is refused once it is stale | `OperatorIT`, `HitlessTest` |
 | The web page shows a cluster of full size | `WebPageIT` |
-| The archive runs; each alert uses metrics that exist, and has an entry in the runbook | `ReleaseIT`, `DescriptionsTest`. That an alert fires is **unchecked**; each was [tried by hand](../first-install.md) |
+| The archive runs; each alert uses metrics that exist, and has an entry in the runbook | `ReleaseIT`, `DescriptionsTest`. That an alert fires is **unchecked**; each was [tried by hand](../decisions/first-install.md) |
 | The same seed gives the same workload, and the same simulation | `GeneratorTest`, `SimulateCommandTest` |
 | The lab does every kind of fault, and fails a run that loses rules | `ChaosIT`, `PowerLossIT`, `LabIT` |
 | [The checker](../../docs/lab.md#the-checker) finds what its page lists, and excuses nothing else | Its `ProbesTest`, `CommitsTest`, `SwitchesTest`, `RacesTest` and `ExcusesTest`; `InPlaceUpdatesIT` on real updates in place |

@@ -1,7 +1,7 @@
 # The release day of 0.3.0, against 0.2.0
 
 One run of each build, the old one first, on a virtual machine with 32 AMD EPYC cores that ran nothing else. Each generated its own workload, and ran under its own lab.
-**The host was busy during the old build's run and quiet during the new one's**, which favours the new. `5b7f6206` had [the same workload](../a-controllers-return.md) earlier, on another such machine, with a p99 of 280 ms.
+**The host was busy during the old build's run and quiet during the new one's**, which favours the new. `5b7f6206` had [the same workload](../decisions/a-controllers-return.md) earlier, on another such machine, with a p99 of 280 ms.
 
 ```sh
 ./hitless lab generate release --scale 1 --seconds 200 --seed 7811 --out w

@@ -6,7 +6,7 @@ The ids are written without their `3-`.
 | outcome | ids |
 |---|---|
 | The bug is gone | A1 to A13; D1 to D4, D6 to D9; E2 to E5, E7; F1 to F12; J1 to J5, J7; L1 to L9; N1 to N6, N8 to N16; O1 to O11; Q1 to Q4; R1 to R8; X1 to X4, X6 to X9; E1 after a reboot |
-| It shows, and is a known issue | J6, which is C7. N7, through a router with an MTU of 1,400. X5, with the agent in another network namespace, which [was mended afterwards](../kernel-shares-its-fragment-store.md) |
+| It shows, and is a known issue | J6, which is C7. N7, through a router with an MTU of 1,400. X5, with the agent in another network namespace, which [was mended afterwards](../bugs/kernel-shares-its-fragment-store.md) |
 | Exit 1 by the script's mistake | E1 on a bridge that is made again. It counted the link's own BFD as a tenant's packet. A copy that tells them apart passed |
 | Exit 2, and an adapted copy passed | D5 read why the start waits only after the force had lapsed. E6 looked for zones where they no longer are. J1 with `short` expects a refusal that K14's fix has removed, and none of 20 packets met the refused rules |
 

@@ -37,7 +37,7 @@ Waiting, a true refusal and a cost in speed or availability count as fixes. Seve
 | bug | verdict |
 |---|---|
 | L10, 3-L1 | **Holds** for machines that are put back whole, as long as a cold start must be unaided. Where only disks go back, refusing `cluster add` until every list names the newcomer would do. That was weighed, and not tried |
-| K28 | **Holds** for floods. **Not** for a commit that dies with its controller: its `BEGUN` entry once was synced first, and [that was given up](../audit-in-the-records.md) for speed. A call that was never read is no reason to lose one that was begun |
+| K28 | **Holds** for floods. **Not** for a commit that dies with its controller: its `BEGUN` entry once was synced first, and [that was given up](../decisions/audit-in-the-records.md) for speed. A call that was never read is no reason to lose one that was begun |
 | K38 | **Holds.** The two histories are alike, and the controllers wait |
 | 3-T21 | **Holds.** Real attempts failed, and packets leaked even with no number reused |
 | K7 | **Holds only for flow entries alone.** Its second attempt was safe, and was dropped for its cost and for want of tables. The token could be a port: a closed latch passes packets only while the port numbered for that write is live. That costs a transaction for each write |
@@ -69,7 +69,7 @@ It now promises more than the code does in four places:
 - A silent successor of a replaced voter (3-L1) is not named.
 - A denial is also lost beside a full or failed disk with no other in reach. Only a hung one is named.
 - A return to the first machine is still unsafe beside members of earlier releases.
-- By [its own entry](../running-agent-leaves-switch-dark.md), the fix of 3-T15 can put older rules back after an agent's folder was emptied twice.
+- By [its own entry](../bugs/running-agent-leaves-switch-dark.md), the fix of 3-T15 can put older rules back after an agent's folder was emptied twice.
 
 ## Since that reading
 

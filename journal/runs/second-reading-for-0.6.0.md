@@ -67,4 +67,4 @@ Waiting, a true refusal and a cost in speed or availability count as fixes.
 ## Since that reading
 
 The chaos beside other labs also fails for a lost commit, a removed rule or a wrong acceptance. 3-T79 has a marked test. The fault model's new exceptions are gone, and are known issues.
-Another reader found those tests, and the longer drain in `ConnectionTrackingTest`, as strict or stricter. Nobody else has read [the mark in the kernel's verdict](../bystander-reordered.md), which is looser.
+Another reader found those tests, and the longer drain in `ConnectionTrackingTest`, as strict or stricter. Nobody else has read [the mark in the kernel's verdict](../bugs/bystander-reordered.md), which is looser.

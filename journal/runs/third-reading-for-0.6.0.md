@@ -4,7 +4,7 @@ A model that wrote none of it read the commits from `1099fa37` to `a36e92b0`, an
 
 | what changed | verdict |
 |---|---|
-| `GuessedConnectionsTest.itIsCutAgainIfItsRuleHadGoneBefore` has its last assertion under 3-N2's mark | **Looser.** Such a connection now goes on, which is [the recorded cost](../guess-cut-an-old-connection.md) of 3-T100's fix. "With neither" lost its mark, and is stricter |
+| `GuessedConnectionsTest.itIsCutAgainIfItsRuleHadGoneBefore` has its last assertion under 3-N2's mark | **Looser.** Such a connection now goes on, which is [the recorded cost](../bugs/guess-cut-an-old-connection.md) of 3-T100's fix. "With neither" lost its mark, and is stricter |
 | `FileCommitTest`'s new tests of 3-T97 are marked, and 3-T99 refuses only a new tenant | As strict as before the fixes. Both are known issues |
 | `JobSchedulerTest` lost 3-A5's mark, and its job has a brief attempt | **Narrowly looser.** A job of over about half a second still waits behind three tokens' files, and a new test asserts that it does. `docs/overload.md` gives the limit, and the known issues don't |
 | `BlankLeafTest` lost 3-T79's mark, and compares the routes to one target | Narrowly looser than the marked assertion: a route to an unused target could stay away. Another test sees one such route come |

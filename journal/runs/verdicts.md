@@ -19,33 +19,33 @@ The check can't make all of the README's known issues, which stand whatever it s
 By the latest check:
 
 - **After an outage of the majority, commits are refused for switches that had no fault** (P28, P30). A controller that has restarted votes while it loads the ledger, and vouches for nobody until it has caught up.
-  If the agents' lease of 15 s ends before then, they stop obeying the controller that stayed. `9aeba45` has no lease, and passes. It is [fixed](../countersigning-while-loading.md) since.
-- **Other testers of that commit** broke [P38 and P64](../source-of-another-tenant.md), [P46 and P95](../moved-member-disowned-itself.md), [P30](../unused-ports-named.md), and P68 [in two](../hold-in-a-restore.md) [ways](../typo-changed-something.md). All are fixed since.
+  If the agents' lease of 15 s ends before then, they stop obeying the controller that stayed. `9aeba45` has no lease, and passes. It is [fixed](../bugs/countersigning-while-loading.md) since.
+- **Other testers of that commit** broke [P38 and P64](../bugs/source-of-another-tenant.md), [P46 and P95](../bugs/moved-member-disowned-itself.md), [P30](../bugs/unused-ports-named.md), and P68 [in two](../bugs/hold-in-a-restore.md) [ways](../bugs/typo-changed-something.md). All are fixed since.
 - **A commit is `IN_FORCE` while a removed switch still forwards between its own ports** (P22). Its agent was down. That is K33.
 - **Known already:** K2 and U7.
 
 By [the check with every earlier fix](lab-runs.md#with-every-fix):
 
-- **An agent with a new stream obeys nobody while one controller is dead and a second is still starting** (P28, P30). That one voted in the ledger, but [vouched](../countersigning-while-warming-up.md) for nobody until it had warmed up, which takes up to 10 s.
+- **An agent with a new stream obeys nobody while one controller is dead and a second is still starting** (P28, P30). That one voted in the ledger, but [vouched](../bugs/countersigning-while-warming-up.md) for nobody until it had warmed up, which takes up to 10 s.
   It came with the fix of K12, and has been fixed since that check.
-- **A restore after old disks can close the links of a spine for 2 s** (P8). That was what was left of U9, and showed in both runs of the drill. It is [fixed](../restore-closed-open-links.md#the-rest-trust-by-link) since, but for [a narrow window](../restore-closed-open-links.md#what-is-left).
+- **A restore after old disks can close the links of a spine for 2 s** (P8). That was what was left of U9, and showed in both runs of the drill. It is [fixed](../bugs/restore-closed-open-links.md#the-rest-trust-by-link) since, but for [a narrow window](../bugs/restore-closed-open-links.md#what-is-left).
 - **Known already:** K2, the links that an eviction closes, and the cost of the latch.
 
 By [the check before that](lab-runs.md#a-check-with-more-kinds-of-fault):
 
-- **A new link at a silent switch stopped commits that didn't change that switch** (P27, P28, P29). That is [fixed](../new-link-at-a-silent-switch.md), and its script now passes.
-- **Saved flows that are right no longer outlast a restart with the agent down** (P7, P10, P47). That is [the cost of K7's fix](../saved-flows.md#the-latch).
+- **A new link at a silent switch stopped commits that didn't change that switch** (P27, P28, P29). That is [fixed](../bugs/new-link-at-a-silent-switch.md), and its script now passes.
+- **Saved flows that are right no longer outlast a restart with the agent down** (P7, P10, P47). That is [the cost of K7's fix](../bugs/saved-flows.md#the-latch).
 - **Known already:** K2, K14 and U7, and probably U8.
 
 By [one still earlier](lab-runs.md#the-last-check):
 
-- **The built-in switch crashed when a connection to it opened or closed** (P8, P47, P48, P56), in both runs with it at `a30c8c19`. That is [fixed](../answer-crashed-the-switch.md).
+- **The built-in switch crashed when a connection to it opened or closed** (P8, P47, P48, P56), in both runs with it at `a30c8c19`. That is [fixed](../bugs/answer-crashed-the-switch.md).
 - **An automatic rollback waits behind a `replace` that is blocked** (P27), for half of its 10 s. That was T6, and is fixed.
 - **Known already:** a reboot can take over 5 s (U7), and a foreign write that no agent has seen holds no answer back (K9).
 
-By earlier checks, and fixed since: [a distrusted edge that stayed so](../edge-always-a-flip-behind.md), [a patient commit that was aborted with hasty ones](../commits-that-undid-others.md),
-[a token that outlived a restore](../token-outlived-a-restore.md), [two kinds of confirm window that failed](../windows-that-failed.md), [a declined commit that held up its tenant](../declined-commit-held-its-tenant.md),
-[a restore that closed open links](../restore-closed-open-links.md), [a roll call on an empty disk](../roll-call-on-an-empty-disk.md), and [the collapse of the lab's relays](../relays-wedge.md).
+By earlier checks, and fixed since: [a distrusted edge that stayed so](../bugs/edge-always-a-flip-behind.md), [a patient commit that was aborted with hasty ones](../bugs/commits-that-undid-others.md),
+[a token that outlived a restore](../bugs/token-outlived-a-restore.md), [two kinds of confirm window that failed](../bugs/windows-that-failed.md), [a declined commit that held up its tenant](../bugs/declined-commit-held-its-tenant.md),
+[a restore that closed open links](../bugs/restore-closed-open-links.md), [a roll call on an empty disk](../bugs/roll-call-on-an-empty-disk.md), and [the collapse of the lab's relays](../bugs/relays-wedge.md).
 
 ## The user's
 
@@ -58,7 +58,7 @@ By earlier checks, and fixed since: [a distrusted edge that stayed so](../edge-a
 | P5 | Per tenant, versions take effect in commit order. | Brief |  | **Held.** `packet-order` |
 | P6 | A refused or timed-out commit leaves the previous version in force. | Brief | K4 | **Held.** `refused-took-effect` |
 | P7 | During a failover, an upgrade or an agent's restart, no flow of the committed version is removed. | Brief | S6 | **Held:** `flow-missing`. The cost of the latch remains, and broke it in seed 5804, after restarts with saved flows while the agent was down |
-| P8 | Probes between live endpoints on uncut paths are not dropped. | Brief | U1, S3 | **Held** in the last check, also through old disks and a restore: `dropped`. U9 broke it in seeds 5802 and 5808, and is fixed since but for a narrow window. In 5806 [the judge was wrong](../evicted-while-blank.md). K10, K14 and U7 remain |
+| P8 | Probes between live endpoints on uncut paths are not dropped. | Brief | U1, S3 | **Held** in the last check, also through old disks and a restore: `dropped`. U9 broke it in seeds 5802 and 5808, and is fixed since but for a narrow window. In 5806 [the judge was wrong](../bugs/evicted-while-blank.md). K10, K14 and U7 remain |
 | P9 | Once a switch accepts a newer epoch, it rejects every write from an older one. | Brief | S6 | **Held.** `old-epoch`, `agent-came-back` |
 | P10 | A new controller or agent takes over the flows that are installed, and reinstalls none. | Brief; README |  | **Held:** `rewritten`. But an agent deletes saved flows that it can't vouch for, as in P7 |
 | P11 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. | The user | U1, U4, U5 | **Held** for versions, policies and packets: `dropped-after-stall`, `odd-answer`. **Broken** for a refusal's reason, as in P30. K10 remains, and broke it in seed 2007 |
@@ -116,7 +116,7 @@ By earlier checks, and fixed since: [a distrusted edge that stayed so](../edge-a
 | | promise | source | broken at `9aeba45` by | latest verdict |
 |---|---|---|---|---|
 | P45 | A rebooted switch is rebuilt within 5 s, without a mix. | promises.md | U7 | **Broken** by U7 in seed 7004, when all switches rebooted on starved cores: `rebuilt-late`. No mix |
-| P46 | A switch that returns from a pause, a hang or a cut catches up by itself. | overload.md, cuts.md | S1, S4, S5 | **Held.** `tables-not-exact`, `never-settles`. The distrusted edge that a script found is [fixed](../edge-always-a-flip-behind.md) |
+| P46 | A switch that returns from a pause, a hang or a cut catches up by itself. | overload.md, cuts.md | S1, S4, S5 | **Held.** `tables-not-exact`, `never-settles`. The distrusted edge that a script found is [fixed](../bugs/edge-always-a-flip-behind.md) |
 | P47 | An agent may die, be paused or lose its disk at any time, and its switch forwards on. | agent.md | S3 | **Held:** `dropped`. But a switch that restarts meanwhile forwards nothing, even with saved flows |
 | P48 | An agent's upgrade refuses no commit, and the old agent exits and can't write, even if it was paused. | agent.md, promises.md | S6 | **Held** since that fix: `no-exit`, `agent-came-back` |
 | P49 | Rules that are changed behind an agent's back are put right. | agent.md |  | **Held.** `flow-missing` |
@@ -131,7 +131,7 @@ By earlier checks, and fixed since: [a distrusted edge that stayed so](../edge-a
 | P53 | A controller may be killed, or paused for any time, and rejoins by itself. | ledger.md | L5, L6, L7, L9 | **Held.** `never-ready` |
 | P54 | On SIGTERM a controller hands over and exits; with one of three gone, the other two can be restarted in turn. | runbook.md, ledger.md |  | **Held** for the exit: `no-exit`. Two can no longer be restarted in turn without the third: that went with the fix of K1 |
 | P55 | The cluster works around a sick controller or a partial cut by itself. | health.md, cuts.md |  | **Held**, weakly: `wrong-refusal` |
-| P56 | No process stops by itself, and no switch is quarantined or cluster held, while a majority of the disks is intact. | ledger.md |  | **Held** in the last check: `crash`, `alarm`, `held-by-agents`. K30 remains if the liars are [as many as the honest agents](../false-marks.md#the-second-fix) that are heard |
+| P56 | No process stops by itself, and no switch is quarantined or cluster held, while a majority of the disks is intact. | ledger.md |  | **Held** in the last check: `crash`, `alarm`, `held-by-agents`. K30 remains if the liars are [as many as the honest agents](../bugs/false-marks.md#the-second-fix) that are heard |
 | P57 | A full or damaged disk stops only that controller. | ledger.md | L4 | **Held.** `full-disk` |
 | P58 | A ledger that went back in time writes to no switch that saw what it lost. | ledger.md | K2 | **Held.** `restore` |
 | P59 | A backup starts a new cluster, no packet sees both policies in a restore, and no version or tenant number is used twice. | runbook.md | L3, K2, K3 | **Held** for a restore from a backup: `restore`. **Broken** on old disks by K2, last in seed 7003: `reused-number` |

@@ -46,7 +46,7 @@ class Host:
     def expire_neighbour(self) -> None:
         """The first host voids its entry, and so asks everybody. The second asks whom it knows.
 
-        Linux drops a packet whose entry is deleted just as it is sent. See journal/one-lost-datagram.md.
+        Linux drops a packet whose entry is deleted just as it is sent. See journal/bugs/one-lost-datagram.md.
         """
         state = ["nud", "none"] if self.leaf == 0 else ["lladdr", GATEWAY_MAC, "nud", "probe"]
         run(*self.command("ip", "neighbour", "change", self._neighbour, "dev", self._device, *state))

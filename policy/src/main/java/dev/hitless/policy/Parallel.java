@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads the work on a wide change over a few cores. The outcome is that of doing it in order, so
- * a core may use it. See journal/a-wide-commit-step-by-step.md.
+ * a core may use it. See journal/decisions/a-wide-commit-step-by-step.md.
  */
 public final class Parallel {
   private static final int MAX_PARTS =

@@ -7,7 +7,7 @@ import java.util.function.Function;
 
 /** Decides whether the policy that results from a change is valid, looking only at what changed. */
 public final class Validation {
-  /** Some ten seconds of one core. See journal/ambiguity.md for what real lists take. */
+  /** Some ten seconds of one core. See journal/decisions/ambiguity.md for what real lists take. */
   public static final long MAX_STEPS = 2_000_000_000;
 
   private static final int STEPS_TO_UNPACK = 32;

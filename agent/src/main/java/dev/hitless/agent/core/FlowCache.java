@@ -14,7 +14,7 @@ import java.util.Set;
  * How far a switch's flow cache may lag behind its tables. Packets go by the cache, which the
  * switch revises in the background, so a change that a cached flow may contradict is confirmed only
  * after a wait. Waits are numbered, and each covers all that was changed before it began. Bundles
- * go on meanwhile. See journal/no-purge.md.
+ * go on meanwhile. See journal/decisions/no-purge.md.
  */
 final class FlowCache {
   /** Each takes a connection to the switch. Changes that come meanwhile share the next one. */

@@ -11,7 +11,7 @@ import java.util.Optional;
  *
  * <p>The successor asks once its flow monitor runs, and hears of every later write. The predecessor
  * answers after a round trip to the switch, with no write under way, and so knows of every earlier
- * one. See journal/tables-handed-over.md.
+ * one. See journal/decisions/tables-handed-over.md.
  */
 final class Handover {
   private final Outbox outbox;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Changes how slices are written, and neither what they allow nor their digests. It brings them
  * into the current {@link EntryForm} after a raise, takes them out of another bridge's zones, and
  * keeps a tenant's IP fragments from the tracker while its zone is banned. See
- * journal/fragment-floods.md.
+ * journal/decisions/fragment-floods.md.
  */
 final class SliceRewrites {
   private final Outbox outbox;

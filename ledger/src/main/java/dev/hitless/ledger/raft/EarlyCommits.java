@@ -16,7 +16,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
 /**
  * Of three voters, the leader and one follower are a majority. So a follower that is told what the
  * leader's disk holds knows that an entry is committed a round trip before the leader could say so.
- * Any thread may call. See journal/early-commits.md.
+ * Any thread may call. See journal/decisions/early-commits.md.
  */
 final class EarlyCommits {
   /** Of Ratis's request, which has no such field. Releases that don't know it pass over it. */

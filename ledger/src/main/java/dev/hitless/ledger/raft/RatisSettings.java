@@ -102,12 +102,12 @@ final class RatisSettings {
     // Off. These entries record the commit index, by which Ratis's own appender tells followers of
     // a commit: without them a follower's write took it 52 ms at the median, against our 3 to 8.
     // They take an fsync each, and the Replicator sends the index instead. Turn them on only on
-    // going back to Ratis's appender. See journal/shared-log-entries.md.
+    // going back to Ratis's appender. See journal/decisions/shared-log-entries.md.
     Log.setLogMetadataEnabled(properties, false);
     // Off. It puts pipelined appends in order; no gain was measured. InboundRaftFilter lets one
     // append
     // in at a time, so there is nothing to order. Turn it on only if the Replicator comes to
-    // pipeline, which journal/shared-log-entries.md weighs.
+    // pipeline, which journal/decisions/shared-log-entries.md weighs.
     Log.setAppendEntriesComposeEnabled(properties, false);
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(2 << 20));
   }

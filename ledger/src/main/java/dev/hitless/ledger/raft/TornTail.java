@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A segment is a header, entries, and then the zeros that were set aside for more. An entry is
  * its length, its bytes and a checksum. What never reached the disk is still zeros, and that tells
- * a torn entry from a damaged one. See journal/torn-log.md.
+ * a torn entry from a damaged one. See journal/decisions/torn-log.md.
  */
 final class TornTail {
   private static final Logger LOG = LoggerFactory.getLogger(TornTail.class);

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * <p>A server's packet looks the same once its client's rule is gone, and turning that would make
  * replies of the client's. So a rule that names its server's port is believed, and an {@link
  * Step#isOpen open} one only as far as the packet's own ports bear it out. See
- * journal/connection-outlived-its-rule.md.
+ * journal/bugs/connection-outlived-its-rule.md.
  */
 final class TurningRules {
   private static final Match MISTAKEN =

@@ -16,7 +16,7 @@ import java.util.List;
  * So the metered entry has an unmetered twin, which matches no packet but is saved with the same
  * match, as {@link SavedFlowsGuard} is. Of two such lines the later is restored. Entries are listed
  * by the highest priority among those that match the same fields, so a third entry, which no packet
- * reaches, puts the metered one first. See journal/meters-and-saved-flows.md.
+ * reaches, puts the metered one first. See journal/bugs/meters-and-saved-flows.md.
  */
 public final class ArpLimit {
   /** Above all that send a frame to an edge port. */

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 /**
  * Spares IP fragments some flaws of the store in which the user-space tracker holds them. It is
  * drained in full, and a fragment that is banned from it still passes if the rules allow it by
- * itself. See journal/tracker-loses-fragments.md.
+ * itself. See journal/bugs/tracker-loses-fragments.md.
  */
 public final class FragmentFlows {
   // Above the tracker's other entries.

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * The entries of an attachment that learns its hosts' Ethernet addresses. The tenant's own show the
  * agent a copy of ARP, and of what opens a TCP connection, in either direction. They leave the
  * output to the last table, where fixtures put what was learnt in the place of the broadcast
- * address. See journal/learning-macs.md.
+ * address. See journal/decisions/learning-macs.md.
  */
 public final class MacLearningFlows {
   /** Marks the agent's copy. No stage has this number. */

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /**
  * The bit by which the edge where a packet enters tells the one that delivers it that its sender
  * opened the connection. It is in the Ethernet source only while the frame is on a link. See
- * journal/connection-the-wrong-way-round.md.
+ * journal/bugs/connection-the-wrong-way-round.md.
  */
 public final class OpenerBit {
   /** No version is negative. */

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  *
  * <p>Open vSwitch's flows are saved as text, which leaves out an ERSPAN index unless the entry also
  * names ERSPAN's version. So this entry drops nothing as the agent writes it, and all of IPv4 once
- * it has been saved and put back. IPv6 has a twin of it. See journal/saved-flows.md.
+ * it has been saved and put back. IPv6 has a twin of it. See journal/bugs/saved-flows.md.
  */
 public final class SavedFlowsGuard {
   /** Above all entries of its table that let a packet in. */

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  *
  * <p>Open vSwitch in user space gives held fragments back to whichever packet it tracks next. So
  * all that comes out of the tracker names its tenant and its port in its own bytes. See
- * journal/connection-tracking.md.
+ * journal/decisions/connection-tracking.md.
  */
 public final class TrackerFlows {
   public static final int NO_ZONE = 0;

@@ -6,7 +6,7 @@ import java.util.regex.Pattern;
 
 /**
  * Empties the flow cache of a user-space datapath. Most of these commands reach all of the daemon's
- * datapaths, and a purge of the kernel's can abort it. See journal/flow-cache-lag.md.
+ * datapaths, and a purge of the kernel's can abort it. See journal/decisions/flow-cache-lag.md.
  */
 record CacheEmptier(JsonRpc control, String datapath) {
   private static final String PURGE = "revalidator/purge";

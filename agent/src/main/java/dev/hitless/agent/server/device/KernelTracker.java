@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Enlarges what Linux's tracker shares among all zones: the store of fragments, which 60 a second
  * fill by default, and the table of connections, which eight tenants do. See
- * journal/kernel-shares-its-fragment-store.md.
+ * journal/bugs/kernel-shares-its-fragment-store.md.
  */
 record KernelTracker(Path settings) {
   static final KernelTracker OF_THIS_MACHINE = new KernelTracker(Path.of("/proc/sys/net"));

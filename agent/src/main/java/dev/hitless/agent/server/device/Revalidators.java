@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 
 /**
  * Waits for the threads by which Open vSwitch revises its flow cache, pass by pass. Emptying the
- * cache instead crashes the kernel datapath's daemon. See journal/no-purge.md.
+ * cache instead crashes the kernel datapath's daemon. See journal/decisions/no-purge.md.
  */
 final class Revalidators implements AutoCloseable {
   /** The pass that ends first may have begun before the change. */

@@ -105,7 +105,7 @@ public final class AgentCommand implements Callable<Integer> {
 
   // Off by default. It gains each switch's links and drops in Prometheus, and costs nothing between
   // scrapes. It is off because it opens a port that needs no token on every switch. Turn it on with
-  // an address of the management network. See journal/link-state.md.
+  // an address of the management network. See journal/decisions/link-state.md.
   @Option(
       names = "--metrics",
       paramLabel = "HOST:PORT",
@@ -114,7 +114,7 @@ public final class AgentCommand implements Callable<Integer> {
 
   // Off by default. It gains a timed record of what the agent did, and no speed; its cost was not
   // measured. It is off because the file is never trimmed. Turn it on to check the fence from
-  // outside, or to see where a takeover's time goes, as journal/agent-upgrade-gap.md did.
+  // outside, or to see where a takeover's time goes, as journal/decisions/agent-upgrade-gap.md did.
   @Option(
       names = "--witness",
       paramLabel = "FILE",
@@ -124,7 +124,7 @@ public final class AgentCommand implements Callable<Integer> {
   // Off by default. It lets one agent be stopped and started while the others in its process carry
   // on; there is no gain to measure. It is off because whoever can open the socket can stop agents.
   // Turn it on in a lab that runs many switches in one process. It has no entry of its own in the
-  // journal; journal/lab.md has what a process for each switch costs.
+  // journal; journal/decisions/lab.md has what a process for each switch costs.
   @Option(
       names = "--control-socket",
       paramLabel = "PATH",

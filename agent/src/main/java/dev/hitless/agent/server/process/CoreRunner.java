@@ -14,7 +14,7 @@ import java.util.function.Supplier;
  * Takes a core's steps in order. Most run on the thread of its streams and its switch, which spares
  * each order two wake-ups. One that may be long runs on a worker, so that signs of life and the
  * thread's other agents go on. Confined to the agent's loop. See
- * journal/one-thread-for-an-agent.md.
+ * journal/decisions/one-thread-for-an-agent.md.
  */
 final class CoreRunner {
   private record Step(

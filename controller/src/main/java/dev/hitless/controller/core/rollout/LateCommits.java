@@ -15,7 +15,7 @@ import java.util.function.Function;
 /**
  * Decides how a commit ends whose time is up. It is refused only for what is still in its way, and
  * has been for three quarters of its time. Otherwise a repeat may do better, so its caller is told
- * to send it again. See journal/late-commits.md.
+ * to send it again. See journal/bugs/late-commits.md.
  */
 record LateCommits(LedgerReplica replica, AgentSessions sessions) {
   private static final String SEND_AGAIN = ". Send it again under the same requestId";

@@ -42,7 +42,7 @@ final class VersionCollector {
 
   /**
    * Fewer are drained only if they came so fast that the rows would run out. Draining those of a
-   * wide tenant takes thousands of frames. See journal/deciding-thread.md.
+   * wide tenant takes thousands of frames. See journal/decisions/deciding-thread.md.
    */
   private static final int BURST_VERSIONS = LiveSlice.MAX_ROWS / 4;
 

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 
 /**
  * Lets a write that nobody waits for leave with its switch's next one. The two share a message and
- * a bundle, which are most of what a write costs. See journal/writes-that-wait.md.
+ * a bundle, which are most of what a write costs. See journal/decisions/writes-that-wait.md.
  */
 public final class WaitingWrites {
   private static final long SECOND_MS = 1_000;

@@ -50,7 +50,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes commits on a throw-away core, whose log and switches are imaginary, so that the JVM has
- * compiled their code before tenants wait for it. See journal/quick-starts.md.
+ * compiled their code before tenants wait for it. See journal/decisions/quick-starts.md.
  */
 public final class CoreWarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(CoreWarmUp.class);

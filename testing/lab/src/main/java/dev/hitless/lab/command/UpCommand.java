@@ -36,7 +36,7 @@ final class UpCommand extends LabStep {
   // Off by default. It lets 'lab fault' cut and slow any connection, and cut a disk's power. It is
   // off because relays put two more hops and the lab's own pauses into every commit; by how much
   // that slows one was not measured. Turn it on to inject faults that the workload doesn't name.
-  // See journal/lab.md and journal/power-loss.md.
+  // See journal/decisions/lab.md and journal/decisions/power-loss.md.
   @Option(
       names = "--relays",
       description =

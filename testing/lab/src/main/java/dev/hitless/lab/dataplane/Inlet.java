@@ -11,7 +11,7 @@ import java.util.SequencedMap;
  * Flow control for one Open vSwitch, so that frames are lost only while it is frozen. Each port's
  * frames go in order, as fast as the switch reads them. The edge ports take turns, since a backlog
  * on all of them at once would overrun the uplinks, which hold 100 frames. Frames from links carry
- * a version, and never wait for a turn. See journal/paused-open-vswitch.md. Thread-safe.
+ * a version, and never wait for a turn. See journal/decisions/paused-open-vswitch.md. Thread-safe.
  */
 final class Inlet {
   /** For each port, and about what a direct link holds. It is the later frames that are lost. */

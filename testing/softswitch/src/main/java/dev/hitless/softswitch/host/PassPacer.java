@@ -7,7 +7,7 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Has a busy forwarding thread rest between its passes, as a network card holds back interrupts.
  * Frames then share the thread's wake-ups and system calls, which cost more than forwarding them.
- * Confined to that thread. See journal/a-wide-commit-step-by-step.md.
+ * Confined to that thread. See journal/decisions/a-wide-commit-step-by-step.md.
  */
 final class PassPacer {
   private static final long PERIOD_NANOS = 1_000_000;

@@ -1,0 +1,19 @@
+# A switch that was off forwarded what a new guard denies (3-E7)
+
+**Found by** a model testing the fence.
+
+**How it showed.** A guard was added while a switch had no power. On its return 41 to 70 denied packets passed, of about 1,000 a second.
+
+**The cause.** Its agent refilled it from memory, and could hear a survey only afterwards.
+
+**The fix.** Such a refill includes two entries that deny all in the guards' table (`EntryHold`). The first survey replaces them with the guards. They also go after two checks with no stream
+to a controller, or six with no survey, since a switch must come back without one. Packets in transit, ARP and DHCP are not held.
+
+**The test.** `RefillTest.noPacketEntersBeforeTheGuardsThatCameWhileTheSwitchWasOff`, and `withNoControllerPacketsEnterSoonEvenUnderAnotherAgent` for the way out.
+
+**Tests that changed.** No switch can both forward at once with no controller and wait for the guards. Three tests of a refill without controllers now let the two checks pass.
+One in `OpenVswitchTest` allows those two entries at the hello, and none after the survey.
+The simulation counts a switch as not yet refilled while it drops by those two entries, from the loss of its tables until it has answered a survey. Its limit of 2 s stands.
+A model that checked these changes found that this excuse has no limit of time, so `aControllerThatSendsNoSurveyIsWaitedForSixChecks` holds the longer wait to its bound.
+
+**The cost.** Its hosts can send again only after the survey: up to 1.6 s later with no controller, and 4.8 s in a held cluster. If the agent dies meanwhile they wait for the next, as if it had died in the refill. A switch that reaches no controller still forwards without the guard, and `guard status` names it.

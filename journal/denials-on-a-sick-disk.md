@@ -1,27 +1,0 @@
-# A sick disk or a flood lost the audit entries of denials without a trace (K28)
-<!-- topic: Bugs -->
-
-**Found by** the review of `9aeba45`. This is what [the earlier fixes](calls-entered-first.md) left, and the fault model left out.
-
-**How it showed.** While a controller's disk hung or failed, the calls that it denied were in no trail. After a flood, only a metric said that entries were missing.
-
-**The cause.** Denials were never copied, lest strangers reach every disk. But strangers can call every controller anyway.
-
-**The fix.** A denial that the disk has refused, or not taken in 0.2 s, goes to the other controllers. At most 16 are on their way to each, in room that no other entry needs. After a loss, the next write adds an entry with the number that is missing.
-
-**The test.** `AuditTrailTest.aDenialThatTheDiskRefusesIsKeptByAnotherAndCountedHere`.
-
-**What is left, and why no fix is possible.** A call has been made once it is sent, whatever its answer. Strangers can send more than any disks can take, and to hold their calls back would only keep operators out too.
-
-**The cost.** None on a sound disk.
-
-## A commit that died with its controller
-
-**The cause.** Its `BEGUN` line was [written within half a second](audit-in-the-records.md), and nothing waited for it.
-
-**The fix.** The commit waits for that line, as other calls do, and a slow disk passes it to another controller. The test is `AuditTrailTest.aCommitIsWrittenDownBeforeItIsBegun`.
-
-**The cost.** One more sync for each commit, shared among those that arrive together.
-
-**What is left.** The manual promises that commits go on while no controller can write its audit files. So after a second the commit begins anyway, and a crash then loses the line: `aCommitThatIsBegunIsOnADiskThoughAllHang` is expected to fail. The line is on one disk only.
-So is `aDenialThatTheOnlyDiskRefusesIsInTheTrailLater`: a call must be denied whatever the disks do, and such an entry is only counted.
