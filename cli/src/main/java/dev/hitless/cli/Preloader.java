@@ -13,7 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sets up libraries side by side while the arguments are parsed. Each takes a new JVM a tenth of a
- * second or more, and would otherwise wait for its first use. See journal/decisions/quick-starts.md.
+ * second or more, and would otherwise wait for its first use. See
+ * journal/decisions/quick-starts.md.
  */
 final class Preloader {
   private final List<Thread> threads;

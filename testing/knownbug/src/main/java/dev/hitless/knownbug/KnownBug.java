@@ -23,7 +23,7 @@ public final class KnownBug {
     if (!showed(id, symptom, right)) {
       throw new AssertionError(
           ("Known bug %s is gone from this test. Take its KnownBug mark off, keep the assertion,"
-                  + " and update the README's known issues.")
+                  + " and update docs/known-issues.md.")
               .formatted(id));
     }
   }

@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The entries of no tenant that IPv6 needs, by what a switch can do. See journal/decisions/ipv6.md. */
+/**
+ * The entries of no tenant that IPv6 needs, by what a switch can do. See journal/decisions/ipv6.md.
+ */
 public enum Ipv6Fixtures {
   /** The switch knows no IPv6. */
   NONE,

@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps any one tenant from filling the store in which Open vSwitch's user-space tracker holds the
  * fragments of incomplete datagrams for all zones. Nothing can be taken out of it, so what a banned
- * zone has there is added to its limit until that expires. See journal/decisions/fragment-floods.md.
+ * zone has there is added to its limit until that expires. See
+ * journal/decisions/fragment-floods.md.
  */
 final class FragmentStore implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(FragmentStore.class);

@@ -21,7 +21,8 @@ import java.util.function.Supplier;
 /**
  * Dumps a large table of rules or attachments in pieces, with pauses. Open vSwitch builds a whole
  * answer on its main thread, which in the user-space datapath forwards nothing meanwhile. It has an
- * index for whole cookies, and walks the table for any other filter. See journal/bugs/large-dumps.md.
+ * index for whole cookies, and walks the table for any other filter. See
+ * journal/bugs/large-dumps.md.
  */
 record PacedDumps(SwitchClient client, CookieIndex cookieIndex) {
   private static final int MAX_RULES_AT_ONCE = 20_000;
