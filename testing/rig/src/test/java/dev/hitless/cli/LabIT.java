@@ -2,12 +2,14 @@ package dev.hitless.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.hitless.client.HitlessClient;
 import dev.hitless.client.Outcome;
 import dev.hitless.lab.Waiting;
 import dev.hitless.lab.dataplane.Loops;
 import dev.hitless.lab.observe.Flows;
+import dev.hitless.lab.process.Cores;
 import dev.hitless.lab.process.Pid;
 import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.openflow.flow.FlowFilter;
@@ -130,7 +132,8 @@ class LabIT {
     Files.writeString(
         scratch.resolve("w/commits.jsonl"),
         """
-        {"atMs": 0, "tenant": "odd", "put": {"rules": [{"priority": -1}]}}
+        {"atMs": 0, "class": "odd", "tenant": "odd", "put": {"rules": [{"priority": -1}]}}
+        {"atMs": 1, "class": "plain", "expect": "either", "timeoutMs": 60000, "tenant": "plain"}
         """);
 
     lab.lab(
@@ -139,6 +142,34 @@ class LabIT {
 
     // Only a controller names the place.
     assertThat(lab.report().get("findings").toString()).contains("put.rules[0].priority");
+    assertThat(lab.report().get("commitsByClass").toString())
+        .isEqualTo(
+            """
+            {"odd":{"submitted":1,"committed":0,"refused":1},\
+            "plain":{"submitted":1,"committed":1,"refused":0}}\
+            """);
+    assertThat(lab.report().at("/inForceMs/all/max").asDouble()).isEqualTo(1e9);
+    assertThat(lab.report().at("/answeredMs/all/count").asInt()).isEqualTo(2);
+    assertThat(lab.report().at("/answeredMs/all/max").asDouble()).isLessThan(1e9);
+  }
+
+  @Test
+  void controllersCanHaveCoresOfTheirOwn() throws IOException {
+    assumeTrue(Runtime.getRuntime().availableProcessors() > 1);
+    assertThat(lab.lab(UP + " --controller-cores 100000").exitedWith(2)).contains("from 1 to");
+
+    int half = Runtime.getRuntime().availableProcessors() / 2;
+    lab.lab(UP + " --controllers 1 --controller-cores " + half).succeeded();
+
+    Pid controller = controllers().getFirst();
+    List<Integer> reserved = Cores.of(controller).numbers();
+    assertThat(reserved).hasSize(half);
+    assertThat(lab.processes()).hasSize(1 + 2 + 2);
+    for (Pid other : lab.processes()) {
+      if (!other.equals(controller)) {
+        assertThat(Cores.of(other).numbers()).doesNotContainAnyElementsOf(reserved);
+      }
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.hitless.lab.layout.LabDir;
 import dev.hitless.lab.layout.Layout;
 import dev.hitless.lab.layout.Site;
 import dev.hitless.lab.process.Build;
+import dev.hitless.lab.process.Cores;
 import dev.hitless.lab.process.Jvm;
 import dev.hitless.lab.process.Role;
 import dev.hitless.lab.process.StartCaches;
@@ -43,6 +44,12 @@ final class JvmOptions {
   private List<String> controllerOptions = new ArrayList<>();
 
   @Option(
+      names = "--controller-cores",
+      paramLabel = "N",
+      description = "Keep so many cores for the controllers, and run all else on the others.")
+  private @Nullable Integer controllerCores;
+
+  @Option(
       names = "--aot",
       negatable = true,
       defaultValue = "true",
@@ -73,7 +80,8 @@ final class JvmOptions {
             cached,
             Map.of(
                 Role.CONTROLLER, controllerFlags, Role.AGENT, agentFlags, Role.SWITCH, switchFlags),
-            controllerOptions);
+            controllerOptions,
+            controllerCores == null ? List.of() : Cores.vacate(controllerCores).launcher());
     return new Site(dir, layout, fabric, new Supervisor(dir.root(), lifetime), jvm);
   }
 }

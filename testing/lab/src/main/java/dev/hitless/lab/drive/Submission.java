@@ -46,6 +46,7 @@ final class Submission {
   private volatile double collectedMs = CommitTiming.NEVER;
   private volatile List<CommitTiming.ClientCall> calls = List.of();
   private volatile int edges;
+  private volatile boolean committed;
   private volatile boolean over;
 
   Submission(CommitLine line, String requestId, boolean demandsCollection, Context context) {
@@ -94,6 +95,7 @@ final class Submission {
         answeredMs,
         inForceMs,
         collectedMs,
+        committed,
         line.tenant(),
         calls);
   }
@@ -179,6 +181,7 @@ final class Submission {
     long nanos = WallClock.nanos();
     if (outcome instanceof Outcome.Committed(CommitStatus status)) {
       context.recorder().learn(status.getTenantNumber(), line.tenant());
+      committed = true;
       edges = Math.max(edges, status.getEdgeCount());
     }
     context

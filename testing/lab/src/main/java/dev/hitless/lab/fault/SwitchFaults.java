@@ -68,9 +68,12 @@ final class SwitchFaults {
     List<String> left = new ArrayList<>(ids);
     while (!left.isEmpty() && !early.isCancelled()) {
       Set<String> up = Set.copyOf(paused.free(agentsDead.free(left)));
+      if (up.isEmpty()) {
+        early.await(Duration.ofMillis(100));
+        continue;
+      }
       left.sort(Comparator.comparing(id -> !up.contains(id)));
-      List<String> batch =
-          left.subList(0, Math.min(fault.batch(), up.isEmpty() ? left.size() : up.size()));
+      List<String> batch = left.subList(0, Math.min(fault.batch(), up.size()));
       agents.upgrade(List.copyOf(batch), next);
       batch.clear();
     }

@@ -74,10 +74,19 @@ final class Operators {
           random.nextInt(100) < NEWCOMER_PERCENT
               ? next(atMs, Draw.one(newcomers, random), 0, label)
               : small(atMs);
-      case PATH -> next(atMs, drawTenant(), OrdinaryTenant.MOVE, label);
-      case PINPOINT -> next(atMs, drawWide(), 1 + random.nextInt(WideTenant.PINPOINTS), label);
+      case PATH -> move(atMs, drawTenant());
+      case PINPOINT -> pinpoint(atMs);
       case WIDE -> next(atMs, drawWide(), WideTenant.SERVICES_FEATURE, label);
     };
+  }
+
+  Commit move(long atMs, OrdinaryTenant tenant) {
+    return next(atMs, tenant, OrdinaryTenant.MOVE, CommitClass.PATH.label());
+  }
+
+  Commit pinpoint(long atMs) {
+    return next(
+        atMs, drawWide(), 1 + random.nextInt(WideTenant.PINPOINTS), CommitClass.PINPOINT.label());
   }
 
   Commit small(long atMs) {

@@ -80,6 +80,13 @@ final class Population {
         detour);
   }
 
+  /** One that no tenant has had. */
+  Attachment newAttachment(Node leaf) {
+    int used = attachmentsUsed.merge(leaf, 1, Integer::sum) - 1;
+    long mac = used % 2 == 0 ? Attachment.BROADCAST : FIRST_MAC + used;
+    return new Attachment(leaf.id(), 1 + used % Clos.EDGE_PORTS, 100 + used / Clos.EDGE_PORTS, mac);
+  }
+
   private WideTenant drawWide(String name, int width) {
     var tree = new Tree(clos, width, random);
     List<Node> leaves =
@@ -91,11 +98,7 @@ final class Population {
   private List<TenantSite> sitesOn(List<Node> leaves) {
     var sites = new ArrayList<TenantSite>();
     for (Node leaf : leaves) {
-      int used = attachmentsUsed.merge(leaf, 1, Integer::sum) - 1;
-      long mac = used % 2 == 0 ? Attachment.BROADCAST : FIRST_MAC + used;
-      var attachment =
-          new Attachment(leaf.id(), 1 + used % Clos.EDGE_PORTS, 100 + used / Clos.EDGE_PORTS, mac);
-      sites.add(new TenantSite(leaf, attachment, TenantSite.subnetOf(sites.size())));
+      sites.add(new TenantSite(leaf, newAttachment(leaf), TenantSite.subnetOf(sites.size())));
     }
     return sites;
   }

@@ -4,6 +4,8 @@ package dev.hitless.lab.generate;
 public enum Scenario {
   STEADY(120, 5),
   RELEASE(300, 20),
+  /** A release day at ten times the rate, with machines that come and go, and faulty switches. */
+  CLOUD(300, 200),
   /** A run too short for its faults is made longer. */
   PEAK(300, 500),
   GRAY(300, 100),

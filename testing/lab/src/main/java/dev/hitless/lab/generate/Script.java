@@ -20,6 +20,8 @@ final class Script {
   private static final int PAUSE_BETWEEN_ROUNDS_MS = 10_000;
   private static final int RUNAWAY_PER_SECOND = 50;
   private static final int FLOOD_FACTOR = 300;
+  private static final int STALL_MS = 10_000;
+  private static final int GROWTH_MS = 5_000;
   private static final int CHAOS_BURST_EVERY_MS = 60_000;
   private static final List<Integer> RAMP_STEPS = List.of(250, 500, 1_000, 1_500, 2_000, 3_000);
 
@@ -51,6 +53,7 @@ final class Script {
     switch (recipe.scenario()) {
       case STEADY -> everyday();
       case RELEASE -> release();
+      case CLOUD -> cloud();
       case PEAK -> peak();
       case GRAY -> gray();
       case SITES -> sites();
@@ -99,11 +102,35 @@ final class Script {
 
   private void release() {
     everyday();
+    releaseFaults();
+  }
+
+  /** Returns when the leader is killed. */
+  private long releaseFaults() {
     int batch = Math.max(1, clos.switches().size() / 50);
     faults.add(around(0.05), "upgradeControllers", Map.of());
     faults.add(around(0.35), "upgradeAgents", Map.of("batch", batch));
-    faults.add(around(0.70), "killController", Map.of("target", "leader", "forMs", 3_000));
+    long killMs = around(0.70);
+    faults.add(killMs, "killController", Map.of("target", "leader", "forMs", 3_000));
     faults.add(around(0.90), "pauseController", Map.of("target", "leader", "forMs", 10_000));
+    return killMs;
+  }
+
+  /** The callers stall until just before the leader is killed, and then send all that was due. */
+  private void cloud() {
+    long backlogMs = Math.max(0, releaseFaults() - 100);
+    var faultyFleet = new FaultyFleet(recipe.lengthMs(), clos, faults, random);
+    var cloud = new CloudOperators(population, operators, faultyFleet, room, random);
+    for (long atMs : operators.arrivals(0, recipe.lengthMs(), recipe.commitsPerSecond())) {
+      boolean isStalled = backlogMs - STALL_MS <= atMs && atMs < backlogMs;
+      slots.add(
+          isStalled
+              ? new Slot(backlogMs, at -> cloud.everyday(at).labelled("backlog"))
+              : new Slot(atMs, cloud::everyday));
+    }
+    schedule(around(0.55), GROWTH_MS, recipe.commitsPerSecond(), cloud::growth);
+    drawSlots();
+    commits.replaceAll(faultyFleet::judged);
   }
 
   /** The last loss comes while a controller is down for its upgrade. */

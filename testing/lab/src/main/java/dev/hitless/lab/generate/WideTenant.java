@@ -63,6 +63,31 @@ record WideTenant(String name, long seed, int size, Clos clos, Tree tree, List<T
     return tree.nodes().stream().map(Node::id).collect(toSet());
   }
 
+  /**
+   * Ten more rules on every switch, above those of the services. At each step every one of them
+   * sets another DSCP, so no switch gets the same ten twice.
+   */
+  Feature everChangingServices() {
+    return new Feature(step -> step == 0 ? List.of() : remarkingRules(step), serviceProbes());
+  }
+
+  private List<Entry> remarkingRules(int step) {
+    var rules = new ArrayList<Entry>();
+    for (Node node : tree.nodes()) {
+      Action action =
+          node.equals(tree.root())
+              ? Action.deliver(sites.getFirst().attachment())
+              : Action.forward(Clos.port(node, tree.nextHop(node)));
+      for (int service = 0; service < SERVICES; service++) {
+        Match match = Match.to(SERVERS).forService(Route.TCP, FIRST_SERVICE_PORT + service);
+        // Cycles of different lengths, which come round together only after millions of steps.
+        int dscp = 1 + step % (63 - service);
+        rules.add(new Rule(node.id(), SERVICE_PRIORITY + 1, match, action.settingDscp(dscp)));
+      }
+    }
+    return rules;
+  }
+
   /** Leaves set a mark that every later hop requires, and each step changes it. */
   private List<Entry> serviceRules(int step) {
     int mark = 50 + step % 2;

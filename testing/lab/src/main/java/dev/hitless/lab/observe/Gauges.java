@@ -22,7 +22,9 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Samples memory, disks and table use once a second. Read them once it is closed. */
+/**
+ * Samples processor time, memory, disks and table use once a second. Read them once it is closed.
+ */
 public final class Gauges implements AutoCloseable {
   /**
    * @param partsMiB the memory of each controller, and of the other roles together
@@ -30,6 +32,7 @@ public final class Gauges implements AutoCloseable {
    */
   public record Sample(
       long nanos,
+      CpuTime cpuTime,
       TableWatch.Use tables,
       long totalMiB,
       Map<String, Long> partsMiB,
@@ -88,7 +91,8 @@ public final class Gauges implements AutoCloseable {
     long total = now.values().stream().mapToLong(Long::longValue).sum();
     now.put("total", total);
     now.forEach((name, used) -> peakMiB.merge(name, used, Math::max));
-    samples.add(new Sample(WallClock.nanos(), tables.sampleUse(), total, parts, disksMiB));
+    samples.add(
+        new Sample(WallClock.nanos(), CpuTime.now(), tables.sampleUse(), total, parts, disksMiB));
   }
 
   /** A snapshot shares its files with the live store, and they count once. */

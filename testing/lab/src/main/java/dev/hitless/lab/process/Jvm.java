@@ -18,12 +18,14 @@ import java.util.Map;
  * @param cached whether to start from the build's {@link StartCaches}, if it has them
  * @param extraFlags come last, so they win
  * @param controllerOptions for the controller itself, and not its JVM
+ * @param controllerLauncher words to put before a controller's command
  */
 public record Jvm(
     Build build,
     boolean cached,
     Map<Role, List<String>> extraFlags,
-    List<String> controllerOptions) {
+    List<String> controllerOptions,
+    List<String> controllerLauncher) {
   private static final String MAIN_CLASS = "dev.hitless.cli.Hitless";
   private static final int FEW_AGENTS = 50;
 
@@ -50,8 +52,16 @@ public record Jvm(
     this(build, cached, extraFlags, List.of());
   }
 
+  public Jvm(
+      Build build,
+      boolean cached,
+      Map<Role, List<String>> extraFlags,
+      List<String> controllerOptions) {
+    this(build, cached, extraFlags, controllerOptions, List.of());
+  }
+
   public Jvm withBuild(Build other) {
-    return new Jvm(other, cached, extraFlags, controllerOptions);
+    return new Jvm(other, cached, extraFlags, controllerOptions, controllerLauncher);
   }
 
   public List<String> command(Role role, Load load, List<String> arguments) {
@@ -74,6 +84,9 @@ public record Jvm(
     command.addAll(extraFlags.getOrDefault(role, List.of()));
     command.addAll(List.of("-cp", build.classPath(), MAIN_CLASS));
     command.addAll(arguments);
+    if (role == Role.CONTROLLER) {
+      command.addAll(0, controllerLauncher);
+    }
     return command;
   }
 

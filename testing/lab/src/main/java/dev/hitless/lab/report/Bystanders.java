@@ -37,7 +37,7 @@ final class Bystanders {
     commits =
         all.stream()
             .filter(one -> one.expectsCommit() && !isCostly(one.label()))
-            .filter(one -> !one.label().equals(CommitLine.AFFECTED))
+            .filter(one -> !one.label().startsWith(CommitLine.AFFECTED))
             .toList();
     this.faults =
         faults.stream().map(one -> new Period(one.fromMs, one.untilMs + SETTLING_MS)).toList();

@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param atMs when it was due to be submitted
  * @param answeredMs when it was refused or in force
+ * @param committed whether any answer said so
  */
 public record CommitTiming(
     String requestId,
@@ -20,6 +21,7 @@ public record CommitTiming(
     double answeredMs,
     double inForceMs,
     double collectedMs,
+    boolean committed,
     String tenant,
     List<ClientCall> calls) {
 
@@ -50,6 +52,10 @@ public record CommitTiming(
 
   double latencyMs() {
     return wasInForce() ? inForceMs - atMs : NEVER;
+  }
+
+  double answerLatencyMs() {
+    return answeredMs == NEVER ? NEVER : answeredMs - atMs;
   }
 
   double collectionMs() {

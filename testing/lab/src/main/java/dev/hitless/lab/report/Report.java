@@ -18,7 +18,9 @@ public record Report(
     List<String> failures,
     List<String> unobserved,
     Map<String, Long> commits,
+    Map<String, Counts> commitsByClass,
     Map<String, Spread> inForceMs,
+    Map<String, Spread> answeredMs,
     Map<String, Spread> bystandersMs,
     Map<String, Spread> requestsMs,
     Map<String, Throughput> perSecond,
@@ -36,11 +38,15 @@ public record Report(
     Moves moves,
     Load load,
     Map<String, Long> peakMemoryMiB,
+    HostLoad host,
     Counters client,
     Setting setting,
     Map<String, ClockRange> clocks,
     List<Slow> slowest,
     List<Moment> timeline) {
+
+  /** A commit whose outcome the client never learnt counts only as submitted. */
+  public record Counts(long submitted, long committed, long refused) {}
 
   public record Probes(long sent, long excused, long perSecond) {}
 

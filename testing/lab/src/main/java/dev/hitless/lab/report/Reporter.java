@@ -1,7 +1,9 @@
 package dev.hitless.lab.report;
 
 import static java.util.Comparator.comparingDouble;
+import static java.util.stream.Collectors.collectingAndThen;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import dev.hitless.checker.verdict.Breach;
 import dev.hitless.checker.verdict.Finding;
@@ -23,7 +25,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
@@ -49,7 +53,9 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
         failures,
         run.unobserved(),
         commits(),
-        inForce(),
+        byClass(CommitTiming::wasSent, Reporter::counts),
+        withAll(CommitTiming::expectsCommit, CommitTiming::latencyMs),
+        withAll(CommitTiming::wasSent, CommitTiming::answerLatencyMs),
         bystanders.byCompany(),
         requests(),
         Throughput.byLabel(run.commits()),
@@ -68,6 +74,7 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
         run.moves(),
         run.load(),
         run.gauges().peakMiB(),
+        HostLoad.over(samples()),
         run.client(),
         new Report.Setting(
             workload.toString(),
@@ -124,13 +131,29 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
         commits.stream().filter(CommitTiming::wasInForce).mapToDouble(CommitTiming::collectionMs));
   }
 
-  private Map<String, Spread> inForce() {
-    Map<String, Spread> latencies = new TreeMap<>();
-    commits(one -> one.expectsCommit() && !one.label().isEmpty())
-        .collect(groupingBy(CommitTiming::label))
-        .forEach((label, ofClass) -> latencies.put(label, latency(ofClass.stream())));
-    latencies.put("all", latency(commits(CommitTiming::expectsCommit)));
-    return latencies;
+  private <T> Map<String, T> byClass(
+      Predicate<CommitTiming> which, Function<List<CommitTiming>, T> summary) {
+    return commits(which.and(one -> !one.label().isEmpty()))
+        .collect(
+            groupingBy(CommitTiming::label, TreeMap::new, collectingAndThen(toList(), summary)));
+  }
+
+  private Map<String, Spread> withAll(
+      Predicate<CommitTiming> which, ToDoubleFunction<CommitTiming> ms) {
+    Map<String, Spread> spreads = byClass(which, some -> Spread.of(some.stream().mapToDouble(ms)));
+    spreads.put("all", Spread.of(commits(which).mapToDouble(ms)));
+    return spreads;
+  }
+
+  private static Report.Counts counts(List<CommitTiming> commits) {
+    return new Report.Counts(
+        commits.size(),
+        commits.stream().filter(CommitTiming::committed).count(),
+        commits.stream().filter(CommitTiming::wasRefused).count());
+  }
+
+  private List<Gauges.Sample> samples() {
+    return run.gauges().samples().stream().filter(one -> run.span().contains(one.nanos())).toList();
   }
 
   private Map<String, Spread> requests() {
@@ -232,21 +255,19 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
   private List<Report.Moment> timeline() {
     Tally uncollected = run.tables().uncollected();
     List<Report.Moment> moments = new ArrayList<>();
-    for (Gauges.Sample sample : run.gauges().samples()) {
-      if (run.span().contains(sample.nanos())) {
-        var use =
-            new Report.TableUse(
-                Spread.round(sample.tables().overall()),
-                Spread.round(sample.tables().fullest()),
-                uncollected.between(0, sample.nanos()));
-        moments.add(
-            new Report.Moment(
-                run.ms(sample.nanos()),
-                sample.totalMiB(),
-                sample.partsMiB(),
-                sample.disksMiB(),
-                sawTables() ? use : null));
-      }
+    for (Gauges.Sample sample : samples()) {
+      var use =
+          new Report.TableUse(
+              Spread.round(sample.tables().overall()),
+              Spread.round(sample.tables().fullest()),
+              uncollected.between(0, sample.nanos()));
+      moments.add(
+          new Report.Moment(
+              run.ms(sample.nanos()),
+              sample.totalMiB(),
+              sample.partsMiB(),
+              sample.disksMiB(),
+              sawTables() ? use : null));
     }
     return moments;
   }

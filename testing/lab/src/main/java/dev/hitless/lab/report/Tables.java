@@ -30,6 +30,26 @@ final class Tables {
     return rows;
   }
 
+  /** The classes of which a commit was refused. */
+  static List<List<String>> refusals(Report report) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("Refusals", "submitted", "committed", "refused"));
+    report
+        .commitsByClass()
+        .forEach(
+            (label, counts) -> {
+              if (counts.refused() > 0) {
+                rows.add(
+                    List.of(
+                        label,
+                        format("%,d", counts.submitted()),
+                        format("%,d", counts.committed()),
+                        format("%,d", counts.refused())));
+              }
+            });
+    return rows;
+  }
+
   /** What the faults and the costly requests cost those whom they need not have touched. */
   static List<List<String>> bystanders(Report report) {
     List<List<String>> rows = new ArrayList<>();
@@ -125,6 +145,11 @@ final class Tables {
         format(
             "Elections: %d. New epochs: %d.", report.moves().elections(), report.moves().epochs()),
         format("Peak memory in MiB: %s.", words(report.peakMemoryMiB())),
+        format(
+            "Cores at work: %.1f. Taken away by the host: %.1f, and %.1f in the worst second.",
+            report.host().busyCores(),
+            report.host().stolenCores(),
+            report.host().mostStolenCores()),
         outcome(report));
   }
 

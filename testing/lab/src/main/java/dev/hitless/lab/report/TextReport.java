@@ -10,6 +10,9 @@ public final class TextReport {
     var text = new StringBuilder("\n");
     report.findings().forEach(finding -> text.append(finding).append("\n\n"));
     append(text, Tables.latency(report));
+    if (report.commitsByClass().values().stream().anyMatch(counts -> counts.refused() > 0)) {
+      append(text, Tables.refusals(report));
+    }
     if (report.perSecond().values().stream().anyMatch(rate -> rate.done() < 0.9 * rate.offered())) {
       append(text, Tables.throughput(report));
     }

@@ -37,7 +37,7 @@ public record CommitLine(
   /** Begins the class of a request that is costly on purpose. Another client sends those. */
   public static final String COSTLY = "costly";
 
-  /** The class of a commit that may have to wait for a troubled switch. */
+  /** Begins the class of a commit that may have to wait for a troubled switch. */
   public static final String AFFECTED = "affected";
 
   private static final int LARGE_BYTES = 8 << 10;

@@ -39,6 +39,7 @@ class BreakdownTest {
             1_505,
             1_505,
             2_000,
+            true,
             "acme",
             List.of(call));
 

@@ -42,6 +42,16 @@ class BystandersTest {
   private static CommitTiming commit(String label, double atMs, double tookMs) {
     double doneMs = atMs + tookMs;
     return new CommitTiming(
-        "r", label, Expectation.COMMIT, atMs, atMs, doneMs, doneMs, doneMs, "acme", List.of());
+        "r",
+        label,
+        Expectation.COMMIT,
+        atMs,
+        atMs,
+        doneMs,
+        doneMs,
+        doneMs,
+        true,
+        "acme",
+        List.of());
   }
 }
