@@ -28,6 +28,12 @@ public final class FormatLevel {
   /** The level of release 0.7.0. */
   public static final int SEVENTH_RELEASE = 10;
 
+  /**
+   * The lowest level at which this build commits, and writes to switches. A ledger below it opens,
+   * replays, answers reads and can be raised.
+   */
+  public static final int LOWEST = SIXTH_RELEASE;
+
   /** The highest level that this build understands. */
   public static final int SUPPORTED = SEVENTH_RELEASE;
 

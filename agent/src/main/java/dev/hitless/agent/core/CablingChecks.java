@@ -12,7 +12,6 @@ import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchIdentity;
-import dev.hitless.protocol.Feature;
 import dev.hitless.wire.agent.Cable;
 import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.agent.Claim;
@@ -202,12 +201,12 @@ final class CablingChecks {
     Map<Integer, Long> farEnds = settings.farEnds();
     surveyed |= !farEnds.isEmpty();
     bfd.adopt(settings);
-    moved.adopt(settings.level());
-    if (nonces == null || !Feature.LINKS_START_CLOSED.isOnAt(settings.level())) {
+
+    if (nonces == null) {
       trust = Trust.LINKS_START_OPEN;
     } else {
       if (trust == Trust.LINKS_START_OPEN) {
-        // Only the links that are open at the raise go on without proof.
+        // The tables are blank or old. Only the links that they have open go on without proof.
         byPort
             .values()
             .removeIf(
@@ -230,7 +229,7 @@ final class CablingChecks {
           boolean inherited = old == null && openPorts.contains(port);
           return inherited || trust == Trust.LINKS_START_OPEN ? 0 : LinkEntries.UNPROVEN;
         });
-    counts.adopt(settings.level(), byPort.keySet());
+    counts.adopt(byPort.keySet());
     // The fabric may have been corrected to what a link has answered.
     if (trust == Trust.UNPLACED
         && byPort.values().stream().anyMatch(cablingCheck -> cablingCheck.closedFor() == 0)) {

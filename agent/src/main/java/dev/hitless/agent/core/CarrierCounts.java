@@ -2,7 +2,6 @@ package dev.hitless.agent.core;
 
 import dev.hitless.agent.core.pipeline.LinkEntries;
 import dev.hitless.openflow.flow.Flow;
-import dev.hitless.protocol.Feature;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,12 +30,10 @@ final class CarrierCounts {
     noted.clear();
   }
 
-  void adopt(int level, Set<Integer> links) {
-    isOn = Feature.CARRIER_COUNTS.isOnAt(level);
-    noted.keySet().removeIf(port -> !isOn || !links.contains(port));
-    if (isOn) {
-      links.forEach(port -> noted.putIfAbsent(port, last.of(port)));
-    }
+  void adopt(Set<Integer> links) {
+    isOn = true;
+    noted.keySet().retainAll(links);
+    links.forEach(port -> noted.putIfAbsent(port, last.of(port)));
   }
 
   /** 0 if none is known. */

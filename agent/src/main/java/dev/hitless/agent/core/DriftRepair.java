@@ -25,7 +25,6 @@ import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.RouteTable;
 import dev.hitless.policy.TenantNumber;
-import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Mark;
 import java.util.ArrayList;
@@ -61,6 +60,9 @@ final class DriftRepair {
    */
   static final int MAX_MENDS_WHILE_SHUT = 4 * TablePartition.COUNT;
 
+  /** Until the agent knows the format level, it keeps the fixtures as it found them. */
+  static final int NO_LEVEL = 0;
+
   private final Outbox outbox;
   private final InstalledTables tables;
   private final Streams streams;
@@ -83,7 +85,10 @@ final class DriftRepair {
   private @Nullable SwitchSettings settings;
   private List<Flow> keptFixtures = List.of();
   private int capacity;
-  private int level;
+
+  /** That of the last survey, or of the last connection's. */
+  private int level = NO_LEVEL;
+
   private int ruleLimit;
   private boolean limitsInDoubt;
   private int nextInCycle;
@@ -125,7 +130,7 @@ final class DriftRepair {
     this.dirtyPartitions = dirtyPartitions;
   }
 
-  /** They begin with a format level, since the release before would take them for damage. */
+  /** Open vSwitch needs fixtures that keep its tables safe whatever a miss does. */
   void guard() {
     needsGuards = true;
   }
@@ -167,9 +172,9 @@ final class DriftRepair {
     return hold;
   }
 
-  /** Below their level, no guards can have come. */
+  /** The provider may have added guards while the switch was off. */
   void awaitGuards() {
-    if (Feature.PROVIDER_GUARDS.isOnAt(level)) {
+    if (level != NO_LEVEL) {
       hold.begin();
     }
   }
@@ -178,10 +183,9 @@ final class DriftRepair {
     return ruleLimit;
   }
 
-  /** The release before would take such entries for damage, and have them all written again. */
+  /** The tenants whose slices are so large that their new rules get {@link CookiePages}. */
   Set<Integer> pagedIn(List<FlowMod> bundle) {
-    if (!Feature.PAGED_SLICES.isOnAt(level)
-        || tables.usage().rules() <= CookiePages.MAX_UNPAGED_RULES) {
+    if (tables.usage().rules() <= CookiePages.MAX_UNPAGED_RULES) {
       return Set.of();
     }
     var tenants = new HashSet<Integer>();
@@ -215,7 +219,7 @@ final class DriftRepair {
     ports.follow(fixtures(), level);
   }
 
-  /** For an agent that remembers nothing. Below format level 6, the tables show no level. */
+  /** For an agent that remembers nothing. It vouches for no tables that look older than level 6. */
   void takeAsFound(List<Flow> fixtures) {
     keep(fixtures);
     vouches =
@@ -226,7 +230,7 @@ final class DriftRepair {
 
   /** What the switch was forwarding by. With no survey, its capacity is 0 for unknown. */
   Optional<LastKnownTables> memory(long generation, Epoch epoch) {
-    int least = level == 0 ? FormatLevel.THIRD_RELEASE : level;
+    int least = Math.max(level, FormatLevel.LOWEST);
     return !vouches || identification.isReplaced()
         ? Optional.empty()
         : Optional.of(new LastKnownTables(generation, epoch, tables, fixtures(), capacity, least));
@@ -253,25 +257,17 @@ final class DriftRepair {
   }
 
   List<Flow> fixtures() {
-    boolean guarded = needsGuards && Feature.TABLE_GUARDS.isOnAt(level);
     List<Flow> fixtures =
         settings()
-            .map(known -> BaseFlows.of(known.linkPorts(), known.portsInUse(tables), guarded))
-            .map(
-                base ->
-                    needsGuards && Feature.SCTP_PORTS.isOnAt(level)
-                        ? BaseFlows.withSctp(base)
-                        : base)
+            .map(known -> BaseFlows.of(known.linkPorts(), known.portsInUse(tables), needsGuards))
+            .map(base -> needsGuards ? BaseFlows.withSctp(base) : base)
             .orElse(keptFixtures);
-    if (needsGuards && Feature.CACHE_KEY.isOnAt(level)) {
-      fixtures = CacheKeyEntry.addTo(fixtures);
-    }
-    if (needsGuards && Feature.NO_SECOND_TAGS.isOnAt(level)) {
-      fixtures = BaseFlows.droppingSecondTags(fixtures);
+    if (needsGuards && level != NO_LEVEL) {
+      fixtures = BaseFlows.droppingSecondTags(CacheKeyEntry.addTo(fixtures));
     }
     fixtures = settings == null ? fixtures : settings.guards().addTo(fixtures, ipv6);
     fixtures = forms.addTo(macs.addTo(fixtures), ipv6);
-    if (Feature.IPV6.isOnAt(level)) {
+    if (level != NO_LEVEL) {
       fixtures = ipv6.addTo(fixtures);
     }
     return identification.addTo(
@@ -302,7 +298,7 @@ final class DriftRepair {
     vouches = true;
     capacity = newer.capacity();
     level = newer.level();
-    Runnable keepForm = forms.follow(level);
+    Runnable keepForm = forms.onSurvey();
     boolean isAsFound = older == null && !CablingChecks.isBlank(keptFixtures);
     List<Flow> found = isAsFound ? fixtures() : List.of();
     settings = newer;
@@ -529,7 +525,7 @@ final class DriftRepair {
     if (refills || !mendsOwnWrite) {
       return byPriority.or(() -> Optional.of(otherwise));
     }
-    return new TenantRepairs(tables, ruleLimit, capacity, Feature.STAGED_ATTACHMENTS.isOnAt(level))
+    return new TenantRepairs(tables, ruleLimit, capacity)
         .slices(reading, diff)
         .<BundleSplitter>map(slices -> new PerTenantSplitter(slices, byPriority))
         .or(() -> byPriority);

@@ -12,8 +12,6 @@ import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.policy.Attachment;
-import dev.hitless.protocol.Feature;
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.EdgePortList;
 import dev.hitless.wire.agent.KnownPorts;
 import dev.hitless.wire.agent.Report;
@@ -118,7 +116,7 @@ final class EdgePorts {
 
   /** The agent remembers attachments on those ports from its last connection. */
   void onRefill(Set<Integer> ports) {
-    if (Feature.BOUND_PORTS.isOnAt(level)) {
+    if (level != DriftRepair.NO_LEVEL) {
       ports.forEach(this::doubt);
       ports.forEach(port -> arrivals.put(port, PortUse.Arrival.REFILLED));
     }
@@ -154,15 +152,10 @@ final class EdgePorts {
     PortBindings now = resolve(bridge, tables.edgePorts());
     return next.claims().stream()
         .map(Attachment::port)
-        .filter(port -> isKeptForAnother(port, use))
+        .filter(use::isKeptForAnother)
         .filter(port -> !tables.edgePorts().contains(port) && !stored.present().containsKey(port))
         .filter(port -> now.hasFree(stored.lastOf(port)) && !now.isAt(port, stored.lastOf(port)))
         .findFirst();
-  }
-
-  /** Before level 8, a controller may not say whose rollback it is. */
-  private boolean isKeptForAnother(int port, PortUse use) {
-    return level >= FormatLevel.FIFTH_RELEASE && use.isKeptForAnother(port);
   }
 
   /** A write is about to be made. Returns the ports that it must {@link #dispute}. */
@@ -231,7 +224,7 @@ final class EdgePorts {
     PortBindings others = resolve(bridge, before);
     for (int port : added) {
       arrivals.put(port, use.arrivalAt(port));
-      boolean isGivenAway = isKeptForAnother(port, use) && others.isAskedFor(port);
+      boolean isGivenAway = use.isKeptForAnother(port) && others.isAskedFor(port);
       if (isGivenAway || (use.comesBack(port) && others.isTaken(stored.lastOf(port)))) {
         doubt(port);
       } else if (use.comesBack(port)) {
@@ -270,8 +263,7 @@ final class EdgePorts {
               serving.stream().map(BridgeInterface::number).toList(),
               serving.stream().anyMatch(each -> each.role() == BridgeInterface.Role.BALANCED)));
     }
-    var entries =
-        new ArrayList<>(PortEntries.of(routes, Feature.TRACKING_AT_CLOSED_PORTS.isOnAt(level)));
+    var entries = new ArrayList<>(PortEntries.of(routes));
     barred.forEach(place -> entries.add(PortEntries.barring(place)));
     return entries;
   }
@@ -448,10 +440,13 @@ final class EdgePorts {
     }
   }
 
-  /** A new agent learns the level only from a controller, and must not wait for one. */
+  /**
+   * Until its first survey an agent binds no port anew, but keeps up the bindings that it finds.
+   */
   private boolean isOn(Event.InterfacesRead known) {
-    return Feature.BOUND_PORTS.isOnAt(level)
-        || (level == 0 && !(known.bindings().present().isEmpty() && notNew.isEmpty()));
+    return level != DriftRepair.NO_LEVEL
+        || !known.bindings().present().isEmpty()
+        || !notNew.isEmpty();
   }
 
   private PortBindings resolve(Event.InterfacesRead known, Set<Integer> portsInUse) {

@@ -13,7 +13,6 @@ import dev.hitless.agent.core.tables.Zones;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowAction.CommitCopy.Turning;
 import dev.hitless.policy.Stamp;
-import dev.hitless.protocol.Feature;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,12 +25,9 @@ final class EntryForms {
   private boolean ignoresSctpPorts;
   private Turning fromLink = Turning.AT_ONCE;
 
-  /**
-   * It outlasts a restore to a lower level, since slices and cached flows may rely on the fixtures.
-   */
+  /** This and the next two are false only for old tables, and until the first survey. */
   private boolean isRaised;
 
-  /** Likewise, for the {@link FragmentFlows}. */
   private boolean isRaisedForFragments;
 
   private boolean guessesByPorts;
@@ -54,13 +50,13 @@ final class EntryForms {
   }
 
   /** Returns what undoes it, should the switch refuse the fixtures. */
-  Runnable follow(int level) {
+  Runnable onSurvey() {
     boolean before = isRaised;
-    isRaised |= Feature.MARKED_CONNECTIONS.isOnAt(level);
+    isRaised = true;
     boolean beforeForFragments = isRaisedForFragments;
-    isRaisedForFragments |= Feature.FRAGMENTS_BEFORE_TRACKING.isOnAt(level);
+    isRaisedForFragments = true;
     boolean guessedByPorts = guessesByPorts;
-    guessesByPorts |= Feature.CLIENTS_GUESSED_BY_PORTS.isOnAt(level);
+    guessesByPorts = true;
     return () -> {
       guessesByPorts = guessedByPorts;
       isRaised = before;
@@ -118,7 +114,7 @@ final class EntryForms {
     return (beginsSeries && !mayBeMisread) || named ? latest : EntryForm.CURRENT;
   }
 
-  /** Those of the earlier form come and go with the zones, as the release before expects. */
+  /** Those of the earlier form come and go with the zones. */
   List<Flow> trackerFixtures(Ipv6Fixtures ipv6) {
     if (isCurrent()) {
       List<Flow> current = TrackerFixtures.current(ignoresSctpPorts, fromLink);

@@ -11,7 +11,6 @@ import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchIdentity;
-import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Claim;
 import dev.hitless.wire.agent.Mark;
@@ -161,8 +160,7 @@ final class Identification {
 
   /** Whether an agent that the controllers would turn away might first oust this one. */
   boolean isOpenToOlderAgents(int level) {
-    return Feature.HIDDEN_CLUSTER_ID.isOnAt(level)
-        && !new Effect.HideCluster(onDisk, level).equals(hidden);
+    return !new Effect.HideCluster(onDisk, level).equals(hidden);
   }
 
   void shutOutOlderAgents(int level) {

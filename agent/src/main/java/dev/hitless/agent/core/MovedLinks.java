@@ -5,7 +5,6 @@ import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.protocol.Feature;
 import dev.hitless.wire.agent.Cable;
 import dev.hitless.wire.agent.Mark;
 import java.util.List;
@@ -20,16 +19,11 @@ final class MovedLinks {
   private final SwitchId id;
   private final Outbox outbox;
   private final InstalledTables tables;
-  private boolean tells;
 
   MovedLinks(SwitchId id, Outbox outbox, InstalledTables tables) {
     this.id = id;
     this.outbox = outbox;
     this.tables = tables;
-  }
-
-  void adopt(int level) {
-    tells = Feature.NEIGHBOURS_TELL_OF_MOVES.isOnAt(level);
   }
 
   static boolean mayHaveMoved(CablingCheck cablingCheck) {
@@ -39,7 +33,7 @@ final class MovedLinks {
 
   /** Answers the far agent, if that frame is its question. */
   void tell(PortFrame frame, Cable known, Mark since) {
-    if (tells && FabricWord.isAskedFor(frame.bytes())) {
+    if (FabricWord.isAskedFor(frame.bytes())) {
       long own = new Port(id, frame.port()).address();
       var word = new FabricWord(own, known.getFarEnd(), since.getEpoch(), since.getPosition());
       outbox.emit(new Effect.SendFrames(List.of(new PortFrame(frame.port(), word.frame()))));

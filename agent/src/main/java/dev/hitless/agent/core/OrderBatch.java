@@ -22,7 +22,6 @@ import dev.hitless.policy.Epoch;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.TenantNumber;
-import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.agent.Declined;
 import dev.hitless.wire.agent.Echo;
@@ -228,8 +227,7 @@ final class OrderBatch {
       return ReportBuilder.declined(Declined.Cause.FULL, "can track no more tenants' connections");
     }
     PlacedSlice placement =
-        held.place(
-                desired.get(), settings.key(), Feature.HIDDEN_OLD_ENTRIES.isOnAt(settings.level()))
+        held.placeHidingOldEntries(desired.get(), settings.key())
             .inZone(zone.getAsInt())
             .inForm(
                 driftRepair
@@ -249,10 +247,7 @@ final class OrderBatch {
     peakAttachments = Math.max(peakAttachments, tables.usage().attachments());
     if (diff.size() >= BundleSplitter.MIN_CHANGES) {
       int room = Math.max(0, driftRepair.ruleLimit() - peakRules);
-      OptionalInt attachmentRoom =
-          !Feature.STAGED_ATTACHMENTS.isOnAt(settings.level())
-              ? OptionalInt.empty()
-              : OptionalInt.of(Math.max(0, settings.capacity() - peakAttachments));
+      int attachmentRoom = Math.max(0, settings.capacity() - peakAttachments);
       staging =
           Optional.of(
               new StagedWriteSplitter(

@@ -88,7 +88,12 @@ final class ReportBuilder {
   }
 
   static Report.Builder surveyed(Survey survey, InstalledTables tables, DriftRepair driftRepair) {
-    if (!SwitchSettings.isSensible(survey)) {
+    if (survey.getLevel() < FormatLevel.LOWEST) {
+      return declined(
+          Declined.Cause.FAILED,
+          "its agent needs format level %d, and the cluster is at %d. Start an agent of the controllers' release"
+              .formatted(FormatLevel.LOWEST, survey.getLevel()));
+    } else if (!SwitchSettings.isSensible(survey)) {
       return declined(
           Declined.Cause.FAILED, "a survey's shard count, key, capacity or port is out of range");
     }

@@ -5,6 +5,7 @@ import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Port;
 import dev.hitless.protocol.DigestKeys;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.GuardSpecs;
 import dev.hitless.wire.agent.Survey;
 import java.util.SortedMap;
@@ -43,7 +44,8 @@ record SwitchSettings(
   }
 
   static boolean isSensible(Survey survey) {
-    return isShardCount(survey.getShardCount())
+    return survey.getLevel() >= FormatLevel.LOWEST
+        && isShardCount(survey.getShardCount())
         && survey.getCapacity() >= 0
         && GuardSpecs.isValid(survey.getGuards())
         && DigestKeys.isKey(survey.getDigestKey())

@@ -15,15 +15,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.stream.Collectors;
 
-/**
- * Cuts the mend of a part into one write for each tenant, which can go in any order.
- *
- * @param marks whether ingress entries may be marked
- */
-record TenantRepairs(InstalledTables tables, int ruleLimit, int capacity, boolean marks) {
+/** Cuts the mend of a part into one write for each tenant, which can go in any order. */
+record TenantRepairs(InstalledTables tables, int ruleLimit, int capacity) {
   /** Empty if the tenants depend on each other, or if packets may meet what a stranger wrote. */
   Optional<List<StagedWriteSplitter>> slices(PartitionDump reading, FlowDiff diff) {
     if (!reading.unowned().isEmpty()
@@ -62,9 +57,7 @@ record TenantRepairs(InstalledTables tables, int ruleLimit, int capacity, boolea
               now.generationBits(),
               wanted.generationBits(),
               Math.max(0, rules + extraRules(wanted, now)),
-              marks
-                  ? OptionalInt.of(Math.max(0, attachments + extraAttachments(wanted, now)))
-                  : OptionalInt.empty()));
+              Math.max(0, attachments + extraAttachments(wanted, now))));
     }
     return Optional.of(slices);
   }

@@ -16,7 +16,6 @@ import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.softswitch.pipeline.Pipeline;
 import dev.hitless.softswitch.pipeline.Verdict.Departure;
 import dev.hitless.softswitch.table.FlowTables;
@@ -34,19 +33,19 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Host 1 is over the link, and host 2 is at port 1. The link was opened at format level 5. */
+/** Host 1 is over the link, and host 2 is at port 1. The link was opened before any proof. */
 class CablingChecksTest {
   static final Port RIGHT = new Port(new SwitchId("spine-1"), 1);
   static final Port WRONG = new Port(new SwitchId("spine-1"), 2);
   static final long INSTANCE = 5;
 
   final Rig rig = new Rig();
-  Rig.Running agent = passingFrames(rig.starting());
+  Rig.Running agent = rig.starting();
 
   @BeforeEach
   void fillTheSwitch() {
-    agent.ask(survey(1, RIGHT, FormatLevel.SECOND_RELEASE));
-    agent.ask(survey(1, RIGHT));
+    agent.ask(survey(0, RIGHT));
+    passingFrames(agent).ask(survey(1, RIGHT));
     Slice slice =
         Slice.of(Examples.attachment(1, 20), Examples.forward(1), Examples.deliver(2, 1, 20));
     agent.ask(Examples.write(1, 7, Examples.settled(1, slice)));
@@ -102,16 +101,6 @@ class CablingChecksTest {
   }
 
   @Test
-  void aSwitchThatCameBlankSaysSoAndIsEarlyForThreeChecks() {
-    pass(2);
-    assertThat(told().getWasBlank()).isTrue();
-    assertThat(told().getEarly()).isTrue();
-
-    pass(1);
-    assertThat(told().getEarly()).isFalse();
-  }
-
-  @Test
   void anAnswerCountsOnlyOnceAndOnlyToTheLastQuestion() {
     byte[] earlier = answerOf(WRONG, INSTANCE);
     pass(1);
@@ -139,7 +128,7 @@ class CablingChecksTest {
 
   @Test
   void aLinkHasDrainedWhenTheFrameIsBackHoweverLateAndOnlyOnce() {
-    assertThat(agent.reports).anyMatch(report -> report.getHello().getDrainsLinks());
+
     drain(1_000);
     byte[] first = answerOf(RIGHT, INSTANCE);
     drain(2_000);
@@ -151,6 +140,13 @@ class CablingChecksTest {
 
     assertThat(drained()).containsExactly(1_000L);
     assertThat(states()).isEmpty();
+  }
+
+  @Test
+  void aHelloSaysThatTheAgentDrainsLinks() {
+    restart();
+
+    assertThat(agent.reports).anyMatch(report -> report.getHello().getDrainsLinks());
   }
 
   @Test
@@ -348,18 +344,6 @@ class CablingChecksTest {
   }
 
   @Test
-  void aFabricThatIsCorrectedOpensTheLinkAndANewOneClosesNoneByAnOldAnswer() {
-    answerFrom(WRONG, INSTANCE);
-    agent.ask(survey(2, WRONG));
-    assertOpen();
-
-    byte[] onItsWay = answerOf(WRONG, INSTANCE);
-    agent.ask(survey(3, RIGHT));
-    arrive(onItsWay);
-    assertOpen();
-  }
-
-  @Test
   void anotherInstanceIsToldOfOnlyIfItAnswersAfterTheNewsOfTheBinding() {
     byte[] beforeTheReboot = answerOf(RIGHT, INSTANCE);
     var news = Neighbour.newBuilder().addCables(cable(RIGHT).setInstance(INSTANCE + 1));
@@ -422,17 +406,10 @@ class CablingChecksTest {
     return Cable.newBuilder().setPort(LINK).setFarEnd(farEnd.address()).setInstance(INSTANCE);
   }
 
-  int level() {
-    return FormatLevel.SECOND_RELEASE;
-  }
-
   Order.Builder survey(long revision, Port farEnd) {
-    return survey(revision, farEnd, level());
-  }
 
-  static Order.Builder survey(long revision, Port farEnd, int level) {
     Order.Builder order = Examples.survey(1, Rig.CAPACITY);
-    order.getSurveyBuilder().setRevision(revision).setLevel(level).addCables(cable(farEnd));
+    order.getSurveyBuilder().setRevision(revision).addCables(cable(farEnd));
     return order;
   }
 

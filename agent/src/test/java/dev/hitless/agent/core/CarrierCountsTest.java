@@ -7,18 +7,13 @@ import dev.hitless.agent.Examples;
 import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.FlowMod;
-import dev.hitless.protocol.FormatLevel;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The same tests after a raise to format level 8, and what that level adds. */
+/** The same tests on a switch that counts its ports' changes of carrier, and what that adds. */
 class CarrierCountsTest extends UnprovenLinksTest {
-  @Override
-  int level() {
-    return FormatLevel.FIFTH_RELEASE;
-  }
 
   @BeforeEach
   void countOnce() {
@@ -132,17 +127,6 @@ class CarrierCountsTest extends UnprovenLinksTest {
     count("eth0", 0);
 
     assertOpen();
-  }
-
-  @Test
-  void nothingIsNotedThatTheReleaseBeforeWouldMisread() {
-    comeBlank(survey(1, RIGHT, FormatLevel.FOURTH_RELEASE));
-    int before = rig.flowMods;
-
-    count("eth0", 4);
-    count("eth0", 6);
-
-    assertThat(rig.flowMods).isEqualTo(before);
   }
 
   private void count(String id, long changes) {

@@ -38,16 +38,7 @@ class FrozenFlowsTest {
   private final CRC32 checksum = new CRC32();
 
   @ParameterizedTest
-  @CsvSource({
-    "6, ADVERTISING, 960791199",
-    "6, SOLICITING, 3444163197",
-    "7, ADVERTISING, 3617381194",
-    "7, SOLICITING, 3351692820",
-    "8, ADVERTISING, 3617381194",
-    "8, SOLICITING, 3351692820",
-    "9, ADVERTISING, 2730451338",
-    "9, SOLICITING, 931448728"
-  })
+  @CsvSource({"9, ADVERTISING, 2730451338", "9, SOLICITING, 931448728"})
   void aReleasedLevelKeepsItsFlowEntries(int level, Ipv6Fixtures ipv6, long expected)
       throws IOException {
     agent.tell(new Event.CarriesIpv6(ipv6));
@@ -90,7 +81,7 @@ class FrozenFlowsTest {
         .forEach(flow -> checksum.update(flow.getBytes(UTF_8)));
   }
 
-  private static Slice withRulesUpTo(int count) throws IOException {
+  static Slice withRulesUpTo(int count) throws IOException {
     try (InputStream text =
         requireNonNull(FrozenFlowsTest.class.getResourceAsStream("/every-kind-of-entry.txtpb"))) {
       Items all = TextFormat.parse(new String(text.readAllBytes(), UTF_8), Items.class);

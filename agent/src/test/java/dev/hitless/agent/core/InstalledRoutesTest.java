@@ -8,7 +8,6 @@ import dev.hitless.policy.Port;
 import dev.hitless.policy.RouteTable;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.RouteOrders;
 import dev.hitless.wire.agent.Declined;
 import dev.hitless.wire.agent.Echo;
@@ -25,10 +24,10 @@ class InstalledRoutesTest {
 
   @BeforeEach
   void setRoutes() {
-    agent.tell(new Event.PassesFrames(1));
+
     Order.Builder survey = Examples.survey(1, Rig.CAPACITY);
-    // At that level links are open without proof.
-    survey.getSurveyBuilder().setLevel(FormatLevel.SECOND_RELEASE).addLinkPorts(50);
+
+    survey.getSurveyBuilder().addLinkPorts(50);
     for (int port : List.of(49, 50)) {
       survey
           .getSurveyBuilder()
@@ -36,6 +35,10 @@ class InstalledRoutesTest {
           .setPort(port)
           .setFarEnd(new Port(new SwitchId("far"), port).address());
     }
+    // Links that were opened while no frames passed stay open without proof.
+    agent.ask(survey);
+    agent.tell(new Event.PassesFrames(1));
+    survey.getSurveyBuilder().setRevision(2);
     agent.ask(survey);
     int detour = RouteTable.KEYS_PER_LAYER + 2;
     var runs =

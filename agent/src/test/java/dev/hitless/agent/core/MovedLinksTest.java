@@ -7,19 +7,13 @@ import dev.hitless.agent.core.pipeline.LinkFrames.FabricWord;
 import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Mark;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The same tests after a raise to format level 9, and what that level adds. */
+/** What an agent that hears no controller learns from its neighbour's. */
 class MovedLinksTest extends UnprovenLinksTest {
   private static final long HERE = new Port(new SwitchId("leaf-1"), LINK).address();
-
-  @Override
-  int level() {
-    return FormatLevel.SIXTH_RELEASE;
-  }
 
   @Test
   void anAgentThatMissedAMoveWithinItsNeighbourOpensTheLinkOnTheFarAgentsWord() {

@@ -15,7 +15,6 @@ import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMatch;
 import dev.hitless.openflow.flow.FlowMod;
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.softswitch.pipeline.Pipeline;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
@@ -217,23 +216,6 @@ class RestoreLatchTest {
     rig.serving().rereadAll();
 
     assertThat(rig.flowMods).isEqualTo(before);
-  }
-
-  @Test
-  void theFixturesAreThoseOfTheReleaseBeforeUntilTheLevelIsRaised() {
-    Order.Builder survey = Examples.survey(1, Rig.CAPACITY);
-    survey.getSurveyBuilder().setLevel(FormatLevel.FIRST_RELEASE);
-    var plain = new Rig();
-    plain.starting().ask(survey);
-    Rig guarded = Rig.needingGuards();
-    Rig.Running agent = guarded.starting();
-    agent.ask(survey);
-    assertThat(guarded.flows()).isEqualTo(plain.flows());
-
-    int before = guarded.bundles;
-    agent.ask(Examples.survey(1, Rig.CAPACITY));
-    assertThat(guarded.flows()).contains(SavedFlowsGuard.OPEN);
-    assertThat(guarded.bundles).isEqualTo(before + 1);
   }
 
   @Test

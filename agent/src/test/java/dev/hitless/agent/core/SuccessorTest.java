@@ -121,21 +121,17 @@ class SuccessorTest {
   @Test
   void itShutsOutTheReleaseBeforeOnceTheControllersWouldTurnThatAway() {
     Rig.Running agent = new Rig().starting();
-    var hide = new Effect.HideCluster(Rig.CLUSTER, FormatLevel.SECOND_RELEASE);
+    var hide = new Effect.HideCluster(Rig.CLUSTER, FormatLevel.LOWEST);
     Order.Builder survey = Examples.survey(1, Rig.CAPACITY);
-    survey.getSurveyBuilder().setLevel(FormatLevel.FIRST_RELEASE);
-    agent.ask(survey);
-    assertThat(agent.seen).noneMatch(Effect.HideCluster.class::isInstance);
-
-    survey.getSurveyBuilder().setLevel(FormatLevel.SECOND_RELEASE);
+    survey.getSurveyBuilder().setLevel(FormatLevel.LOWEST);
     agent.ask(survey);
     agent.ask(version(2));
     assertThat(agent.seen).containsOnlyOnce(hide);
 
-    survey.getSurveyBuilder().setLevel(FormatLevel.THIRD_RELEASE);
+    survey.getSurveyBuilder().setLevel(FormatLevel.SUPPORTED);
     agent.ask(survey);
     assertThat(agent.seen)
-        .containsOnlyOnce(new Effect.HideCluster(Rig.CLUSTER, FormatLevel.THIRD_RELEASE));
+        .containsOnlyOnce(new Effect.HideCluster(Rig.CLUSTER, FormatLevel.SUPPORTED));
   }
 
   @Test

@@ -18,9 +18,7 @@ import dev.hitless.openflow.flow.FlowMatch;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.softswitch.pipeline.Pipeline;
-import dev.hitless.wire.agent.Order;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -58,7 +56,7 @@ class TenantRepairsTest {
 
   @Test
   void emptyTablesAreRefilledInSmallBundlesWithoutPauses() {
-    surveyAt(FormatLevel.SUPPORTED);
+    surveyLargeTables();
     agent.ask(write(1, 7, settled(1, forwarding(0, 2_500).with(trunk(1, 1_100)))));
     for (int other = 1; other <= 30; other++) {
       agent.ask(write(1, 7 + other * PART_STRIDE, settled(1, forwarding(0, 250))));
@@ -81,13 +79,15 @@ class TenantRepairsTest {
   }
 
   @Test
-  void soAreAttachmentsAtTheLevelOfTheReleaseBeforeAndBesideAStrangersEntry() {
-    surveyAt(FormatLevel.FIRST_RELEASE);
+  void soAreAttachmentsBesideAStrangersEntry() {
+    surveyLargeTables();
     agent.ask(write(1, 7, settled(1, trunk(1, 1_100))));
     List<String> fates = fates();
     rig.reboot();
     rig.tables.apply(List.of(FlowMod.add(STRAY)));
     agent = agent.reconnected();
+    agent.runUntil(next -> next instanceof Effect.SetLimits);
+    agent.missControllers();
     settleInStages(fates);
 
     assertThat(bundleSizes).allMatch(size -> size < 2_000);
@@ -95,7 +95,7 @@ class TenantRepairsTest {
 
   @Test
   void tenantsOfOnePartArePutBackEachByItself() {
-    surveyAt(FormatLevel.SUPPORTED);
+    surveyLargeTables();
     Set<Flow> saved = rig.flows();
     for (int other = 0; other < 30; other++) {
       agent.ask(write(1, 7 + other * PART_STRIDE, settled(1, forwarding(0, 250))));
@@ -107,7 +107,7 @@ class TenantRepairsTest {
 
   @Test
   void aPlaceThatSavedFlowsGiveToAnotherTenantEndsUpWithItsOwn() {
-    surveyAt(FormatLevel.SUPPORTED);
+    surveyLargeTables();
     Slice attached = trunk(1, 1);
     agent.ask(write(1, 7 + PART_STRIDE, settled(1, attached.with(forwarding(0, 2_500)))));
     Set<Flow> saved = rig.flows();
@@ -119,21 +119,11 @@ class TenantRepairsTest {
 
   @Test
   void aBrokenOffWriteBesideAStrangersEntryIsFinishedInSmallBundles() {
-    surveyAt(FormatLevel.SUPPORTED);
+    surveyLargeTables();
     var found = new HashSet<>(rig.flows());
     found.add(STRAY);
     agent.ask(write(1, 7, settled(1, forwarding(0, 2_500))));
     putBackOver(found);
-
-    showsALargeBundle();
-  }
-
-  @Test
-  void manyAttachmentsAreWrittenInSmallBundlesAtTheLevelOfTheReleaseBefore() {
-    surveyAt(FormatLevel.FIRST_RELEASE);
-    agent.send(1, write(1, 7, settled(1, trunk(1, 1_100))));
-    agent.runUntil(Effect.Apply.class::isInstance);
-    pendingStages().forEach(bundle -> bundleSizes.add(bundle.size()));
 
     showsALargeBundle();
   }
@@ -155,15 +145,13 @@ class TenantRepairsTest {
         () -> assertThat(bundleSizes).as("entries in each bundle").allMatch(size -> size < 2_000));
   }
 
-  private void surveyAt(int level) {
+  private void surveyLargeTables() {
     PipelineLayout.TENANT_TABLES.forEach(table -> rig.tables.setLimit(table, CAPACITY));
-    Order.Builder survey = survey(1, CAPACITY);
-    survey.getSurveyBuilder().setLevel(level);
-    agent.ask(survey);
+    agent.ask(survey(1, CAPACITY));
   }
 
   private void breakOffAnywhere(LiveSlice... slices) {
-    surveyAt(FormatLevel.SUPPORTED);
+    surveyLargeTables();
     for (int next = 1; next < slices.length; next++) {
       agent.ask(write(1, 7, slices[next]));
       List<String> fates = fates();
@@ -176,7 +164,7 @@ class TenantRepairsTest {
         pendingStages().stream().limit(done).forEach(rig.tables::apply);
         agent = agent.reconnected();
         settleInStages(fates);
-        surveyAt(FormatLevel.SUPPORTED);
+        surveyLargeTables();
       }
     }
     assertThat(bundleSizes).allMatch(size -> size < 2_000);

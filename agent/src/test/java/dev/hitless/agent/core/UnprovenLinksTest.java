@@ -12,7 +12,6 @@ import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.softswitch.pipeline.Pipeline;
 import dev.hitless.softswitch.table.FlowTables;
 import dev.hitless.wire.agent.Cable;
@@ -21,29 +20,25 @@ import dev.hitless.wire.agent.Order;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The same tests after a raise to format level 6, and what that level adds. */
+/** A link is closed until it has answered, and again whenever it loses its carrier. */
 class UnprovenLinksTest extends CablingChecksTest {
   private static final Port OWN = new Port(new SwitchId("leaf-1"), LINK);
 
-  @Override
-  int level() {
-    return FormatLevel.THIRD_RELEASE;
-  }
-
   @Test
-  void theRaiseTakesAnOpenLinkAsProven() {
+  void aLinkThatOldTablesHaveOpenIsTakenAsProven() {
     assertOpen();
     assertThat(told().getUnprovenList()).isEmpty();
     assertThat(told().getUnplaced()).isFalse();
   }
 
   @Test
-  void soDoesOneFromTheLevelThatAskedOverNoLink() {
-    comeBlank(Examples.survey(1, Rig.CAPACITY));
+  void soIsOneOverWhichTheyAskNothing() {
+    findOldTables(Examples.survey(1, Rig.CAPACITY));
 
     agent.ask(survey(2, RIGHT));
 
@@ -53,20 +48,20 @@ class UnprovenLinksTest extends CablingChecksTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aLinkThatWasOnlyExpectedAtTheRaiseMustAnswer(boolean wasOpenUntilThen) {
+  void aLinkThatOldTablesOnlyExpectMustAnswer(boolean wasOpenUntilThen) {
     var cable = Cable.newBuilder().setPort(7).setFarEnd(WRONG.address());
     Order.Builder expecting = survey(1, RIGHT);
-    expecting.getSurveyBuilder().setLevel(FormatLevel.SECOND_RELEASE).addCables(cable);
+    expecting.getSurveyBuilder().addCables(cable);
     if (wasOpenUntilThen) {
       expecting.getSurveyBuilder().addLinkPorts(7);
     }
-    Order.Builder raising = survey(2, RIGHT);
-    raising.getSurveyBuilder().addCables(cable);
+    Order.Builder first = survey(2, RIGHT);
+    first.getSurveyBuilder().addCables(cable);
     Order.Builder opening = survey(3, RIGHT);
     opening.getSurveyBuilder().addCables(cable).addLinkPorts(7);
 
-    comeBlank(expecting);
-    agent.ask(raising);
+    findOldTables(expecting);
+    agent.ask(first);
     agent.ask(opening);
 
     assertOpen();
@@ -75,7 +70,6 @@ class UnprovenLinksTest extends CablingChecksTest {
   }
 
   @Test
-  @Override
   void aSwitchThatCameBlankSaysSoAndIsEarlyForThreeChecks() {
     comeBlank(survey(1, RIGHT));
     pass(2);
@@ -249,17 +243,6 @@ class UnprovenLinksTest extends CablingChecksTest {
   }
 
   @Test
-  void aLostCarrierClosesNothingThatTheReleaseBeforeWouldMisread() {
-    comeBlank(survey(1, RIGHT, FormatLevel.SECOND_RELEASE));
-    Set<Flow> before = rig.flows();
-
-    setCarrier(false);
-
-    assertThat(rig.flows()).isEqualTo(before);
-    assertOpen();
-  }
-
-  @Test
   void aLinkIsUnprovenWhileItsFarEndIsClosedAndAPromptHasItAskedAgainAtOnce() {
     var far = new FlowTables(1);
     far.apply(List.of(FlowMod.add(LinkEntries.answeringWhileClosed(RIGHT, INSTANCE, 1))));
@@ -301,7 +284,6 @@ class UnprovenLinksTest extends CablingChecksTest {
   }
 
   @Test
-  @Override
   void aFabricThatIsCorrectedOpensTheLinkAndANewOneClosesNoneByAnOldAnswer() {
     answerFrom(WRONG, INSTANCE);
     agent.ask(survey(2, WRONG));
@@ -328,10 +310,20 @@ class UnprovenLinksTest extends CablingChecksTest {
     agent.settle();
   }
 
+  /** An agent that passes no frames opens links without proof, as those below level 6 did. */
+  private void findOldTables(Order.Builder survey) {
+    comeBlank(survey, UnaryOperator.identity());
+    restart();
+  }
+
   void comeBlank(Order.Builder survey) {
+    comeBlank(survey, CablingChecksTest::passingFrames);
+  }
+
+  private void comeBlank(Order.Builder survey, UnaryOperator<Rig.Running> setUp) {
     agent.die();
     rig.reboot();
-    agent = passingFrames(rig.starting());
+    agent = setUp.apply(rig.starting());
     agent.ask(survey);
     Slice slice =
         Slice.of(Examples.attachment(1, 20), Examples.forward(1), Examples.deliver(2, 1, 20));

@@ -139,6 +139,13 @@ public final class PrivateOvs implements AutoCloseable {
     return run(folder, command("ovs-vsctl", "--db=unix:" + folder.resolve("db.sock"), arguments));
   }
 
+  /** Runs {@code ovs-ofctl} on the bridge. */
+  public String ofctl(String name, String... arguments) throws IOException {
+    var words = new ArrayList<>(List.of("ovs-ofctl", "-OOpenFlow14", name, openflow().toString()));
+    words.addAll(List.of(arguments));
+    return run(folder, words);
+  }
+
   public String appctl(String... arguments) throws IOException {
     return run(folder, command("ovs-appctl", "--target=" + controlSocket(), arguments));
   }

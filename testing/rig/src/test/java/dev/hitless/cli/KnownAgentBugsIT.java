@@ -149,6 +149,7 @@ class KnownAgentBugsIT {
               order.setEpoch(report.getHello().getEpoch() + 1);
               order
                   .getSurveyBuilder()
+                  .setLevel(report.getHello().getLevel())
                   .setShardCount(1)
                   .setCapacity(100)
                   .setRevision(1_000)

@@ -44,10 +44,7 @@ public final class BaseFlows {
     return flows;
   }
 
-  /**
-   * Those, for Open vSwitch at a format level at which rules can name SCTP's ports. The built-in
-   * switch needs no entry, and that of the release before would refuse it.
-   */
+  /** Those, for Open vSwitch. The built-in switch needs no entry for SCTP. */
   public static List<Flow> withSctp(List<Flow> flows) {
     return Stream.concat(flows.stream(), Stream.of(SHORT_SCTP)).toList();
   }

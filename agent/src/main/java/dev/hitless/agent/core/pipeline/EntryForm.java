@@ -5,7 +5,7 @@ package dev.hitless.agent.core.pipeline;
  * have only the first form. The order is that of handover.proto.
  */
 public enum EntryForm {
-  /** That of format level 6, and of a switch that can't mark connections. */
+  /** That of a switch that can't mark connections, and of tables from format level 6. */
   EARLIER,
 
   CURRENT,

@@ -23,7 +23,7 @@ public final class LinkEntries {
 
   /** What the links' entries say of their switch as a whole. The order is stored. */
   public enum Trust {
-    /** Below format level 6, only a wrong answer closes a link. */
+    /** Only a wrong answer closes a link: the switch passes no frames, or its tables are old. */
     LINKS_START_OPEN,
     /** Some link has answered since the tables were blank. */
     PLACED,

@@ -21,7 +21,7 @@ public final class MarkEntry {
       FlowMatch.ANY.with(Field.IN_PORT, 2).with(Field.METADATA, 0, PipelineLayout.PORT_MASK);
   private static final long ADDRESS_MASK = (1L << 48) - 1;
 
-  /** Among the actions. A mark with no seal has the entry that the release before writes. */
+  /** Among the actions. A mark with no seal, from format level 4, has none. */
   private static final int SEAL_INDEX = 2;
 
   private MarkEntry() {}

@@ -46,12 +46,10 @@ public final class PortEntries {
   private PortEntries() {}
 
   /**
-   * A port with no numbers is closed. No number may serve two ports.
-   *
-   * @param tracksAtClosed whether a closed port's packets are dropped only after their tenant's
-   *     entry, so that a machine that moves there finds its connections
+   * A port with no numbers is closed. Its packets are dropped only after their tenant's entry, so
+   * that a machine that moves there finds its connections. No number may serve two ports.
    */
-  public static List<Flow> of(SortedMap<Integer, Route> routes, boolean tracksAtClosed) {
+  public static List<Flow> of(SortedMap<Integer, Route> routes) {
     var flows = new ArrayList<Flow>();
     var entering = new TreeMap<Integer, Flow>();
     for (Map.Entry<Integer, Route> each : routes.entrySet()) {
@@ -63,9 +61,7 @@ public final class PortEntries {
       numbers.stream()
           .filter(number -> number != port)
           .forEach(number -> entering.put(number, enteringAs(port, number)));
-      if (numbers.isEmpty() && !tracksAtClosed) {
-        flows.add(closing(port));
-      } else if (!numbers.equals(List.of(port))) {
+      if (!numbers.equals(List.of(port))) {
         flows.addAll(leaving(port, each.getValue()));
       }
     }
@@ -122,6 +118,7 @@ public final class PortEntries {
     return PipelineLayout.portIn(flow.match().value(Field.METADATA));
   }
 
+  /** How tables from below format level 7 close a port. It is only read. */
   private static Flow closing(int port) {
     return entry(PipelineLayout.DELIVERY, DELIVERING, stampedFor(port));
   }

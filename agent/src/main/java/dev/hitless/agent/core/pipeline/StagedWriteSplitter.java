@@ -14,7 +14,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -35,16 +34,10 @@ import java.util.stream.Stream;
  * @param oldBits the generations that the rows name before the write
  * @param newBits those that they name afterwards
  * @param room how many more rules the table takes
- * @param attachmentRoom how many more attachments. It is empty if they must change at once, since
- *     the release before would delete marked entries
+ * @param attachmentRoom how many more attachments
  */
 public record StagedWriteSplitter(
-    TenantNumber tenant,
-    FlowDiff diff,
-    int oldBits,
-    int newBits,
-    int room,
-    OptionalInt attachmentRoom)
+    TenantNumber tenant, FlowDiff diff, int oldBits, int newBits, int room, int attachmentRoom)
     implements BundleSplitter {
   private record Place(int table, int priority, FlowMatch packets) {
     Place(Flow flow) {
@@ -111,10 +104,9 @@ public record StagedWriteSplitter(
   }
 
   private boolean spreadsAttachments() {
-    return attachmentRoom.isPresent()
-        && changedIn(PipelineLayout.ATTACHMENTS).count()
-                + changedIn(PipelineLayout.DELIVERY).count()
-            >= CHANGES_PER_BUNDLE;
+    return changedIn(PipelineLayout.ATTACHMENTS).count()
+            + changedIn(PipelineLayout.DELIVERY).count()
+        >= CHANGES_PER_BUNDLE;
   }
 
   private List<List<FlowMod>> after(IngressMarkCleanup unmarking, List<FlowMod> whole) {
@@ -166,7 +158,7 @@ public record StagedWriteSplitter(
   }
 
   private BundlePlan plan(List<FlowMod> whole, Predicate<Target> spread) {
-    var plan = new BundlePlan(room, attachmentRoom.orElse(0));
+    var plan = new BundlePlan(room, attachmentRoom);
     whole.stream().filter(mod -> !spread.test(Target.of(mod))).forEach(plan::atOnce);
     // The stamp table has room for one more entry if a tenant has two attachments.
     boolean marks =

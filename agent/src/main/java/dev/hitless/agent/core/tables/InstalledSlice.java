@@ -55,14 +55,13 @@ public sealed interface InstalledSlice {
   /** Where the next slice goes. */
   PlacedSlice place(LiveSlice desired, DigestKey key);
 
-  /** Old entries keep their form until a generation comes or goes, so a raise rewrites no rule. */
-  default PlacedSlice place(LiveSlice desired, DigestKey key, boolean mayHideOldEntries) {
+  /** Entries that an earlier release wrote keep their form until a generation comes or goes. */
+  default PlacedSlice placeHidingOldEntries(LiveSlice desired, DigestKey key) {
     PlacedSlice next = place(desired, key);
     return next.hidingOldEntries(
-        this instanceof Layered(PlacedSlice held, _)
-                && held.generations().equals(next.generations())
-            ? held.hidesOldEntries()
-            : mayHideOldEntries);
+        !(this instanceof Layered(PlacedSlice held, _))
+            || !held.generations().equals(next.generations())
+            || held.hidesOldEntries());
   }
 
   FlowDiff changesFor(TenantNumber tenant, PlacedSlice next);

@@ -177,7 +177,7 @@ public final class Device implements AutoCloseable {
     return vendor.isInKernel() ? Ipv6Fixtures.SOLICITING : Ipv6Fixtures.ADVERTISING;
   }
 
-  /** The built-in switch of the release before has neither packet-out nor packet-in. */
+  /** Whether the switch has both packet-out and packet-in. */
   public boolean passesFrames() {
     return passesFrames;
   }

@@ -8,7 +8,6 @@ import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.Successor;
 import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
-import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.FormatLevel;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -132,13 +131,9 @@ public final class FenceFile {
    * already.
    */
   public Event.Stored hideCluster(ClusterId cluster, int level) throws IOException {
-    boolean namesLevel = Feature.LEVEL_ON_AGENTS_DISKS.isOnAt(level);
-    String value =
-        (namesLevel ? "level " + level : NO_CLUSTER)
-            + " to "
-            + Long.toUnsignedString(cluster.value());
+    String value = "level " + level + " to " + Long.toUnsignedString(cluster.value());
     if (!value.equals(lastClusterLine)) {
-      append(namesLevel ? List.of(NO_CLUSTER, value) : List.of(value));
+      append(List.of(NO_CLUSTER, value));
     }
     return new Event.Stored();
   }

@@ -14,7 +14,6 @@ import org.slf4j.LoggerFactory;
 public final class VoterCountFile {
   private static final Logger log = LoggerFactory.getLogger(VoterCountFile.class);
 
-  /** Controllers say it from format level 5. */
   public enum Voters {
     UNKNOWN,
     ONE_OR_TWO,

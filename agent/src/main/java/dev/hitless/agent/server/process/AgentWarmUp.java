@@ -24,6 +24,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.DigestKeys;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.agent.Admit;
 import dev.hitless.wire.agent.AgentStreamGrpc;
@@ -64,6 +65,7 @@ final class AgentWarmUp {
         Order.newBuilder().setAdmit(Admit.newBuilder().setClusterId(1).setInstance(1)));
     var survey =
         Survey.newBuilder()
+            .setLevel(FormatLevel.SUPPORTED)
             .setShardCount(2)
             .setCapacity(COMMITS)
             .addLinkPorts(LINK)

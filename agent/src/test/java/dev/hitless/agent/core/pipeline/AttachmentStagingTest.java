@@ -29,7 +29,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -44,7 +43,7 @@ class AttachmentStagingTest {
       BaseFlows.of(new TreeSet<>(List.of(LINK)), new TreeSet<>(List.of(1, LINK)), true);
 
   private final FlowTables tables = holding(List.of());
-  private OptionalInt room = OptionalInt.of(CAPACITY);
+  private int room = CAPACITY;
 
   /** A write that is broken off leaves the next to begin from whatever is there. */
   @Test
@@ -118,17 +117,10 @@ class AttachmentStagingTest {
   @Test
   void onlyThoseThatDoNotFitTogetherChangeAtOnce() {
     write(settled(1, trunk(1, 1_200)), ALL);
-    room = OptionalInt.of(1_100);
+    room = 1_100;
     tables.setLimit(PipelineLayout.ATTACHMENTS, 2_300);
     tables.setLimit(PipelineLayout.DELIVERY, 2_300);
     assertThat(write(settled(2, trunk(1_201, VLANS)), ALL)).allMatch(size -> size < 1_100);
-  }
-
-  @Test
-  void theyChangeAtOnceIfTheReleaseBeforeMayFollow() {
-    write(settled(2, trunk(1_201, VLANS)), ALL);
-    room = OptionalInt.empty();
-    assertThat(write(settled(1, trunk(1, 1_200)), ALL)).anyMatch(size -> size > 4_800);
   }
 
   @Test

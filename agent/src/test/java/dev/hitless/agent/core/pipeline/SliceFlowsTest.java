@@ -215,9 +215,10 @@ class SliceFlowsTest {
   @Property(tries = 100, seed = "1")
   void aRepeatedWriteChangesNothingAfterARaise(@ForAll long seed) {
     LiveSlice live = Examples.randomLive(new Random(seed), TENANT.value(), List.of());
-    var held = InstalledSlice.of(InstalledSlice.NOTHING.place(live, Examples.KEY, false));
+    var held = InstalledSlice.of(InstalledSlice.NOTHING.place(live, Examples.KEY));
 
-    assertThat(held.changesFor(TENANT, held.place(live, Examples.KEY, true)).size()).isZero();
+    assertThat(held.changesFor(TENANT, held.placeHidingOldEntries(live, Examples.KEY)).size())
+        .isZero();
   }
 
   @Test

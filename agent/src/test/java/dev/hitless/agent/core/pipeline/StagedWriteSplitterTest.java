@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -128,8 +127,7 @@ class StagedWriteSplitterTest {
     diff.addTo(whole);
     int room = capacity - tables.size(PipelineLayout.RULES);
     List<List<FlowMod>> bundles =
-        new StagedWriteSplitter(
-                TENANT, diff, held.generationBits(), next.bits(), room, OptionalInt.of(CAPACITY))
+        new StagedWriteSplitter(TENANT, diff, held.generationBits(), next.bits(), room, CAPACITY)
             .split(whole);
 
     List<Flow> wanted = SliceFlows.of(TENANT, next);

@@ -144,31 +144,17 @@ class FenceFileTest {
   }
 
   @Test
-  void aHiddenClusterIsNoneForTheReleaseBeforeAndIsStoredOnce() throws IOException {
-    var cluster = new ClusterId(-1);
-    var fence = new FenceFile(folder);
-    fence.storeCluster(cluster);
-    fence.hideCluster(cluster, FormatLevel.SECOND_RELEASE);
-    var successor = fence.forAnotherAgent();
-    assertThat(successor.read().cluster()).isEqualTo(cluster);
-    successor.hideCluster(cluster, FormatLevel.SECOND_RELEASE);
-
-    assertThat(Files.readString(folder.resolve("fence")))
-        .matches("\ncluster \\d{20} \\w+\ncluster 0 to \\d{20} \\w+");
-  }
-
-  @Test
-  void fromLevelSixTheLastClusterThatEarlierReleasesReadIsNone() throws IOException {
+  void theLastClusterThatEarlierReleasesReadIsNone() throws IOException {
     var cluster = new ClusterId(77);
     var fence = new FenceFile(folder);
-    fence.hideCluster(cluster, FormatLevel.SECOND_RELEASE);
-    fence.hideCluster(cluster, FormatLevel.THIRD_RELEASE);
+    fence.storeCluster(cluster);
+    fence.hideCluster(cluster, FormatLevel.LOWEST);
     var successor = fence.forAnotherAgent();
     assertThat(successor.read().cluster()).isEqualTo(cluster);
-    successor.hideCluster(cluster, FormatLevel.THIRD_RELEASE);
+    successor.hideCluster(cluster, FormatLevel.LOWEST);
 
     assertThat(Files.readString(folder.resolve("fence")))
-        .matches("\ncluster 0 to 77 \\w+\ncluster 0 \\w+\nlevel 6 to 77 \\w+");
+        .matches("\ncluster 77 \\w+\ncluster 0 \\w+\nlevel 9 to 77 \\w+");
   }
 
   @Test

@@ -15,7 +15,6 @@ import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.ovs.PrivateOvs;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.KnownPorts;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.api.PortStatus;
@@ -50,7 +49,7 @@ class BoundPortsTest {
     plug("till", "ofport_request=1");
     agent = site.startAgent(ovs.openflow());
     peer = site.nextHello();
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
   }
 
   @AfterEach
@@ -138,7 +137,7 @@ class BoundPortsTest {
     assertThat(vsctl("get interface vault ofport_request")).isEqualTo("[]");
 
     peer.ask(write(1, 8, settled(1, Slice.of(attachment(3, 30))))).join();
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
 
     assertThat(exits("till", 2)).containsExactly("spare");
   }
@@ -231,7 +230,7 @@ class BoundPortsTest {
     awaitState(State.MISSING);
     plug("next", "ofport_request=2");
     peer.ask(write(1, 8, settled(1, Slice.of(attachment(2, 30))))).join();
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
     agent.stop(Site.ID);
     restartAgent();
 
@@ -250,7 +249,7 @@ class BoundPortsTest {
     awaitState(State.MISSING);
     plug("next", "ofport_request=2");
     peer.ask(write(1, 8, settled(1, Slice.of(attachment(2, 30))))).join();
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
     assertShutOut("next");
 
     peer.ask(write(1, 7, LiveSlice.ABSENT)).join();
@@ -279,31 +278,16 @@ class BoundPortsTest {
 
     for (int agents = 0; agents < 2; agents++) {
       awaitState(State.UP);
-      surveyAt(FormatLevel.THIRD_RELEASE);
+      settle();
       assertThat(exitsOf("in_port=till,dl_vlan=30", 2)).containsExactly("next");
       assertThat(exitsOf(old, 2)).isEmpty();
       assertASuccessorRewritesNothing();
     }
     peer.ask(write(1, 7, settled(2, rest))).join();
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
     assertThat(vsctl("get Open_vSwitch . external_ids:hitless-leaf-1-port-2")).isEqualTo("next");
     assertThat(ovs.appctl("bridge/dump-flows", "br0"))
         .doesNotContainPattern("table_id=6, .*priority=4");
-  }
-
-  @Test
-  void aPolicyFromBeforeTheRaiseIsBoundByIt() throws Exception {
-    agent.stop(Site.ID);
-    agent = site.startAgent(ovs.openflow());
-    peer = site.nextHello();
-    surveyAt(FormatLevel.SECOND_RELEASE);
-    plug("vault");
-    commit(1, SLICE);
-    assertThat(vsctl("get Open_vSwitch . external_ids")).doesNotContain("hitless");
-
-    surveyAt(FormatLevel.THIRD_RELEASE);
-
-    assertThat(vsctl("get Open_vSwitch . external_ids:hitless-leaf-1-port-2")).isEqualTo("vault");
   }
 
   @Test
@@ -382,7 +366,7 @@ class BoundPortsTest {
 
     assertThat(exits("till", 2)).containsExactly("next");
     assertThat(exits("vault", 1)).isEmpty();
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
     assertThat(vsctl("get Open_vSwitch . external_ids:hitless-leaf-1-port-2")).isEqualTo("next");
   }
 
@@ -427,7 +411,7 @@ class BoundPortsTest {
     plug("lodger", "ofport_request=2");
 
     writeAfter(7, 2, Examples.live(3, SLICE, rest, SLICE), KnownPorts.newBuilder().addReturning(2));
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
 
     assertShutOut("lodger");
   }
@@ -445,7 +429,7 @@ class BoundPortsTest {
         .until(() -> vsctl("get Open_vSwitch . external_ids").contains("port-5=tap0"));
 
     writeAfter(7, 2, settled(3, SLICE), KnownPorts.newBuilder().addUsed(5).addReturning(2));
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
 
     assertThat(vsctl("get Open_vSwitch . external_ids:hitless-leaf-1-port-2")).isEqualTo("\"\"");
   }
@@ -475,7 +459,7 @@ class BoundPortsTest {
       LiveSlice joining = settled(1, Slice.of(attachment(2, 100 + tenant)));
       writeAfter(tenant, 0, joining, KnownPorts.newBuilder().addUsed(1).addUsed(2));
     }
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
 
     Order.Builder restore = write(1, 7, settled(2, SLICE));
     restore.getWriteBuilder().clearStamp().setKeepStamp(true);
@@ -489,7 +473,7 @@ class BoundPortsTest {
   void norDoesARollbackOnceThatTenantHasLeft() throws Exception {
     passThePortToTenant8();
     writeAfter(8, 2, settled(2, Slice.of(attachment(1, 30))), KnownPorts.newBuilder());
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
 
     writeAfter(7, 2, settled(3, SLICE), rollingBack());
 
@@ -500,10 +484,10 @@ class BoundPortsTest {
   void itStaysClosedIfTheAgentDiesBeforeItHasStoredThat() throws Exception {
     passThePortToTenant8();
     writeAfter(8, 2, settled(2, Slice.of(attachment(1, 30))), KnownPorts.newBuilder());
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
     String stored = vsctl("get Open_vSwitch . external_ids");
     writeAfter(7, 2, settled(3, SLICE), rollingBack());
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
     agent.stop(Site.ID);
     ovs.vsctl("set", "Open_vSwitch", ".", "external_ids=" + stored);
 
@@ -533,7 +517,7 @@ class BoundPortsTest {
         2,
         Examples.live(2, SLICE, Slice.of(attachment(1, 20))),
         KnownPorts.newBuilder().addUsed(2));
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
 
     assertThat(vsctl("get Open_vSwitch . external_ids:hitless-leaf-1-port-2")).isEqualTo("lodger");
   }
@@ -555,7 +539,7 @@ class BoundPortsTest {
     commit(1, SLICE);
     awaitState(State.UP);
     commit(2, Slice.of(attachment(1, 20)));
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
     attachTenant8(1);
     bindLodgerByHand();
 
@@ -568,10 +552,10 @@ class BoundPortsTest {
   void norOneWhoseTenantOnceSharedThePortsInterfaceBefore() throws Exception {
     passThePortToTenant8();
     commit(3, SLICE);
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
     commit(4, Slice.of(attachment(1, 20)));
     writeAfter(8, 2, settled(2, Slice.of(attachment(1, 30))), KnownPorts.newBuilder());
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
     vsctl("del-port lodger");
     plug("teller", "ofport_request=2");
     attachTenant8(3);
@@ -676,7 +660,7 @@ class BoundPortsTest {
     shareThePortThatTenant7ThenLeaves();
     vsctl("set interface vault external_ids:iface-id=host-17");
     await().atMost(Site.PATIENCE).until(() -> port().getInterface().contains("host-17"));
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
 
     writeAfter(7, 2, settled(3, SLICE), rollingBack().addUsed(2).addPassedOn(2));
 
@@ -716,30 +700,30 @@ class BoundPortsTest {
     awaitState(State.UP);
     attachTenant8(1);
     commit(2, Slice.of(attachment(1, 20)));
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
   }
 
   private void rollBackAutomatically(KnownPorts.Builder ports) {
     Order.Builder rollback = write(1, 7, settled(3, SLICE));
     rollback.getWriteBuilder().setKnownPorts(ports).setRollsBack(true);
     assertThat(peer.ask(rollback).join().hasWritten()).isTrue();
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
   }
 
   private void overwrite(int tenant, Slice slice) {
     Order.Builder refill = write(1, tenant, settled(9, slice));
     refill.getWriteBuilder().setBackground(true).setOverwritesHistory(true);
     assertThat(peer.ask(refill).join().hasWritten()).isTrue();
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
   }
 
   private void moveTheInterfaceThatTenant8HasLeft() throws IOException {
-    surveyAt(FormatLevel.FIFTH_RELEASE);
+    settle();
     plug("vault");
     writeAfter(8, 0, settled(1, Slice.of(attachment(2, 30))), KnownPorts.newBuilder());
     awaitState(State.UP);
     writeAfter(8, 2, settled(2, Slice.of(attachment(1, 30))), KnownPorts.newBuilder());
-    surveyAt(FormatLevel.FIFTH_RELEASE);
+    settle();
     vsctl("set interface vault ofport_request=9");
   }
 
@@ -748,7 +732,7 @@ class BoundPortsTest {
     moveTheInterfaceThatTenant8HasLeft();
     vsctl("del-port vault");
     plug("lodger", "ofport_request=2");
-    surveyAt(FormatLevel.FIFTH_RELEASE);
+    settle();
 
     writeAfter(7, 0, settled(1, SLICE), KnownPorts.newBuilder().addUsed(1).addReturning(2));
 
@@ -760,7 +744,7 @@ class BoundPortsTest {
     plug("vault", "ofport_request=2");
     LiveSlice left = Examples.live(2, Slice.of(attachment(2, 30)), Slice.of(attachment(1, 30)));
     writeAfter(8, 2, left, KnownPorts.newBuilder());
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
 
     refill(7, SLICE);
 
@@ -770,19 +754,19 @@ class BoundPortsTest {
   private void attachTenant8(int version) {
     LiveSlice slice = settled(version, Slice.of(attachment(2, 30)));
     writeAfter(8, version - 1, slice, KnownPorts.newBuilder().addUsed(1));
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
   }
 
   private void bindLodgerByHand() throws IOException {
     plug("lodger", "ofport_request=9");
     vsctl("set Open_vSwitch . external_ids:hitless-leaf-1-port-2=lodger");
     await().atMost(Site.PATIENCE).until(() -> port().getInterface().equals("lodger"));
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
   }
 
   private void refill(int tenant, Slice slice) {
     writeAfter(tenant, 1, settled(1, slice), KnownPorts.newBuilder());
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
   }
 
   private void restoreTenant7() {
@@ -794,7 +778,7 @@ class BoundPortsTest {
     rows.getWriteBuilder().clearStamp().setKeepStamp(true);
     assertThat(peer.ask(rows).join().hasWritten()).isTrue();
     writeAfter(tenant, 9, settled(9, slice), KnownPorts.newBuilder());
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
   }
 
   private static KnownPorts.Builder rollingBack() {
@@ -806,7 +790,7 @@ class BoundPortsTest {
     passThePortToTenant8();
     commit(3, SLICE);
     commit(4, Slice.of(attachment(1, 20)));
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
 
     writeAfter(7, 5, settled(5, SLICE), KnownPorts.newBuilder().addUsed(2));
 
@@ -818,7 +802,7 @@ class BoundPortsTest {
     commit(1, SLICE);
     awaitState(State.UP);
     commit(2, Slice.of(attachment(1, 20)));
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
     vsctl("del-port vault");
     plug("lodger", "ofport_request=2");
     for (String command : commands) {
@@ -826,14 +810,14 @@ class BoundPortsTest {
     }
     writeAfter(8, 0, settled(1, Slice.of(attachment(2, 30))), KnownPorts.newBuilder().addUsed(1));
     await().atMost(Site.PATIENCE).until(() -> port().getInterface().equals("lodger"));
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
   }
 
   @Test
   void aMissingInterfaceElsewhereKeepsNoPortDarkThatTheReleaseBeforeHasFreed() throws Exception {
     plug("vault");
     commit(2, Slice.of(attachment(1, 20), attachment(5, 20)));
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
     agent.stop(Site.ID);
     vsctl("remove Open_vSwitch . external_ids hitless-leaf-1-last-1 hitless-leaf-1-last-5");
     restartAgent();
@@ -847,7 +831,7 @@ class BoundPortsTest {
   void aRollbackFindsTheInterfaceOfAPortThatTheReleaseBeforeHasFreed() throws Exception {
     plug("vault");
     commit(2, Slice.of(attachment(1, 20)));
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
     agent.stop(Site.ID);
     vsctl("remove Open_vSwitch . external_ids hitless-leaf-1-last-1");
     restartAgent();
@@ -923,15 +907,13 @@ class BoundPortsTest {
   private void restartAgent() throws InterruptedException {
     agent = site.startAgent(ovs.openflow());
     peer = site.nextHello();
-    surveyAt(FormatLevel.THIRD_RELEASE);
+    settle();
   }
 
-  /** The second is answered once all that the first has caused is done. */
-  private void surveyAt(int level) {
+  /** The second survey is answered once all that the first has caused is done. */
+  private void settle() {
     for (int time = 0; time < 2; time++) {
-      Order.Builder survey = survey(1, 100);
-      survey.getSurveyBuilder().setLevel(level);
-      assertThat(peer.ask(survey).join().hasSurveyed()).isTrue();
+      assertThat(peer.ask(survey(1, 100)).join().hasSurveyed()).isTrue();
     }
   }
 

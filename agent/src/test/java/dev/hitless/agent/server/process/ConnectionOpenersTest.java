@@ -68,7 +68,6 @@ class ConnectionOpenersTest {
 
   @Test
   void aConnectionIsCutWithItsRuleThoughItsServerMayOpenOthers() throws IOException {
-    edge.raise();
     edge.commit(allowing(1, 2));
     assertThat(edge.carried(1, 2, segment(1, 2, SYN))).hasSize(1);
     assertThat(edge.carried(2, 1, segment(2, 1, SYN | ACK))).hasSize(1);
@@ -82,7 +81,6 @@ class ConnectionOpenersTest {
 
   @Test
   void aConnectionThatWasPickedUpInMidStreamCanStillBeTurned() throws IOException {
-    edge.raise();
     edge.commit(allowing(2, 1));
     assertThat(edge.carried(2, 1, segment(2, 1, ACK))).hasSize(1);
 
@@ -94,7 +92,6 @@ class ConnectionOpenersTest {
 
   @Test
   void aConnectionThatWasPickedUpFromItsServerIsCutWithItsRuleToo() throws IOException {
-    edge.raise();
     edge.commit(allowing(1, 2).with(allowing(2, 1)));
     edge.send(1, segment(1, 2, SYN));
     edge.ovs.appctl("dpctl/flush-conntrack");
@@ -110,7 +107,6 @@ class ConnectionOpenersTest {
   @Test
   void aServersSwitchLearnsAConnectionFromTheClientThoughTheServerSpokeFirst() throws Exception {
     byte[] reply = Edge.segmentOf(2, 443, 9, 45_000, ACK);
-    edge.raise();
     edge.hold(live(1, allowing(2, 9)));
     edge.replaceAgent();
     assertThat(edge.carried(2, LINK, reply)).hasSize(1);
@@ -124,7 +120,6 @@ class ConnectionOpenersTest {
   @Test
   void aSwitchThatTracksNothingPassesTheOpenerOnToLinksAndNotToHosts() throws IOException {
     var learning = new Addressing(List.of(Prefix.parse("10.0.0.2")), List.of(), List.of(), true);
-    edge.raise();
     edge.commit(
         Slice.of(
             new Attachment(2, VLAN, Attachment.NO_MAC, learning), deliver(2, 2, VLAN), forward(8)));
@@ -139,7 +134,6 @@ class ConnectionOpenersTest {
 
   @Test
   void onlyAKnownOpenersPacketsSaySoOnALink() throws IOException {
-    edge.raise();
     edge.commit(allowing(1, 9));
 
     assertThat(namesItsOpener(segment(1, 9, ACK))).as("a guess").isFalse();
@@ -159,7 +153,6 @@ class ConnectionOpenersTest {
   void anOpenersPacketTurnsTheConnectionWhereItIsDelivered(boolean isTcp) throws IOException {
     byte[] request = isTcp ? segment(9, 2, ACK) : datagram(9, 2);
     byte[] reply = isTcp ? segment(2, 9, ACK) : datagram(2, 9);
-    edge.raise();
     edge.hold(live(1, allowing(2, 9)));
     assertThat(edge.carried(2, LINK, reply)).hasSize(1);
     edge.hold(live(2, allowing(2, 9), allowing(9, 2)));
@@ -175,7 +168,6 @@ class ConnectionOpenersTest {
   @Test
   void aNewConnectionReachesBothPlacesOfAMachineFromItsOwnSwitch() throws IOException {
     var toBoth = new Action.Output(2, VLAN, Action.Output.KEEP_DSCP, true);
-    edge.raise();
     edge.commit(
         allowing(1, 2)
             .with(
@@ -196,7 +188,6 @@ class ConnectionOpenersTest {
   void whatOneVersionLetIntoTheTrackerIsNotJudgedByTheNext() throws IOException {
     Slice tracking =
         Slice.of(attachment(2, VLAN), new Rule(1, Match.of(List.of(REPLY)), Action.DROP));
-    edge.raise();
     edge.commit(tracking.with(Slice.of(admitting(1, 1))));
     edge.send(1, fragment(1, 2, true));
 
@@ -208,15 +199,17 @@ class ConnectionOpenersTest {
   }
 
   @Test
-  void aRaiseKeepsConnectionsAndNamesNoOpenerInASeriesFromBeforeIt() throws Exception {
+  void tablesFromLevel6KeepTheirConnectionsAndNameNoOpenerInTheirSeries() throws Exception {
     Slice slice = allowing(1, 2).with(allowing(1, 9));
     edge.commit(slice);
+    edge.stopAgent();
+    edge.replaceFlows(Path.of("src/test/resources/earlier-tables/level-6-tracking.txt"));
     assertThat(edge.carried(1, 2, segment(1, 2, SYN))).hasSize(1);
     assertThat(edge.carried(2, 1, segment(2, 1, SYN | ACK))).hasSize(1);
     assertThat(edge.carried(1, 2, segment(1, 2, ACK))).hasSize(1);
     assertThat(flows()).contains("zone=32775").doesNotContainIgnoringCase("reg11");
 
-    edge.raise();
+    edge.startAgent();
     await().atMost(Site.PATIENCE).until(() -> !flows().contains("zone=32775"));
     edge.replaceAgent();
 
@@ -230,8 +223,6 @@ class ConnectionOpenersTest {
 
   @Test
   void aRefillNamesNoOpenerWhileASilentSwitchMayMisreadIt() throws IOException {
-    edge.raise();
-
     edge.commitBesideASilentLeftover(allowing(1, 9));
     assertThat(namesItsOpener(datagram(1, 9))).isFalse();
 
@@ -241,7 +232,6 @@ class ConnectionOpenersTest {
 
   @Test
   void whatCachedFlowsNeedOutlastsTheLastTrackedVersion() throws IOException {
-    edge.raise();
     edge.commit(allowing(1, 2));
     long fixtures = fixturesInTheLastTable();
 
@@ -283,7 +273,6 @@ class ConnectionOpenersTest {
 
   @Test
   void aPortLearnsItsConnectionsBeforeItsInterfaceComes() throws IOException {
-    edge.raise();
     edge.hold(settled(1, allowing(9, 2)));
     edge.unplug(2);
     edge.hold(settled(1, allowing(9, 2)));
@@ -303,7 +292,7 @@ class ConnectionOpenersTest {
 
     edge.commit(allowing(1, 2));
 
-    assertThat(flows()).contains("zone=32776").doesNotContain("zone=32775");
+    assertThat(flows()).contains("0x8008->reg12").doesNotContain("0x8007->reg12");
     assertThat(claims()).contains("hitless-zone-32776=\"7\"").doesNotContain("32775");
   }
 

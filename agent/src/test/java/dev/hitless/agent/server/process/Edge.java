@@ -4,7 +4,6 @@ import static dev.hitless.agent.Examples.LINK;
 import static dev.hitless.agent.Examples.address;
 import static dev.hitless.agent.Examples.live;
 import static dev.hitless.agent.Examples.settled;
-import static dev.hitless.agent.Examples.survey;
 import static dev.hitless.agent.Examples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -21,7 +20,6 @@ import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Slice;
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.api.PortStatus;
@@ -65,8 +63,7 @@ final class Edge implements AutoCloseable {
       plug(port);
     }
     agent = site.startAgent(ovs.openflow());
-    peer = site.nextHello();
-    raiseTo(FormatLevel.THIRD_RELEASE);
+    peer = site.surveyed(1, 100);
   }
 
   void plug(int port) throws IOException {
@@ -83,17 +80,6 @@ final class Edge implements AutoCloseable {
   private void plugAs(int port, int number) throws IOException {
     wires.put(port, site.own(Wire.plug(ovs, folder, "p" + port, number)));
     taken.put(port, 0);
-  }
-
-  /** It begins at the level of the release before. */
-  void raise() {
-    raiseTo(FormatLevel.SUPPORTED);
-  }
-
-  private void raiseTo(int level) {
-    Order.Builder order = survey(1, 100);
-    order.getSurveyBuilder().setLevel(level);
-    assertThat(peer.ask(order).join().hasSurveyed()).isTrue();
   }
 
   void unplug(int port) throws IOException {
@@ -115,8 +101,16 @@ final class Edge implements AutoCloseable {
     agent.stop(Site.ID);
   }
 
+  void replaceFlows(Path dump) throws IOException {
+    ovs.ofctl("replace-flows", dump.toAbsolutePath().toString());
+  }
+
   void replaceAgent() throws InterruptedException {
     stopAgent();
+    startAgent();
+  }
+
+  void startAgent() throws InterruptedException {
     agent = site.startAgent(ovs.openflow());
     peer = site.surveyed(1, 100);
   }

@@ -65,7 +65,6 @@ class EdgeAdmissionTest {
 
   @Test
   void theCopyOfAnOldVersionsDeliveryDoesNotEnterAgain() throws IOException {
-    edge.raise();
     edge.hold(live(2, LEARNING, LEARNING.with(Slice.of(new Attachment(2, VLAN, MAC)))));
 
     assertThat(edge.carried(LINK, 2, overTheLink(datagram(9, 2), false))).hasSize(1);
@@ -73,7 +72,6 @@ class EdgeAdmissionTest {
 
   @Test
   void aSegmentOfAnOpenConnectionHasEachHostLookedFor() throws IOException {
-    edge.raise();
     edge.commit(LEARNING);
 
     assertThatASegmentFinds(2);
@@ -96,7 +94,6 @@ class EdgeAdmissionTest {
 
   @Test
   void openingsUseUpNoneOfAHostsAnswers() throws IOException {
-    edge.raise();
     edge.commit(LEARNING);
     edge.ovs.appctl("time/stop");
     for (int round = 0; round < 30; round++) {
@@ -112,7 +109,6 @@ class EdgeAdmissionTest {
 
   @Test
   void aHostThatIsLearntGetsItsWholeBurstOfAnswers() throws IOException {
-    edge.raise();
     edge.commit(LEARNING);
     edge.ovs.appctl("time/stop");
     byte[] request = Arp.request(VLAN, MAC, address(2), address(1));
@@ -137,7 +133,6 @@ class EdgeAdmissionTest {
     await()
         .atMost(Site.PATIENCE)
         .until(() -> !edge.ovs.vsctl("get", "Open_vSwitch", ".", "other_config").contains("vlan"));
-    edge.raise();
     edge.commit(
         Slice.of(
             attachment(1, VLAN),

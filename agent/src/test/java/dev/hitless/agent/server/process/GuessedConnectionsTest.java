@@ -42,7 +42,6 @@ class GuessedConnectionsTest {
 
   GuessedConnectionsTest(@TempDir Path folder) throws Exception {
     edge = new Edge(folder);
-    edge.raise();
   }
 
   @AfterEach

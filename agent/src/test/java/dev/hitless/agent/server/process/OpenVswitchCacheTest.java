@@ -5,10 +5,8 @@ import static dev.hitless.agent.Examples.attachment;
 import static dev.hitless.agent.Examples.forward;
 import static dev.hitless.agent.Examples.forwarding;
 import static dev.hitless.agent.Examples.frame;
-import static dev.hitless.agent.Examples.live;
 import static dev.hitless.agent.Examples.row;
 import static dev.hitless.agent.Examples.settled;
-import static dev.hitless.agent.Examples.survey;
 import static dev.hitless.agent.Examples.tagged;
 import static dev.hitless.agent.Examples.writeAfter;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -35,8 +33,6 @@ import dev.hitless.policy.Match;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.Stamp;
-import dev.hitless.protocol.FormatLevel;
-import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import io.netty.channel.EventLoopGroup;
 import java.io.DataInputStream;
@@ -247,25 +243,6 @@ class OpenVswitchCacheTest {
     send(link, tagged(17, 1));
 
     assertThat(pass(link, tagged(16, 0))).as("the first to pass").isEqualTo(17);
-  }
-
-  @Test
-  void belowItsFormatLevelThereIsNoEntryForTheKeyAndAPrepareWaits() throws Exception {
-    site.startAgent(ovs.openflow());
-    Peer peer = site.nextHello();
-    Order.Builder survey = survey(1, CAPACITY);
-    survey.getSurveyBuilder().setLevel(FormatLevel.SECOND_RELEASE);
-    peer.ask(survey).join();
-    peer.ask(writeAfter(1, 7, settled(1, forwarding(0, 1)))).join();
-    assertThat(ovs.appctl("bridge/dump-flows", PrivateOvs.BRIDGE)).doesNotContain("priority=65535");
-
-    ovs.appctl("revalidator/pause");
-    var prepare = peer.ask(writeAfter(1, 7, live(0, forwarding(0, 1), forwarding(0, 2))));
-    Thread.sleep(A_WHILE);
-    assertThat(prepare).isNotDone();
-
-    ovs.appctl("revalidator/resume");
-    assertThat(prepare.join().hasWritten()).isTrue();
   }
 
   @Test

@@ -187,17 +187,11 @@ class OpenVswitchTest {
   }
 
   @Test
-  void cookiesAreAsTheReleaseBeforeWroteThemUntilTheLevelIsRaised() throws Exception {
+  void theCookiesOfALargeSliceDivideItIntoPages() throws Exception {
     site.startAgent(ovs.openflow());
-    Peer peer = site.nextHello();
-    Order.Builder before = survey(1, CAPACITY);
-    before.getSurveyBuilder().setLevel(FormatLevel.SECOND_RELEASE - 1);
-    peer.ask(before).join();
-    peer.ask(write(1, 7, settled(1, forwarding(0, 3000)))).join();
-    peer.ask(survey(2, CAPACITY)).join();
+    Peer peer = site.surveyed(2, CAPACITY);
     peer.ask(write(2, 8, settled(1, forwarding(0, 3000)))).join();
 
-    assertThat(ofctl("dump-aggregate", "table=5,cookie=7/-1")).contains("flow_count=3000");
     assertThat(ofctl("dump-aggregate", "table=5,cookie=8/0xffffffff")).contains("flow_count=3000");
     assertThat(ofctl("dump-aggregate", "table=5,cookie=8/-1")).doesNotContain("flow_count=3000");
   }
@@ -670,15 +664,11 @@ class OpenVswitchTest {
     assertThat(flows()).isEqualTo(right);
   }
 
-  /** At this level there is no latch, and only the shut ports keep packets away. */
   @Test
   void noPacketMeetsSavedFlowsBeforeTheAgentHasPutThemRight() throws Exception {
     ovs.addPorts(List.of(LINK), Map.of());
     site.startAgentInCompany(ovs.openflow());
-    Peer peer = site.nextHello();
-    Order.Builder survey = survey(1, CAPACITY);
-    survey.getSurveyBuilder().setLevel(FormatLevel.FIRST_RELEASE);
-    peer.ask(survey).join();
+    Peer peer = site.surveyed(1, CAPACITY);
     peer.ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
     Path saved = Files.write(folder.resolve("saved"), flows());
     peer.ask(write(1, 7, settled(2, forwarding(3, 9)))).join();
@@ -1222,16 +1212,21 @@ class OpenVswitchTest {
   @Test
   void theDocumentedSetUpMakesAMissDropAgain() throws Exception {
     goOnAfterEveryMiss();
+    ovs.addPorts(List.of(1, 2), Map.of());
+    ofctl("add-flow", "table=1,actions=output:1");
+    assertThat(ovs.appctl("ofproto/trace", PrivateOvs.BRIDGE, "in_port=2")).contains("output:1");
+
     setUpAsDocumented();
 
-    assertThat(fateOfAForgedFrame(FormatLevel.FIRST_RELEASE)).endsWith("Datapath actions: drop");
+    assertThat(ovs.appctl("ofproto/trace", PrivateOvs.BRIDGE, "in_port=2"))
+        .doesNotContain("output:1");
   }
 
   @Test
   void aHostForgesNoTenantThoughAStrangerHasChangedWhatAMissDoes() throws Exception {
     goOnAfterEveryMiss();
 
-    assertThat(fateOfAForgedFrame(FormatLevel.SECOND_RELEASE)).endsWith("Datapath actions: drop");
+    assertThat(fateOfAForgedFrame()).endsWith("Datapath actions: drop");
   }
 
   @Test
@@ -1282,14 +1277,11 @@ class OpenVswitchTest {
   }
 
   /** It comes in where nobody has an attachment, with tenant 7's tag. */
-  private String fateOfAForgedFrame(int level) throws Exception {
+  private String fateOfAForgedFrame() throws Exception {
     ovs.addPorts(List.of(1, 2, LINK), Map.of());
     site.startAgent(ovs.openflow());
     Slice slice = forwarding(0, 1).with(Slice.of(attachment(1, 20)));
-    Peer peer = site.nextHello();
-    Order.Builder survey = survey(1, CAPACITY);
-    survey.getSurveyBuilder().setLevel(level);
-    peer.ask(survey).join();
+    Peer peer = site.surveyed(1, CAPACITY);
     peer.ask(write(1, 7, settled(1, slice))).join();
     String frame = "in_port=2,dl_dst=02:00:00:00:00:07,icmp,nw_ttl=64,nw_dst=10.0.0.0";
     return ovs.appctl("ofproto/trace", PrivateOvs.BRIDGE, frame).strip();
@@ -1393,13 +1385,6 @@ class OpenVswitchTest {
   }
 
   private String ofctl(String command, String... arguments) throws IOException {
-    var words =
-        new ArrayList<>(
-            List.of("ovs-ofctl", "-O", "OpenFlow14", command, ovs.openflow().toString()));
-    words.addAll(List.of(arguments));
-    Process ofctl = new ProcessBuilder(words).redirectErrorStream(true).start();
-    String output = new String(ofctl.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    assertThat(ofctl.onExit().join().exitValue()).as(output).isZero();
-    return output;
+    return ovs.ofctl(command, arguments);
   }
 }

@@ -41,7 +41,6 @@ class TrackedFragmentsTest {
 
   TrackedFragmentsTest(@TempDir Path folder) throws Exception {
     edge = new Edge(folder);
-    edge.raise();
   }
 
   @AfterEach

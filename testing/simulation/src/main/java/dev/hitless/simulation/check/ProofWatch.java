@@ -1,11 +1,9 @@
 package dev.hitless.simulation.check;
 
-import dev.hitless.ledger.state.Ledger;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.protocol.Feature;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Engine;
 import java.util.HashMap;
@@ -29,17 +27,11 @@ final class ProofWatch {
   private final Set<Port> carrying = new HashSet<>();
   private final Set<Port> excused = new HashSet<>();
 
-  /** Open when their switch rebooted under a live agent, whose answer to the raise may be later. */
-  private final Set<Port> rememberedOpen = new HashSet<>();
-
   /** For how long an agent has been free to close each end that has no carrier. */
   private final Map<Port, Long> unpluggedMicros = new HashMap<>();
 
   /** Their tables may show as proven what isn't. */
   private final Set<SwitchId> tamperedWith = new HashSet<>();
-
-  /** They have yet to hear of format level 6, and open links on the fabric's word. */
-  private final Set<SwitchId> trusting = new HashSet<>();
 
   ProofWatch(Fabric cabling, LinkWatch links) {
     this.cabling = cabling;
@@ -48,25 +40,6 @@ final class ProofWatch {
 
   private List<Port> endsOf(SwitchId on) {
     return cabling.require(on).links().keySet().stream().map(port -> new Port(on, port)).toList();
-  }
-
-  void recorded(Ledger ledger) {
-    if (!ledger.has(Feature.LINKS_START_CLOSED) && !ledger.fabric().switches().isEmpty()) {
-      cabling.switches().forEach(each -> trusting.add(each.id()));
-    }
-  }
-
-  void surveyed(SwitchId on, int level) {
-    if (Feature.LINKS_START_CLOSED.isOnAt(level) && trusting.remove(on)) {
-      endsOf(on).forEach(unpluggedMicros::remove);
-      endsOf(on).stream()
-          .filter(end -> carrying.contains(end) || rememberedOpen.contains(end))
-          .forEach(answered::add);
-    }
-  }
-
-  private boolean isExempt(SwitchId on) {
-    return trusting.contains(on) || tamperedWith.contains(on);
   }
 
   void answered(Port end) {
@@ -92,11 +65,11 @@ final class ProofWatch {
     List<Port> ends = endsOf(on);
     excused.addAll(ends);
     ends.forEach(answeredSinceLastLoss::remove);
-    ends.stream().filter(carrying::remove).forEach(rememberedOpen::add);
+    ends.forEach(carrying::remove);
     ends.forEach(end -> unpluggedMicros.replace(end, 0L));
     if (!remembered) {
       ends.forEach(answered::remove);
-      ends.forEach(rememberedOpen::remove);
+
       tamperedWith.remove(on);
     }
   }
@@ -110,12 +83,12 @@ final class ProofWatch {
 
   void bundleApplied(SwitchId on) {
     for (Port end : endsOf(on)) {
-      rememberedOpen.remove(end);
+
       if (!links.isOpen(end) || links.isCovered(end)) {
         carrying.remove(end);
       } else if (carrying.add(end)) {
         Check.OPEN_LINK_IS_PROVEN.require(
-            answered.contains(end) || isExempt(on),
+            answered.contains(end) || tamperedWith.contains(on),
             () -> end + " was opened before it had answered");
       }
     }
@@ -125,7 +98,10 @@ final class ProofWatch {
     for (Port end : endsOf(on)) {
       Long since = unpluggedMicros.computeIfPresent(end, (_, before) -> before + micros);
       Check.OPEN_LINK_IS_PROVEN.require(
-          since == null || since < TIME_TO_CLOSE_MICROS || !carrying.contains(end) || isExempt(on),
+          since == null
+              || since < TIME_TO_CLOSE_MICROS
+              || !carrying.contains(end)
+              || tamperedWith.contains(on),
           () -> end + " is open, and has no carrier");
     }
   }

@@ -53,8 +53,8 @@ public final class Simulation {
   private static final int UNDERLAY_TRIAL_EVERY = 5;
   private static final int GUARD_TRIAL_EVERY = 10;
 
-  /** Of so many seeds, one begins at level 5 and one at a later release's. The storm raises it. */
-  private static final int RAISE_EVERY = 4;
+  /** Of so many seeds, one begins at the lowest level, and the storm raises it. */
+  private static final int RAISE_EVERY = 2;
 
   private final Engine engine;
   private final int foundingLevel;
@@ -79,9 +79,8 @@ public final class Simulation {
     var engine = new Engine(seed, timeline);
     Violation found = null;
     try {
-      boolean fromOldest = seed % RAISE_EVERY == RAISE_EVERY - 1;
-      new Simulation(engine, fromOldest ? FormatLevel.SECOND_RELEASE : levelOfTurn(seed))
-          .play(finale);
+
+      new Simulation(engine, levelOfTurn(seed)).play(finale);
       for (int trial = 0; trial < GATE_TRIALS; trial++) {
         var gateEngine = new Engine(seed * GATE_TRIALS + trial, timeline);
         new GateTrial(gateEngine).play();
@@ -125,18 +124,14 @@ public final class Simulation {
     return new Outcome(seed, Optional.ofNullable(found), engine.coverage());
   }
 
-  /** Mostly the newest level, and otherwise each earlier one that has an underlay, in turn. */
   private static int levelOfTurn(long turn) {
-    int earlier = FormatLevel.SUPPORTED - FormatLevel.THIRD_RELEASE;
-    return turn % RAISE_EVERY == 1
-        ? FormatLevel.THIRD_RELEASE + (int) (turn / RAISE_EVERY % earlier)
-        : FormatLevel.SUPPORTED;
+    return turn % RAISE_EVERY == 1 ? FormatLevel.LOWEST : FormatLevel.SUPPORTED;
   }
 
   /** The log that a seed leaves. The kinds of run take turns. */
   static List<LedgerRecord> logOf(long seed) {
     int turn = Math.floorMod(seed, 6);
-    int level = turn == 0 ? FormatLevel.SECOND_RELEASE : FormatLevel.SUPPORTED;
+    int level = turn == 0 ? FormatLevel.LOWEST : FormatLevel.SUPPORTED;
     var run = new Simulation(new Engine(seed, Timeline.discarded()), level);
     switch (turn) {
       case 1, 2 -> run.playOverUnderlay();

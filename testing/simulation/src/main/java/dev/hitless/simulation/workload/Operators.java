@@ -5,7 +5,6 @@ import static dev.hitless.simulation.engine.Engine.SECOND;
 
 import com.google.protobuf.ByteString;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.simulation.check.AnswerCheck;
 import dev.hitless.simulation.check.Referee;
@@ -131,9 +130,7 @@ public final class Operators {
 
   /** A network with no endpoints is the one that compiles to the same over any fabric. */
   private void writeAsFileIfEmpty(Call.Builder call, Amendment amendment) {
-    if (amendment.replace()
-        && amendment.put().isEmpty()
-        && Feature.COMPILED_NETWORKS.isOnAt(referee.ledger().ownership().level())) {
+    if (amendment.replace() && amendment.put().isEmpty()) {
       call.clearChange().getCompileBuilder().setOverwrite(true);
       call.getProvenanceBuilder().setSource("{tenant: " + call.getTenant() + ", endpoints: {}}");
     }
