@@ -24,6 +24,11 @@ def load(lab):
 
         wait_until(f"{method} {path} succeeds", succeeds)
 
+    def is_founded() -> bool:
+        """The call is refused once there is a fabric, and unknown before release 0.7.0."""
+        return lab.call(lab.controllers[0], "POST", "/v1/cluster/init", {}).status in (200, 404, 409)
+
+    wait_until("the cluster is founded", is_founded)
     succeed("PUT", "/v1/fabric", policy.fabric())
     for change in policy.first_changes():
         path = f"/v1/tenants/{change['tenant']}"

@@ -37,6 +37,11 @@ class Cluster:
         self._token = (self.certificates / "admin.token").read_text().strip()
         for name in NAMES:
             self.start(name, build)
+        wait_until("the cluster is founded", self._found)
+
+    def _found(self) -> bool:
+        """A release before 0.7.0 knows no such call, and founds a cluster by itself."""
+        return self._call(NAMES[0], "POST", "/v1/cluster/init", {})[0] in (200, 404)
 
     def agent_addresses(self, host: str) -> str:
         return ",".join(f"{host}:{self._ports[name, 'agent']}" for name in NAMES)
@@ -133,7 +138,7 @@ class Cluster:
         headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"}
         try:
             with closing(connection):
-                connection.request(method, path, json.dumps(body) if body else None, headers)
+                connection.request(method, path, None if body is None else json.dumps(body), headers)
                 response = connection.getresponse()
                 return response.status, response.read().decode()
         except (OSError, http.client.HTTPException):

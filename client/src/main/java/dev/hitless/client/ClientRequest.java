@@ -194,7 +194,7 @@ final class ClientRequest<R> {
   /** Whether an attempt that is sent now can do no harm by coming after another. */
   private boolean isGuarded() {
     return switch (payload.whole().effect()) {
-      case NONE, REPEATABLE -> true;
+      case NONE, REPEATABLE, BY_STATE -> true;
       case BY_REQUEST_ID -> dispatcher.areRequestIdsKept();
       case UNREPEATABLE -> false;
     };
@@ -250,6 +250,7 @@ final class ClientRequest<R> {
           && attempts.count() > 1;
     }
     return payload.whole().effect() != RetrySafety.NONE
+        && payload.whole().effect() != RetrySafety.BY_STATE
         && begun > 1
         && problem.getRequestId().isEmpty();
   }

@@ -5,6 +5,7 @@ import dev.hitless.wire.api.CancelCommitRequest;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.FinishRestoreRequest;
 import dev.hitless.wire.api.ForceStartRequest;
+import dev.hitless.wire.api.InitClusterRequest;
 import dev.hitless.wire.api.RaiseLevelRequest;
 import dev.hitless.wire.api.UpgradeLease;
 import io.grpc.MethodDescriptor;
@@ -16,6 +17,8 @@ enum RetrySafety {
   NONE,
   /** However often and however late it comes, it does the same. */
   REPEATABLE,
+  /** It is repeatable, and a refusal is true of the cluster whatever earlier attempts did. */
+  BY_STATE,
   /** It is repeatable only in a cluster that keeps the request id in its header. */
   BY_REQUEST_ID,
   /** It acts on the controller that gets it, which has no ledger to keep an id in. */
@@ -30,6 +33,7 @@ enum RetrySafety {
       case CommitRequest commit when commit.getValidateOnly() -> NONE;
       case CommitRequest commit -> commit.getRequestId().isEmpty() ? UNREPEATABLE : REPEATABLE;
       case CancelCommitRequest _, RaiseLevelRequest _, UpgradeLease _ -> REPEATABLE;
+      case InitClusterRequest _ -> BY_STATE;
       case ForceStartRequest start -> start.getAcceptRisk() ? UNREPEATABLE : NONE;
       case FinishRestoreRequest restore when !restore.getConfirm() -> NONE;
       default -> READS.matcher(method.getFullMethodName()).find() ? NONE : BY_REQUEST_ID;

@@ -1,5 +1,6 @@
 package dev.hitless.cli.admin;
 
+import com.google.protobuf.MessageLite;
 import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.session.AdminCommand;
@@ -15,12 +16,14 @@ import dev.hitless.wire.api.ForceStartRequest;
 import dev.hitless.wire.api.GetClusterRequest;
 import dev.hitless.wire.api.HandOverRequest;
 import dev.hitless.wire.api.HoldClusterRequest;
+import dev.hitless.wire.api.InitClusterRequest;
 import dev.hitless.wire.api.Notice;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.RaiseLevelRequest;
 import dev.hitless.wire.api.RemoveControllerRequest;
 import dev.hitless.wire.api.ResumeClusterRequest;
 import dev.hitless.wire.api.UpgradeLease;
+import io.grpc.MethodDescriptor;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -33,10 +36,11 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "cluster",
     description = {
-      "Show, add, remove, relieve and upgrade controllers.",
+      "Found the cluster, and show, add, remove, relieve and upgrade controllers.",
       "A step that would lose the majority is refused."
     },
     footer = {
+      "  hitless cluster init",
       "  hitless cluster status",
       "  hitless cluster add c4 --ledger-address c4:7103 --peer-address c4:7102"
           + " --agent-address c4:7101",
@@ -53,6 +57,27 @@ public final class ClusterCommand extends AdminCommand {
   private static final Duration TIME_TO_CATCH_UP = Duration.ofMinutes(10);
   private static final Duration TIME_TO_ANSWER = Duration.ofSeconds(10);
   private static final Duration ASKING_PERIOD = Duration.ofMillis(500);
+
+  @Command(
+      description = {
+        "Found a new cluster, once all its controllers run on empty data folders.",
+        "It is safe to repeat, and is refused where a ledger is in use or waits to start."
+      })
+  void init(
+      @Option(
+              names = "--timeout",
+              paramLabel = "TIME",
+              converter = Milliseconds.class,
+              defaultValue = "1m",
+              description = "Wait this long for the controllers (default: ${DEFAULT-VALUE}).")
+          int timeoutMs) {
+    Notice notice =
+        askUntil(
+            System.nanoTime() + Duration.ofMillis(timeoutMs).toNanos(),
+            OperatorGrpc.getInitClusterMethod(),
+            InitClusterRequest.getDefaultInstance());
+    print(notice, notice::getMessage);
+  }
 
   @Command(description = "Show the epoch, the leader and the controllers.")
   void status() {
@@ -91,12 +116,18 @@ public final class ClusterCommand extends AdminCommand {
     report(cluster);
   }
 
-  /** Controllers that have just been started may not listen yet, or not serve. */
   private ClusterStatus askUntil(long deadlineNanos) {
+    return askUntil(
+        deadlineNanos, OperatorGrpc.getGetClusterMethod(), GetClusterRequest.getDefaultInstance());
+  }
+
+  /** Controllers that have just been started may not listen yet, or not serve. */
+  private <Q extends MessageLite, R> R askUntil(
+      long deadlineNanos, MethodDescriptor<Q, R> method, Q request) {
     ClusterSession session = session(Duration.ofNanos(deadlineNanos - System.nanoTime()));
     return session.call(
-        OperatorGrpc.getGetClusterMethod(),
-        GetClusterRequest.getDefaultInstance(),
+        method,
+        request,
         Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime())).plus(TIME_TO_ANSWER));
   }
 

@@ -34,6 +34,7 @@ final class MemberStatusPoll {
 
   final PeerAuthorizer peerAuthorizer;
   final LeftOutVoters leftOut = new LeftOutVoters();
+  final Founding founding = new Founding();
   private final RoundTrips roundTrips = new RoundTrips();
   private final LocalRaft raft;
   private final LocalMemberState localMemberState;
@@ -132,6 +133,7 @@ final class MemberStatusPoll {
         .addAllOthersLineages(promises.note().getOthersLineagesList())
         .setRecalled(promises.note().getVoters())
         .setOverridden(answer.overridden())
+        .setFounds(founding.isOrdered())
         .setIntact(answer.intact())
         .setRecordsPromises(localMemberState.recordsPromises())
         .setFitToLead(localMemberState.isFitToLead())

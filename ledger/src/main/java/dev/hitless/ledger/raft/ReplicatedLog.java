@@ -1,5 +1,6 @@
 package dev.hitless.ledger.raft;
 
+import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.StartGate;
 import dev.hitless.ledger.gate.StartPhase;
 import dev.hitless.ledger.store.Store;
@@ -199,6 +200,16 @@ public final class ReplicatedLog implements AutoCloseable {
     read(() -> current.complete(null));
     return current.thenCompose(
         _ -> raftAssembly.snapshotter.backUp(emptyDirectory.toAbsolutePath()));
+  }
+
+  /**
+   * Has the members found a new cluster, if that is {@link FoundingState#POSSIBLE}. Otherwise it
+   * does nothing, now or later.
+   */
+  public FoundingState found() {
+    return raftAssembly.raft.lastPosition().equals(LogPosition.EMPTY)
+        ? raftAssembly.memberStatusPoll.founding.order()
+        : FoundingState.LEDGER_EXISTS;
   }
 
   /** Lets a cold start go ahead with a bare majority of the voters: see {@link #OVERRIDE_RISK}. */

@@ -156,6 +156,12 @@ final class StartGateDriver implements Runnable {
       return;
     }
     List<MemberReport> all = corrected.stream().map(MemberStatusPoll::forGate).toList();
+    Optional<String> founding =
+        memberStatusPoll.founding.onRollCall(heard, all.getFirst().voters().all());
+    if (founding.isPresent()) {
+      awaitFounding(founding.get());
+      return;
+    }
     List<MemberReport> others = all.subList(1, all.size());
     if (shut
         && !wasCalled
@@ -167,6 +173,14 @@ final class StartGateDriver implements Runnable {
     } else {
       localMemberState.onRollCall(all.getFirst(), others, electionsOver);
     }
+  }
+
+  private void awaitFounding(String awaited) {
+    if (awaited.equals(Founding.THE_ORDER)
+        && !awaited.equals(localMemberState.gate().waitingFor())) {
+      localMemberState.logger().info("waiting for {}", awaited);
+    }
+    localMemberState.updateGate(gate -> gate.waiting(awaited));
   }
 
   /** An old disk doesn't know the voters that were added since. */

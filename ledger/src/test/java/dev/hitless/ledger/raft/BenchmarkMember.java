@@ -60,6 +60,9 @@ final class BenchmarkMember implements ReplicatedState {
             MemberPorts.NONE,
             Executors.newSingleThreadExecutor(),
             BenchmarkMember::halt);
+    while (log.found() != FoundingState.LEDGER_EXISTS) {
+      Thread.sleep(50);
+    }
     for (String line; (line = IO.readln()) != null; ) {
       IO.println(member.answer(log, line.split(" ")));
     }

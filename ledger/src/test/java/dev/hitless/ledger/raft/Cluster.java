@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -33,6 +34,7 @@ final class Cluster implements AutoCloseable {
   LogTuning tuning = LogTuning.DEFAULT;
   List<String> laterMembers = List.of();
   List<String> moved = List.of();
+  volatile boolean isNew = true;
   Runnable beforeLoading = () -> {};
   Function<String, Optional<Credentials>> credentials = _ -> Optional.empty();
 
@@ -82,6 +84,7 @@ final class Cluster implements AutoCloseable {
       }
     }
     nodes().forEach(Node::awaitCaughtUp);
+    isNew = false;
     return this;
   }
 
@@ -107,7 +110,20 @@ final class Cluster implements AutoCloseable {
             new LogSettings(name, disk(name), anyPort, members, joining, tls, tuning),
             beforeLoading);
     running.put(name, node);
+    if (isNew && !joining) {
+      Thread.startVirtualThread(() -> foundAt(node));
+    }
     return node;
+  }
+
+  /** As an operator would, until there is a ledger. A later start is never told. */
+  private void foundAt(Node node) {
+    while (isNew && node.equals(running.get(node.name))) {
+      if (node.log.found() == FoundingState.LEDGER_EXISTS) {
+        isNew = false;
+      }
+      LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+    }
   }
 
   Member newcomer(String name) {
@@ -231,6 +247,7 @@ final class Cluster implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    isNew = false;
     nodes().parallelStream().forEach(Node::crash);
     for (Relay relay : relays.values()) {
       relay.close();

@@ -64,6 +64,7 @@ class OldDiskTest {
       for (String name : List.of("a", "b", "c")) {
         cluster.emptyDisk(name);
       }
+      cluster.isNew = true;
       found(cluster, new ClusterId(2));
       cluster.crash("c");
       cluster.rollBackDisk("c");

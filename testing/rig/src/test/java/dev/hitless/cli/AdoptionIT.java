@@ -566,6 +566,7 @@ class AdoptionIT {
                                 .formatted(ForeignFabric.SWITCHES.get(n), CAPACITY),
                         ","),
                     lines(2, n -> link.formatted(n + 1), ",")));
+    hitless("cluster", "init", "--timeout=2m").succeeded();
     hitless("cluster", "wait", "--timeout=2m").succeeded();
     hitless("fabric", "apply", "-f", file.toString()).succeeded();
     return controller;

@@ -29,6 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Real controllers in this JVM, one of which is away. */
 class ForceStartTest {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
+  private static final int REFUSED = 3;
+  private static final int UNKNOWN = 4;
 
   private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
 
@@ -36,6 +38,15 @@ class ForceStartTest {
   void bothStartOnceOneIsToldAndTheHoldDoesNotWaitForThatOne(@TempDir Path folder)
       throws Exception {
     List<ControllerSettings> founders = InProcessCluster.in(folder, List.of("c1", "c2", "c3"));
+    try (var first = start(founders.get(0));
+        var second = start(founders.get(1));
+        var _ = start(founders.get(2))) {
+      cluster(founders.getFirst(), "init").succeeded();
+      await().atMost(PATIENCE).until(() -> first.isReady() && second.isReady());
+    }
+    for (ControllerSettings each : founders) {
+      withoutProof(each, folder);
+    }
     try (var told = new ControllerServer(founders.get(0), failures::add);
         var other = new ControllerServer(founders.get(1), failures::add)) {
       other.joinWhenCaughtUp();
@@ -71,6 +82,37 @@ class ForceStartTest {
     }
   }
 
+  @Test
+  void initFoundsOnceAndIsRefusedWhereALedgerIsInUseOrWaits(@TempDir Path folder) throws Exception {
+    List<ControllerSettings> founders = InProcessCluster.in(folder, List.of("c1", "c2", "c3"));
+    ControllerSettings first = founders.getFirst();
+    try (var _ = start(first);
+        var _ = start(founders.get(1))) {
+      assertThat(cluster(first, "init", "--timeout=1s").exitedWith(UNKNOWN))
+          .contains("c3: no member that has answered holds a ledger");
+      try (var _ = start(founders.get(2))) {
+        assertThat(cluster(first, "status").exitedWith(UNKNOWN))
+            .contains("waiting for `hitless cluster init`");
+
+        assertThat(cluster(first, "init").succeeded()).contains("a new cluster of c1, c2, c3");
+        assertThat(cluster(founders.get(2), "init").succeeded()).contains("Nothing was done");
+
+        Path fabric =
+            Files.writeString(
+                folder.resolve("fabric.json"),
+                "{\"switches\": [{\"id\": \"s\", \"capacity\": 9}]}");
+        run(first, "fabric", "apply", "-f", fabric.toString()).succeeded();
+        assertThat(cluster(first, "init").exitedWith(REFUSED)).contains("is in use");
+      }
+    }
+    Files.move(first.dataDirectory(), folder.resolve("lost"));
+    try (var _ = start(first);
+        var _ = start(founders.get(1))) {
+      assertThat(cluster(first, "init").exitedWith(REFUSED)).contains("holds a ledger");
+    }
+    assertThat(failures).isEmpty();
+  }
+
   /** The first hears of the second's stop, and nothing of the forced start that follows it. */
   @Test
   void nobodyVouchesForAStopThatAForcedStartHasOutdated(@TempDir Path folder) throws Exception {
@@ -78,6 +120,7 @@ class ForceStartTest {
     try (var first = start(founders.get(0))) {
       try (var second = start(founders.get(1))) {
         try (var third = start(founders.get(2))) {
+          cluster(founders.getFirst(), "init").succeeded();
           await()
               .atMost(PATIENCE)
               .until(() -> first.isReady() && second.isReady() && third.isReady());
@@ -116,12 +159,11 @@ class ForceStartTest {
     try (var survivor = start(founders.get(0))) {
       try (var _ = start(founders.get(1));
           var _ = start(founders.get(2))) {
+        cluster(founders.getFirst(), "init").succeeded();
         await().atMost(PATIENCE).until(survivor::isReady);
       }
 
-      // On the very folder that it left, it would need no force.
-      Path disk = founders.get(1).dataDirectory();
-      Folders.copy(Files.move(disk, folder.resolve("left")), disk);
+      withoutProof(founders.get(1), folder);
       // It votes and never joins, like one that takes long to load its ledger.
       try (var _ = new ControllerServer(founders.get(1), failures::add)) {
         await().atMost(PATIENCE).until(() -> forceStart(founders.get(1), true).code() == 0);
@@ -131,6 +173,12 @@ class ForceStartTest {
       }
     }
     assertThat(failures).isEmpty();
+  }
+
+  /** On the very folder that it left, it would need no force. */
+  private static void withoutProof(ControllerSettings controller, Path scratch) throws IOException {
+    Path disk = controller.dataDirectory();
+    Folders.copy(Files.move(disk, scratch.resolve("left-" + controller.name())), disk);
   }
 
   private ControllerServer start(ControllerSettings settings) throws Exception {

@@ -125,6 +125,8 @@ class ReleaseIT {
               --ledger-listen "$LEDGER" --peer-listen "$PEER" --agent-listen "$AGENT" >log 2>&1 &
             pid=$!
             trap 'cat log >&2; kill -KILL $pid' EXIT
+            until grep -q 'waiting for .hitless cluster init' log; do kill -0 $pid; sleep 0.2; done
+            "$hitless" cluster init
             until grep -q 'owns 60' log; do kill -0 $pid; sleep 0.2; done
             JAVA_TOOL_OPTIONS=-Duser.language=fa "$hitless" cluster status
             grep -Eo '/[^ ]*(rocksdb|netty)[^ ]*[.]so' /proc/$pid/maps | sort -u >native

@@ -131,6 +131,12 @@ public final class OperatorApi {
     addChange(OperatorGrpc.getFinishRestoreMethod(), ADMINISTER, restoration::finish);
     endpoints.add(
         new ApiMethod<>(
+                OperatorGrpc.getInitClusterMethod(),
+                ADMINISTER,
+                (_, _) -> new FoundingHandler(parts).init())
+            .evenWithoutCluster());
+    endpoints.add(
+        new ApiMethod<>(
                 OperatorGrpc.getForceStartMethod(),
                 ADMINISTER,
                 (_, request) -> cluster.forceStart(request))

@@ -196,6 +196,7 @@ class AgentsHearOfRevocationsTest {
     Authority.in(settings.certificates()).issueAgents(List.of("spare"));
     try (var serving = new ControllerServer(settings, _ -> {});
         var _ = new ControllerServer(two.getLast(), _ -> {})) {
+      TestCluster.found(serving);
       serving.joinWhenCaughtUp();
 
       Countersignature given =
@@ -435,6 +436,7 @@ class AgentsHearOfRevocationsTest {
 
   private ControllerServer start() throws Exception {
     var node = new ControllerServer(settings, _ -> {});
+    TestCluster.found(node);
     node.joinWhenCaughtUp();
     await().atMost(TestCluster.PATIENCE).until(node::isReady);
     return node;

@@ -511,6 +511,7 @@ class LostRevocationTest {
 
   private ControllerServer start() throws Exception {
     var node = new ControllerServer(settings, _ -> {});
+    TestCluster.found(node);
     node.joinWhenCaughtUp();
     await().atMost(TestCluster.PATIENCE).until(node::isReady);
     return node;

@@ -143,6 +143,7 @@ class RestoredLevelTest {
 
   private ControllerServer start() throws Exception {
     var node = new ControllerServer(settings, _ -> {});
+    TestCluster.found(node);
     node.joinWhenCaughtUp();
     await().atMost(TestCluster.PATIENCE).until(node::isReady);
     return node;

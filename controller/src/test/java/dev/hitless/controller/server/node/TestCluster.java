@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.hitless.controller.server.stream.ControllerAddresses;
 import dev.hitless.controller.server.warmup.InProcessCluster;
 import dev.hitless.controller.server.warmup.WarmUpAgent;
+import dev.hitless.ledger.raft.FoundingState;
 import dev.hitless.ledger.raft.LogFailure;
 import dev.hitless.trust.AdminToken;
 import dev.hitless.trust.Authority;
@@ -72,11 +73,17 @@ final class TestCluster implements AutoCloseable {
       nodes.add(new ControllerServer(each, failures::add));
       apis.add(Rest.to(each.listening().api(), certificates(), AdminToken.read(certificates())));
     }
+    found(nodes.getFirst());
     beforeJoining.accept(nodes.getFirst());
     nodes.forEach(ControllerServer::joinWhenCaughtUp);
     await().atMost(PATIENCE).until(() -> nodes.stream().allMatch(ControllerServer::isReady));
     settings.forEach(this::playAgents);
     api(0).send("PUT", "/v1/fabric", FABRIC).ok();
+  }
+
+  /** Returns once a member has a ledger. It leaves no line in the audit trail. */
+  static void found(ControllerServer node) {
+    await().atMost(PATIENCE).until(() -> node.parts.log().found() == FoundingState.LEDGER_EXISTS);
   }
 
   /** A loaded machine can make a stream fall silent, after which a real agent dials again too. */

@@ -3,8 +3,11 @@ package dev.hitless.lab.command;
 import dev.hitless.checker.verdict.Verdict;
 import dev.hitless.lab.JsonFiles;
 import dev.hitless.lab.LabException;
+import dev.hitless.lab.Waiting;
 import dev.hitless.lab.dataplane.Dataplane;
+import dev.hitless.lab.deploy.Controllers;
 import dev.hitless.lab.deploy.Disks;
+import dev.hitless.lab.deploy.Health;
 import dev.hitless.lab.deploy.Lab;
 import dev.hitless.lab.deploy.Preparation;
 import dev.hitless.lab.deploy.Teardown;
@@ -186,6 +189,11 @@ final class RunCommand extends LabStep {
           "this workload has faults, and none is injected into a lab that is attached to."
               + " Inject them yourself, and write them down in --declared-faults");
     }
+    var health = new Health(Path.of(lab.ca()));
+    Waiting.require(
+        Controllers.READY_LIMIT,
+        () -> lab.controllers().stream().anyMatch(one -> health.founds(one.url(), lab.token())),
+        () -> "no controller has founded the cluster. Is each host's share started?");
     var faults = new Faults.Declared(Optional.ofNullable(declaredFaults), traffic.workload());
     return drive(lab, dir, new Supervisor(dir.root(), Lifetime.DETACHED), traffic, faults);
   }

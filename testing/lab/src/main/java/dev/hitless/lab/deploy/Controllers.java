@@ -12,6 +12,7 @@ import dev.hitless.lab.process.Jvm;
 import dev.hitless.lab.process.Pid;
 import dev.hitless.lab.process.Role;
 import dev.hitless.testdisk.TestDisk;
+import dev.hitless.trust.AdminToken;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +22,7 @@ import java.util.function.Predicate;
 
 /** The lab's controllers and their disks. */
 public final class Controllers {
-  private static final Duration READY_LIMIT = Duration.ofMinutes(5);
+  public static final Duration READY_LIMIT = Duration.ofMinutes(5);
 
   private final Site site;
   private final Routes routes;
@@ -77,6 +78,17 @@ public final class Controllers {
               case DELAYABLE -> testDisk(name).commandWithoutRecord(command);
               case RECORDED -> testDisk(name).command(command);
             });
+  }
+
+  /** Does what {@code hitless cluster init} does, as soon as all of them run. */
+  public void found() {
+    String token = AdminToken.read(site.dir().certificates());
+    await(
+        names().getFirst(),
+        url -> {
+          names().forEach(site.supervisor()::requireNotCrashed);
+          return health.founds(url, token);
+        });
   }
 
   public boolean isReady(String name) {

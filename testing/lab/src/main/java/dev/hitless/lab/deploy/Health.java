@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
@@ -50,10 +51,27 @@ public final class Health {
     return fetch(url + "/metrics").stream().flatMap(String::lines).anyMatch(HAS_LEADER::equals);
   }
 
+  /**
+   * Whether that controller is part of a cluster after being told to found one. A release before
+   * 0.7.0 knows no such call, and founds a cluster by itself.
+   */
+  public boolean founds(String url, String adminToken) {
+    var request =
+        HttpRequest.newBuilder(URI.create(url + "/v1/cluster/init"))
+            .header("Authorization", "Bearer " + adminToken)
+            .header("Content-Type", "application/json")
+            .POST(BodyPublishers.ofString("{}"))
+            .timeout(PATIENCE)
+            .build();
+    return isReady(url) || send(request).isPresent();
+  }
+
   /** The page, if it comes promptly and with status 200. */
   public Optional<String> fetch(String url) {
+    return send(HttpRequest.newBuilder(URI.create(url)).timeout(PATIENCE).build());
+  }
 
-    var request = HttpRequest.newBuilder(URI.create(url)).timeout(PATIENCE).build();
+  private Optional<String> send(HttpRequest request) {
     return http.sendAsync(request, BodyHandlers.ofString())
         .thenApply(Optional::of)
         .exceptionally(_ -> Optional.empty())

@@ -28,6 +28,7 @@ public record Lab(Site site, Controllers controllers, Switches switches, Agents 
   public LabFile start() {
     startShareOf(Layout.LOOPBACK);
     try (var progress = new Progress("Awaiting controllers", controllers.names().size())) {
+      controllers.found();
       Parallel.forEach(
           controllers.names(),
           controllers.names().size(),
