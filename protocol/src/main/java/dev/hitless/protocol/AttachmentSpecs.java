@@ -8,7 +8,6 @@ import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Subnet;
 import dev.hitless.wire.api.AttachmentSpec;
 import dev.hitless.wire.api.DhcpSpec;
-import dev.hitless.wire.api.Items;
 import dev.hitless.wire.api.SubnetSpec;
 import java.util.ArrayList;
 import java.util.Optional;
@@ -17,21 +16,6 @@ import java.util.OptionalInt;
 /** Reads and writes the API's form of an attachment. */
 final class AttachmentSpecs {
   private AttachmentSpecs() {}
-
-  /** Names a field, of an attachment or of a rule that delivers to one, which that level lacks. */
-  static Optional<String> fieldAbove(int level, Items items) {
-    if (Feature.HOST_SERVICES.isOnAt(level)) {
-      return Optional.empty();
-    }
-    String needs = " needs format level " + Feature.HOST_SERVICES.since();
-    if (items.getAttachmentsList().stream().anyMatch(spec -> spec.getAddressesCount() > 0)) {
-      return Optional.of("addresses" + needs);
-    }
-    boolean untagged =
-        items.getAttachmentsList().stream().anyMatch(AttachmentSpec::getUntagged)
-            || items.getRulesList().stream().anyMatch(rule -> rule.getAction().getUntagged());
-    return untagged ? Optional.of("untagged" + needs) : Optional.empty();
-  }
 
   static Attachment read(AttachmentSpec spec) {
     return new Attachment(

@@ -37,9 +37,19 @@ public final class FormatLevel {
   /** The highest level that this build understands. */
   public static final int SUPPORTED = SEVENTH_RELEASE;
 
-  /** Why nothing is committed at {@link #FIRST_RELEASE}, whose data still opens and replicates. */
+  /** Why nothing is committed below {@link #LOWEST}. */
   public static final String TOO_OLD_TO_COMMIT =
-      "this release commits nothing at format level 4. Upgrade every controller and agent, and run: hitless cluster raise-level --to 5";
+      "this release commits and repairs nothing below format level 9. Upgrade every controller and agent, and run: hitless cluster raise-level";
 
   private FormatLevel() {}
+
+  /** Level 0 is that of a ledger that has yet to be founded, or to be read. */
+  public static boolean isTooOld(int level) {
+    return level != 0 && level < LOWEST;
+  }
+
+  /** Whether an administrator's call can be repeated under its request id. */
+  public static boolean keepsRequestIds(int level) {
+    return level >= SECOND_RELEASE;
+  }
 }

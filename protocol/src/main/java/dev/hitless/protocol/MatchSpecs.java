@@ -32,10 +32,6 @@ final class MatchSpecs {
       return new WideField(field, descriptor, isRange);
     }
 
-    int level() {
-      return Math.max(field.level(), Feature.WIDE_RULES.since());
-    }
-
     Condition read(MatchSpec spec) {
       return switch (spec.getField(descriptor)) {
         case PortRange range when !range.hasFirst() || !range.hasLast() ->
@@ -61,6 +57,10 @@ final class MatchSpecs {
 
   private static final List<WideField> WIDE_FIELDS = wideFields();
 
+  /** The lowest format level that has every field. */
+  static final int LEVEL_OF_ALL =
+      MatchField.ALL.stream().mapToInt(MatchField::level).max().orElseThrow();
+
   private MatchSpecs() {}
 
   private static List<WideField> wideFields() {
@@ -78,22 +78,11 @@ final class MatchSpecs {
 
   /** Names a field of the match that that format level lacks, and the level that has it. */
   static Optional<String> fieldAbove(int level, MatchSpec spec) {
-    if (spec.getOpensConnection() && level < MatchField.OPENS_CONNECTION.level()) {
-      return Optional.of(
-          "opensConnection needs format level " + MatchField.OPENS_CONNECTION.level());
-    }
-    if (spec.getIpProto() == Match.SCTP
-        && (spec.hasSrcPort() || spec.hasDstPort())
-        && !Feature.SCTP_PORTS.isOnAt(level)) {
-      return Optional.of("a port of SCTP needs format level " + Feature.SCTP_PORTS.since());
-    }
-    if (!Feature.IPV6.isOnAt(level)
-        && (spec.getIpSrc().contains(":") || spec.getIpDst().contains(":"))) {
-      return Optional.of("an IPv6 prefix needs format level " + Feature.IPV6.since());
-    }
+
     for (WideField each : WIDE_FIELDS) {
-      if (level < each.level() && spec.hasField(each.descriptor())) {
-        return Optional.of(each.descriptor().getJsonName() + " needs format level " + each.level());
+      if (level < each.field().level() && spec.hasField(each.descriptor())) {
+        return Optional.of(
+            each.descriptor().getJsonName() + " needs format level " + each.field().level());
       }
     }
     return Optional.empty();

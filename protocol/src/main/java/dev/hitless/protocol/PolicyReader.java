@@ -68,17 +68,11 @@ public final class PolicyReader {
 
   /** Names a field of some item that that format level lacks, and the level that has it. */
   public static Optional<String> fieldAbove(int level, Items items) {
-    return level >= FormatLevel.SUPPORTED
+    return level >= MatchSpecs.LEVEL_OF_ALL
         ? Optional.empty()
         : items.getRulesList().stream()
-            .map(
-                rule ->
-                    rule.getAction().hasTowards() && !Feature.UNDERLAY.isOnAt(level)
-                        ? Optional.of("towards needs format level " + Feature.UNDERLAY.since())
-                        : MatchSpecs.fieldAbove(level, rule.getMatch()))
-            .filter(Optional::isPresent)
-            .findFirst()
-            .orElseGet(() -> AttachmentSpecs.fieldAbove(level, items));
+            .flatMap(rule -> MatchSpecs.fieldAbove(level, rule.getMatch()).stream())
+            .findFirst();
   }
 
   private static int size(Items items) {

@@ -5,7 +5,6 @@ import dev.hitless.controller.core.cluster.ClusterClock;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.cluster.PeerMessenger;
 import dev.hitless.controller.core.cluster.ReplyAddress;
-import dev.hitless.controller.core.compile.NetworkCompiler;
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
@@ -177,7 +176,9 @@ public final class Controller {
     // Background work goes last, so that it is behind the commits on every stream.
     guards.flush();
     underlay.flush();
-    restorer.flush();
+    if (!ledger().isTooOldToCommit()) {
+      restorer.flush();
+    }
     reconciler.flush();
     rollouts.flush();
     suspectSliceRecorder.flush();
@@ -258,9 +259,7 @@ public final class Controller {
       case CALL -> {
         var caller = new ReplyAddress(from, message.getIncarnation(), id);
         if (replica.clocks().canDate(caller, message.getCall())) {
-          rollouts.take(
-              caller,
-              NetworkCompiler.atLevelOf(replica.ledger(), links().noteIn(message.getCall())));
+          rollouts.take(caller, links().noteIn(message.getCall()));
         }
       }
       case ANSWER -> {

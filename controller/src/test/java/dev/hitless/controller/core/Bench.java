@@ -475,7 +475,7 @@ final class Bench {
               ? Math.max(nowMs + delayMs, pausedUntilMs.getOrDefault(agent(far), 0L))
               : Long.MAX_VALUE;
       var drained = Drained.newBuilder().setAskedMs(drain.getAskedMs());
-      if (drain.getTogether() && agent.level > FormatLevel.SECOND_RELEASE) {
+      if (drain.getTogether()) {
         drained.addAllPorts(drain.getPortsList());
       } else {
         drained.setPort(port);

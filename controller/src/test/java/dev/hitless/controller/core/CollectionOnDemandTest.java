@@ -19,7 +19,6 @@ import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.FabricSpecs;
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.peer.Answer;
@@ -29,8 +28,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Packets go from west to east over two spines, or over the one that a tenant is given. */
 class CollectionOnDemandTest {
@@ -88,18 +85,15 @@ class CollectionOnDemandTest {
     assertThat(bench.records.stream().skip(records).filter(each -> each.hasTenant())).hasSize(5);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {FormatLevel.SECOND_RELEASE, FormatLevel.SUPPORTED})
-  void oneDrainServesAllWaitingVersionsAndANewAgentReportsOnceForEachHop(int agents) {
-    bench.agents.values().forEach(agent -> agent.level = agents);
+  @Test
+  void oneDrainServesAllWaitingVersionsAndAnAgentReportsOnceForEachHop() {
     IntStream.range(0, 5).forEach(_ -> touch(ACME, Stage.IN_FORCE));
 
     assertThat(timed(() -> touch(ACME, Stage.COLLECTED))).isLessThan(600);
 
     assertThat(live(ACME)).isEqualTo(1);
     assertThat(bench.total(GRACE_DRAINS)).isEqualTo(HOPS * LINKS);
-    assertThat(bench.total(GRACE_REPORTS))
-        .isEqualTo(HOPS * (agents == FormatLevel.SUPPORTED ? ASKERS : LINKS));
+    assertThat(bench.total(GRACE_REPORTS)).isEqualTo(HOPS * ASKERS);
   }
 
   @Test

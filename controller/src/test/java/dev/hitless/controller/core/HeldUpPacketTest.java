@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.controller.core.event.CoreCounters;
-import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Action;
@@ -16,7 +15,6 @@ import dev.hitless.policy.Port;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.agent.LinkFinding;
 import dev.hitless.wire.agent.Report;
@@ -43,7 +41,7 @@ class HeldUpPacketTest {
 
   @Test
   void whereNothingIsHeldUpAVersionGoesAfterTheGracePeriod() {
-    Bench bench = start(FormatLevel.SUPPORTED);
+    Bench bench = start();
     long echoes = bench.total(CoreCounters.Name.GRACE_ECHOES);
 
     commit(bench);
@@ -56,7 +54,7 @@ class HeldUpPacketTest {
   @ParameterizedTest
   @ValueSource(ints = {600, 2_000, 9_000})
   void aVersionOutlastsAPacketThatWaitsInALink(int delayMs) {
-    Bench bench = start(FormatLevel.SUPPORTED);
+    Bench bench = start();
     delay(bench, 1, delayMs);
 
     commit(bench);
@@ -71,7 +69,7 @@ class HeldUpPacketTest {
   /** That edge loses no rule yet, but the next commit may raise its floor. */
   @Test
   void aVersionOutlastsAPacketOnItsWayToAnEdgeThatOnlyDeliversAndHasNoAgent() {
-    Bench bench = start(FormatLevel.SUPPORTED);
+    Bench bench = start();
     delay(bench, 3, 5_000);
     bench.await(submit(bench, new Change.Builder().put(ROW.getFirst(), drop(2)), Stage.IN_FORCE));
 
@@ -87,7 +85,7 @@ class HeldUpPacketTest {
   /** Neither link makes an answer late, nor is either slow for longer than its packet needs. */
   @Test
   void aVersionOutlastsAPacketThatWaitsInEachLinkInTurn() {
-    Bench bench = start(FormatLevel.SUPPORTED);
+    Bench bench = start();
     commit(bench);
 
     for (int link = 0; link < ROW.size() - 1; link++) {
@@ -100,10 +98,9 @@ class HeldUpPacketTest {
     assertThat(acme(bench).live()).hasSize(2);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {FormatLevel.SECOND_RELEASE, FormatLevel.THIRD_RELEASE})
-  void aVersionOutlastsShortPausesAlongThePathAndThenALongOne(int level) {
-    Bench bench = start(level);
+  @Test
+  void aVersionOutlastsShortPausesAlongThePathAndThenALongOne() {
+    Bench bench = start();
     for (int shortMs = 40; shortMs < 320; shortMs += 20) {
       commit(bench);
       for (SwitchId id : ROW.subList(1, 4)) {
@@ -120,7 +117,7 @@ class HeldUpPacketTest {
 
   @Test
   void aCutLinkIsWaitedForOnlyUntilItsAgentsCallItSilent() {
-    Bench bench = start(FormatLevel.SUPPORTED);
+    Bench bench = start();
     cut(bench);
     commit(bench);
     bench.run(9_000);
@@ -139,7 +136,7 @@ class HeldUpPacketTest {
   /** So the tenants that move off it needn't wait for the room of their old paths. */
   @Test
   void aLinkThatHasLostItsCarrierIsNotWaitedForThoughItsSwitchesAre() {
-    Bench bench = start(FormatLevel.SUPPORTED);
+    Bench bench = start();
     cut(bench);
     commit(bench);
     bench.pause(ROW.get(2), 3_000);
@@ -156,7 +153,7 @@ class HeldUpPacketTest {
   /** Its agents go on calling it wrong, and never silent, until a right cable answers. */
   @Test
   void aWrongCableThatWasPulledOutIsNotWaitedFor() {
-    Bench bench = start(FormatLevel.SUPPORTED);
+    Bench bench = start();
     cut(bench);
     commit(bench);
 
@@ -170,7 +167,7 @@ class HeldUpPacketTest {
   /** It has room for two versions of those 40 rules, and its agents never own up to the cut. */
   @Test
   void besideACutLinkACommitGetsItsRoomAfterTwelveSecondsAndNoSooner() {
-    Bench bench = start(FormatLevel.SUPPORTED);
+    Bench bench = start();
     assertThat(bench.await(submit(bench, swapForty(0), Stage.COLLECTED)).hasCommitted()).isTrue();
     cut(bench);
     bench.await(submit(bench, swapForty(1), Stage.IN_FORCE));
@@ -186,7 +183,7 @@ class HeldUpPacketTest {
 
   @Test
   void aCutLinkKeepsNoCommitFromItsRow() {
-    Bench bench = start(FormatLevel.SUPPORTED);
+    Bench bench = start();
     cut(bench);
     var calls = new ArrayList<CallId>();
 
@@ -209,7 +206,7 @@ class HeldUpPacketTest {
     return change;
   }
 
-  private Bench start(int level) {
+  private Bench start() {
     var fabric = new Fabric.Builder();
     var policy = new Change.Builder();
     ROW.forEach(id -> fabric.add(id, 100, false));
@@ -219,7 +216,7 @@ class HeldUpPacketTest {
       fabric.link(new Port(ROW.get(link), ON), new Port(ROW.get(link + 1), BACK), false);
       policy.put(ROW.get(link), new Rule(1, Match.ALL, onwards));
     }
-    var bench = new Bench(level, fabric.build(), CoreSettings.DEFAULT, 0, 0, 0);
+    var bench = new Bench(fabric.build());
     IntStream.range(0, ROW.size() - 1).forEach(link -> delay(bench, link, 0));
     ROW.forEach(bench::disconnect);
     ROW.forEach(bench::connect);

@@ -48,10 +48,6 @@ class KeptRowsTest extends ThreeSwitches {
 
     bench.run(4_000);
 
-    assertAllAreBack();
-  }
-
-  void assertAllAreBack() {
     assertThat(bench.ledger().use(CORE).tenants()).as("tenants").isEqualTo(1 + LEAVERS.size());
   }
 

@@ -6,19 +6,18 @@ import dev.hitless.controller.core.event.CallId;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Rule;
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Stage;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LongPathTest {
   @ParameterizedTest
-  @CsvSource({"5, 6", "5, 12", "6, 12"})
-  void aVersionOutlastsAShortPauseOfEachSwitchAndThenALongOne(int level, int links) {
-    var row = new Row(level, links);
+  @ValueSource(ints = {6, 12})
+  void aVersionOutlastsAShortPauseOfEachSwitchAndThenALongOne(int links) {
+    var row = new Row(links);
 
     for (int shortMs = 40; shortMs <= 280; shortMs += 40) {
       row.commit();
@@ -32,7 +31,7 @@ class LongPathTest {
   /** No search through so many rules would fit on a deciding thread. */
   @Test
   void soDoesThatOfALargeTenant() {
-    var row = new Row(FormatLevel.SUPPORTED, 12);
+    var row = new Row(12);
     var many = new Change.Builder();
     for (int address = 1; address < Row.ROOM - 100; address++) {
       many.put(row.switches.getFirst(), new Rule(1, Row.to(address), Action.DROP));
@@ -47,7 +46,7 @@ class LongPathTest {
 
   @Test
   void twelveLinksDrainWithinASecond() {
-    var row = new Row(FormatLevel.SUPPORTED, 12);
+    var row = new Row(12);
 
     row.commit();
     row.bench.run(1_000);
@@ -58,7 +57,7 @@ class LongPathTest {
   /** It takes over 2 s to drain, and the last switch has room for two versions of 40 rules. */
   @Test
   void aVeryLongPathKeepsNoCommitFromItsRoom() {
-    var row = new Row(FormatLevel.SUPPORTED, 70);
+    var row = new Row(70);
     var calls = new ArrayList<CallId>();
 
     for (int i = 0; i < 5; i++) {

@@ -3,7 +3,6 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
-import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.work.JobScheduler;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.state.Tenant;
@@ -15,7 +14,6 @@ import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
@@ -85,21 +83,6 @@ class NetworkCommitTest {
             .getPreview()
             .getPeaks(0);
     assertThat(List.of(next.getAdded(), next.getRemoved())).containsExactly(2, 1);
-  }
-
-  @Test
-  void noRuleGuessesAClientByItsPortUntilSwitchesMarkWhoOpened() {
-    for (int level : List.of(FormatLevel.THIRD_RELEASE, FormatLevel.FOURTH_RELEASE)) {
-      var cluster = new Bench(level, Bench.oneSwitch(), CoreSettings.DEFAULT, 0, 0, 0);
-      Call.Builder open = file(FILE.replace("443", "49152-65535, replies: true"));
-      cluster.await(cluster.call(cluster.controllers.firstKey(), open));
-
-      Slice made = cluster.ledger().tenant(SHOP).orElseThrow().committed().sliceOn(Bench.LEAF);
-      assertThat(made.tracksConnections()).isTrue();
-      assertThat(made.rules().toString().contains("srcPort=32768"))
-          .as("at level %d", level)
-          .isEqualTo(level == FormatLevel.FOURTH_RELEASE);
-    }
   }
 
   @Test

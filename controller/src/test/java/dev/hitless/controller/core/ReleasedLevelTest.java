@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class ReleasedLevelTest extends ThreeSwitches {
   @Override
   int level() {
-    return FormatLevel.THIRD_RELEASE;
+    return FormatLevel.LOWEST;
   }
 
   @Test

@@ -5,81 +5,55 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.controller.core.event.Event;
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Setting;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
 /** A restore revokes the ledger's tokens, but for those that are to be kept. */
-class RestoreTokensTest {
+class RestoreTokensTest extends ThreeSwitches {
   private static final int TOKENS = 20;
 
-  private abstract static class Held extends ThreeSwitches {
-    @BeforeEach
-    void makeTokensAndHold() {
-      for (int each = 0; each < TOKENS; each++) {
-        var token =
-            Setting.newBuilder().setKey("token/" + each).setValue(ByteString.copyFromUtf8("x"));
-        bench.await(bench.administer(AdminRecord.newBuilder().setSetting(token)));
-      }
-      bench.tellAll(new Event.StartedByForce());
-      bench.run(1_000);
+  @BeforeEach
+  void makeTokensAndHold() {
+    for (int each = 0; each < TOKENS; each++) {
+      var token =
+          Setting.newBuilder().setKey("token/" + each).setValue(ByteString.copyFromUtf8("x"));
+      bench.await(bench.administer(AdminRecord.newBuilder().setSetting(token)));
     }
-
-    CallId confirm() {
-      var accept = AcceptLedger.newBuilder().setRevokeUnder("token/").addKeptTokens("token/7");
-      return bench.administer(AdminRecord.newBuilder().setAcceptLedger(accept));
-    }
-
-    Set<String> tokens() {
-      return bench.ledger().settingKeysUnder("token/");
-    }
+    bench.tellAll(new Event.StartedByForce());
+    bench.run(1_000);
   }
 
-  @Nested
-  class InOneRecord extends Held {
-    @Test
-    void noTokenGoesBeforeTheLedgerIsAccepted() {
-      CallId confirm = confirm();
-      bench.runUntil(() -> tokens().size() < TOKENS);
-
-      assertThat(bench.ledger().quarantines().isRestoring()).isTrue();
-      assertThat(tokens()).containsExactly("token/7");
-      bench.disconnect(WEST);
-      assertThat(bench.await(confirm).hasDone()).isTrue();
-    }
-
-    @Test
-    void aConfirmationThatIsRefusedRevokesNone() {
-      bench.disconnect(WEST);
-
-      assertThat(bench.await(confirm()).getRefused().getMessage())
-          .contains("west")
-          .doesNotContain("revoked");
-      assertThat(tokens()).hasSize(TOKENS);
-    }
+  CallId confirm() {
+    var accept = AcceptLedger.newBuilder().setRevokeUnder("token/").addKeptTokens("token/7");
+    return bench.administer(AdminRecord.newBuilder().setAcceptLedger(accept));
   }
 
-  @Nested
-  class AtTheLevelBefore extends Held {
-    @Override
-    int level() {
-      return FormatLevel.SECOND_RELEASE;
-    }
+  Set<String> tokens() {
+    return bench.ledger().settingKeysUnder("token/");
+  }
 
-    @Test
-    void aRestoreThatIsRefusedHalfWaySaysThatItHasRevokedTokens() {
-      CallId confirm = confirm();
-      bench.runUntil(() -> tokens().size() < TOKENS);
+  @Test
+  void noTokenGoesBeforeTheLedgerIsAccepted() {
+    CallId confirm = confirm();
+    bench.runUntil(() -> tokens().size() < TOKENS);
 
-      bench.disconnect(WEST);
+    assertThat(bench.ledger().quarantines().isRestoring()).isTrue();
+    assertThat(tokens()).containsExactly("token/7");
+    bench.disconnect(WEST);
+    assertThat(bench.await(confirm).hasDone()).isTrue();
+  }
 
-      assertThat(bench.await(confirm).getRefused().getMessage()).contains("west", "stay revoked");
-      assertThat(bench.await(confirm()).getRefused().getMessage()).contains("west", "stay revoked");
-    }
+  @Test
+  void aConfirmationThatIsRefusedRevokesNone() {
+    bench.disconnect(WEST);
+
+    assertThat(bench.await(confirm()).getRefused().getMessage())
+        .contains("west")
+        .doesNotContain("revoked");
+    assertThat(tokens()).hasSize(TOKENS);
   }
 }

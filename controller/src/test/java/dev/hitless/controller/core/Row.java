@@ -3,7 +3,6 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
-import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
@@ -29,7 +28,7 @@ final class Row {
   final Bench bench;
   private int requests;
 
-  Row(int level, int links) {
+  Row(int links) {
     switches = IntStream.rangeClosed(0, links).mapToObj(i -> new SwitchId("s" + i)).toList();
     var fabric = new Fabric.Builder();
     switches.forEach(id -> fabric.add(id, id.equals(switches.getFirst()) ? ROOM : 100, false));
@@ -40,7 +39,7 @@ final class Row {
       fabric.link(new Port(switches.get(link), ON), new Port(switches.get(link + 1), BACK), false);
       policy.put(switches.get(link), new Rule(1, to(0), onwards));
     }
-    bench = new Bench(level, fabric.build(), CoreSettings.DEFAULT, 0, 0, 0);
+    bench = new Bench(fabric.build());
     for (int link = 0; link < links; link++) {
       bench.agent(switches.get(link)).linkDelaysMs.put(ON, 0L);
       bench.agent(switches.get(link + 1)).linkDelaysMs.put(BACK, 0L);

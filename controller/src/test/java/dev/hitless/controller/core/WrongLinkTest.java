@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.controller.core.event.Event;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
@@ -213,17 +212,6 @@ class WrongLinkTest extends ThreeSwitches {
 
     say(EAST, Cabling.newBuilder().setEarly(true));
     assertThat(deny(CORE).getCommitted().getStage()).isEqualTo(Stage.IN_FORCE);
-  }
-
-  @Test
-  void theOnlyAgentThatHasHeardASwitchCannotPutItOutOfReach() {
-    say(CORE, Cabling.newBuilder());
-    say(WEST, answered().addLinks(otherInstance(49, 1)));
-
-    Answer answer = deny(CORE);
-
-    KnownBug.shows(
-        "K5", "not cabled", () -> assertThat(answer.getRefused().getMessage()).isEmpty());
   }
 
   @Test

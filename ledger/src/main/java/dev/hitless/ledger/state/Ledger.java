@@ -555,9 +555,14 @@ public final class Ledger {
     return 0;
   }
 
-  /** At the first release's level this build only replays what that one decided. */
+  /** Below its lowest level this build only replays what earlier releases decided. */
   public boolean isTooOldToCommit() {
-    return ownership.level() == FormatLevel.FIRST_RELEASE;
+    return FormatLevel.isTooOld(ownership.level());
+  }
+
+  /** Whether each replica holds the cluster after a forced start, with no record proposed. */
+  public boolean holdsByItself() {
+    return has(Feature.AUTOMATIC_HOLD);
   }
 
   public boolean has(Feature feature) {

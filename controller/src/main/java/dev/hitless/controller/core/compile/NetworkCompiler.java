@@ -2,7 +2,6 @@ package dev.hitless.controller.core.compile;
 
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Blocker;
-import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.network.apply.CompiledPolicies;
 import dev.hitless.network.apply.CopyMark;
@@ -21,7 +20,6 @@ import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.FabricSpecs;
-import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
@@ -57,14 +55,6 @@ public final class NetworkCompiler {
     }
   }
 
-  public static Call atLevelOf(Ledger ledger, Call call) {
-    return !call.hasCompile() || ledger.has(Feature.MARKED_CONNECTIONS)
-        ? call
-        : call.toBuilder()
-            .setCompile(call.getCompile().toBuilder().setUnmarkedConnections(true))
-            .build();
-  }
-
   public static FileCommit compile(Call call, Fabric fabric, Tenant tenant, TenantState state) {
     Compile how = call.getCompile();
 
@@ -76,8 +66,7 @@ public final class NetworkCompiler {
     String name = how.getFileName().isEmpty() ? "network" : how.getFileName();
     String text = how.getAgain() ? state.file() : call.getProvenance().getSource();
     try {
-      Network read = NetworkReader.read(name, text);
-      Network network = how.getUnmarkedConnections() ? read.belowLevel7() : read;
+      Network network = NetworkReader.read(name, text);
       if (!network.tenant().equals(tenant.id())) {
         throw network
             .start()

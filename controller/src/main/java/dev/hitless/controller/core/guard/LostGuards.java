@@ -3,7 +3,7 @@ package dev.hitless.controller.core.guard;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
-import dev.hitless.protocol.Feature;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.GuardSpecs;
 import dev.hitless.wire.agent.Guard;
 import dev.hitless.wire.agent.Hello;
@@ -43,9 +43,7 @@ public final class LostGuards {
         .map(hello -> new Shown(hello.getGuardsList(), isLost(hello.getMark())))
         .distinct()
         .forEach(this::see);
-    if (!ledger.has(Feature.LATEST_GUARDS_FIRST)) {
-      recorded.forEach(guard -> kept.put(guard.getName(), guard));
-    }
+
     long latest = lastSeen.values().stream().max(Long::compare).orElse(0L);
     lastSeen.entrySet().stream()
         .sorted(
@@ -144,7 +142,7 @@ public final class LostGuards {
   /** The names of the ledger's guards that make way for those. */
   public List<String> lifted() {
     return recorded.stream()
-        .filter(guard -> ledger.has(Feature.LATEST_GUARDS_FIRST) && !kept.containsValue(guard))
+        .filter(guard -> !kept.containsValue(guard))
         .map(Guard::getName)
         .toList();
   }
@@ -163,7 +161,7 @@ public final class LostGuards {
               .anyMatch(number -> ledger.nameOf(new TenantNumber(number)).isEmpty())) {
         warnings.add(
             "The guard %s is from before format level %d, and will not cover the tenants that this ledger lacks. Add it again once they exist."
-                .formatted(guard.getName(), Feature.NAMES_IN_GUARDS.since()));
+                .formatted(guard.getName(), FormatLevel.FOURTH_RELEASE));
       }
     }
     return warnings;

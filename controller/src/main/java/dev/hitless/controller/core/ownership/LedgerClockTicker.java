@@ -3,7 +3,6 @@ package dev.hitless.controller.core.ownership;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.ledger.state.LedgerClock;
-import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Tick;
 
@@ -34,10 +33,7 @@ public final class LedgerClockTicker {
       proposing = true;
       replica.propose(
           LedgerRecord.newBuilder()
-              .setTick(
-                  Tick.newBuilder()
-                      .setReadAgeMs(seenAgeMs)
-                      .setOnlyVoter(isOnlyVoter && replica.ledger().has(Feature.LONE_VOTER_TICKS))),
+              .setTick(Tick.newBuilder().setReadAgeMs(seenAgeMs).setOnlyVoter(isOnlyVoter)),
           _ -> proposing = false);
     }
   }

@@ -6,7 +6,6 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
-import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Highest;
@@ -52,7 +51,7 @@ public final class RestorePlanner {
   /** Why a ledger with a {@link #lostLevel} is not accepted. */
   public static String whyLevelIsLost(int level) {
     return "This ledger is from before the format level was raised, and the switches are not. Raise it again first: hitless cluster raise-level --to "
-        + level;
+        + Math.max(level, FormatLevel.LOWEST);
   }
 
   /** What to do with an operator's confirmation. */
@@ -275,8 +274,7 @@ public final class RestorePlanner {
   private boolean isStillLinked(Quarantine quarantine, List<String> without) {
     var id = new SwitchId(quarantine.getSwitch());
     List<Port> farEnds = farEnds(id, without);
-    return ledger.has(Feature.SAFE_RESTORE)
-        && quarantine.getReason() == Quarantine.Reason.UNKNOWN_MARK
+    return quarantine.getReason() == Quarantine.Reason.UNKNOWN_MARK
         && ledger.distrusts(id)
         && !ledger.isolatedSwitches().contains(id)
         && isAsItSaid(id)
@@ -367,7 +365,7 @@ public final class RestorePlanner {
 
   /** What an earlier restore has left out stays out. */
   private boolean restoresSpines() {
-    return ledger.has(Feature.RESTORED_SPINES) && lostRestores() == 0;
+    return lostRestores() == 0;
   }
 
   private long lostRestores() {

@@ -8,7 +8,6 @@ import dev.hitless.ledger.state.Blocker;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
-import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.ConfirmWindow;
 import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.ledger.Provenance;
@@ -63,9 +62,7 @@ final class ConfirmTimer {
     nextRollbackMs = out.nowMs() + ROLLBACK_TIMEOUT_MS;
     out.count(CoreCounters.Name.AUTOMATIC_ROLLBACKS);
     Call.Builder call = callFor(rollback, tenant);
-    if (replica.ledger().has(Feature.AUDIT_IN_RECORDS)) {
-      call.getProvenanceBuilder().getCallerBuilder().setController(replica.self().value());
-    }
+    call.getProvenanceBuilder().getCallerBuilder().setController(replica.self().value());
     return Optional.of(call.build());
   }
 

@@ -16,7 +16,6 @@ import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.DigestKeys;
-import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.agent.Declined;
 import dev.hitless.wire.agent.ListSlices;
@@ -247,16 +246,13 @@ final class SliceWriter {
   }
 
   private boolean hasSilentLeftovers() {
-    return replica.ledger().has(Feature.SILENT_LEFTOVERS)
-        && !tenant.leftovers().stream().allMatch(sessions::isUp);
+    return !tenant.leftovers().stream().allMatch(sessions::isUp);
   }
 
   /** An eviction distrusts a switch too, but loses no commit. */
   private boolean mayHoldLostHistory(SwitchId id) {
     Ledger ledger = replica.ledger();
-    return ledger.has(Feature.PASSED_PORTS)
-        && ledger.distrusts(id)
-        && !ledger.isolatedSwitches().contains(id);
+    return ledger.distrusts(id) && !ledger.isolatedSwitches().contains(id);
   }
 
   private void send(SliceProgress sliceProgress, Round round) {

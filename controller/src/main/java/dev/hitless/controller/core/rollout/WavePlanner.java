@@ -16,7 +16,6 @@ import dev.hitless.policy.Edit;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.WorkBudget;
-import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.Step;
@@ -129,7 +128,7 @@ final class WavePlanner {
 
   /** Only a wave's last step opens a window. */
   private void noteOvertaken(Step.Builder last, Collection<PendingCommit> requests, Tenant tenant) {
-    if (last.getConfirmWithinMs() != 0 && replica.ledger().has(Feature.OVERTAKEN_COMMITS)) {
+    if (last.getConfirmWithinMs() != 0) {
       last.addAllOvertaken(overtakenBy(last.getRequestId(), requests, tenant));
     }
   }
@@ -490,10 +489,7 @@ final class WavePlanner {
         .setDeadlineMs(replica.clocks().toAgreedMs(pendingCommit.deadlineMs()))
         .setDifference(edits.packed())
         .setProvenance(edits.provenance())
-        .setRevives(
-            call.getRollbackTo() != 0
-                && !edits.provenance().getDeletes()
-                && replica.ledger().has(Feature.EMPTY_RETURNS))
+        .setRevives(call.getRollbackTo() != 0 && !edits.provenance().getDeletes())
         .setConfirmWithinMs(call.getConfirmWithinMs());
   }
 }

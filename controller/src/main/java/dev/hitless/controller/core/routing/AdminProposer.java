@@ -20,7 +20,6 @@ import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
-import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.LinkFaults;
 import dev.hitless.wire.api.LinkStatus;
 import dev.hitless.wire.ledger.AcceptLedger;
@@ -28,7 +27,6 @@ import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Refusal;
-import dev.hitless.wire.ledger.Setting;
 import dev.hitless.wire.ledger.SwitchesReady;
 import dev.hitless.wire.peer.Answer;
 import java.util.ArrayDeque;
@@ -151,7 +149,7 @@ public final class AdminProposer {
   }
 
   private boolean canBeCutOff(SwitchId id) {
-    return replica.ledger().has(Feature.CUT_OFFS) && replica.ledger().isInTheWay(id);
+    return replica.ledger().isInTheWay(id);
   }
 
   public void onStartedByForce() {
@@ -212,24 +210,14 @@ public final class AdminProposer {
       return;
     }
     AcceptLedger request = queued.change().getAcceptLedger();
-    boolean revokesFirst =
-        request.hasRevokeUnder() && !replica.ledger().has(Feature.RESTORE_IN_ONE_RECORD);
-    Optional<String> token = revokesFirst ? nextToRevoke(request) : Optional.empty();
+
     List<String> without = request.getWithoutList();
     switch (acceptance().decide(without, replica.incarnation())) {
-      case RestorePlanner.Skip _ when token.isPresent() -> revokeFor(queued, token.get());
       case RestorePlanner.Skip(AcceptLedger record) ->
           proposeFor(
-              queued,
-              queued.change().toBuilder()
-                  .setAcceptLedger(revokesFirst ? record : revoking(record, request)));
+              queued, queued.change().toBuilder().setAcceptLedger(revoking(record, request)));
       case RestorePlanner.UnderWay _ -> reply(queue.remove().id(), CallAnswers.DONE);
-      case RestorePlanner.Refuse(String why) ->
-          refuseFirst(
-              revokesFirst
-                  ? "any tokens that a confirmation has revoked so far stay revoked (hitless token list), but "
-                      + why
-                  : why);
+      case RestorePlanner.Refuse(String why) -> refuseFirst(why);
     }
   }
 
@@ -243,20 +231,6 @@ public final class AdminProposer {
             .build();
   }
 
-  /**
-   * The acceptance names the revision at which none was left, so it can't miss a token that is made
-   * meanwhile. A repeated one leaves alone what the first one kept.
-   */
-  private Optional<String> nextToRevoke(AcceptLedger request) {
-    if (replica.ledger().quarantines().isRestoring()) {
-      return Optional.empty();
-    }
-    Set<String> kept = Set.copyOf(request.getKeptTokensList());
-    return replica.ledger().settingKeysUnder(request.getRevokeUnder()).stream()
-        .filter(key -> !kept.contains(key))
-        .findFirst();
-  }
-
   /** The call may have been let in before a restore that has since revoked its maker. */
   private void makeToken(Queued queued) {
     if (replica.ledger().lacksToken(queued.change().getSetting().getMakerKey())) {
@@ -266,22 +240,6 @@ public final class AdminProposer {
       change.getSettingBuilder().clearMakerKey();
       proposeFor(queued, change);
     }
-  }
-
-  /** It is a part of the call, and so is not made once another attempt has the outcome. */
-  private void revokeFor(Queued queued, String tokenKey) {
-    var part = queued.change().toBuilder().setSetting(Setting.newBuilder().setKey(tokenKey));
-    if (part.hasCall()) {
-      part.getCallBuilder().clearState();
-    }
-    propose(
-        part,
-        queued.endMs(),
-        applied -> {
-          if (applied instanceof Applied.Noted) {
-            onApplied(queued, applied);
-          }
-        });
   }
 
   private RestorePlanner acceptance() {
@@ -323,7 +281,7 @@ public final class AdminProposer {
     if (change.hasPutFabric()) {
       change.getPutFabricBuilder().setKeepsLastPaths(true);
     }
-    // The ledger refuses it too, but a replica of an earlier build of this level would not.
+    // The ledger checks this too, but doesn't know which links are down.
     replica
         .ledger()
         .lastPathTakenBy(change.getPutFabric(), this::unusableLinks)

@@ -371,7 +371,7 @@ public final class AgentSessions {
   public void onRebound(List<SwitchId> rebound) {
     Ledger ledger = replica.ledger();
     cablingReports.onLedgerChanged();
-    if (!SurveyScheduler.provesLinks(ledger)) {
+    if (ledger.isTooOldToCommit()) {
       return;
     }
     var news = new LinkedHashMap<AgentSession, Neighbour.Builder>();
@@ -533,6 +533,7 @@ public final class AgentSessions {
     setOpen(agentSession, access == QuarantineRecorder.Access.ALL && !agentSession.withheld);
     if (access == QuarantineRecorder.Access.RELEASE
         && !quarantines.isHeld()
+        && !replica.ledger().isTooOldToCommit()
         && !agentSession.releaseSent) {
       release(agentSession);
     }

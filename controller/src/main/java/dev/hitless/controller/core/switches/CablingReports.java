@@ -52,7 +52,7 @@ public final class CablingReports {
 
   private final SortedSet<SwitchId> awaitingProof = new TreeSet<>();
 
-  /** Those of them that wait for as long as it takes, as they do from format level 6. */
+  /** Those of them that wait for as long as it takes. */
   private final Set<SwitchId> unplaced = new HashSet<>();
 
   /** By switch, the ports of its links that are closed for want of an answer. */

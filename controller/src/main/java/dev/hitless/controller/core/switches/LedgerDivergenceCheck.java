@@ -4,7 +4,6 @@ import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.protocol.Feature;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.ledger.Quarantine;
@@ -28,7 +27,7 @@ final class LedgerDivergenceCheck {
       return Optional.of(
           found
               .setReason(Quarantine.Reason.OTHER_CLUSTER)
-              .setUnsealed(ledger.has(Feature.SEALED_MARKS))
+              .setUnsealed(true)
               .setEvidence(
                   "its tables belong to cluster %s, and this is cluster %s"
                       .formatted(cluster, ledger.clusterId()))
@@ -45,9 +44,7 @@ final class LedgerDivergenceCheck {
                       Long.toUnsignedString(mark.getPosition()),
                       new Epoch(mark.getEpoch())));
       if (!ledger.quarantines().isGivenUp(mark)) {
-        if (ledger.has(Feature.SAFE_RESTORE)) {
-          found.setHighestVersion(hello.getHighest().getVersion());
-        }
+        found.setHighestVersion(hello.getHighest().getVersion());
         if (ledger.disowns(mark, new SwitchId(hello.getSwitch()))) {
           found
               .setUnsealed(true)
@@ -74,8 +71,7 @@ final class LedgerDivergenceCheck {
   /** That of the tables, unless only the agent's disk shows a loss. */
   private static Mark markToJudge(Hello hello, Ledger ledger) {
     Mark told = hello.getWitnessed().getLatest();
-    return ledger.has(Feature.AGENTS_AS_WITNESSES)
-            && isLost(told, ledger)
+    return isLost(told, ledger)
             && !isLost(hello.getMark(), ledger)
             && !ledger.disowns(told, new SwitchId(hello.getSwitch()))
         ? told

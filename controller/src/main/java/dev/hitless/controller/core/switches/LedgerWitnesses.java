@@ -7,7 +7,6 @@ import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
-import dev.hitless.protocol.Feature;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.peer.Unwitnessed;
@@ -76,7 +75,7 @@ public final class LedgerWitnesses {
    */
   public void onAdvanced(Applied.Advanced advanced, Predicate<SwitchId> isUp) {
     Ledger ledger = replica.ledger();
-    if (ledger.has(Feature.AGENTS_AS_WITNESSES) && replica.owns(advanced.tenant())) {
+    if (replica.owns(advanced.tenant())) {
       Tenant tenant = ledger.tenantOrUnborn(advanced.tenant());
       if (tenant.inForce().isBefore(tenant.version())
           && (!tenant.pins().isEmpty()
@@ -106,9 +105,7 @@ public final class LedgerWitnesses {
     boolean isOlder =
         ledger.quarantines().isGivenUp(since)
             || (ledger.marks().includes(since) && since.getPosition() <= positionAtStart);
-    return ledger.has(Feature.AGENTS_AS_WITNESSES)
-        && hello.hasWitnessed()
-        && !(hello.getWitnessed().hasSince() && isOlder);
+    return hello.hasWitnessed() && !(hello.getWitnessed().hasSince() && isOlder);
   }
 
   /** The ledger has whatever that hello has shown. Returns whether that is news. */

@@ -249,11 +249,10 @@ public final class LinkDrains {
   }
 
   private boolean canAskAt(SwitchId id) {
-    return SurveyScheduler.provesLinks(replica.ledger())
-        && reachable
-            .apply(id)
-            .filter(agentSession -> agentSession.hello.getDrainsLinks())
-            .isPresent();
+    return reachable
+        .apply(id)
+        .filter(agentSession -> agentSession.hello.getDrainsLinks())
+        .isPresent();
   }
 
   private void ask(Watermark.OfLinks links) {
@@ -319,7 +318,6 @@ public final class LinkDrains {
     }
   }
 
-  /** An agent of the release before reports each link by itself, whatever it was told. */
   void onDrained(SwitchId from, Drained drained) {
     out.count(CoreCounters.Name.GRACE_REPORTS);
     List<Watermark> together =

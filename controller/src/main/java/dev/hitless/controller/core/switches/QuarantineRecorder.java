@@ -4,7 +4,6 @@ import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Quarantines;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.LedgerRecord;
@@ -110,9 +109,7 @@ public final class QuarantineRecorder {
   }
 
   private int agreeingCount() {
-    if (!replica.ledger().has(Feature.SEALED_MARKS)) {
-      return 0;
-    }
+
     return agentsHaveGathered ? agreeing.size() : Integer.MAX_VALUE;
   }
 

@@ -11,7 +11,6 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.DigestKeys;
-import dev.hitless.protocol.Feature;
 import dev.hitless.wire.agent.Cable;
 import dev.hitless.wire.agent.GuardSet;
 import dev.hitless.wire.agent.Order;
@@ -117,20 +116,14 @@ public final class SurveyScheduler {
                 .map(Map.Entry::getKey)
                 .toList())
         .addAllCables(
-            provesLinks(ledger)
-                ? spec.links().entrySet().stream()
-                    .map(link -> cable(link.getKey(), link.getValue().peer(), ledger))
-                    .toList()
-                : List.of())
+            spec.links().entrySet().stream()
+                .map(link -> cable(link.getKey(), link.getValue().peer(), ledger))
+                .toList())
         .setLevel(ledger.ownership().level())
-        .setTurnsBfd(ledger.has(Feature.TURNED_BFD) && !ledger.fabric().labels().isEmpty())
+        .setTurnsBfd(!ledger.fabric().labels().isEmpty())
         .setCapacity(spec.capacity())
         .setGuards(ledger.guards())
         .setDigestKey(DigestKeys.write(ledger.digestKey(switchId)));
-  }
-
-  static boolean provesLinks(Ledger ledger) {
-    return ledger.has(Feature.LINK_PROOFS);
   }
 
   static Cable cable(int port, Port farEnd, Ledger ledger) {
@@ -230,7 +223,9 @@ public final class SurveyScheduler {
     boolean isRecent =
         !agentSession.surveyedEpoch.isBefore(neededEpoch)
             && !epoch.isBefore(agentSession.surveyedEpoch);
-    if (!agentSession.open || (isRecent && agentSession.surveyedRevision == revision)) {
+    if (!agentSession.open
+        || ledger.isTooOldToCommit()
+        || (isRecent && agentSession.surveyedRevision == revision)) {
       return;
     }
     agentSession.surveyedEpoch = epoch;

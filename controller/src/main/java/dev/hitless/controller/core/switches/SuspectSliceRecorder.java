@@ -6,7 +6,6 @@ import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.WrongSwitches;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.DoubtRecord;
 import dev.hitless.wire.ledger.LedgerRecord;
 import java.util.Collections;
@@ -62,7 +61,7 @@ public final class SuspectSliceRecorder {
     wrongSinceMs.keySet().retainAll(firm.keySet());
     alarmed.retainAll(firm.keySet());
     firm.keySet().forEach(this::alarmIfLasting);
-    if (!proposing && isRecording()) {
+    if (!proposing) {
       recordChanges(firm);
     }
     sessions.suspectSlices().unrecorded().age().forEach(sessions::surveyAgain);
@@ -72,10 +71,6 @@ public final class SuspectSliceRecorder {
       nextSurveyMs = out.nowMs() + RESURVEY_MS;
       sessions.suspectSlices().firmElsewhere().forEach(sessions::surveyAgain);
     }
-  }
-
-  private boolean isRecording() {
-    return replica.ledger().has(Feature.RECORDED_SUSPECTS);
   }
 
   private void recordChanges(SortedMap<SwitchId, SortedSet<Integer>> firm) {
@@ -117,10 +112,8 @@ public final class SuspectSliceRecorder {
           "%s was found to hold wrong rules, and has not confirmed a repair. Commits of tenants with rules there stay COMMITTED. Bring it back, or "
               .formatted(id);
       String wayOut =
-          isRecording()
-              ? "close its links to all tenants' packets, also if it is evicted already: hitless switch evict "
-                  + id
-              : "move them off";
+          "close its links to all tenants' packets, also if it is evicted already: hitless switch evict "
+              + id;
       out.emit(new Effect.Alarm(why + wayOut, Optional.empty()));
     }
   }

@@ -42,6 +42,8 @@ public final class SwitchState {
     LINKS_UNPROVEN(),
     /** The whole cluster is, until an operator resumes or restores it. */
     HELD(NO_ORDERS, BLOCKS_COMMITS),
+    /** The cluster's format level is too low for this release, until an operator raises it. */
+    LEVEL_TOO_LOW(NO_ORDERS),
     /** No stream of its agent is open. */
     DISCONNECTED(NO_ORDERS, BLOCKS_COMMITS),
     /** Nor is one now, but a new agent has claimed it and will say hello in a moment. */
@@ -100,6 +102,7 @@ public final class SwitchState {
       case UNPLACED -> sessions.cablingReports().isUnplaced(id) && !ledger.quarantines().isHeld();
       case LINKS_UNPROVEN -> !sessions.cablingReports().unprovenAt(id).isEmpty();
       case HELD -> sessions.quarantines().isHeld();
+      case LEVEL_TOO_LOW -> ledger.isTooOldToCommit();
       case DISCONNECTED -> !sessions.isOpen(id) && !sessions.upgrades().includes(id);
       case AGENT_UPGRADING -> !sessions.isOpen(id) && sessions.upgrades().includes(id);
       case UNREADY -> ledger.isUnready(id);
@@ -137,7 +140,8 @@ public final class SwitchState {
           Optional.of(
               "nothing has answered on the links at ports %s of %s, which are closed%s"
                   .formatted(new TreeSet<>(sessions.cablingReports().unprovenAt(id)), id, advice));
-      case HELD, DISCONNECTED, AGENT_UPGRADING, UNREADY, CLOSING_LINKS, EVICTED -> Optional.empty();
+      case HELD, LEVEL_TOO_LOW, DISCONNECTED, AGENT_UPGRADING, UNREADY, CLOSING_LINKS, EVICTED ->
+          Optional.empty();
     };
   }
 }

@@ -15,7 +15,6 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
-import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.LinkFaults;
 import dev.hitless.wire.api.LinkStatus;
 import dev.hitless.wire.ledger.AdminRecord;
@@ -224,7 +223,7 @@ public final class Underlay {
     }
     wanted.removeIf(
         id -> ledger.fabric().labels().isTarget(id) || ledger.fabric().find(id).isEmpty());
-    if (!wanted.isEmpty() && ledger.has(Feature.UNDERLAY)) {
+    if (!wanted.isEmpty() && !ledger.isTooOldToCommit()) {
       var record = AdminRecord.newBuilder().setReadRevision(ledger.adminRevision());
       wanted.forEach(id -> record.getRouteToBuilder().addSwitches(id.value()));
       proposal = replica.propose(LedgerRecord.newBuilder().setAdmin(record), _ -> proposal = null);

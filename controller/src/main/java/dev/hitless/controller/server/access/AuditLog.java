@@ -7,10 +7,8 @@ import com.google.common.collect.Streams;
 import com.google.protobuf.util.Timestamps;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.OutcomeTrail;
-import dev.hitless.policy.TenantId;
 import dev.hitless.trust.PrivateFiles;
 import dev.hitless.wire.api.AuditEntry;
-import dev.hitless.wire.ledger.TrailEntry;
 import dev.hitless.wire.peer.AuditCopy;
 import dev.hitless.wire.peer.AuditCopy.Trail;
 import java.io.IOException;
@@ -202,17 +200,6 @@ public final class AuditLog implements AutoCloseable {
   /** Never blocks. The entry is written as soon as the disk can. */
   public void add(Trail trail, AuditEntry.Builder entry) {
     write(AuditCopy.newBuilder().setTrail(trail).setEntry(stamped(entry)).build());
-  }
-
-  /** Never blocks. For an automatic rollback that the ledger's trail lacks. */
-  public void rolledBack(TenantId tenant, String requestId, int version) {
-    var entry =
-        TrailEntry.newBuilder()
-            .setAuthor("hitless")
-            .setTenant(tenant.value())
-            .setRequestId(requestId);
-    entry.getOutcomeBuilder().setVersion(version);
-    add(Trail.CHANGES, OutcomeCopier.shown(entry.build()).toBuilder());
   }
 
   /** Never blocks. The result says when the denial may be answered, and if its entry is durable. */

@@ -312,8 +312,7 @@ public final class ControllerServer implements AutoCloseable {
     if (parts.log().wasStartedByForce()) {
       coreLoop.execute(ledgerListener::oweHoldIfNotAutomatic);
     }
-    coreLoop.connect(
-        new EffectExecutor(coreLoop, workers, parts, audit, metricsPage.meters(), logger));
+    coreLoop.connect(new EffectExecutor(coreLoop, workers, parts, metricsPage.meters(), logger));
     healthLoop.start(parts.log(), this::broadcast, onFatal);
     firstAdminWatch.start();
     lostRevocations.start();

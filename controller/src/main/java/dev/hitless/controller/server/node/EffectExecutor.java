@@ -4,7 +4,6 @@ import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.core.event.StreamId;
-import dev.hitless.controller.server.access.AuditLog;
 import dev.hitless.controller.server.loop.CoreLoop;
 import dev.hitless.controller.server.metrics.CommitTimes;
 import dev.hitless.controller.server.service.ServiceContext;
@@ -12,7 +11,6 @@ import dev.hitless.ledger.raft.Withdrawal;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.TenantId;
-import dev.hitless.protocol.Feature;
 import dev.hitless.wire.agent.TurnAway;
 import dev.hitless.wire.ledger.LedgerRecord;
 import io.micrometer.core.instrument.Counter;
@@ -30,7 +28,7 @@ final class EffectExecutor implements CoreLoop.Outside {
   private final CoreLoop coreLoop;
   private final WorkerThreads workers;
   private final ServiceContext parts;
-  private final AuditLog audit;
+
   private final Logger logger;
   private final Timer batches;
   private final Counter alarms;
@@ -40,13 +38,12 @@ final class EffectExecutor implements CoreLoop.Outside {
       CoreLoop coreLoop,
       WorkerThreads workers,
       ServiceContext parts,
-      AuditLog audit,
       MeterRegistry meters,
       Logger logger) {
     this.coreLoop = coreLoop;
     this.workers = workers;
     this.parts = parts;
-    this.audit = audit;
+
     this.logger = logger;
     alarms = Counter.builder("hitless.alarms").description("Alarms raised").register(meters);
     batches =
@@ -81,11 +78,8 @@ final class EffectExecutor implements CoreLoop.Outside {
       case Effect.Timed step -> parts.times().record(step);
       case Effect.LinkDown(String message) -> logger.warn("{}", message);
       case Effect.Moving(String why) -> logger.info("moving shards, because {}", why);
-      case Effect.RolledBack(TenantId tenant, String requestId, int version) -> {
-        if (!coreLoop.core().ledger().has(Feature.AUDIT_IN_RECORDS)) {
-          audit.rolledBack(tenant, requestId, version);
-        }
-      }
+      case Effect.RolledBack(TenantId tenant, String requestId, int version) ->
+          logger.info("{} is rolled back as version {}, by request {}", tenant, version, requestId);
       case Effect.Alarm alarm -> {
         logger.error("{}", alarm.message());
         parts.readiness().raise(alarm);

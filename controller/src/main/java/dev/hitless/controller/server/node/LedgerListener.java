@@ -17,7 +17,7 @@ import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.ClusterId;
-import dev.hitless.protocol.Feature;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.trust.RevocationList;
 import dev.hitless.trust.Revocations;
 import dev.hitless.wire.ledger.ForcedStart;
@@ -99,7 +99,7 @@ final class LedgerListener implements ReplicatedState {
    * operator has confirmed the restore, and hold the cluster again.
    */
   void oweHoldIfNotAutomatic() {
-    if (!coreLoop.core().ledger().has(Feature.AUTOMATIC_HOLD)) {
+    if (!coreLoop.core().ledger().holdsByItself()) {
       coreLoop.deliver(new Event.StartedByForce());
     }
   }
@@ -126,15 +126,14 @@ final class LedgerListener implements ReplicatedState {
     agents.receipts().checkWith(ledger.sealingKey());
     if (isCaughtUp) {
       revocations.follow(revoked);
-      if (Feature.REVOCATION_RECEIPTS.isOnAt(level)) {
-        agents.shareRevocations(
-            !ledger.quarantines().isHeld() || ledger.quarantines().isRestoring(),
-            ledger.reinstatements().stream()
-                .collect(
-                    toMap(
-                        each -> RevokedCertificates.serialOf(each.getKey()),
-                        Reinstatement::getRevision)));
-      }
+
+      agents.shareRevocations(
+          !ledger.quarantines().isHeld() || ledger.quarantines().isRestoring(),
+          ledger.reinstatements().stream()
+              .collect(
+                  toMap(
+                      each -> RevokedCertificates.serialOf(each.getKey()),
+                      Reinstatement::getRevision)));
       tokens.follow(ledger.settings());
       audit.follow(ledger);
       readiness.setAbandonedRollbacks(ledger.abandonedRollbacks().all());
@@ -172,7 +171,7 @@ final class LedgerListener implements ReplicatedState {
 
   @Override
   public boolean mayRecordPromises() {
-    return Feature.UNAIDED_RESTARTS.isOnAt(level);
+    return level >= FormatLevel.LOWEST;
   }
 
   @Override

@@ -7,7 +7,7 @@ import com.google.protobuf.Message;
 import dev.hitless.controller.server.access.Principal;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.api.RequestId;
-import dev.hitless.protocol.Feature;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.Sha256;
 import dev.hitless.wire.api.HandOverRequest;
 import dev.hitless.wire.api.PutFabricRequest;
@@ -59,6 +59,8 @@ final class AdminCalls {
   }
 
   private boolean areIdsKept() {
-    return parts.coreQueries().read(ledger -> ledger.has(Feature.ADMIN_REQUEST_IDS));
+    return parts
+        .coreQueries()
+        .read(ledger -> FormatLevel.keepsRequestIds(ledger.ownership().level()));
   }
 }

@@ -6,7 +6,6 @@ import dev.hitless.controller.server.access.RevokedCertificates;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.ledger.state.Ledger;
-import dev.hitless.protocol.Feature;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Receipt;
@@ -76,11 +75,9 @@ final class CertificateHandler {
             .setRevokedBy(call.caller().name())
             .setRevoked(Timestamps.now())
             .build();
-    if (coreQueries.read(ledger -> ledger.has(Feature.REVOCATION_RECEIPTS))) {
-      call.makePart(
-          storing(
-              Setting.newBuilder().setKey(OWED + serial).setValue(ByteString.copyFromUtf8("1"))));
-    }
+
+    call.makePart(
+        storing(Setting.newBuilder().setKey(OWED + serial).setValue(ByteString.copyFromUtf8("1"))));
     return call.make(
         storing(settingOf(serial).setValue(revoked.toByteString()).setRevokes(true)), revoked);
   }

@@ -15,7 +15,6 @@ import dev.hitless.controller.server.metrics.CommitTimes;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
-import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.protocol.Phases;
@@ -65,10 +64,7 @@ final class CommitHandler {
     long began = System.nanoTime();
     int level = levelFor(request);
     Call unnamed = CommitRequests.of(caller, request, level);
-    Call call =
-        Feature.AUDIT_IN_RECORDS.isOnAt(level) && !request.getValidateOnly()
-            ? AuditedCall.withCaller(unnamed)
-            : unnamed;
+    Call call = request.getValidateOnly() ? unnamed : AuditedCall.withCaller(unnamed);
     long mostListed =
         request.hasMostListed() ? Integer.toUnsignedLong(request.getMostListed()) : Long.MAX_VALUE;
     return () -> commit(caller, call, began, mostListed);
@@ -76,16 +72,16 @@ final class CommitHandler {
 
   /** A refusal for the level is final, so it can't rest on a replica that may be behind. */
   private int levelFor(CommitRequest request) {
-    int known = readiness.level();
+    int known = Math.max(readiness.level(), FormatLevel.LOWEST);
     return CommitRequests.needsHigherLevel(request, known).isPresent()
         ? CoreQueries.await(currentLevel.next(), CallExecutor.patienceFor(request))
         : known;
   }
 
   private CommitStatus commit(Principal caller, Call call, long began, long mostListed) {
-    // No refusal, since a controller of the first release may have made this very commit.
-    if (readiness.level() == FormatLevel.FIRST_RELEASE
-        && CoreQueries.await(currentLevel.next(), LATENESS) == FormatLevel.FIRST_RELEASE) {
+    // No refusal, since a controller of an earlier release may have made this very commit.
+    if (FormatLevel.isTooOld(readiness.level())
+        && FormatLevel.isTooOld(CoreQueries.await(currentLevel.next(), LATENESS))) {
       throw ProblemException.unfinished(FormatLevel.TOO_OLD_TO_COMMIT);
     }
     Answer answer = ask(coreQueries, caller, call);

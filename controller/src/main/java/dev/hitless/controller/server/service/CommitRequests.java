@@ -9,7 +9,6 @@ import dev.hitless.ledger.state.Rollback;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.TenantId;
-import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.Fingerprints;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.protocol.PolicyReader;
@@ -88,14 +87,7 @@ final class CommitRequests {
 
   /** Says which of its fields that level lacks. */
   static Optional<String> needsHigherLevel(CommitRequest request, int level) {
-    if (NetworkRequests.isOne(request) && !Feature.COMPILED_NETWORKS.isOnAt(level)) {
-      return Optional.of("a network needs format level " + Feature.COMPILED_NETWORKS.since());
-    } else if (request.getDeleteTenant() && !Feature.DELETED_TENANTS.isOnAt(level)) {
-      return Optional.of("deleteTenant needs format level " + Feature.DELETED_TENANTS.since());
-    } else if (isRerouted(request) && !Feature.REROUTED_ROLLBACKS.isOnAt(level)) {
-      return Optional.of(
-          "rollbackTo with replace needs format level " + Feature.REROUTED_ROLLBACKS.since());
-    }
+
     return PolicyReader.fieldAbove(level, request.getPut())
         .or(() -> PolicyReader.fieldAbove(level, request.getDelete()));
   }

@@ -11,13 +11,14 @@ import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
-import dev.hitless.protocol.Feature;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.GuardSpecs;
 import dev.hitless.wire.agent.Guard;
 import dev.hitless.wire.api.GuardList;
 import dev.hitless.wire.api.GuardSpec;
 import dev.hitless.wire.api.GuardStatus;
 import dev.hitless.wire.api.Notice;
+import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.RemoveGuardRequest;
 import dev.hitless.wire.ledger.AdminRecord;
 import java.util.HashMap;
@@ -107,22 +108,20 @@ record GuardHandler(CoreQueries core) {
       InvalidPolicyException.requireRange("expiresInSeconds", seconds, 1, Integer.MAX_VALUE);
     }
     List<String> tenants = spec.getTenantsList().stream().distinct().toList();
-    boolean keepsNames = core.read(ledger -> ledger.has(Feature.NAMES_IN_GUARDS));
+
     Guard guard =
         Guard.newBuilder()
             .setName(spec.getName())
             .addAllDeny(spec.getDenyList())
             .addAllTenants(tenants.stream().map(this::numberOf).toList())
-            .addAllTenantNames(keepsNames ? tenants : List.of())
+            .addAllTenantNames(tenants)
             .setComment(spec.getComment())
             .setAuthor(author.name())
             .setExpiresMs(seconds * 1_000)
             .build();
     GuardSpecs.requireValid(List.of(guard));
-    if (!core.read(ledger -> ledger.has(Feature.PROVIDER_GUARDS))) {
-      throw ProblemException.invalid(
-          "a guard needs format level %d. Raise the level first"
-              .formatted(Feature.PROVIDER_GUARDS.since()));
+    if (core.read(Ledger::isTooOldToCommit)) {
+      throw new ProblemException(Problem.Reason.CONFLICT, FormatLevel.TOO_OLD_TO_COMMIT);
     }
     return guard.toBuilder()
         .clearDeny()

@@ -13,7 +13,7 @@ import com.google.protobuf.util.Timestamps;
 import dev.hitless.controller.server.access.Permission;
 import dev.hitless.controller.server.access.Principal;
 import dev.hitless.controller.server.api.ApiMethod;
-import dev.hitless.protocol.Feature;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.Pong;
 import io.grpc.MethodDescriptor;
@@ -175,7 +175,7 @@ public final class OperatorApi {
   private Pong pong() {
     return Pong.newBuilder()
         .setName(parts.self().value())
-        .setKeepsRequestIds(Feature.ADMIN_REQUEST_IDS.isOnAt(parts.readiness().level()))
+        .setKeepsRequestIds(FormatLevel.keepsRequestIds(parts.readiness().level()))
         .setFormatLevel(parts.readiness().level())
         .setReady(parts.readiness().isReady())
         .addAllOwnsShard(parts.readiness().ownsShard())

@@ -8,7 +8,7 @@ import dev.hitless.controller.core.health.Symptom;
 import dev.hitless.controller.server.access.Principal;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.TenantId;
-import dev.hitless.protocol.Feature;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.trust.Endorsement;
 import dev.hitless.wire.ledger.AbandonedRollback;
 import dev.hitless.wire.peer.Heartbeat;
@@ -148,7 +148,7 @@ public final class Readiness {
    */
   public boolean tellsAgentsItIsCutOff(long revokedRevision) {
     ClusterHealth now = verdict.get();
-    return (Feature.ALL_RECEIPTS.isOnAt(level) && !hasLeader && now.isCutOff(self))
+    return (!hasLeader && now.isCutOff(self))
         || now.members().values().stream()
             .filter(other -> other.silentMs() < Endorsement.LEASE.toMillis())
             .anyMatch(other -> other.said().getRevokedRevision() > revokedRevision);
@@ -156,9 +156,7 @@ public final class Readiness {
 
   /** Lets the others see whether they lack a revocation. */
   public Heartbeat withRevokedRevision(Heartbeat beat, long revision) {
-    return Feature.ALL_RECEIPTS.isOnAt(level)
-        ? beat.toBuilder().setRevokedRevision(revision).build()
-        : beat;
+    return beat.toBuilder().setRevokedRevision(revision).build();
   }
 
   public PeerRoutes routes() {
@@ -176,6 +174,9 @@ public final class Readiness {
    */
   public synchronized List<String> alarms(Principal reader) {
     var all = new ArrayList<>(restrictions);
+    if (FormatLevel.isTooOld(level)) {
+      all.add(FormatLevel.TOO_OLD_TO_COMMIT);
+    }
     verdict
         .get()
         .members()

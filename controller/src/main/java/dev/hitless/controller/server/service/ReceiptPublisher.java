@@ -6,7 +6,6 @@ import dev.hitless.controller.server.stream.AgentConnection;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.Receipts;
 import dev.hitless.trust.Endorsement;
 import dev.hitless.wire.agent.Receipt;
@@ -114,8 +113,7 @@ record ReceiptPublisher(ServiceContext parts) {
   }
 
   private static Optional<Receipt> receiptIn(Ledger ledger, Receipt.Builder subject) {
-    boolean canBeKept =
-        ledger.has(Feature.REVOCATION_RECEIPTS) && !ledger.fabric().switches().isEmpty();
+    boolean canBeKept = !ledger.fabric().switches().isEmpty();
     return ledger
         .sealingKey()
         .filter(_ -> canBeKept)

@@ -9,7 +9,6 @@ import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.stream.AgentConnection;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Fabric;
-import dev.hitless.protocol.Feature;
 import dev.hitless.trust.PackedSerials;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Receipt;
@@ -100,7 +99,6 @@ public record RevocationRecovery(ServiceContext parts) implements Runnable {
           .read(
               ledger ->
                   ends.entrySet().stream()
-                      .filter(_ -> ledger.has(Feature.ALL_RECEIPTS))
                       .filter(end -> !ledger.marks().includes(end.getValue().getMark()))
                       .toList())
           .stream()

@@ -10,25 +10,20 @@ import dev.hitless.policy.Change;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
-import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.api.VersionInfo;
 import dev.hitless.wire.ledger.Provenance;
 import java.util.Optional;
 
 /** A tenant as it was at one moment, with its past. It is taken quickly, and read at leisure. */
-record TenantView(Tenant tenant, String tag, Archive archive, int level) {
+record TenantView(Tenant tenant, String tag, Archive archive) {
   static TenantView of(Ledger ledger, TenantId id) {
     return ledger
         .tenant(id)
         .filter(tenant -> !tenant.version().equals(Version.NONE))
         .map(
             tenant ->
-                new TenantView(
-                    tenant,
-                    ledger.tagOf(id, tenant.committed()),
-                    ledger.archive(),
-                    ledger.ownership().level()))
+                new TenantView(tenant, ledger.tagOf(id, tenant.committed()), ledger.archive()))
         .orElseThrow(() -> ProblemException.notFound("there is no tenant " + id));
   }
 
@@ -48,12 +43,12 @@ record TenantView(Tenant tenant, String tag, Archive archive, int level) {
                                 : "is no longer kept, or was skipped by a restore")));
   }
 
-  /** Until controllers compile, the command line checks copies, and needs their marks. */
+  /** Without the mark of a copy, which the command of release 0.2.0 added. */
   Optional<String> sourceOf(Version version) {
     return archive
         .provenance(tenant, version)
         .map(Provenance::getSource)
-        .map(text -> Feature.COMPILED_NETWORKS.isOnAt(level) ? CopyMark.takenFrom(text) : text)
+        .map(CopyMark::takenFrom)
         .filter(text -> !text.isEmpty());
   }
 

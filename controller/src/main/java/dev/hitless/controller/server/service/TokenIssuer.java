@@ -7,7 +7,6 @@ import dev.hitless.controller.server.access.Tokens;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.ledger.state.Ledger;
-import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.Receipts;
 import dev.hitless.wire.agent.Receipt;
 import dev.hitless.wire.api.CreateTokenRequest;
@@ -173,12 +172,11 @@ final class TokenIssuer {
   }
 
   private void note(AdminCall call, Map<String, TokenInfo> tokens) {
-    if (coreQueries.read(ledger -> ledger.has(Feature.REVOCATION_RECEIPTS))) {
-      tokens.forEach(
-          (key, token) ->
-              call.makePart(
-                  storing(Setting.newBuilder().setKey(OWED + key).setValue(token.toByteString()))));
-    }
+
+    tokens.forEach(
+        (key, token) ->
+            call.makePart(
+                storing(Setting.newBuilder().setKey(OWED + key).setValue(token.toByteString()))));
   }
 
   private void strike(Set<String> notes) {

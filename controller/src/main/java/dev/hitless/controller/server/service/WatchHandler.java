@@ -7,7 +7,6 @@ import dev.hitless.controller.server.api.SingleFlight;
 import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.RecentCommits;
-import dev.hitless.protocol.Feature;
 import dev.hitless.wire.api.WatchBatch;
 import dev.hitless.wire.api.WatchRequest;
 import java.time.Duration;
@@ -31,15 +30,14 @@ final class WatchHandler {
    * All the commits that the ledger remembers, of which the last has that number.
    *
    * @param history ends every cursor, since old disks take the count back. It is empty until a
-   *     restore or a switch has shown such a loss, and while an older release may be given the
-   *     cursor
+   *     restore or a switch has shown such a loss
    */
   private record Look(List<RecentCommits.Made> commits, long through, String history) {
     static Look at(Ledger ledger) {
       RecentCommits recent = ledger.recentCommits();
       long accepted = ledger.quarantines().acceptedEpoch().value();
       int skipped = ledger.skippedToVersion().value();
-      boolean named = accepted + skipped > 0 && ledger.has(Feature.HISTORY_IN_CURSORS);
+      boolean named = accepted + skipped > 0;
       return new Look(
           recent.after(recent.forgotten(), Integer.MAX_VALUE),
           recent.count(),

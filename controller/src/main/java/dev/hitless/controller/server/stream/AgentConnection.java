@@ -5,7 +5,6 @@ import com.google.protobuf.BytesValue;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.core.event.StreamId;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.OrderPieces;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.PackedSerials;
@@ -73,7 +72,7 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
       new ConcurrentHashMap<>();
   private final Map<Long, CompletableFuture<Boolean>> handedOut = new ConcurrentHashMap<>();
   private volatile int level;
-  private volatile boolean takesPieces;
+
   private volatile boolean isSurveyed;
   private volatile String release = "";
   private volatile int startId;
@@ -212,17 +211,10 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
     if (!isSurveyed && orders.getOrdersList().stream().anyMatch(Order::hasSurvey)) {
       isSurveyed = true;
     }
-    if (!takesPieces && orders.getOrdersList().stream().anyMatch(this::allowsPieces)) {
-      takesPieces = true;
-    }
-    if (!outboundQueue.sendAll(takesPieces ? OrderPieces.split(orders) : List.of(orders))) {
+
+    if (!outboundQueue.sendAll(OrderPieces.split(orders))) {
       end(Status.RESOURCE_EXHAUSTED.withDescription("the agent doesn't keep up"));
     }
-  }
-
-  /** A survey comes before any write, and names the cluster's level. */
-  private boolean allowsPieces(Order order) {
-    return Feature.ORDER_PIECES.isOnAt(Math.min(level, order.getSurvey().getLevel()));
   }
 
   @Override

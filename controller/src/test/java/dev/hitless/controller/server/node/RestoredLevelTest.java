@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup is restored after the level was raised. */
 @SuppressWarnings("NullAway.Init") // Each test begins by filling the fields, for its own levels.
@@ -48,7 +49,7 @@ class RestoredLevelTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 5", "4, 6", "5, 6", "5, 7", "6, 7", "6, 8", "7, 8", "8, 9"})
+  @CsvSource({"4, 9", "5, 9", "6, 9", "7, 9", "8, 9", "4, 10", "9, 10"})
   void theRestoreWaitsUntilTheLevelIsRaisedAgain(int from, int to) throws Exception {
     backUpRaiseAndGoBack(from, to);
     try (var _ = start()) {
@@ -64,25 +65,28 @@ class RestoredLevelTest {
 
   @Test
   void absentAgentsAreTrustedOnlyWithTheLevelThatTheyHad() throws Exception {
-    backUpRaiseAndGoBack(FormatLevel.FIRST_RELEASE, FormatLevel.SECOND_RELEASE);
+    backUpRaiseAndGoBack(FormatLevel.FIRST_RELEASE, FormatLevel.LOWEST);
     try (var _ = start()) {
       show(sealed);
 
-      assertThat(raiseTo(FormatLevel.THIRD_RELEASE).problem(409, "CONFLICT"))
-          .contains("the agent of");
+      assertThat(raiseTo(FormatLevel.SUPPORTED).problem(409, "CONFLICT")).contains("the agent of");
       for (int impossible : List.of(FormatLevel.FIRST_RELEASE - 1, FormatLevel.SUPPORTED + 1)) {
         assertThat(raiseTo(impossible).problem(400, "INVALID")).contains("never falls");
       }
     }
   }
 
-  @Test
-  void atTheFirstLevelNothingIsCommittedOrRestoredAndTheAnswerSaysWhatToDo() throws Exception {
-    backUpRaiseAndGoBack(FormatLevel.FIRST_RELEASE, FormatLevel.SECOND_RELEASE);
+  @ParameterizedTest
+  @ValueSource(ints = {4, 8})
+  void belowTheLowestLevelNothingIsCommittedOrRestoredAndTheAnswerSaysWhatToDo(int level)
+      throws Exception {
+    backUpRaiseAndGoBack(level, FormatLevel.LOWEST);
     try (var _ = start()) {
       show(sealed.toBuilder().setSeal(sealed.getSeal() ^ 2).build());
 
-      raiseTo(FormatLevel.SECOND_RELEASE).problem(409, "CONFLICT");
+      raiseTo(FormatLevel.LOWEST).problem(409, "CONFLICT");
+      assertThat(admin.get("/v1/cluster").ok().get("alarms").toString())
+          .contains(FormatLevel.TOO_OLD_TO_COMMIT);
       assertThat(
               admin
                   .sendOnce(
@@ -96,11 +100,11 @@ class RestoredLevelTest {
 
   @Test
   void anAgentCannotMakeThatUp() throws Exception {
-    backUpRaiseAndGoBack(FormatLevel.SECOND_RELEASE, FormatLevel.THIRD_RELEASE);
+    backUpRaiseAndGoBack(FormatLevel.LOWEST, FormatLevel.SUPPORTED);
     try (var _ = start()) {
       show(sealed.toBuilder().setSeal(sealed.getSeal() ^ 2).build());
 
-      raiseTo(FormatLevel.THIRD_RELEASE).problem(409, "CONFLICT");
+      raiseTo(FormatLevel.SUPPORTED).problem(409, "CONFLICT");
       admin.send("POST", "/v1/restore", CONFIRM).ok();
     }
   }

@@ -1,6 +1,5 @@
 package dev.hitless.controller.server.service;
 
-import static dev.hitless.protocol.FormatLevel.FIRST_RELEASE;
 import static dev.hitless.protocol.FormatLevel.SECOND_RELEASE;
 import static dev.hitless.protocol.FormatLevel.SUPPORTED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.JsonFormat;
 import dev.hitless.controller.server.access.Principal;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.peer.Call;
 import java.util.HashSet;
@@ -69,7 +67,7 @@ class CommitRequestsTest {
   }
 
   @Test
-  void aRollbackMayBringOtherPathsOnceTheLevelIsRaised() {
+  void aRollbackMayBringOtherPaths() {
     var request = CommitRequest.newBuilder().setTenant("acme").setRollbackTo(1).setReplace(true);
     request.setSource("tenant: acme");
     assertThat(CommitRequests.of(Principal.FIRST_ADMIN, request.build(), SUPPORTED).getMalformed())
@@ -86,23 +84,6 @@ class CommitRequestsTest {
 
     assertThat(call.getProvenance().getRerouted()).isTrue();
     assertThat(call.hasRollbackTo() || call.getProvenance().hasRollbackTo()).isFalse();
-    String below = CommitRequests.of(Principal.FIRST_ADMIN, request.build(), 8).getMalformed();
-    KnownBug.shows("3-T98", "needs format level 9", () -> assertThat(below).isEmpty());
-  }
-
-  /** The first release can't read such a rule. */
-  @Test
-  void opensConnectionIsRefusedUntilTheLevelIsRaised() {
-    var request = CommitRequest.newBuilder().setTenant("acme");
-    var rule = request.getPutBuilder().addRulesBuilder().setSwitch("a").setPriority(1);
-    rule.getMatchBuilder().setIpProto(6).setOpensConnection(true);
-    rule.getActionBuilder().setDrop(true);
-
-    assertThat(
-            CommitRequests.of(Principal.FIRST_ADMIN, request.build(), FIRST_RELEASE).getMalformed())
-        .contains("needs format level 5");
-    assertThat(CommitRequests.of(Principal.FIRST_ADMIN, request.build(), SUPPORTED).getMalformed())
-        .isEmpty();
   }
 
   @Test
