@@ -45,6 +45,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +62,17 @@ class EarlierDataIT {
       {"switches": [{"id": "left", "capacity": 1000}, {"id": "right", "capacity": 1000}],
        "links": [{"a": {"switch": "left", "port": 49}, "b": {"switch": "right", "port": 49}}]}
       """;
+
+  /** From format level 6 on, replies over UDP have their connections tracked. */
+  private static final String NETWORK =
+"""
+tenant: shop
+endpoints:
+  web: {switch: left, port: 2, vlan: 20, address: 10.0.1.5, mac: "02:00:00:00:00:05"}
+  db: {switch: right, port: 2, vlan: 20, address: 10.0.2.7, mac: "02:00:00:00:00:07"}
+rules:
+  - allow: {from: web, to: db, protocol: %s, ports: 5432, replies: true}
+""";
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path scratch;
@@ -80,6 +92,9 @@ class EarlierDataIT {
   private void openWhole(EarlierRelease release, boolean crashes) throws IOException {
     Path earlierJars = release.jars(scratch);
     Files.writeString(scratch.resolve("fabric.json"), FABRIC);
+    boolean tracks = release.level >= FormatLevel.THIRD_RELEASE;
+    Path network =
+        Files.writeString(scratch.resolve("shop.yaml"), NETWORK.formatted(tracks ? "udp" : "tcp"));
     try (var own = new OwnLab(scratch.resolve("lab"), Workload.in(scratch), Dataplane.BUILTIN, 2)) {
       LabFile file = labOf(earlierJars, own).start();
       file.write(scratch.resolve("lab/lab.json"));
@@ -87,13 +102,19 @@ class EarlierDataIT {
       List<Message> inBackup;
       List<Message> inFolders;
       try (HitlessClient client = file.client()) {
-        eventually("fabric apply -f " + scratch.resolve("fabric.json"));
+        eventually(
+            () -> runEarlier(earlierJars, "fabric apply -f " + scratch.resolve("fabric.json")));
+        eventually(() -> runEarlier(earlierJars, "apply -f " + network));
+        assertThat(
+                policyOf(client, "shop").getRulesList().stream()
+                    .anyMatch(rule -> rule.getMatch().getReply()))
+            .isEqualTo(tracks);
         commit(client, route(10, 3));
         commit(client, route(10, 50).setComment("wider"));
         commit(client, route(11, 5));
-        run("token create ana --role operator --tenant t1*").succeeded();
-        run("token create gone --role operator --tenant t1*").succeeded();
-        run("token revoke gone").succeeded();
+        runEarlier(earlierJars, "token create ana --role operator --tenant t1*").succeeded();
+        runEarlier(earlierJars, "token create gone --role operator --tenant t1*").succeeded();
+        runEarlier(earlierJars, "token revoke gone").succeeded();
         var made = ask(client, OperatorGrpc.getBackUpMethod(), BackUpRequest.getDefaultInstance());
         backup = Files.move(Path.of(made.getDirectory()), scratch.resolve("backup"));
         inBackup = everything(client);
@@ -110,10 +131,18 @@ class EarlierDataIT {
       try (HitlessClient client = file.client()) {
         assertThat(everything(client)).isEqualTo(inFolders);
         assertThat(levelOf(client)).isEqualTo(release.level);
-        int lowestThatCommits = Math.max(release.level, FormatLevel.SECOND_RELEASE);
-        eventually("cluster raise-level --to " + lowestThatCommits);
-        assertThat(levelOf(client)).isEqualTo(lowestThatCommits);
+        eventually("cluster raise-level --to " + FormatLevel.LOWEST);
+        if (crashes) {
+          // The log that is replayed now has records from both sides of the raise.
+          current.site().supervisor().kill(current.controllers().names().toArray(String[]::new));
+          startControllers(current);
+          assertThat(everything(client)).isEqualTo(inFolders);
+        }
+        assertThat(levelOf(client)).isEqualTo(FormatLevel.LOWEST);
         commit(client, route(10, 4));
+        // Without --overwrite, this needs the stored rules to be recognised as that file's.
+        Files.writeString(network, Files.readString(network).replace("5432", "5433"));
+        eventually("apply -f " + network);
         eventually("cluster raise-level");
         commit(client, rollBack(10, 2));
         assertThat(policyOf(client, "t10").getRulesList())
@@ -267,8 +296,19 @@ class EarlierDataIT {
     return Finished.inProcess((words + " --lab=" + scratch.resolve("lab")).split(" "));
   }
 
+  /** The command of that release. */
+  private Finished runEarlier(Path jars, String words) {
+    var command = new ArrayList<>(List.of(jars.resolve("../../../hitless").normalize().toString()));
+    command.addAll(List.of((words + " --lab=" + scratch.resolve("lab")).split(" ")));
+    return Finished.run(new ProcessBuilder(command), scratch);
+  }
+
   /** For a command that is refused until every agent has been heard. */
   private void eventually(String words) {
-    await().atMost(PATIENCE).pollInSameThread().untilAsserted(() -> run(words).succeeded());
+    eventually(() -> run(words));
+  }
+
+  private static void eventually(Supplier<Finished> command) {
+    await().atMost(PATIENCE).pollInSameThread().untilAsserted(() -> command.get().succeeded());
   }
 }
