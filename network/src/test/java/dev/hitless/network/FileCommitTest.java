@@ -225,7 +225,7 @@ class FileCommitTest {
     tenant = new TenantState(stateless, FILE, stateless, false);
     fabric = Clos.draining(Set.of(core().value()));
 
-    Policy moved = after(Drains.reroute(tenant, fabric, lenient(), same -> same).orElseThrow());
+    Policy moved = after(Drains.reroute(tenant, fabric, lenient()).orElseThrow());
 
     assertThat(moved.sliceOn(LEAF).tracksConnections()).isFalse();
   }
@@ -533,7 +533,7 @@ class FileCommitTest {
     Port uplink = uplinkInUse();
     dead = Set.of(uplink);
 
-    Policy back = after(Drains.reroute(tenant, fabric, lenient(), same -> same).orElseThrow());
+    Policy back = after(Drains.reroute(tenant, fabric, lenient()).orElseThrow());
 
     assertThat(back.sliceOn(LEAF).sendsTo(port -> port == uplink.number())).isFalse();
   }
@@ -546,7 +546,7 @@ class FileCommitTest {
             .map(Fabric.LinkEnd::peer)
             .collect(Collectors.toSet());
 
-    var paths = Drains.reroute(tenant, fabric, lenient(), same -> same);
+    var paths = Drains.reroute(tenant, fabric, lenient());
 
     KnownBug.shows("3-T98", "other paths", () -> assertThat(paths).as("other paths").isPresent());
   }

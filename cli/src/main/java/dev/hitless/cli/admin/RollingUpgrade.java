@@ -247,8 +247,10 @@ final class RollingUpgrade {
           "with %s, a restart takes the majority. Add controllers, or restart them by hand"
               .formatted(Phrases.count(voters.size(), "voter")));
     }
-    if (cluster.getLevel() == FormatLevel.FIRST_RELEASE && options.release.equals(Release.NAME)) {
-      reasons.add("this release commits nothing at format level 4. See the changelog");
+    if (Release.isTooNewFor(options.release, cluster.getLevel())) {
+      reasons.add(
+          "release %s needs format level %d, and the cluster is at %d. Upgrade to 0.6.0 and raise the level first, as the changelog says"
+              .formatted(options.release, FormatLevel.LOWEST, cluster.getLevel()));
     }
     if (Release.isTooOldFor(options.release, cluster.getLevel())) {
       reasons.add(

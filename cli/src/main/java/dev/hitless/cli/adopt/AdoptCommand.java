@@ -17,7 +17,6 @@ import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.PolicyReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -122,9 +121,6 @@ public final class AdoptCommand extends OperatorCommand {
       List<SwitchId> switches = ids == null ? allSwitches() : named(ids);
       new RemovalCheck(this, shell).requireUnused(switches);
       return tellAll(switches, id -> shell.tell(id, "remove"), "as before");
-    } else if (!session().has(Feature.HOST_SERVICES)) {
-      throw new CommandFailure(
-          Exit.REFUSED, "refused: adopting needs format level 6. Raise the level first");
     }
     Fabric fabric = session().fabric();
     List<SwitchId> switches = ids == null ? allSwitches() : named(ids);

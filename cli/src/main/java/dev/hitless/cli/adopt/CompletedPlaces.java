@@ -12,7 +12,6 @@ import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.protocol.FormatLevel;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,17 +28,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class CompletedPlaces {
   private final Map<SwitchId, Map<Place, Steered>> bySwitch = new ConcurrentHashMap<>();
-  private final Stage storedAs;
+
   private final @Nullable OldFabric old;
 
   /** The old flows are checked for leaks, unless they are null. */
   CompletedPlaces(OperatorCommand command, @Nullable OldFabric old) {
     this.old = old;
-    // Below that level a cluster can go back to 0.3.0, which doesn't know the stage.
-    storedAs =
-        command.session().cluster().getLevel() < FormatLevel.FOURTH_RELEASE
-            ? Stage.FINISHED
-            : Stage.COMPLETED;
+
     List<String> tenants = TenantNames.startingWith(command.session(), "");
     new Batches(command.err(), "tenants read", tenants.size())
         .map(tenants, tenant -> add(tenant, AdoptionStatus.policyOf(command, tenant)));
@@ -127,7 +122,7 @@ final class CompletedPlaces {
               ? bySwitch.getOrDefault(id, Map.of())
               : Maps.filterValues(now.places(), each -> each.stage() == Stage.COMPLETED);
       return (now.isComplete() && old != null ? leakFrom(old, id, now) : Optional.<String>empty())
-          .or(() -> shell.tell(id, Steering.request(places, storedAs)))
+          .or(() -> shell.tell(id, Steering.request(places, Stage.COMPLETED)))
           .or(() -> shell.tell(id, "complete false"));
     } catch (SwitchShell.SwitchFailure e) {
       return Optional.ofNullable(e.getMessage());

@@ -1,9 +1,7 @@
 package dev.hitless.cli.change;
 
 import dev.hitless.cli.output.Phrases;
-import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.OperatorCommand;
-import dev.hitless.network.apply.CopyMark;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitStatus;
 import java.util.List;
@@ -30,16 +28,16 @@ public final class ApplyCommand extends OperatorCommand implements Runnable {
 
   @Override
   public void run() {
-    ChangeFile.Repeat repeat = this::asSentBefore;
-    List<ChangeFile.Item> items = file.read(this, repeat);
+
+    List<ChangeFile.Item> items = file.read();
     if (file.isSingle(items)) {
-      applyOne(items.getFirst().request().get(), repeat);
+      applyOne(items.getFirst().request().get());
     } else {
-      new BatchApply(this, items, options, repeat).run();
+      new BatchApply(this, items, options).run();
     }
   }
 
-  private void applyOne(CommitRequest.Builder request, ChangeFile.Repeat repeat) {
+  private void applyOne(CommitRequest.Builder request) {
     Optional<CommitStatus> unchanged =
         options.insistOnCommit(request)
             ? Optional.empty()
@@ -49,24 +47,6 @@ public final class ApplyCommand extends OperatorCommand implements Runnable {
           ChangeFile.warn(this, status.getWarningsList());
           print(status, () -> Phrases.standing(status) + " It is unchanged.");
         },
-        () -> Submission.commit(this, options, request, _ -> repeat.of(request.build())));
-  }
-
-  /** The same network compiles to other rules once the fabric has changed, or its tenant. */
-  private Optional<CommitRequest.Builder> asSentBefore(String tenant, String text) {
-    return options
-        .givenRequestId()
-        .flatMap(id -> Submission.versionMadeBy(session(), tenant, id))
-        .map(version -> session().policy(tenant, version, true))
-        .filter(made -> CopyMark.areAlike(made.getSource(), text))
-        .map(
-            made ->
-                CommitRequest.newBuilder()
-                    .setTenant(tenant)
-                    .setPut(ClusterSession.itemsOf(made))
-                    .setReplace(true)
-                    .setBaseVersion(
-                        new VersionHistory(session(), tenant).versionBefore(made.getVersion()))
-                    .setSource(made.getSource()));
+        () -> Submission.commit(this, options, request, _ -> Optional.empty()));
   }
 }

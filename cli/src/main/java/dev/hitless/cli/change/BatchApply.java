@@ -31,7 +31,7 @@ final class BatchApply {
   private final ClusterSession session;
   private final List<ChangeFile.Item> items;
   private final CommitOptions options;
-  private final ChangeFile.Repeat repeat;
+
   private final Batch batch;
 
   /** It serves all files that have none, as each tenant has its own ids. */
@@ -42,12 +42,8 @@ final class BatchApply {
   /** The tenants for which another of these commits may make way. */
   private final Set<String> blocked = ConcurrentHashMap.newKeySet();
 
-  BatchApply(
-      OperatorCommand command,
-      List<ChangeFile.Item> items,
-      CommitOptions options,
-      ChangeFile.Repeat repeat) {
-    this.repeat = repeat;
+  BatchApply(OperatorCommand command, List<ChangeFile.Item> items, CommitOptions options) {
+
     this.command = command;
     this.items = items;
     this.options = options;
@@ -186,11 +182,6 @@ final class BatchApply {
   private void send(String tenant, TenantResult.Builder result) {
     CommitRequest request = requestOf(tenant);
     batch.commit(request, result);
-    if (result.getProblem().getReason() == Problem.Reason.REQUEST_ID_REUSED) {
-      repeat
-          .of(request)
-          .ifPresent(first -> batch.commit(options.complete(first), result.clearProblem()));
-    }
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.hitless.cli.change;
 
-import com.google.common.base.Suppliers;
 import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.CommandFailure;
@@ -12,7 +11,6 @@ import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Version;
-import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.TenantPolicy;
@@ -22,7 +20,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -83,19 +80,7 @@ public final class ChangeFile {
     }
   }
 
-  /** What the command sent when it made a version, if it has run before. */
-  interface Repeat {
-    Optional<CommitRequest.Builder> of(String tenant, String text);
-
-    /** For a file that is sent as it is. Below level 6 the command sent what it compiled to. */
-    default Optional<CommitRequest.Builder> of(CommitRequest request) {
-      return request.hasNetwork()
-          ? of(request.getTenant(), request.getNetwork())
-          : Optional.empty();
-    }
-  }
-
-  /** What one document asks of its tenant. Making the request may take calls to the cluster. */
+  /** What one document asks of its tenant. */
   record Item(Document document, String tenant, Supplier<CommitRequest.Builder> request) {}
 
   /** A folder counts as several even if it holds one, so that a script gets one form of answer. */
@@ -104,19 +89,12 @@ public final class ChangeFile {
   }
 
   /** Mistakes that show without the fabric are reported without a cluster, and together. */
-  List<Item> read(OperatorCommand command, Repeat repeat) {
-    Supplier<Optional<LocalCompiler>> compiler =
-        Suppliers.memoize(
-            () ->
-                command.session().has(Feature.COMPILED_NETWORKS)
-                    ? Optional.empty()
-                    : Optional.of(
-                        new LocalCompiler(command, command.session().fabric(), overwrite)));
+  List<Item> read() {
     var items = new LinkedHashMap<String, Item>();
     var mistakes = new ArrayList<String>();
     for (Document each : documents()) {
       try {
-        Item item = isChange(each) ? change(each) : network(each, compiler, repeat);
+        Item item = isChange(each) ? change(each) : network(each);
         Item first = items.putIfAbsent(item.tenant(), item);
         if (first != null) {
           throw CommandFailure.notSent(
@@ -160,8 +138,7 @@ public final class ChangeFile {
     return new Item(document, change.getTenant(), change::clone);
   }
 
-  private Item network(
-      Document document, Supplier<Optional<LocalCompiler>> compiler, Repeat repeat) {
+  private Item network(Document document) {
     String text = document.text();
     if (ESCAPED_LINE_BREAK.matcher(text).find()) {
       throw CommandFailure.notSent(
@@ -177,18 +154,7 @@ public final class ChangeFile {
             .setNetworkName(document.file().toString())
             .setOverwrite(overwrite)
             .build();
-    return new Item(
-        document,
-        tenant,
-        () ->
-            compiler
-                .get()
-                .map(
-                    local ->
-                        repeat
-                            .of(tenant, text)
-                            .orElseGet(() -> local.compile(text, network.belowLevel6())))
-                .orElseGet(asText::toBuilder));
+    return new Item(document, tenant, asText::toBuilder);
   }
 
   static Policy policyOf(TenantPolicy stored) {

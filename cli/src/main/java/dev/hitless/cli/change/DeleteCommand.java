@@ -1,8 +1,6 @@
 package dev.hitless.cli.change;
 
-import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.OperatorCommand;
-import dev.hitless.protocol.Feature;
 import dev.hitless.wire.api.CommitRequest;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -27,11 +25,7 @@ public final class DeleteCommand extends OperatorCommand implements Runnable {
 
   @Override
   public void run() {
-    if (!session().has(Feature.DELETED_TENANTS)) {
-      throw CommandFailure.notSent(
-          "deleting needs format level %d. To empty the tenant: hitless rollback %s --to 0"
-              .formatted(Feature.DELETED_TENANTS.since(), tenant));
-    }
+
     // Deleting a mistyped tenant would succeed.
     session().summary(tenant, null);
     Submission.commit(

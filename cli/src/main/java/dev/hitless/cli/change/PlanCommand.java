@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,7 +53,7 @@ public final class PlanCommand extends OperatorCommand implements Runnable {
 
   @Override
   public void run() {
-    List<ChangeFile.Item> items = file.read(this, (_, _) -> Optional.empty());
+    List<ChangeFile.Item> items = file.read();
     boolean differs =
         file.isSingle(items) ? planOne(items.getFirst().request().get()) : planAll(items);
     if (exitCode && differs) {

@@ -5,13 +5,11 @@ import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.network.apply.Drains;
 import dev.hitless.network.apply.TenantState;
 import dev.hitless.network.compile.PathLimits;
-import dev.hitless.network.source.Network;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.protocol.FabricSpecs;
-import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.PolicyWriter;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.TenantPolicy;
@@ -142,27 +140,19 @@ public final class RollbackCommand extends OperatorCommand implements Runnable {
         session().linksDown().getLinksList().stream()
             .map(link -> FabricSpecs.port(link.getA()))
             .collect(Collectors.toSet());
-    // Below that level, other paths would cost the ports their interfaces.
-    if ((dead.isEmpty() || !session().has(Feature.REROUTED_ROLLBACKS))
-        && fabric.switches().stream().noneMatch(Drains::touch)) {
+
+    if (dead.isEmpty() && fabric.switches().stream().noneMatch(Drains::touch)) {
       return Optional.empty();
     }
     var past = new VersionHistory(session(), tenant);
     TenantState then = past.stateAt(target);
     TenantState now = past.stateAt(latest);
     var limits = PathLimits.lenient(dead, now.policy());
-    return Drains.reroute(then, fabric, limits, this::atItsLevel)
+    return Drains.reroute(then, fabric, limits)
         .map(
             policy ->
                 new Detour(
                     policy, then.file(), now.policy().differenceMadeBy(policy).edits().isEmpty()));
-  }
-
-  private Network atItsLevel(Network network) {
-    if (session().has(Feature.MARKED_CONNECTIONS)) {
-      return network;
-    }
-    return session().has(Feature.WIDE_RULES) ? network.belowLevel7() : network.belowLevel6();
   }
 
   private CommitRequest.Builder backTo(int target, Optional<Detour> detour) {
@@ -174,8 +164,6 @@ public final class RollbackCommand extends OperatorCommand implements Runnable {
                 .setPut(PolicyWriter.difference(way.policy()).getPut())
                 .setReplace(true)
                 .setSource(way.file()));
-    return detour.isEmpty() || session().has(Feature.REROUTED_ROLLBACKS)
-        ? request.setRollbackTo(target)
-        : request;
+    return request.setRollbackTo(target);
   }
 }

@@ -15,7 +15,6 @@ import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.FabricPlan;
 import dev.hitless.protocol.FabricSpecs;
-import dev.hitless.protocol.Feature;
 import dev.hitless.wire.api.EditFabricRequest;
 import dev.hitless.wire.api.FabricDescription;
 import dev.hitless.wire.api.FabricRevision;
@@ -116,11 +115,11 @@ public final class FabricCommand extends AdminCommand {
     FabricPlan plan = planFor(fabric);
     // A file with a revision is refused unless it is an edit of the present fabric.
     boolean mayUndo = yes || fabric.hasRevision();
-    boolean clusterChecks = !mayUndo && session().has(Feature.CHECKED_FABRIC_FILES);
+
     if (plan.undoesSomething()) {
       plan.lines().forEach(err()::println);
       // Only the cluster can tell a repeat from a mistake.
-      if (!mayUndo && !(hasRequestId() && clusterChecks)) {
+      if (!mayUndo && !hasRequestId()) {
         throw new CommandFailure(
             Exit.REFUSED,
             "refused: this would remove switches or links, or end a drain. If that is meant, add --yes");
@@ -129,7 +128,7 @@ public final class FabricCommand extends AdminCommand {
     report(
         change(
             OperatorGrpc.getPutFabricMethod(),
-            fabric.toBuilder().setUndoNothing(clusterChecks).build()));
+            fabric.toBuilder().setUndoNothing(!mayUndo).build()));
   }
 
   private FabricPlan planFor(PutFabricRequest file) {
@@ -158,15 +157,13 @@ public final class FabricCommand extends AdminCommand {
       @Option(names = "--capacity", paramLabel = "RULES", description = "Of each new switch.")
           int capacity) {
     Fabric fabric = session().fabric();
-    // Only the cluster can tell a repeat from a mistake, and the first release can't be asked to.
-    boolean clusterChecks = session().has(Feature.ADMIN_REQUEST_IDS);
-    var edit = EditFabricRequest.newBuilder().setOnlyNewSwitches(clusterChecks);
+    // Only the cluster can tell a repeat from a mistake.
+    var edit = EditFabricRequest.newBuilder().setOnlyNewSwitches(true);
     for (String item : items) {
       String[] ends = item.split("=", 2);
       if (ends.length == 2) {
         edit.addPutLinks(LinkSpec.newBuilder().setA(port(ends[0])).setB(port(ends[1])));
-      } else if (fabric.find(new SwitchId(item)).isPresent()
-          && !(clusterChecks && hasRequestId())) {
+      } else if (fabric.find(new SwitchId(item)).isPresent() && !hasRequestId()) {
         throw CommandFailure.notSent(item + " is in the fabric already");
       } else if (capacity < 1) {
         throw CommandFailure.notSent("how many rules does " + item + " hold? Give --capacity");
@@ -198,9 +195,7 @@ public final class FabricCommand extends AdminCommand {
       throws InterruptedException {
     var edit = EditFabricRequest.newBuilder();
     divide(items, edit::addDrainSwitches, edit::addDrainLinks);
-    if (wait && !session().has(Feature.UNDERLAY)) {
-      throw CommandFailure.notSent("--wait needs format level " + Feature.UNDERLAY.since());
-    }
+
     submit(edit);
     if (wait) {
       awaitDrains(items, new DrainWait(this, Duration.ofMillis(timeoutMs)));

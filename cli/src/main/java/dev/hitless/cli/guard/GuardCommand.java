@@ -11,7 +11,6 @@ import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.Milliseconds;
 import dev.hitless.network.trace.Packet;
 import dev.hitless.policy.Match;
-import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.GuardSpecs;
 import dev.hitless.wire.api.GuardList;
 import dev.hitless.wire.api.GuardSpec;
@@ -124,9 +123,7 @@ public final class GuardCommand extends AdminCommand {
   /** The first guard that drops that packet of that tenant. */
   public static Optional<String> guardAgainst(
       ClusterSession session, String tenant, Packet packet) {
-    if (!session.has(Feature.PROVIDER_GUARDS)) {
-      return Optional.empty();
-    }
+
     return list(session).getGuardsList().stream()
         .map(GuardStatus::getGuard)
         .filter(guard -> guard.getTenantsCount() == 0 || guard.getTenantsList().contains(tenant))

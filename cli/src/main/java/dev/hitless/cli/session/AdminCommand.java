@@ -46,7 +46,7 @@ public abstract class AdminCommand extends OperatorCommand {
           && failure.problem().getReason() == Problem.Reason.UNKNOWN) {
         throw CommandFailure.of(failure.problem().toBuilder().setRequestId(id).build())
             .followedBy(
-                "It may have been done, or may yet be. From format level 5 on, it is safe to run the command again with --request-id "
+                "It may have been done, or may yet be. It is safe to run the command again with --request-id "
                     + id);
       }
       throw e;

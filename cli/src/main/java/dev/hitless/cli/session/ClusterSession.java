@@ -193,12 +193,9 @@ public final class ClusterSession {
     return call(OperatorGrpc.getListSwitchesMethod(), ListSwitchesRequest.getDefaultInstance());
   }
 
-  /** None below the level at which controllers know. */
   public LinkList linksDown() {
-    return has(Feature.LINKS_START_CLOSED)
-        ? call(
-            OperatorGrpc.getListLinksMethod(), ListLinksRequest.newBuilder().setDown(true).build())
-        : LinkList.getDefaultInstance();
+    return call(
+        OperatorGrpc.getListLinksMethod(), ListLinksRequest.newBuilder().setDown(true).build());
   }
 
   public FabricDescription fabricDescription() {

@@ -254,6 +254,14 @@ class RollingUpgradeTest implements RollingUpgrade.Outside {
   }
 
   @Test
+  void aLevelThatIsTooLowForTheReleaseIsRefusedBeforeAnyRestart() {
+    cluster.setLevel(FormatLevel.LOWEST - 1);
+
+    assertStops(Exit.REFUSED, "needs format level 9, and the cluster is at 8");
+    assertThat(batches).isEmpty();
+  }
+
+  @Test
   void neitherOfTwoVotersIsRestarted() {
     controller("c3").setVoter(false);
     assertStops(Exit.REFUSED, "takes the majority");

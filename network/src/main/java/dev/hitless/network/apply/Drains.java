@@ -11,7 +11,6 @@ import dev.hitless.policy.Port;
 import dev.hitless.policy.Slice;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 
 /** Finds what a policy has on switches and links that drain. */
 public final class Drains {
@@ -38,8 +37,7 @@ public final class Drains {
    * The same network and blocks, on the best paths that there are. Empty if the policy uses nothing
    * that drains or is down, or can't be given other paths.
    */
-  public static Optional<Change> reroute(
-      TenantState then, Fabric fabric, PathLimits limits, UnaryOperator<Network> atItsLevel) {
+  public static Optional<Change> reroute(TenantState then, Fabric fabric, PathLimits limits) {
     Policy policy = then.policy();
     if (policy.switches().stream()
         .flatMap(id -> fabric.find(id).stream())
@@ -56,9 +54,7 @@ public final class Drains {
           policy.switches().stream().anyMatch(id -> policy.sliceOn(id).tracksConnections());
       Network network = wasTracked ? read : read.withoutTracking();
       var unhurried = new TenantState(policy, then.file(), then.compiled(), false);
-      return Optional.of(
-              FileCommit.of(then.file(), atItsLevel.apply(network), fabric, limits, unhurried)
-                  .policy())
+      return Optional.of(FileCommit.of(then.file(), network, fabric, limits, unhurried).policy())
           .filter(whole -> changesOnlyRules(policy.differenceMadeBy(whole)));
     } catch (NetworkException | OverwriteException _) {
       return Optional.empty();

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.hitless.cli.ForeignFabric.Namespace;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.lab.JsonFiles;
 import dev.hitless.lab.Waiting;
 import dev.hitless.lab.hosts.HostsTour;
@@ -231,7 +230,7 @@ class AdoptionIT {
 
     adopt("complete", "--undo").succeeded();
     assertThat(trace("in_port=1,arp,arp_op=2,dl_dst=" + GATEWAY)).contains("bridge(\"hitless\")");
-    atLevel6OnlyStagesOfThatLevelAreStored();
+
     assertThat(advertisementsPass()).isTrue();
 
     fabric.ofctl("leaf-1", "add-flow br0 table=1,priority=30,ipv6,actions=drop");
@@ -279,40 +278,6 @@ class AdoptionIT {
 
     assertThat(adopt("complete", "--undo").exitedWith(6))
         .contains("leaf-1 stays complete", "from leaf-1:1", "delivered at leaf-2:1");
-  }
-
-  private void atLevel6OnlyStagesOfThatLevelAreStored() throws IOException {
-    String asAtLevel6 = "--via=sed 's/ steer completed$/ steer finished/' | " + via;
-    hitless("adopt", "complete", "--undo", asAtLevel6).succeeded();
-    adopt("finish", "shop").succeeded();
-
-    assertThat(fabric.ovs("leaf-1").vsctl("br-get-external-id", "hitless-gate", "at-1-4095"))
-        .isEqualTo("shop.finished\n");
-    assertThat(adopt("status").succeeded()).contains("shop: finished");
-    assertThat(trace("in_port=1,ipv6")).contains("bridge(\"hitless\")");
-  }
-
-  @Test
-  void goingBackAtLevel6KeepsIpv6Steered() throws IOException {
-    Path present = BIN.resolve("hitless-steer");
-    tellLeaf(present, "prepare br0 4094 - 49");
-    tellLeaf(present, "steer finished\n1 4095 shop completed");
-    assertThat(trace("in_port=1,ipv6")).contains("bridge(\"hitless\")");
-
-    String script = EarlierRelease.THIRD.source(scratch, "packaging/bin/hitless-steer");
-    tellLeaf(Files.writeString(scratch.resolve("old-steer"), script), "mend");
-
-    String way = trace("in_port=1,ipv6");
-    KnownBug.shows(
-        "3-T46",
-        "after going back",
-        () -> assertThat(way).as("after going back").contains("bridge(\"hitless\")"));
-  }
-
-  private void tellLeaf(Path script, String request) {
-    String command =
-        "echo 'leaf-1 %s' | OVS_RUNDIR=%s/leaf-1 bash %s".formatted(request, scratch, script);
-    Finished.run(new ProcessBuilder("sh", "-c", command), scratch, 2).succeeded();
   }
 
   private boolean advertisementsPass() throws IOException {

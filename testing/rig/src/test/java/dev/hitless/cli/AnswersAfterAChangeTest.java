@@ -2,18 +2,13 @@ package dev.hitless.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hitless.protocol.FormatLevel;
-import dev.hitless.wire.api.ClusterStatus;
 import dev.hitless.wire.api.FabricDescription;
 import dev.hitless.wire.api.FabricRevision;
-import dev.hitless.wire.api.GetClusterRequest;
 import dev.hitless.wire.api.GetFabricRequest;
 import dev.hitless.wire.api.GuardList;
 import dev.hitless.wire.api.GuardSpec;
 import dev.hitless.wire.api.ListGuardsRequest;
 import dev.hitless.wire.api.Notice;
-import dev.hitless.wire.api.PingRequest;
-import dev.hitless.wire.api.Pong;
 import dev.hitless.wire.api.PutFabricRequest;
 import dev.hitless.wire.api.SwitchSpec;
 import io.grpc.stub.StreamObserver;
@@ -26,7 +21,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Exit code 3 says that nothing has changed. */
 class AnswersAfterAChangeTest extends FakeControllers {
   private volatile boolean mayUndo = true;
-  private volatile int level = FormatLevel.SUPPORTED;
 
   @Test
   void aGuardThatEndsDuringTheWaitWasNotRefused() throws IOException {
@@ -44,29 +38,6 @@ class AnswersAfterAChangeTest extends FakeControllers {
     answer("fabric", "apply", "-f", file.toString(), "--request-id", "again").succeeded();
 
     assertThat(mayUndo).isFalse();
-  }
-
-  @Test
-  void theReleaseBeforeIsNotAskedToJudgeOne(@TempDir Path scratch) throws IOException {
-    level = FormatLevel.THIRD_RELEASE;
-    Path file =
-        Files.writeString(
-            scratch.resolve("fabric.json"),
-            "{\"switches\": [{\"id\": \"later\", \"capacity\": 10}]}");
-
-    answer("fabric", "apply", "-f", file.toString()).succeeded();
-
-    assertThat(mayUndo).isTrue();
-  }
-
-  @Override
-  public void ping(PingRequest request, StreamObserver<Pong> answer) {
-    reply(answer, Pong.newBuilder().setFormatLevel(level).build());
-  }
-
-  @Override
-  public void getCluster(GetClusterRequest request, StreamObserver<ClusterStatus> answer) {
-    reply(answer, ClusterStatus.newBuilder().setLevel(level).build());
   }
 
   @Override

@@ -32,12 +32,6 @@ enum EarlierRelease {
     return Path.of(built, "cli/target/lib");
   }
 
-  /** The text of one of its files. Skips the test likewise. */
-  String source(Path scratch, String file) {
-    requireHistory(scratch);
-    return inRepository(scratch, "git", "show", commit + ":" + file).succeeded();
-  }
-
   private void requireHistory(Path scratch) {
     assumeTrue(
         inRepository(scratch, "git", "cat-file", "-e", commit).code() == 0,

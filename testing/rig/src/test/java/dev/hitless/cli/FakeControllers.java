@@ -3,6 +3,8 @@ package dev.hitless.cli;
 import static dev.hitless.cli.Finished.inProcess;
 
 import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.PingRequest;
+import dev.hitless.wire.api.Pong;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
@@ -38,5 +40,10 @@ abstract class FakeControllers extends OperatorGrpc.OperatorImplBase {
   static <T> void reply(StreamObserver<T> answer, T message) {
     answer.onNext(message);
     answer.onCompleted();
+  }
+
+  @Override
+  public void ping(PingRequest request, StreamObserver<Pong> answer) {
+    reply(answer, Pong.getDefaultInstance());
   }
 }

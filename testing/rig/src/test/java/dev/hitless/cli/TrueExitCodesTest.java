@@ -22,6 +22,8 @@ import dev.hitless.wire.api.GetDrainRequest;
 import dev.hitless.wire.api.GetFabricRequest;
 import dev.hitless.wire.api.GetHistoryRequest;
 import dev.hitless.wire.api.GetTenantRequest;
+import dev.hitless.wire.api.LinkList;
+import dev.hitless.wire.api.ListLinksRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.PingRequest;
 import dev.hitless.wire.api.Pong;
@@ -54,7 +56,6 @@ import org.junit.jupiter.api.io.TempDir;
 class TrueExitCodesTest {
   private final List<String> cancelled = new CopyOnWriteArrayList<>();
   private volatile String source = "";
-  private volatile int level;
   private Server server;
   private String address;
 
@@ -206,7 +207,7 @@ class TrueExitCodesTest {
 
   @Test
   void aDrainThatCannotBeFollowedIsNoRefusal() {
-    level = FormatLevel.THIRD_RELEASE;
+
     assertThat(inProcess("fabric", "drain", "s1", "--wait", "--controller", address).exitedWith(6))
         .contains("s1 drains");
   }
@@ -222,7 +223,12 @@ class TrueExitCodesTest {
   private final class Controllers extends OperatorGrpc.OperatorImplBase {
     @Override
     public void ping(PingRequest request, StreamObserver<Pong> answer) {
-      reply(answer, Pong.newBuilder().setFormatLevel(level).build());
+      reply(answer, Pong.getDefaultInstance());
+    }
+
+    @Override
+    public void listLinks(ListLinksRequest request, StreamObserver<LinkList> answer) {
+      reply(answer, LinkList.getDefaultInstance());
     }
 
     @Override
