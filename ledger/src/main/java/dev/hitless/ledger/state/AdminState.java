@@ -11,7 +11,6 @@ import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
-import dev.hitless.protocol.Feature;
 import dev.hitless.wire.agent.Guard;
 import dev.hitless.wire.agent.GuardSet;
 import dev.hitless.wire.ledger.AcceptLedger;
@@ -40,6 +39,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 
 /** What administrators decide: the fabric, evictions and settings. */
 final class AdminState {
@@ -83,7 +83,7 @@ final class AdminState {
   private final SortedMap<String, ByteString> settings = new TreeMap<>();
   private final List<Reinstatement> reinstatements;
 
-  AdminState(Store store) {
+  AdminState(Store store, IntSupplier level) {
     this.store = store;
     quarantines = new Quarantines(store);
     bindings = new SwitchBindings(store);
@@ -98,7 +98,7 @@ final class AdminState {
     distrusted = Tenant.idsOf(stored.getDistrustedList());
     keepClosed(stored.getKeptClosedList());
     poweredOff.load(stored.getPoweredOffList());
-    isolatedSwitches = new IsolatedSwitches(stored);
+    isolatedSwitches = new IsolatedSwitches(stored, level);
     reinstatements = new ArrayList<>(stored.getReinstatementsList());
     surveyRevision = stored.getSurveyRevision();
     skippedToVersion = new Version(stored.getSkippedToVersion());
@@ -214,28 +214,23 @@ final class AdminState {
     return version.plus(1).max(skippedToVersion);
   }
 
-  SortedSet<SwitchId> inTheWayOf(Tenant tenant, int level) {
-    return isolatedSwitches.inTheWayOf(tenant, versionAfter(tenant.version()), fabric, level);
+  SortedSet<SwitchId> inTheWayOf(Tenant tenant) {
+    return isolatedSwitches.inTheWayOf(tenant, versionAfter(tenant.version()), fabric);
   }
 
-  boolean isInTheWay(SwitchId id, Tenants tenants, int level) {
+  boolean isInTheWay(SwitchId id, Tenants tenants) {
     return wrongSwitches.switches().contains(id)
         || tenants.unfinished().stream()
-            .anyMatch(
-                tenant ->
-                    inTheWayOf(tenant, level).contains(id)
-                        || leadsToWrongSwitch(id, tenant, level));
+            .anyMatch(tenant -> inTheWayOf(tenant).contains(id) || leadsToWrongSwitch(id, tenant));
   }
 
-  private boolean leadsToWrongSwitch(SwitchId id, Tenant tenant, int level) {
+  private boolean leadsToWrongSwitch(SwitchId id, Tenant tenant) {
     return isolatedSwitches.closing().contains(id)
         && wrongSwitches.switches().stream()
             .filter(isolatedSwitches::contains)
             .anyMatch(
                 wrong ->
-                    isolatedSwitches
-                        .openWaysTo(wrong, tenant.committed(), fabric, level)
-                        .contains(id));
+                    isolatedSwitches.openWaysTo(wrong, tenant.committed(), fabric).contains(id));
   }
 
   Applied apply(LedgerRecord envelope, Tenants tenants, Ledger ledger) {
@@ -285,7 +280,7 @@ final class AdminState {
   }
 
   private void routeTo(Set<SwitchId> targets, Ledger ledger) {
-    if (ledger.has(Feature.TURNED_BFD) && fabric.labels().isEmpty()) {
+    if (ledger.has(EarlierRules.TURNED_BFD) && fabric.labels().isEmpty()) {
       surveyRevision++;
     }
     setFabric(
@@ -319,7 +314,7 @@ final class AdminState {
 
   private void evict(Fabric.Switch target, Tenants tenants, int level) {
     evicted.add(target.id());
-    if (Feature.CUT_OFFS.isOnAt(level) && isInTheWay(target.id(), tenants, level)) {
+    if (EarlierRules.CUT_OFFS.isOnAt(level) && isInTheWay(target.id(), tenants)) {
       isolatedSwitches.add(target);
       distrust(List.of(target.id()));
     }
@@ -373,7 +368,7 @@ final class AdminState {
     skippedToNumber = new TenantNumber(accept.getTenantNumber());
     // Quarantines may have skipped further than the restore does.
     fabricRevision = Math.max(fabricRevision, accept.getRevision());
-    if (Feature.SAFE_RESTORE.isOnAt(level)) {
+    if (EarlierRules.SAFE_RESTORE.isOnAt(level)) {
       skipFabricRevisions(random);
     }
     surveyRevision = accept.getRevision();
@@ -433,23 +428,23 @@ final class AdminState {
     var change = FabricChange.of(fabric, patch, tenants);
     // The lost history may have removed a link, and no tenant can be moved off it until the
     // restore.
-    boolean mayCut = Feature.SAFE_RESTORE.isOnAt(level) && quarantines.mayHaveLostRecords();
+    boolean mayCut = EarlierRules.SAFE_RESTORE.isOnAt(level) && quarantines.mayHaveLostRecords();
     Optional<Blocker> obstacle = change.obstacle(mayCut);
-    if (Feature.ROLLBACK_RESERVATIONS.isOnAt(level)) {
+    if (EarlierRules.ROLLBACK_RESERVATIONS.isOnAt(level)) {
       obstacle = obstacle.or(() -> change.obstacleOfRollbacks(mayCut));
     }
-    if (Feature.COUNTED_TWINS.isOnAt(level)) {
+    if (EarlierRules.COUNTED_TWINS.isOnAt(level)) {
       obstacle = obstacle.or(change::obstacleOfTwins);
     }
     if (put.getKeepsLastPaths() && !mayCut) {
       obstacle = obstacle.or(change::obstacleOfLastPaths);
     }
-    if (Feature.REMOVAL_NEEDS_POWER_OFF.isOnAt(level) && !put.getPoweredOff()) {
+    if (EarlierRules.REMOVAL_NEEDS_POWER_OFF.isOnAt(level) && !put.getPoweredOff()) {
       obstacle = obstacle.or(change::obstacleOfPins);
     }
     if (obstacle.isEmpty()) {
       Set<SwitchId> removed = change.removed();
-      if (Feature.CUT_OFFS.isOnAt(level)) {
+      if (EarlierRules.CUT_OFFS.isOnAt(level)) {
         isolatedSwitches.addClosing(change.unlinked());
         for (Port closed : change.takenFrom(distrusted)) {
           unready.addPorts(closed.switchId(), List.of(closed.number()), level);
@@ -466,7 +461,7 @@ final class AdminState {
                             mayCarryFrom(removed, tenant, level))));
       }
       poweredOff.forgetReturned(bindings);
-      if (put.getPoweredOff() && Feature.REMEMBERED_REMOVALS.isOnAt(level)) {
+      if (put.getPoweredOff() && EarlierRules.REMEMBERED_REMOVALS.isOnAt(level)) {
         poweredOff.add(removed, bindings, quarantines);
       }
       evicted.removeAll(removed);
@@ -494,7 +489,7 @@ final class AdminState {
    * may stamp a version that the ledger no longer has.
    */
   private boolean mayCarryFrom(Set<SwitchId> removed, Tenant tenant, int level) {
-    return Feature.CARRIED_WAYS.isOnAt(level)
+    return EarlierRules.CARRIED_WAYS.isOnAt(level)
         && !fabric.labels().isEmpty()
         && (tenant.live().stream().anyMatch(Policy::usesUnderlay)
             || removed.stream()
@@ -569,7 +564,7 @@ final class AdminState {
 
   private void put(Setting setting, int level) {
     reinstatements.removeIf(each -> each.getKey().equals(setting.getKey()));
-    if (setting.getReinstates() && Feature.REVOCATION_RECEIPTS.isOnAt(level)) {
+    if (setting.getReinstates() && EarlierRules.REVOCATION_RECEIPTS.isOnAt(level)) {
       if (reinstatements.size() == MAX_REINSTATEMENTS) {
         reinstatements.removeFirst();
       }

@@ -3,7 +3,7 @@ package dev.hitless.ledger.state;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.InvalidPolicyException;
-import dev.hitless.protocol.Feature;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.GuardSpecs;
 import dev.hitless.wire.agent.Guard;
 import dev.hitless.wire.agent.GuardSet;
@@ -34,9 +34,8 @@ final class Guards {
   }
 
   Optional<Blocker> add(Guard asked, long timeMs, long agreedMs, Ledger ledger) {
-    if (!ledger.has(Feature.PROVIDER_GUARDS)) {
-      throw new InvalidPolicyException(
-          "a guard needs format level " + Feature.PROVIDER_GUARDS.since());
+    if (!ledger.has(EarlierRules.PROVIDER_GUARDS)) {
+      throw new InvalidPolicyException("a guard needs format level " + FormatLevel.THIRD_RELEASE);
     } else if (ledger.quarantines().isHeld()) {
       return held();
     } else if (without(asked.getName()).size() < all.getGuardsCount()) {
@@ -51,7 +50,7 @@ final class Guards {
             .setAddedMs(timeMs)
             .setExpiresMs(expiresMs)
             .setRevision(ledger.surveyRevision() + 1);
-    if (expiresMs != 0 && ledger.has(Feature.RETIMED_GUARDS)) {
+    if (expiresMs != 0 && ledger.has(EarlierRules.RETIMED_GUARDS)) {
       guard.setLengthMs(asked.getExpiresMs()).setAddedAgreedMs(agreedMs);
     }
     List<Guard> next = with(GuardSpecs.sealed(guard, ledger.ownership().digestKey()));
@@ -74,7 +73,7 @@ final class Guards {
     if (ledger.quarantines().isHeld()) {
       return held();
     }
-    if (ledger.has(Feature.REMOVED_GUARDS)) {
+    if (ledger.has(EarlierRules.REMOVED_GUARDS)) {
       noteRemoval(name);
     }
     set(without(name));

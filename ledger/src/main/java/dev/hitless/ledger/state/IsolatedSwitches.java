@@ -4,8 +4,6 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
-import dev.hitless.protocol.Feature;
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.StoredAdmin;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -15,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 
 /**
  * The switches whose links an eviction has closed, because they stood in the way of commits that
@@ -25,7 +24,11 @@ public final class IsolatedSwitches {
   private final SortedSet<SwitchId> switches;
   private final SortedSet<SwitchId> closing;
 
-  IsolatedSwitches(StoredAdmin stored) {
+  /** The ledger's own, so that no rule of a later format level applies before the raise. */
+  private final IntSupplier level;
+
+  IsolatedSwitches(StoredAdmin stored, IntSupplier level) {
+    this.level = level;
     switches = Tenant.idsOf(stored.getCutOffList());
     closing = Tenant.idsOf(stored.getClosingList());
   }
@@ -53,15 +56,11 @@ public final class IsolatedSwitches {
    */
   public SortedSet<SwitchId> awaitedFor(
       Tenant tenant, Policy result, Collection<SwitchId> touched, Fabric fabric) {
-    return awaitedFor(tenant, result, touched, fabric, FormatLevel.SUPPORTED);
-  }
 
-  private SortedSet<SwitchId> awaitedFor(
-      Tenant tenant, Policy result, Collection<SwitchId> touched, Fabric fabric, int level) {
     SortedSet<SwitchId> awaited = tenant.neededFor(result, touched, fabric);
     for (SwitchId id : switches) {
       if (!touched.contains(id) && awaited.remove(id)) {
-        awaited.addAll(openWaysTo(id, result, fabric, level));
+        awaited.addAll(openWaysTo(id, result, fabric));
       }
     }
     return awaited;
@@ -71,14 +70,14 @@ public final class IsolatedSwitches {
    * Those that its open wave awaits and doesn't change. With none open, those that even an empty
    * change would await. Also those that have stopped a commit which began to send to them.
    */
-  SortedSet<SwitchId> inTheWayOf(Tenant tenant, Version next, Fabric fabric, int level) {
+  SortedSet<SwitchId> inTheWayOf(Tenant tenant, Version next, Fabric fabric) {
     List<SwitchId> touched = tenant.open().map(Wave::touched).orElse(List.of());
     if (tenant.leftovers().size() == touched.size()) {
       return Collections.emptySortedSet();
     }
     Policy result =
         tenant.open().map(Wave::result).orElseGet(() -> tenant.committed().renewedAs(next));
-    SortedSet<SwitchId> awaited = awaitedFor(tenant, result, touched, fabric, level);
+    SortedSet<SwitchId> awaited = awaitedFor(tenant, result, touched, fabric);
     tenant.blocking().stream().filter(id -> !contains(id)).forEach(awaited::add);
     touched.forEach(awaited::remove);
     return awaited;
@@ -90,16 +89,10 @@ public final class IsolatedSwitches {
    * since a survey goes ahead of any write.
    */
   public Set<SwitchId> openWaysTo(SwitchId target, Policy policy, Fabric fabric) {
-    return openWaysTo(target, policy, fabric, FormatLevel.SUPPORTED);
-  }
-
-  /**
-   * As a record of that level is judged. Routes change without commits, so a packet that the
-   * underlay carries may come over any link, from a switch where its tenant has no rule.
-   */
-  Set<SwitchId> openWaysTo(SwitchId target, Policy policy, Fabric fabric, int level) {
+    // Routes change without commits, so a packet that the underlay carries may come over any link,
+    // from a switch where its tenant has no rule.
     boolean isCarried =
-        Feature.CARRIED_WAYS.isOnAt(level)
+        EarlierRules.CARRIED_WAYS.isOnAt(level.getAsInt())
             && switches.stream()
                 .filter(id -> id.equals(target) || closing.contains(id))
                 .anyMatch(id -> policy.sendsTowards(id, fabric));

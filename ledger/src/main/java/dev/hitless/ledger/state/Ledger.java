@@ -93,7 +93,7 @@ public final class Ledger {
     abandonedRollbacks = new AbandonedRollbacks(store);
     madeCommits = new OutcomeTrail(store, false);
     refusedCommits = new OutcomeTrail(store, true);
-    administration = new AdminState(store);
+    administration = new AdminState(store, () -> ownership().level());
     calls = new AdminCallOutcomes(store);
     marks = new Marks(store, Marks.MAX_RECORDS, Marks.MAX_EPOCHS);
     byte[] map = store.get(Keys.OWNERSHIP);
@@ -148,7 +148,7 @@ public final class Ledger {
       case OWNERSHIP -> reassign(record.getOwnership());
       case TENANT -> quarantines().awaitsRestore() ? new Applied.Stale() : advance(record);
       case ADMIN ->
-          record.getAdmin().hasCall() && has(Feature.ADMIN_REQUEST_IDS)
+          record.getAdmin().hasCall() && has(EarlierRules.ADMIN_REQUEST_IDS)
               ? administerOnce(record)
               : administer(record);
       case RESTORE -> restore(record);
@@ -176,9 +176,9 @@ public final class Ledger {
     if (next.isEmpty()) {
       return new Applied.Stale();
     }
-    boolean sealed = has(Feature.SEALED_MARKS);
+    boolean sealed = has(EarlierRules.SEALED_MARKS);
     ownership = next.get();
-    if (!sealed && has(Feature.SEALED_MARKS)) {
+    if (!sealed && has(EarlierRules.SEALED_MARKS)) {
       administration.onSealsBegun();
     }
     tenants.found(ownership);
@@ -187,7 +187,7 @@ public final class Ledger {
   }
 
   private Applied holdAfterForcedStart(LedgerRecord record) {
-    if (!has(Feature.AUTOMATIC_HOLD)) {
+    if (!has(EarlierRules.AUTOMATIC_HOLD)) {
       return new Applied.Stale();
     }
     administration.holdAfterForcedStart(record.getTimeMs());
@@ -240,7 +240,7 @@ public final class Ledger {
     Applied applied = administration.apply(record, tenants, this);
     if (record.getAdmin().getSetting().getRevokes()
         && applied instanceof Applied.Administered
-        && has(Feature.REVOCATION_RECEIPTS)) {
+        && has(EarlierRules.REVOCATION_RECEIPTS)) {
       administration.surveyAll();
     }
     Epoch least = quarantines().leastEpoch(record.getAdmin().getRelease(), ownership.epoch());
@@ -291,7 +291,7 @@ public final class Ledger {
     // Its author had not applied the raise, so it has checked no token's bounds.
     if (record.hasBegin()
         && envelope.getLevel() == FormatLevel.FIRST_RELEASE
-        && has(Feature.TOKEN_BOUNDS)) {
+        && has(EarlierRules.TOKEN_BOUNDS)) {
       return new Applied.Stale();
     }
     // Its author may not have applied the revocation yet.
@@ -319,10 +319,10 @@ public final class Ledger {
   private Tenant newTenant(TenantId id, int shard, LedgerRecord envelope) {
     Optional<TenantNumber> guarded =
         GuardSpecs.numberOf(id, guards()).filter(number -> nameOf(number).isEmpty());
-    if (guarded.isPresent() && has(Feature.NAMES_IN_GUARDS)) {
+    if (guarded.isPresent() && has(EarlierRules.NAMES_IN_GUARDS)) {
       return new Tenant(id, guarded.get());
     }
-    return !has(Feature.SAFE_RESTORE)
+    return !has(EarlierRules.SAFE_RESTORE)
         ? tenants.create(id, shard, skippedToNumber())
         : tenants.draw(
             id,
@@ -330,22 +330,17 @@ public final class Ledger {
             HashCommon.murmurHash3(envelope.getIncarnation()) ^ envelope.getSequence() << 20);
   }
 
+  boolean stops(Tenant tenant, Wave wave) {
+    return obstacleTo(tenant, wave.result(), wave.touched()).isPresent();
+  }
+
   /**
    * What keeps a tenant from preparing a policy that differs on those switches: too little room, or
    * another tenant's attachment. A lasting obstacle is preferred to a passing one.
    */
   public Optional<Blocker> obstacleTo(Tenant tenant, Policy result, Collection<SwitchId> switches) {
-    return obstacleTo(tenant, result, switches, FormatLevel.SUPPORTED);
-  }
-
-  /** What an earlier release doesn't count, only owners keep to at its level. */
-  boolean stops(Tenant tenant, Wave wave) {
-    return obstacleTo(tenant, wave.result(), wave.touched(), ownership.level()).isPresent();
-  }
-
-  private Optional<Blocker> obstacleTo(
-      Tenant tenant, Policy result, Collection<SwitchId> switches, int level) {
-    boolean reserving = Feature.ROLLBACK_RESERVATIONS.isOnAt(level);
+    int level = ownership.level();
+    boolean reserving = EarlierRules.ROLLBACK_RESERVATIONS.isOnAt(level);
     var obstacles = new ArrayList<Blocker>();
     for (SwitchId each : switches) {
       SwitchTotals switchTotals = tenants.on(each);
@@ -364,7 +359,7 @@ public final class Ledger {
           reserving ? switchTotals.reservations.roomKeptFrom(tenant) : new TableCounts();
       Fabric.Switch on = fabric().require(each);
       switchTotals.tableUsage.admit(on, tenant, result, kept).ifPresent(obstacles::add);
-      if (Feature.COUNTED_TWINS.isOnAt(level)) {
+      if (EarlierRules.COUNTED_TWINS.isOnAt(level)) {
         new TwinUsage(each, tenants)
             .admit(on.capacity(), tenant, result, kept)
             .ifPresent(obstacles::add);
@@ -422,7 +417,7 @@ public final class Ledger {
   /** Each takes something away, so they can't go on for ever. */
   private boolean onlyDeletes(
       Tenant tenant, Policy result, Collection<SwitchId> switches, boolean deletesTenant) {
-    return has(Feature.DELETES_AT_THE_BOUND)
+    return has(EarlierRules.DELETES_AT_THE_BOUND)
         && (!switches.isEmpty()
             || (deletesTenant && !tenant.isDeleted() && !tenant.version().equals(Version.NONE)))
         && switches.stream()
@@ -434,7 +429,10 @@ public final class Ledger {
         .useOf(token)
         .obstacleToCreating(
             tenant,
-            () -> has(Feature.RETURNING_TENANTS) ? tenants.returningBeside(tenant.id(), token) : 0,
+            () ->
+                has(EarlierRules.RETURNING_TENANTS)
+                    ? tenants.returningBeside(tenant.id(), token)
+                    : 0,
             limits);
   }
 
@@ -503,7 +501,7 @@ public final class Ledger {
     Mark newest = marks.newest();
     if (sealedMark == null) {
       sealedMark =
-          has(Feature.SEALED_MARKS)
+          has(EarlierRules.SEALED_MARKS)
               ? newest.toBuilder().setSeal(sealOf(newest, ownership.level())).build()
               : newest;
     }
@@ -522,19 +520,21 @@ public final class Ledger {
    * that were evicted then.
    */
   public boolean disowns(Mark mark, SwitchId shownBy) {
-    return has(Feature.SEALED_MARKS)
+    return has(EarlierRules.SEALED_MARKS)
         && levelThatSealed(mark) == 0
         && !administration.wasEvictedAtRaise(shownBy);
   }
 
   /** The same, for an epoch that it has not reached. */
   public boolean disowns(Epoch epoch, long seal) {
-    return has(Feature.SEALED_MARKS) && seal != sealOfEpoch(epoch);
+    return has(EarlierRules.SEALED_MARKS) && seal != sealOfEpoch(epoch);
   }
 
   /** 0, which stands for none, below format level 5. */
   public long sealOfEpoch(Epoch epoch) {
-    return has(Feature.SEALED_MARKS) ? ownership.digestKey().seal("epoch " + epoch.value()) | 1 : 0;
+    return has(EarlierRules.SEALED_MARKS)
+        ? ownership.digestKey().seal("epoch " + epoch.value()) | 1
+        : 0;
   }
 
   /** The level to which, by this mark's seal, a history that this ledger has lost was raised. */
@@ -547,7 +547,7 @@ public final class Ledger {
 
   /** 0 if the seal is not this cluster's. */
   private int levelThatSealed(Mark mark) {
-    for (int level = FormatLevel.SUPPORTED; Feature.SEALED_MARKS.isOnAt(level); level--) {
+    for (int level = FormatLevel.SUPPORTED; EarlierRules.SEALED_MARKS.isOnAt(level); level--) {
       if (mark.getSeal() != 0 && mark.getSeal() == sealOf(mark, level)) {
         return level;
       }
@@ -562,9 +562,14 @@ public final class Ledger {
 
   /** Whether each replica holds the cluster after a forced start, with no record proposed. */
   public boolean holdsByItself() {
-    return has(Feature.AUTOMATIC_HOLD);
+    return has(EarlierRules.AUTOMATIC_HOLD);
   }
 
+  boolean has(EarlierRules rule) {
+    return rule.isOnAt(ownership.level());
+  }
+
+  /** The level that this ledger has reached decides, and never the newest that this build knows. */
   public boolean has(Feature feature) {
     return feature.isOnAt(ownership.level());
   }
@@ -573,7 +578,7 @@ public final class Ledger {
   private long sealOf(Mark mark, int level) {
     long hashes = (long) mark.getEpochHash() << 32 | Integer.toUnsignedLong(mark.getRecordHash());
     long seal = ownership.digestKey().seal(mark.getEpoch(), mark.getPosition(), hashes);
-    if (Feature.LEVEL_IN_SEALS.isOnAt(level)) {
+    if (EarlierRules.LEVEL_IN_SEALS.isOnAt(level)) {
       seal = ownership.digestKey().seal("level " + level + " of " + seal);
     }
     return seal >>> 16 | 1;
@@ -713,7 +718,7 @@ public final class Ledger {
    * nothing of the digests. Empty before the first version, and below format level 6.
    */
   public String tagOf(TenantId tenant, Policy policy) {
-    if (!has(Feature.VERSION_TAGS) || policy.version().equals(Version.NONE)) {
+    if (!has(EarlierRules.VERSION_TAGS) || policy.version().equals(Version.NONE)) {
       return "";
     }
     long sum = 0;
@@ -870,7 +875,7 @@ public final class Ledger {
 
   /** Whether its versions have been skipped since it was planned. It can't begin or commit then. */
   public boolean missesSkip(Tenant tenant, Begin begin) {
-    return has(Feature.SAFE_RESTORE)
+    return has(EarlierRules.SAFE_RESTORE)
         && tenant.version().plus(1 + begin.getSteps(0).getSkipped()).isBefore(skippedToVersion());
   }
 
@@ -895,7 +900,7 @@ public final class Ledger {
 
   /** The switches that its commits need though they don't change them (rule 2). */
   public SortedSet<SwitchId> inTheWayOf(Tenant tenant) {
-    return administration.inTheWayOf(tenant, ownership.level());
+    return administration.inTheWayOf(tenant);
   }
 
   /**
@@ -903,7 +908,7 @@ public final class Ledger {
    * wrong or may still send to one that is. An eviction then closes its links, from format level 5.
    */
   public boolean isInTheWay(SwitchId switchId) {
-    return administration.isInTheWay(switchId, tenants, ownership.level());
+    return administration.isInTheWay(switchId, tenants);
   }
 
   /** Switches that have not yet confirmed their new links. Commits that would use them wait. */

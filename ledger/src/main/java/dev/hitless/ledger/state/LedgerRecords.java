@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
-import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.LedgerRecord;
 import java.io.IOException;
 
@@ -22,7 +21,7 @@ public final class LedgerRecords {
     LedgerRecord known = parse(KNOWN_FIELDS, bytes);
     if (known.getSerializedSize() == bytes.size()) {
       return known;
-    } else if (Feature.STRICT_RECORDS.isOnAt(known.getLevel())) {
+    } else if (EarlierRules.STRICT_RECORDS.isOnAt(known.getLevel())) {
       throw new IllegalStateException(
           "%s has written a record of format level %d that this build understands only in part. Upgrade this controller"
               .formatted(known.getAuthor(), known.getLevel()));

@@ -6,7 +6,6 @@ import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
-import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.Progress;
 import dev.hitless.wire.ledger.Provenance;
@@ -50,7 +49,7 @@ record RestoreTransition(Ledger ledger, Tenants tenants, long timeMs) {
   private Step stepRenewing(Tenant tenant, Version to) {
     Version from = tenant.version();
     var step = Step.newBuilder();
-    if (ledger.has(Feature.RENEWED_RESERVATIONS) && !tenant.reserved().isEmpty()) {
+    if (ledger.has(EarlierRules.RENEWED_RESERVATIONS) && !tenant.reserved().isEmpty()) {
       var deleted = new TreeMap<SwitchId, Edit>();
       tenant.reserved().forEach((on, slice) -> deleted.put(on, new Edit(slice, Slice.EMPTY)));
       step.setKeptForRollback(PackedChanges.pack(new Change(deleted, false)));

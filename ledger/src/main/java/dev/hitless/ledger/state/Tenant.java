@@ -10,7 +10,6 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
-import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.ConfirmWindow;
 import dev.hitless.wire.ledger.PinRange;
@@ -437,7 +436,7 @@ public final class Tenant {
     return open == null
             && !chargedTo.isEmpty()
             && version().equals(Version.NONE)
-            && Feature.UNBORN_TENANTS_ARE_DELETED.isOnAt(level)
+            && EarlierRules.UNBORN_TENANTS_ARE_DELETED.isOnAt(level)
         ? changed(next -> next.deleted = true)
         : this;
   }

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
-import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.Binding;
 import dev.hitless.wire.ledger.ConfirmWindow;
@@ -47,7 +46,7 @@ final class TenantTransition {
     if (record.hasProgress()) {
       tenant = progress(tenant, record.getProgress());
     }
-    if (ledger.has(Feature.RECORDED_IN_FORCE)) {
+    if (ledger.has(EarlierRules.RECORDED_IN_FORCE)) {
       tenant = tenant.exactIfAnnounced().timingWindowFrom(envelope.getAgreedTimeMs());
     }
     if (record.getBlockingCount() > 0) {
@@ -85,7 +84,7 @@ final class TenantTransition {
             .filter(due -> due.isGivenUpAt(requestId, verdict.getRefusal()))
             .isPresent()) {
           tenant = tenant.withoutRollback();
-          if (ledger.has(Feature.ABANDONED_ROLLBACKS)) {
+          if (ledger.has(EarlierRules.ABANDONED_ROLLBACKS)) {
             ledger.abandonedRollbacks().add(tenant.id(), verdict.getRefusal().getMessage());
           }
         }
@@ -136,12 +135,12 @@ final class TenantTransition {
     Fabric.Switch on = ledger.fabric().require(id);
     SwitchTotals totals = tenants.on(id);
     TableCounts kept =
-        ledger.has(Feature.EMPTY_ROWS_SPARE_ROLLBACKS)
+        ledger.has(EarlierRules.EMPTY_ROWS_SPARE_ROLLBACKS)
             ? totals.reservations.roomKeptFrom(tenant)
             : new TableCounts();
-    return ledger.has(Feature.EMPTY_ROWS)
+    return ledger.has(EarlierRules.EMPTY_ROWS)
         && !tenant.committed().switches().isEmpty()
-        && (ledger.has(Feature.EMPTY_ROWS_EVERYWHERE)
+        && (ledger.has(EarlierRules.EMPTY_ROWS_EVERYWHERE)
             || tenant.committed().sendsTo(on, ledger.fabric()))
         && totals.tableUsage.hasRowsFor(on, 2, kept);
   }
@@ -149,7 +148,7 @@ final class TenantTransition {
   private Tenant commit(Tenant tenant, Wave wave) {
     if (ledger.missesSkip(tenant, wave.begin())) {
       return tenant;
-    } else if (ledger.has(Feature.NO_COMMITS_WHILE_HELD) && ledger.quarantines().isHeld()) {
+    } else if (ledger.has(EarlierRules.NO_COMMITS_WHILE_HELD) && ledger.quarantines().isHeld()) {
       return tenant;
     }
     Version version = tenant.version();
@@ -190,7 +189,7 @@ final class TenantTransition {
    */
   private ConfirmWindow windowOf(Step step, Tenant tenant, Wave wave) {
     long lengthMs = step.getConfirmWithinMs();
-    long agreedMs = !ledger.has(Feature.LATE_CONFIRM_WINDOW) ? envelope.getAgreedTimeMs() : 0;
+    long agreedMs = !ledger.has(EarlierRules.LATE_CONFIRM_WINDOW) ? envelope.getAgreedTimeMs() : 0;
     return ConfirmWindow.newBuilder()
         .setLengthMs(lengthMs)
         .setAgreedEndMs(agreedMs == 0 ? 0 : agreedMs + lengthMs)
@@ -198,7 +197,7 @@ final class TenantTransition {
         .setShownEndMs(envelope.getTimeMs() + lengthMs)
         .addAllOvertaken(step.getOvertakenList())
         .addAllVacated(
-            ledger.has(Feature.PASSED_PORTS)
+            ledger.has(EarlierRules.PASSED_PORTS)
                 ? AttachedPorts.vacatedBy(wave, tenant, tenants)
                 : List.of())
         .build();

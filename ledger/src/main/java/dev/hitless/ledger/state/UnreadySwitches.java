@@ -1,7 +1,6 @@
 package dev.hitless.ledger.state;
 
 import dev.hitless.policy.SwitchId;
-import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.StoredAdmin;
 import java.util.Collection;
 import java.util.Collections;
@@ -41,7 +40,7 @@ final class UnreadySwitches {
 
   void addPorts(SwitchId id, Collection<Integer> ports, int level) {
     boolean wasReady = switches.add(id);
-    if (Feature.UNREADY_PORTS.isOnAt(level) && (wasReady || onlyAt.containsKey(id))) {
+    if (EarlierRules.UNREADY_PORTS.isOnAt(level) && (wasReady || onlyAt.containsKey(id))) {
       onlyAt.computeIfAbsent(id, _ -> new TreeSet<>()).addAll(ports);
     } else {
       onlyAt.remove(id);
