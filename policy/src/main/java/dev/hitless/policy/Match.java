@@ -27,8 +27,8 @@ import java.util.StringJoiner;
  * @param laterFragment {@link #LATER} for IP fragments other than the first, {@link #NOT_LATER} for
  *     all other packets. Naming any field of a transport header implies {@link #NOT_LATER}
  * @param opensConnection whether it applies only to TCP segments with SYN and without ACK
- * @param wide the conditions that have no component, in the order of their fields. They need format
- *     level 6. {@link #of} sorts conditions out
+ * @param wide the conditions that have no component, in the order of their fields. {@link #of}
+ *     sorts conditions out
  */
 public record Match(
     int inPort,

@@ -165,7 +165,7 @@ public final class Slice implements Iterable<Entry> {
     return this;
   }
 
-  /** Whether some entry has an extension, and so needs format level 6. */
+  /** Whether some entry has an extension. */
   public boolean isWide() {
     return wide != null;
   }

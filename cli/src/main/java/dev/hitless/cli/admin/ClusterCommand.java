@@ -224,7 +224,7 @@ public final class ClusterCommand extends AdminCommand {
                 OperatorGrpc.getRaiseLevelMethod(),
                 RaiseLevelRequest.newBuilder().setTo(to).build());
     report(cluster);
-    // A controller of the release before sees nothing to raise, and calls that a success.
+    // A controller that is yet to be upgraded sees nothing to raise, and calls that a success.
     if (cluster.getLevel() < to) {
       throw new CommandFailure(
           Exit.REFUSED,

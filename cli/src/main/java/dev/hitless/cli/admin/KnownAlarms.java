@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /**
  * Tells new alarms from those that were there when an upgrade began. It goes by their words, which
- * are all that the release before sends.
+ * are all that a controller sends of them.
  */
 final class KnownAlarms {
   /** One alarm for many subjects. What follows their number only gives examples. */

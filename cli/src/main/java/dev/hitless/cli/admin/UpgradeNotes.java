@@ -8,7 +8,7 @@ import java.util.Set;
 
 /**
  * What an upgrade leaves with the controllers for the next run. To them it is a list of numbers, so
- * those of the release before keep it whole too.
+ * those that are yet to be upgraded keep it whole too.
  *
  * <p>A node that is due is noted by its start id, which is another once it has restarted.
  */

@@ -162,7 +162,7 @@ public final class PlanCommand extends OperatorCommand implements Runnable {
                     Phrases.percent(use.getPeak(), use.getCapacity())));
   }
 
-  /** The release before doesn't count them. */
+  /** Empty if no flow entry changes. */
   private static String entries(List<TableUse> touched) {
     long added = touched.stream().mapToLong(TableUse::getAdded).sum();
     long removed = touched.stream().mapToLong(TableUse::getRemoved).sum();

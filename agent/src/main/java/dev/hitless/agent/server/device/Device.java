@@ -262,8 +262,8 @@ public final class Device implements AutoCloseable {
   }
 
   /**
-   * For an agent that gives way, since a successor of the release before would open no port. It
-   * takes a new connection, because a demoted one may change nothing.
+   * For an agent that gives way, so that no port stays shut whatever its successor does. It takes a
+   * new connection, because a demoted one may change nothing.
    */
   public CompletableFuture<Void> closeAndOpenPorts(EventLoopGroup loop, SwitchAddress address) {
     close();

@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * the highest counts. A year of weekly upgrades adds a few kilobytes.
  *
  * <p>An instance is one agent's. It puts its name after each generation, as {@code generation 5 to
- * NAME}. The release before reads such a line as any other, and writes no name.
+ * NAME}. Older files have lines with no name.
  *
  * <p>Every read throws if the file names a format level that this release doesn't understand.
  */
@@ -166,7 +166,7 @@ public final class FenceFile {
     return values;
   }
 
-  /** The release before leaves none, and nor does an agent that found no trace of this one. */
+  /** An agent that stored no name leaves none, and nor does one that found no trace of this one. */
   private boolean mayHaveLeftNoWord(List<Long> claimants) {
     int own = claimants.lastIndexOf(agentLockFile.name());
     return claimants.stream().skip(own + 1L).anyMatch(other -> own < 0 || other < 0);

@@ -150,8 +150,8 @@ public final class RestorePlanner {
   }
 
   /**
-   * At the lower level the agents would not be asked for lost revocations, and the release before
-   * would be let onto tables that it takes for damaged.
+   * The level that the switches have and this ledger lacks. Below it, an agent of an earlier
+   * release would be let onto tables that it takes for damaged.
    */
   public OptionalInt lostLevel() {
     return Stream.concat(
