@@ -6,7 +6,8 @@ package dev.hitless.protocol;
  * so that an upgrade can still be undone.
  */
 public enum Feature {
-  ;
+  /** A start that most voters can't prove is held until the switches have vouched for it. */
+  UNPROVEN_STARTS(FormatLevel.SEVENTH_RELEASE);
 
   private final int since;
 

@@ -202,6 +202,9 @@ public final class Controller {
   }
 
   private void onApplied(Applied applied) {
+    if (agentSessions.unprovenStartCheck().noticeStart()) {
+      agentIdentityCheck.closeAllStreams();
+    }
     switch (applied) {
       case Applied.Advanced advanced -> {
         rollouts.onAdvanced(advanced);
@@ -328,6 +331,16 @@ public final class Controller {
   /** Whether an agent that is yet to be heard may show that it has. */
   public boolean doubtsLedger() {
     return agentSessions.doubtsLedger();
+  }
+
+  /** The switches that must be heard or evicted before the hold of an unproven start can end. */
+  public List<SwitchId> switchesAwaitedByHold() {
+    return agentSessions.unprovenStartCheck().awaited();
+  }
+
+  /** Whether that hold is on, and agents are still arriving. */
+  public boolean holdMayEndSoon() {
+    return agentSessions.unprovenStartCheck().mayEndSoon();
   }
 
   public boolean awaitsWitnessesOfRevocations() {

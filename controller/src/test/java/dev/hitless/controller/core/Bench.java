@@ -29,6 +29,7 @@ import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.PutFabric;
+import dev.hitless.wire.ledger.UnprovenStart;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.PeerMessage;
@@ -268,6 +269,12 @@ final class Bench {
       stores.put(id, ledger.copy());
       restart(id);
     }
+  }
+
+  /** As the log tells every replica after a start in which most voters had no proof. */
+  void recordUnprovenStart() {
+    var record = LedgerRecord.newBuilder().setUnprovenStart(UnprovenStart.getDefaultInstance());
+    tellAll(new Event.Recorded(record.setTimeMs(nowMs).build().toByteString()));
   }
 
   /** Switches every controller off for that long. Whatever was on its way is lost. */

@@ -3,12 +3,12 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Witnessed;
 import dev.hitless.wire.api.FabricSpec;
@@ -26,11 +26,19 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The ledger goes back in time, and too few switches show it for a hold. */
+/**
+ * A ledger of format level 9, which records no unproven start, goes back in time, and too few
+ * switches show it for a hold. {@link UnprovenStartTest} has the later levels.
+ */
 class OldDisksTest extends ThreeSwitches {
   private static final TenantId BANK = new TenantId("bank");
 
   private int requests;
+
+  @Override
+  int level() {
+    return FormatLevel.SIXTH_RELEASE;
+  }
 
   @Test
   void noNewTenantGetsTheNumberThatASilentSwitchStillUses() {
@@ -142,22 +150,6 @@ class OldDisksTest extends ThreeSwitches {
 
     assertThat(commitBasedOn(lost).getRefused().getReason()).isEqualTo(Refusal.Reason.CONFLICT);
     assertThat(commitBasedOn(again).hasCommitted()).isTrue();
-  }
-
-  @Test
-  void noVersionIsUsedAgainBesideAWitnessThatMissedIt() {
-    MemoryStore old = bench.copyLedger();
-    bench.disconnect(EAST);
-    Standing lost = bench.await(submit(callOf(ACME, WEST, Stage.COMMITTED))).getCommitted();
-    assertThat(lost.getVersion()).isEqualTo(2);
-    startFrom(old, EAST);
-
-    Standing next = bench.await(submit(callOf(ACME, EAST, Stage.COMMITTED))).getCommitted();
-
-    KnownBug.shows(
-        "K2",
-        "the next version",
-        () -> assertThat(next.getVersion()).as("the next version").isNotEqualTo(lost.getVersion()));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.hitless.controller.core;
 
+import dev.hitless.protocol.FormatLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
@@ -15,9 +16,17 @@ import dev.hitless.wire.peer.Stage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The disks may be old, and only the tenant's edges, west and east, could show it. */
+/**
+ * The disks of a ledger at format level 9 may be old, and only the tenant's edges, west and east,
+ * could show it.
+ */
 class SilentEdgesAfterColdStartTest extends ThreeSwitches {
   private int priority = 1;
+
+  @Override
+  int level() {
+    return FormatLevel.SIXTH_RELEASE;
+  }
 
   @Test
   void noVersionIsMadeThatASilentEdgeMayStampAlready() {

@@ -7,7 +7,7 @@ package dev.hitless.ledger.gate;
  * harm, because terms only rise.
  *
  * <p>The bits above those count the <i>era</i>. A forced start begins a new one, so the log itself
- * shows where it took place. So does a restore.
+ * shows where it took place. So does a restore. A skip within an era shows an unproven start.
  */
 public final class Terms {
   private static final int CLOCK_BITS = 48;
@@ -24,7 +24,9 @@ public final class Terms {
   /** A skip even if the clock is behind the term. The clock then only says how far. */
   public static long skippedPast(long wallMs, long term) {
     long byClock = skippedTo(wallMs, term);
-    return byClock > term ? byClock : term + 2 * MIN_SKIP + Math.floorMod(wallMs, 60 * MIN_SKIP);
+    return haveASkipBetween(term, byClock)
+        ? byClock
+        : term + 2 * MIN_SKIP + Math.floorMod(wallMs, 60 * MIN_SKIP);
   }
 
   public static long eraOf(long term) {

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -79,7 +80,7 @@ final class LocalMemberState {
     }
   }
 
-  /** A start in which all disks may be old skips {@link Terms}, and a forced one begins an era. */
+  /** A start in which most disks may be old skips {@link Terms}, and a forced one begins an era. */
   synchronized void onRollCall(MemberReport own, List<MemberReport> others, boolean electionsOver) {
     updateGate(before -> skippingTerms(before.onRollCall(own, others, electionsOver), own, others));
     startedCold |=
@@ -102,15 +103,13 @@ final class LocalMemberState {
     if (startedByForce) {
       return next.skippingTo(Terms.skippedTo(nowMs, Terms.firstOfNextEra(next.bestLog().term())));
     }
-    // One that is further has skipped already, or has run all along, and its term is in the floor.
-    boolean isFirst =
-        gate.phase() == StartPhase.SHUT
-            && others.stream()
-                .filter(each -> voters.contains(each.member()))
-                .allMatch(each -> each.phase() == StartPhase.SHUT);
-    // Nobody can have another history of a lone voter, unless it is forced to go without a
-    // listener.
-    return isFirst && voters.size() > 1 && !next.bestLog().equals(LogPosition.EMPTY)
+    List<MemberReport> answers = Stream.concat(Stream.of(own), others.stream()).toList();
+    // Every majority has one of those without a proof, so no leader is elected before the skip.
+    boolean isUnproven =
+        gate.phase() != StartPhase.COLD_START
+            && own.voters().mayHaveForgotten(answers)
+            && !next.bestLog().equals(LogPosition.EMPTY);
+    return isUnproven && !Terms.haveASkipBetween(next.bestLog().term(), next.termFloor())
         ? next.skippingTo(Terms.skippedPast(nowMs, next.termFloor()))
         : next;
   }

@@ -25,6 +25,13 @@ public interface ReplicatedState {
   default void startedByForce(long wallMs) {}
 
   /**
+   * Comes in the same way after a start in which most voters had no proof that their disks are
+   * current, so that records may have been lost. One start may bring it more than once, and so may
+   * any cold start of a release before 0.7.0.
+   */
+  default void startedUnproven(long wallMs) {}
+
+  /**
    * Comes once, when the state holds all that was committed before this process started. Until then
    * it may be arbitrarily old, and nobody should be answered from it.
    */

@@ -74,6 +74,8 @@ final class StateDriver {
           var entryDecoder = new EntryDecoder(live);
           if (position.term() >= Terms.firstOfNextEra(entryDecoder.position().term())) {
             state.startedByForce(Terms.wallMsOf(position.term()));
+          } else if (Terms.haveASkipBetween(entryDecoder.position().term(), position.term())) {
+            state.startedUnproven(Terms.wallMsOf(position.term()));
           }
           entryDecoder.unpack(parcel, state::apply);
           clusterIdFile.writeIfMissing(state.cluster());

@@ -1,5 +1,6 @@
 package dev.hitless.ledger.state;
 
+import dev.hitless.protocol.Feature;
 import com.google.protobuf.ByteString;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.DatapathId;
@@ -255,6 +256,7 @@ final class AdminState {
         case RELEASE -> obstacle = release(record.getRelease());
         case HOLD -> quarantines.hold(record.getHold(), timeMs);
         case RESUME -> obstacle = resume();
+        case VOUCH -> surveyRevision += quarantines.vouch() ? 1 : 0;
         case ACCEPT_LEDGER -> {
           accept(record.getAcceptLedger(), timeMs, random, level);
           guards.lift(record.getAcceptLedger().getLiftedGuardsList());
@@ -316,6 +318,9 @@ final class AdminState {
     evicted.add(target.id());
     if (EarlierRules.CUT_OFFS.isOnAt(level) && isInTheWay(target.id(), tenants)) {
       isolatedSwitches.add(target);
+      distrust(List.of(target.id()));
+    } else if (quarantines.isUnproven()) {
+      // It may hold commits that the ledger has lost, whose numbers will be given out again.
       distrust(List.of(target.id()));
     }
   }
@@ -381,6 +386,11 @@ final class AdminState {
   void holdAfterForcedStart(long timeMs) {
     revision++;
     quarantines.hold(Hold.Cause.FORCED_START, timeMs);
+    save();
+  }
+
+  void holdAfterUnprovenStart(long timeMs) {
+    quarantines.beginUnprovenStart(++revision, timeMs);
     save();
   }
 
@@ -541,7 +551,10 @@ final class AdminState {
           .filter(tenant -> tenant.unclosed().stream().anyMatch(switches::contains))
           .forEach(tenant -> tenants.save(tenant.closedAt(switches)));
       unready.removeAll(switches);
-      evicted.removeAll(switches);
+      if (evicted.removeAll(switches) && Feature.UNPROVEN_STARTS.isOnAt(level)) {
+        // Older disks would not wait for it, so every switch gets a mark that they lack.
+        surveyRevision++;
+      }
       evictedAtRaise.removeAll(switches);
       trust(switches.stream().filter(distrusted::contains).toList(), level);
     }

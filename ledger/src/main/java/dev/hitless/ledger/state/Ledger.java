@@ -146,7 +146,10 @@ public final class Ledger {
     requireUnderstood(record.getLevel());
     return switch (record.getKindCase()) {
       case OWNERSHIP -> reassign(record.getOwnership());
-      case TENANT -> quarantines().awaitsRestore() ? new Applied.Stale() : advance(record);
+      case TENANT ->
+          quarantines().awaitsRestore() || quarantines().isUnproven()
+              ? new Applied.Stale()
+              : advance(record);
       case ADMIN ->
           record.getAdmin().hasCall() && has(EarlierRules.ADMIN_REQUEST_IDS)
               ? administerOnce(record)
@@ -156,6 +159,7 @@ public final class Ledger {
       case BINDINGS -> bindings().apply(record.getBindings(), fabric(), fabricRevision());
       case DOUBTS -> noteDoubts(record);
       case FORCED_START -> holdAfterForcedStart(record);
+      case UNPROVEN_START -> holdAfterUnprovenStart(record);
       case KIND_NOT_SET -> new Applied.Stale();
     };
   }
@@ -191,6 +195,16 @@ public final class Ledger {
       return new Applied.Stale();
     }
     administration.holdAfterForcedStart(record.getTimeMs());
+    return new Applied.Administered(Optional.empty());
+  }
+
+  private Applied holdAfterUnprovenStart(LedgerRecord record) {
+    if (!has(Feature.UNPROVEN_STARTS)
+        || fabric().switches().isEmpty()
+        || quarantines().awaitsAcceptance()) {
+      return new Applied.Stale();
+    }
+    administration.holdAfterUnprovenStart(record.getTimeMs());
     return new Applied.Administered(Optional.empty());
   }
 

@@ -10,6 +10,7 @@ import dev.hitless.wire.ledger.Quarantine;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.ReleaseSwitches;
 import dev.hitless.wire.ledger.StoredHold;
+import dev.hitless.wire.ledger.StoredUnprovenStart;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -21,7 +22,8 @@ import java.util.TreeMap;
 
 /**
  * The switches that no controller may write to, because they have seen what this ledger has not,
- * and the hold, during which none may write to any switch. Only an operator ends either.
+ * and the hold, during which none may write to any switch. Only an operator ends either, except
+ * that the hold after an unproven start ends once the switches have vouched for the ledger.
  */
 public final class Quarantines {
   /** This many switches with true marks that the ledger lacks hold a fabric of any size. */
@@ -52,29 +54,62 @@ public final class Quarantines {
         });
   }
 
+  /** The gravest reason why the cluster is held. */
   public Optional<Hold> hold() {
+    if (isUnproven() && !isHeldFor(Hold.Cause.SWITCHES_AHEAD)) {
+      StoredUnprovenStart start = state.getUnprovenStart();
+      Hold.Cause cause = start.getRefuted() ? Hold.Cause.SWITCHES_AHEAD : Hold.Cause.UNPROVEN_START;
+      return Optional.of(Hold.newBuilder().setCause(cause).setTimeMs(start.getTimeMs()).build());
+    }
     return state.hasHold() ? Optional.of(state.getHold()) : Optional.empty();
   }
 
   public boolean isHeld() {
-    return state.hasHold();
+    return state.hasHold() || isUnproven();
+  }
+
+  private boolean isHeldFor(Hold.Cause cause) {
+    return state.hasHold() && state.getHold().getCause() == cause;
+  }
+
+  /**
+   * Whether most voters have started on disks that may be old, and neither the switches nor an
+   * operator have accepted the ledger since. Nothing may be answered about a tenant meanwhile.
+   */
+  public boolean isUnproven() {
+    return state.hasUnprovenStart();
+  }
+
+  /** Whether it is unproven, and nothing so far says that it has lost records. */
+  public boolean awaitsSwitches() {
+    return isUnproven()
+        && !state.getUnprovenStart().getRefuted()
+        && !isHeldFor(Hold.Cause.SWITCHES_AHEAD);
+  }
+
+  /** Tells one unproven start from the next. It is 0 while there is none. */
+  public long unprovenStartRevision() {
+    return state.getUnprovenStart().getRevision();
   }
 
   /** Whether the ledger has been accepted, and the tenants are on their way back to it. */
   public boolean isRestoring() {
-    return isHeld() && state.getHold().getCause() == Hold.Cause.RESTORING;
+    return isHeldFor(Hold.Cause.RESTORING);
   }
 
   /** Whether the hold can end only by a restore. Nothing else may change a tenant until then. */
   boolean awaitsRestore() {
-    return isHeld()
+    return state.hasHold()
         && state.getHold().getCause() != Hold.Cause.SWITCHES_AHEAD
         && state.getHold().getCause() != Hold.Cause.OPERATOR;
   }
 
   /** Whether it is held since it may have lost records, such as a token's revocation. */
   public boolean mayHaveLostRecords() {
-    return isHeld()
+    if (isUnproven()) {
+      return true;
+    }
+    return state.hasHold()
         && !isRestoring()
         && (state.getHold().getCause() != Hold.Cause.OPERATOR
             || current.values().stream()
@@ -151,6 +186,9 @@ public final class Quarantines {
       if (fabric.find(new SwitchId(each.getSwitch())).isPresent() && isGraver(each)) {
         save(each.toBuilder().setTimeMs(timeMs).build());
         added = true;
+        if (isUnproven() && !each.getUnsealed()) {
+          setRefuted(true);
+        }
       }
     }
     if (added && wouldHold(List.of(), agreeing, fabric)) {
@@ -160,9 +198,39 @@ public final class Quarantines {
 
   /** A hold that is on keeps its cause, unless this one is harder to end. */
   void hold(Hold.Cause cause, long timeMs) {
-    if (!isHeld() || cause == Hold.Cause.RESTORED || cause == Hold.Cause.FORCED_START) {
-      save(state.toBuilder().setHold(Hold.newBuilder().setCause(cause).setTimeMs(timeMs)));
+    var hold = Hold.newBuilder().setCause(cause).setTimeMs(timeMs);
+    if (cause == Hold.Cause.RESTORED || cause == Hold.Cause.FORCED_START) {
+      save(state.toBuilder().setHold(hold).clearUnprovenStart());
+    } else if (!state.hasHold()) {
+      save(state.toBuilder().setHold(hold));
     }
+  }
+
+  /** Whether an operator has yet to confirm a restore, for which every switch must be heard too. */
+  boolean awaitsAcceptance() {
+    return awaitsRestore() && !isRestoring();
+  }
+
+  /** What a switch has shown against the ledger after an earlier such start still stands. */
+  void beginUnprovenStart(long revision, long timeMs) {
+    StoredHold.Builder next = state.toBuilder();
+    next.getUnprovenStartBuilder().setRevision(revision).setTimeMs(timeMs);
+    save(next);
+  }
+
+  /** Returns whether that has ended an unproven start. */
+  boolean vouch() {
+    boolean ends = awaitsSwitches();
+    if (ends) {
+      save(state.toBuilder().clearUnprovenStart());
+    }
+    return ends;
+  }
+
+  private void setRefuted(boolean refuted) {
+    StoredHold.Builder next = state.toBuilder();
+    next.getUnprovenStartBuilder().setRefuted(refuted);
+    save(next);
   }
 
   Optional<Blocker> release(ReleaseSwitches release) {
@@ -200,13 +268,21 @@ public final class Quarantines {
             .reduce(state.getAcceptedEpoch(), Math::max));
   }
 
-  /** Ends a hold that was a false alarm. Quarantines stay, but count towards no later hold. */
+  /**
+   * Ends a hold that was a false alarm. Quarantines stay, but count towards no later hold. An
+   * unproven start goes on waiting for the switches that have not been heard.
+   */
   Optional<Blocker> resume() {
     if (!isHeld()) {
       return conflict("the cluster is not held");
     } else if (awaitsRestore()) {
       return conflict(
           "the ledger was restored or started by force, and must skip the numbers that it may have lost. See: hitless restore");
+    } else if (!state.hasHold() && awaitsSwitches()) {
+      return conflict(
+          "this hold ends by itself, once every switch has been heard or evicted. See: hitless cluster status");
+    } else if (isUnproven()) {
+      setRefuted(false);
     }
     List.copyOf(current.values()).forEach(each -> save(each.toBuilder().setReviewed(true).build()));
     save(state.toBuilder().clearHold());
@@ -224,6 +300,7 @@ public final class Quarantines {
     save(
         state.toBuilder()
             .setHold(restoring)
+            .clearUnprovenStart()
             .setAcceptedEpoch(epoch.value())
             .clearShutOut()
             .addAllShutOut(shutOut));

@@ -10,13 +10,11 @@ import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.Promises;
 import dev.hitless.ledger.gate.StartPhase;
-import dev.hitless.wire.replication.MemberNote;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +62,40 @@ class IntactDiskTest {
     assertThat(cluster.start(leader).read()).containsExactly("first", "second", "third");
     assertThat(cluster.nodes()).noneMatch(node -> node.log.wasStartedByForce());
     assertThat(cluster.start(third).read()).hasSize(3);
+  }
+
+  @Test
+  void aStartIsUnprovenOnlyIfMostVotersHaveRebooted() throws Exception {
+    cluster.node(leader).commit("first");
+    List.of(leader, second, third).forEach(cluster::crash);
+    cluster.reboot(third);
+    assertThat(unprovenStartsAfterStarting(leader, second, third)).containsOnly(0);
+
+    cluster.node(leader).commit("second");
+    List.of(leader, second, third).forEach(cluster::crash);
+    cluster.reboot(second);
+    cluster.reboot(third);
+    assertThat(unprovenStartsAfterStarting(leader, second, third)).doesNotContain(0);
+  }
+
+  /** That one may have missed the commits that the others' disks have lost. */
+  @Test
+  void soItIsIfTheThirdHasRunAllAlong() throws Exception {
+    cluster.node(leader).commit("first");
+    for (String name : List.of(second, third)) {
+      cluster.crash(name);
+      cluster.reboot(name);
+    }
+
+    assertThat(unprovenStartsAfterStarting(second, third)).hasSize(3).doesNotContain(0);
+  }
+
+  private List<Integer> unprovenStartsAfterStarting(String... names) throws Exception {
+    for (String name : names) {
+      cluster.start(name);
+    }
+    cluster.nodes().forEach(Node::read);
+    return cluster.nodes().stream().map(node -> node.notebook.unprovenStarts()).toList();
   }
 
   @Test
@@ -157,7 +189,7 @@ class IntactDiskTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aProofIsVoidOnceItsMemberHasRunOnAnotherMachine(boolean witnessRestarts) throws Exception {
-    Node returned = moveAndReturn(witnessRestarts, note -> note);
+    Node returned = moveAndReturn(witnessRestarts);
 
     eventually(
         "it has heard the witness",
@@ -168,18 +200,7 @@ class IntactDiskTest {
     assertThat(cluster.start(leader).read()).containsExactly("early", "acknowledged");
   }
 
-  /** A release before 0.5.0 notes no lineages. */
-  @Test
-  void soItIsBesideAWitnessOfAnEarlyRelease() throws Exception {
-    Node returned = moveAndReturn(true, note -> note.toBuilder().clearOthersLineages().build());
-
-    List<String> history = returned.read();
-
-    KnownBug.shows("L10", "acknowledged", () -> assertThat(history).contains("acknowledged"));
-  }
-
-  private Node moveAndReturn(boolean witnessRestarts, UnaryOperator<MemberNote> witnessKeeps)
-      throws Exception {
+  private Node moveAndReturn(boolean witnessRestarts) throws Exception {
     cluster.node(second).commit("early");
     cluster.stop(second);
     Promises proof = memoryOf(second).read(System.currentTimeMillis()).orElseThrow();
@@ -195,8 +216,6 @@ class IntactDiskTest {
     cluster.crash(leader);
     if (witnessRestarts) {
       cluster.crash(third);
-      MemberMemory witness = cluster.memberMemoryOf(third);
-      witness.write(witnessKeeps.apply(witness.read()));
       cluster.start(third);
     }
     cluster.heal();

@@ -22,6 +22,7 @@ final class Notebook implements ReplicatedState {
   private @Nullable Store store;
   private int restores;
   volatile boolean caughtUp;
+  private int unprovenStarts;
   byte @Nullable [] examined;
   volatile ClusterId cluster = ClusterId.NONE;
   volatile boolean atWork = true;
@@ -48,6 +49,11 @@ final class Notebook implements ReplicatedState {
     return checksum.getValue();
   }
 
+  /** Those that it has applied since its last record. */
+  synchronized int unprovenStarts() {
+    return unprovenStarts;
+  }
+
   synchronized int restores() {
     return restores;
   }
@@ -64,10 +70,16 @@ final class Notebook implements ReplicatedState {
   @Override
   public synchronized void apply(byte[] record) {
     Objects.requireNonNull(store).put(key(labels.size()), record);
+    unprovenStarts = 0;
     note(record);
     if (labels.getLast().equals("poison")) {
       throw new IllegalStateException("a broken invariant");
     }
+  }
+
+  @Override
+  public synchronized void startedUnproven(long wallMs) {
+    unprovenStarts++;
   }
 
   private boolean note(byte[] record) {

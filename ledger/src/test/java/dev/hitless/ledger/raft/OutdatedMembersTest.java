@@ -4,7 +4,6 @@ import static dev.hitless.ledger.raft.Cluster.eventually;
 import static dev.hitless.ledger.raft.Cluster.staysTrue;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.gate.StartPhase;
 import dev.hitless.trust.Authority;
 import dev.hitless.trust.Credentials;
@@ -368,27 +367,23 @@ class OutdatedMembersTest {
   }
 
   @Test
-  void rebootedFoundersWithOldDisksAndListsLoseNoCommitOfSilentVoters() throws Exception {
+  void rebootedFoundersWithOldDisksAndListsKnowThatTheyMayLackTheCommitsOfSilentVoters()
+      throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
       growAndGoBack(cluster);
       rebootFounders(cluster);
 
-      List<String> history = cluster.startAll().node("c").read();
-
-      KnownBug.shows("L10", "with five", () -> assertThat(history).contains("with five"));
+      requireToBeUnproven(cluster.startAll());
     }
   }
 
   @Test
-  void norDoTheyLoseThoseOfASilentSuccessorWhichKeepsThemAndSaysSo() throws Exception {
+  void orThoseOfASilentSuccessorWhichKeepsThemAndSaysSo() throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
       replaceAVoterAndGoBack(cluster);
       rebootFounders(cluster);
 
-      List<String> history = cluster.startAll().node("b").read();
-
-      KnownBug.shows(
-          "3-L1", "after the change", () -> assertThat(history).contains("after the change"));
+      requireToBeUnproven(cluster.startAll());
       Node successor = cluster.start("d");
       eventually("d says so", () -> successor.log.status().waitingFor().contains("two histories"));
       eventually("b says so", () -> !cluster.node("b").log.alarms().isEmpty());
@@ -540,6 +535,14 @@ class OutdatedMembersTest {
     eventually(
         "d has stored a's reference",
         () -> new AcquaintanceFile(cluster.disk("d")).stored().containsReferences("a"));
+  }
+
+  /** The controllers are then held, and the agents' receipts show what is missing. */
+  private static void requireToBeUnproven(Cluster cluster) {
+    for (Node node : cluster.nodes()) {
+      node.read();
+      assertThat(node.notebook.unprovenStarts()).isPositive();
+    }
   }
 
   private static void rebootFounders(Cluster cluster) throws Exception {

@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * How much of the ledger's history this disk can speak for. The latest mark may change every few
- * seconds, and is not synced, since its loss only leaves one witness fewer. Thread-safe, if only
- * one thread changes it.
+ * seconds, and is synced only for a receipt, since its loss only leaves one witness fewer.
+ * Thread-safe, if only one thread changes it.
  */
 public final class WitnessFiles {
   private static final Logger log = LoggerFactory.getLogger(WitnessFiles.class);
@@ -55,6 +55,17 @@ public final class WitnessFiles {
     if (InstalledTables.isNewer(latest, witnessed.getLatest())) {
       witnessed = witnessed.toBuilder().setLatest(latest).build();
       disk.execute(() -> save(false));
+    }
+  }
+
+  /** Blocks until the latest mark would outlast a loss of power. Returns false if that fails. */
+  public synchronized boolean sync() {
+    try {
+      SmallFiles.replaceDurably(latestFile, witnessed.getLatest().toByteArray());
+      return true;
+    } catch (IOException e) {
+      log.warn("Can't write {}: {}", latestFile, e.toString());
+      return false;
     }
   }
 

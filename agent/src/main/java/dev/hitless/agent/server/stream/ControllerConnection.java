@@ -1,6 +1,7 @@
 package dev.hitless.agent.server.stream;
 
 import dev.hitless.agent.core.Event;
+import dev.hitless.agent.server.disk.WitnessFiles;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Orders;
@@ -273,11 +274,16 @@ final class ControllerConnection implements ControllerStream.Listener {
 
   private void keep(Receipt receipt, ControllerStream from) {
     Reports kept = Reports.newBuilder().setKept(receipt.getSeal()).build();
+    WitnessFiles witnessFiles = dialer.revoked().witnessed();
+    boolean isSealed = receipt.getMark().getSeal() != 0;
+    if (isSealed) {
+      witnessFiles.raise(receipt.getMark(), dialer.disk());
+    }
     dialer
         .disk()
         .execute(
             () -> {
-              if (dialer.revoked().receipts().keep(receipt)) {
+              if (dialer.revoked().receipts().keep(receipt) && (!isSealed || witnessFiles.sync())) {
                 dialer.loop().execute(() -> from.send(kept));
               }
             });

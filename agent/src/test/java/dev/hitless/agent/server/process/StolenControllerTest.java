@@ -376,6 +376,20 @@ class StolenControllerTest {
   }
 
   @Test
+  void theNextAgentsHelloHasTheSealedMarkOfAReceipt() throws Exception {
+    Mark sealed = Mark.newBuilder().setPosition(9).setSeal(1).build();
+    ControllerConnections first = startAgent();
+    Peer before = next("c1");
+    tell(before, Orders.newBuilder().setKeep(Receipt.newBuilder().setMark(sealed).setSeal(5)));
+    assertThat(before.kept.get()).isEqualTo(5);
+    first.close();
+
+    startAgent();
+
+    assertThat(next("c1").hello.getWitnessed().getLatest()).isEqualTo(sealed);
+  }
+
+  @Test
   void onlyTheLatestReceiptsAreKept() {
     ReceiptFolder receipts = smallFolder();
     for (int position = 0; position <= FEW_RECEIPTS; position++) {

@@ -1,5 +1,7 @@
 package dev.hitless.controller.core.identity;
 
+import static java.util.Comparator.comparing;
+
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.cluster.PeerMessenger;
 import dev.hitless.controller.core.event.Effect;
@@ -92,6 +94,14 @@ public final class AgentIdentityCheck {
   public void onLost(StreamId stream) {
     sessions.upgrades().fail(stream);
     forget(stream);
+  }
+
+  /** Has every agent dial again, and so say what its switch holds by now. */
+  public void closeAllStreams() {
+    for (StreamId stream : byStream.keySet().stream().sorted(comparing(StreamId::value)).toList()) {
+      out.emit(new Effect.CloseStream(stream));
+      onLost(stream);
+    }
   }
 
   private void forget(StreamId stream) {

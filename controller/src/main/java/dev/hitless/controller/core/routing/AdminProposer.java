@@ -94,7 +94,7 @@ public final class AdminProposer {
             .anyMatch(
                 each ->
                     each.id().value().equals(change.getEvict())
-                        && sessions.reaches(each.id())
+                        && isHeard(each.id())
                         && !isPinned(each.id())
                         && !canBeCutOff(each.id()))) {
       reply(
@@ -132,6 +132,13 @@ public final class AdminProposer {
         && (ledger.isUnready(id) || reconciled || !isPinned(id))) {
       heard.add(id);
     }
+  }
+
+  /**
+   * An eviction after an unproven start closes the switch's links, so a slip would cost packets.
+   */
+  private boolean isHeard(SwitchId id) {
+    return replica.ledger().quarantines().isUnproven() ? sessions.isOpen(id) : sessions.reaches(id);
   }
 
   private boolean isAwaited(SwitchId id) {

@@ -64,6 +64,7 @@ public final class AgentSessions {
   private final Map<StreamId, AgentSession> byStream = new HashMap<>();
   private final OpenLinkQuery openLinks = new OpenLinkQuery(lines, this::send);
   private final LedgerWitnesses witnesses;
+  private final UnprovenStartCheck unprovenStartCheck;
   private final QuarantineRecorder quarantines;
   private final AgentUpgrades upgrades = new AgentUpgrades(() -> this.changes++);
   private final AgentArrivalBarrier sinceStart = new AgentArrivalBarrier(Integer.MAX_VALUE);
@@ -87,6 +88,7 @@ public final class AgentSessions {
     this.out = out;
     quarantines = new QuarantineRecorder(replica);
     witnesses = new LedgerWitnesses(replica);
+    unprovenStartCheck = new UnprovenStartCheck(replica, out);
     suspectSlices = new SuspectSlices(replica, this::reaches);
     cablingReports = new CablingReports(replica);
     linkStates = new LinkStates(replica, out);
@@ -189,6 +191,10 @@ public final class AgentSessions {
   /** The trusted switches that have had time to say hello since the cold start, and never have. */
   public List<SwitchId> neverHeard() {
     return out.nowMs() < allDialledMs ? List.of() : witnesses.awaited();
+  }
+
+  public UnprovenStartCheck unprovenStartCheck() {
+    return unprovenStartCheck;
   }
 
   public LedgerWitnesses witnesses() {
@@ -521,6 +527,7 @@ public final class AgentSessions {
         && agentSession.finding.stream()
             .noneMatch(found -> found.getReason() == Quarantine.Reason.OTHER_CLUSTER)) {
       witnesses.onHeard(agentSession.switchId, agentSession.hello);
+      unprovenStartCheck.onHeard(agentSession.switchId);
     }
     // An epoch that is ahead says nothing against the tables.
     if (access == QuarantineRecorder.Access.ALL
@@ -571,6 +578,7 @@ public final class AgentSessions {
     quarantines.follow();
     suspectSlices.follow();
     witnesses.follow();
+    unprovenStartCheck.follow();
     cablingReports.onLedgerChanged();
     lines.values().forEach(this::admit);
     changes += wasHeld == quarantines.isHeld() ? 0 : 1;
@@ -578,6 +586,7 @@ public final class AgentSessions {
 
   public void onRestored() {
     quarantines.onRestored();
+    unprovenStartCheck.onRestored();
   }
 
   /** Asks a switch for its digests again, in the background. */
@@ -614,6 +623,7 @@ public final class AgentSessions {
     if (!doubtsLedger() || quarantines.isHeld()) {
       quarantines.flush();
     }
+    unprovenStartCheck.flush(quarantines.hasUnrecorded());
     if (!quarantines.isHeld()) {
       surveys.flush(out.nowMs());
       drains.flush();

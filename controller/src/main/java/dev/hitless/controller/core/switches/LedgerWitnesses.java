@@ -1,5 +1,6 @@
 package dev.hitless.controller.core.switches;
 
+import dev.hitless.protocol.Feature;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Ledger;
@@ -27,6 +28,9 @@ import java.util.function.Predicate;
  *
  * <p>A controller starts out knowing nothing, and takes over what its peers know. So the doubt
  * outlasts a rolling restart, and only a cold start brings it back.
+ *
+ * <p>All that is for a ledger at format level 9, which can't record an unproven start. From level
+ * 10 no switch is unheard here, and {@link UnprovenStartCheck} waits for them all.
  */
 public final class LedgerWitnesses {
   private final LedgerReplica replica;
@@ -64,7 +68,9 @@ public final class LedgerWitnesses {
     knowsFabric = true;
     positionAtStart = replica.ledger().marks().newest().getPosition();
     replica.ledger().fabric().switches().forEach(on -> atStart.add(on.id()));
-    atStart.stream().filter(id -> !heardEarly.contains(id)).forEach(unheard::add);
+    if (!replica.ledger().has(Feature.UNPROVEN_STARTS)) {
+      atStart.stream().filter(id -> !heardEarly.contains(id)).forEach(unheard::add);
+    }
     heardEarly.clear();
     tidy();
   }

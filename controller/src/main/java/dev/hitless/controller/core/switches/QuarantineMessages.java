@@ -14,7 +14,17 @@ public final class QuarantineMessages {
 
   private QuarantineMessages() {}
 
-  /** The hold, if there is one, and the first few quarantines. */
+  /** Empty if the hold of an unproven start waits for no switch. */
+  public static Optional<String> ofAwaitedByHold(List<SwitchId> switches) {
+    return Optional.of(switches)
+        .filter(all -> !all.isEmpty())
+        .map(
+            all ->
+                "the hold waits for %d of the switches: %s. Bring their agents back. To go on without one, with its links closed until it returns: hitless switch evict %s"
+                    .formatted(
+                        all.size(), all.stream().limit(MAX_LISTED).toList(), all.getFirst()));
+  }
+
   /** Empty if there are none. */
   public static Optional<String> ofUnheardSinceColdStart(List<SwitchId> switches) {
     return Optional.of(switches)
@@ -25,6 +35,7 @@ public final class QuarantineMessages {
                     .formatted(all.size(), all.stream().limit(MAX_LISTED).toList()));
   }
 
+  /** The hold, if there is one, and the first few quarantines. */
   public static List<String> alarms(Quarantines quarantines) {
     var alarms = new ArrayList<String>();
     quarantines.hold().ifPresent(hold -> alarms.add(of(hold)));
@@ -67,10 +78,13 @@ public final class QuarantineMessages {
           case RESTORED ->
               "the ledger was restored from a backup. To see and confirm what would change: hitless restore";
           case SWITCHES_AHEAD, UNRECOGNIZED ->
-              "several switches have seen what the ledger has not (hitless switch list --quarantined), so it may have lost commits"
+              "switches have seen what the ledger has not (hitless switch list --quarantined), so it may have lost commits"
                   + choices;
           case FORCED_START ->
               "it was started by force, and may have lost commits. To see and confirm what would change: hitless restore";
+          case UNPROVEN_START ->
+              "most controllers started without a proof that their disks are current, as after a reboot. The hold ends by itself once every switch has been heard or evicted. To see which are missing, use the first admin token: hitless cluster status";
+
           case RESTORING ->
               "a restore is taking the tenants back to the ledger's policies. If that lasts, see which switch it waits for: hitless restore";
           case OPERATOR -> "an administrator asked for it. To end the hold: hitless cluster resume";

@@ -71,6 +71,10 @@ public final class QuarantineRecorder {
     return !held && unrecorded.isEmpty();
   }
 
+  boolean hasUnrecorded() {
+    return !unrecorded.isEmpty();
+  }
+
   int count() {
     var recorded = quarantines().current().keySet();
     return recorded.size()

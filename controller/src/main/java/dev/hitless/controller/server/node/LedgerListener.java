@@ -15,6 +15,7 @@ import dev.hitless.controller.server.stream.ConnectedAgents;
 import dev.hitless.ledger.raft.ReplicatedState;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.Quarantines;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.ClusterId;
 import dev.hitless.protocol.FormatLevel;
@@ -23,6 +24,7 @@ import dev.hitless.trust.Revocations;
 import dev.hitless.wire.ledger.ForcedStart;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Reinstatement;
+import dev.hitless.wire.ledger.UnprovenStart;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -94,6 +96,12 @@ final class LedgerListener implements ReplicatedState {
     }
   }
 
+  @Override
+  public void startedUnproven(long wallMs) {
+    var record = LedgerRecord.newBuilder().setUnprovenStart(UnprovenStart.getDefaultInstance());
+    apply(record.setTimeMs(wallMs).build().toByteArray());
+  }
+
   /**
    * From the second release's level each replica holds itself. A proposal could then come after the
    * operator has confirmed the restore, and hold the cluster again.
@@ -124,11 +132,13 @@ final class LedgerListener implements ReplicatedState {
         new RevocationList(adminRevision, RevokedCertificates.serialsIn(ledger.settings()));
     revocations.consider(revoked);
     agents.receipts().checkWith(ledger.sealingKey());
+    Quarantines quarantines = ledger.quarantines();
+    readiness.setUnprovenHold(quarantines.hold().filter(_ -> quarantines.isUnproven()));
     if (isCaughtUp) {
       revocations.follow(revoked);
 
       agents.shareRevocations(
-          !ledger.quarantines().isHeld() || ledger.quarantines().isRestoring(),
+          !quarantines.isHeld() || (quarantines.isRestoring() && !quarantines.isUnproven()),
           ledger.reinstatements().stream()
               .collect(
                   toMap(
@@ -137,7 +147,7 @@ final class LedgerListener implements ReplicatedState {
       tokens.follow(ledger.settings());
       audit.follow(ledger);
       readiness.setAbandonedRollbacks(ledger.abandonedRollbacks().all());
-      announce(QuarantineMessages.alarms(ledger.quarantines()));
+      announce(QuarantineMessages.alarms(quarantines));
     }
   }
 

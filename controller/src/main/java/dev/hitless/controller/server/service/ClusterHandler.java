@@ -76,6 +76,9 @@ final class ClusterHandler {
         .peek(core -> core.ledger().quarantines().hold())
         .map(QuarantineHandler::describe)
         .ifPresent(status::setHold);
+    QuarantineMessages.ofAwaitedByHold(parts.coreQueries().peek(Controller::switchesAwaitedByHold))
+        .ifPresent(status::addAlarms);
+
     if (parts.log().wasStartedCold()) {
       QuarantineMessages.ofUnheardSinceColdStart(
               parts.coreQueries().peek(Controller::neverHeardSwitches))
@@ -135,6 +138,7 @@ final class ClusterHandler {
             LocalQueries.awaitMembership(
                 parts.log().add(addresses.toMember(), !request.getListener()),
                 MEMBERSHIP_PATIENCE));
+    new ReceiptPublisher(parts).noteChangeOfMembers();
     return status();
   }
 
@@ -152,6 +156,7 @@ final class ClusterHandler {
             remove(call, name);
           }
         });
+    new ReceiptPublisher(parts).noteChangeOfMembers();
     return status();
   }
 

@@ -41,7 +41,8 @@ public final class OperatorApi {
     api.addQuarantine();
     api.addGuards();
     api.addAccess();
-    return List.copyOf(api.endpoints);
+    var gate = new UnprovenStartGate(parts.coreQueries(), parts.readiness());
+    return api.endpoints.stream().<ApiMethod<?, ?>>map(gate::guard).toList();
   }
 
   private void addTenants() {

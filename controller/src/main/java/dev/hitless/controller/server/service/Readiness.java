@@ -11,6 +11,7 @@ import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.trust.Endorsement;
 import dev.hitless.wire.ledger.AbandonedRollback;
+import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.peer.Heartbeat;
 import java.time.Duration;
 import java.time.Instant;
@@ -50,6 +51,7 @@ public final class Readiness {
   private volatile List<Boolean> ownsShard = List.of();
   private volatile boolean closed;
   private volatile List<String> restrictions = List.of();
+  private volatile Optional<Hold> unprovenHold = Optional.empty();
   private volatile List<AbandonedRollback> abandonedRollbacks = List.of();
   private final Deque<Effect.Alarm> alarms = new ArrayDeque<>();
 
@@ -104,6 +106,15 @@ public final class Readiness {
   /** What the ledger says of the hold and of quarantines. They don't make a controller unready. */
   public List<String> restrictions() {
     return restrictions;
+  }
+
+  public void setUnprovenHold(Optional<Hold> current) {
+    unprovenHold = current;
+  }
+
+  /** The hold, for as long as an unproven start lasts. */
+  Optional<Hold> unprovenHold() {
+    return unprovenHold;
   }
 
   public void setAbandonedRollbacks(List<AbandonedRollback> current) {

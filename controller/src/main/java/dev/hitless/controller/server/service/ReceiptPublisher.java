@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.service;
 
+import dev.hitless.protocol.Feature;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.controller.server.stream.AgentConnection;
@@ -8,7 +9,10 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.Receipts;
 import dev.hitless.trust.Endorsement;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Receipt;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Setting;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +21,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
-/** Puts a revocation on the agents' disks, where it outlasts the loss of all controllers' disks. */
+/**
+ * Puts a revocation or a change of members on the agents' disks, where it outlasts the loss of all
+ * controllers' disks.
+ */
 record ReceiptPublisher(ServiceContext parts) {
   /** One will do if no more answer in time. */
   private static final int WANTED_COPIES = 3;
@@ -46,6 +53,19 @@ record ReceiptPublisher(ServiceContext parts) {
     boolean isLeased = parts.log().status().voters().size() >= 3;
     while (isLeased && !told.containsAll(all) && System.nanoTime() - lastNanos < 0) {
       CoreQueries.pause(POLL);
+    }
+  }
+
+  /**
+   * Leaves a mark from after a change of members with every switch, and with the agents in reach.
+   * Earlier voters that start without the new ones lack that mark, and so stay held. An agent that
+   * is away gets it with its next survey.
+   */
+  void noteChangeOfMembers() {
+    if (parts.coreQueries().read(ledger -> ledger.has(Feature.UNPROVEN_STARTS))) {
+      var note = Setting.newBuilder().setKey("changed-members").setRevokes(true);
+      CoreAnswers.administer(parts.coreQueries(), AdminRecord.newBuilder().setSetting(note));
+      offer(List.of(Receipt.newBuilder()));
     }
   }
 
@@ -113,11 +133,17 @@ record ReceiptPublisher(ServiceContext parts) {
   }
 
   private static Optional<Receipt> receiptIn(Ledger ledger, Receipt.Builder subject) {
-    boolean canBeKept = !ledger.fabric().switches().isEmpty();
+    boolean canBeKept =
+         !ledger.fabric().switches().isEmpty();
+    // A sealed mark replaces the agent's own, which an unproven ledger has yet to be compared with.
+    Mark mark =
+        ledger.has(Feature.UNPROVEN_STARTS) && !ledger.quarantines().isUnproven()
+            ? ledger.markForSwitches()
+            : ledger.marks().newest();
     return ledger
         .sealingKey()
         .filter(_ -> canBeKept)
-        .map(key -> Receipts.sealed(subject.setMark(ledger.marks().newest()), key));
+        .map(key -> Receipts.sealed(subject.setMark(mark), key));
   }
 
   /** Returns a live view of the switches that have it. */
@@ -142,8 +168,8 @@ record ReceiptPublisher(ServiceContext parts) {
     }
     if (copies.isEmpty()) {
       throw ProblemException.askElsewhere(
-          "it is revoked, but no agent has stored that yet, so old disks of the controllers would"
-              + " bring it back");
+          "it is done, but no agent has stored that yet, so old disks of the controllers would"
+              + " undo it unnoticed");
     }
     return copies;
   }

@@ -63,7 +63,8 @@ public final class RestoreHandler {
    */
   public static void requireRevocationsKnown(CoreQueries coreQueries) {
     long beganNanos = System.nanoTime();
-    while (coreQueries.peek(core -> core.doubtsLedger() && !core.mayHaveLostRecords())) {
+    while (coreQueries.peek(
+        core -> core.holdMayEndSoon() || (core.doubtsLedger() && !core.mayHaveLostRecords()))) {
       if (System.nanoTime() - beganNanos > DOUBT_TIMEOUT.toNanos()) {
         throw ProblemException.askElsewhere("this controller is still waiting for the agents");
       }
@@ -72,7 +73,7 @@ public final class RestoreHandler {
     if (coreQueries.peek(Controller::mayHaveLostRecords)) {
       throw ProblemException.askElsewhere(
           "the cluster is held, and its ledger may have lost revocations. Only the first admin token"
-              + " works until the hold is dealt with: hitless restore. If that token is gone, make one with"
+              + " works until the hold has ended: hitless cluster status. If that token is gone, make one with"
               + " hitless certs --new-admin-token");
     }
   }

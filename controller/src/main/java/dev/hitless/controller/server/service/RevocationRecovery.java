@@ -68,7 +68,9 @@ public record RevocationRecovery(ServiceContext parts) implements Runnable {
   /** Returns once those that the agents have named so far are in the ledger. */
   void record() {
     honourReceipts();
-    if (parts.agents().asksForLostRevocations()) {
+    // While the hold may still end by itself, only what bears a seal is believed.
+    if (parts.agents().asksForLostRevocations()
+        && !parts.coreQueries().peek(core -> core.ledger().quarantines().awaitsSwitches())) {
       witnessed().forEach(this::revokeAgain);
     }
   }

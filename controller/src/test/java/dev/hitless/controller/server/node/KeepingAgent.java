@@ -59,6 +59,10 @@ final class KeepingAgent implements AutoCloseable {
             .setSwitch(id)
             .setLevel(FormatLevel.SUPPORTED)
             .setClaim(Claim.newBuilder().setDatapathId(number).setInstance(number));
+    disk.stream()
+        .map(Receipt::getMark)
+        .filter(mark -> mark.getSeal() != 0)
+        .forEach(mark -> hello.getWitnessedBuilder().setLatest(mark));
     BlockingClientCall<Reports, Orders> call = AgentStreamGrpc.newBlockingV2Stub(channel).connect();
     try {
       call.write(

@@ -393,16 +393,16 @@ class LostRevocationTest {
   }
 
   @Test
-  void oneAgentBringsBackWhatOldDisksHaveLostThoughNoHoldBegins() throws Exception {
+  void oneAgentBringsBackWhatOldDisksHaveLostAndKeepsThemHeld() throws Exception {
     loseTheRevocationsOfTheLeaverAndF1();
     try (var node = start();
         var _ = keeper(node)) {
-      leaver.get("/v1/tokens").problem(401, "UNAUTHENTICATED");
+      awaitTheLeaversRevocation();
 
-      assertThat(admin.get(REVOKED).ok().findValuesAsText("serial"))
-          .containsExactly(SerialNumber.parse("f1").toString());
-      stayer.get("/v1/tenants").ok();
-      assertThat(admin.get("/v1/cluster").ok().has("hold")).isFalse();
+      await().atMost(TestCluster.PATIENCE).until(() -> admin.get(REVOKED).text().contains("f1"));
+      assertThat(admin.get("/v1/cluster").ok().at("/hold/cause").asText())
+          .isEqualTo("SWITCHES_AHEAD");
+      stayer.sendOnce("GET", "/v1/tenants", "").problem(503, "UNKNOWN");
     }
   }
 
@@ -417,7 +417,7 @@ class LostRevocationTest {
         receipts.add(Receipts.sealed(later.setToken("t" + each), key));
       }
       try (var _ = keeper(node)) {
-        leaver.get("/v1/tokens").problem(401, "UNAUTHENTICATED");
+        awaitTheLeaversRevocation();
       }
     }
   }
@@ -453,16 +453,27 @@ class LostRevocationTest {
   }
 
   @Test
-  void aLostRevocationHoldsWhileAllItsWitnessesAreSilent() throws Exception {
+  void aLostRevocationHoldsWhileItsOnlyWitnessIsSilent() throws Exception {
     loseTheRevocationsOfTheLeaverAndF1();
-    try (var node = start()) {
+    try (var node = start();
+        var _ = new KeepingAgent(settings, node, "leaf-2", new CopyOnWriteArrayList<>())) {
+      admin.send("POST", "/v1/switches/dead/evict", "{}").ok();
       assertThat(leaver.sendOnce("GET", "/v1/tokens", "").status()).isEqualTo(503);
 
       try (var _ = keeper(node)) {
-        stayer.get("/v1/fabric").ok();
-        assertThat(leaver.get("/v1/tokens").status()).isEqualTo(401);
+        awaitTheLeaversRevocation();
       }
     }
+  }
+
+  private void awaitTheLeaversRevocation() {
+    await()
+        .atMost(TestCluster.PATIENCE)
+        .until(
+            () -> {
+              assertThat(leaver.sendOnce("GET", "/v1/tokens", "").status()).isNotEqualTo(200);
+              return !admin.get("/v1/tokens").ok().findValuesAsText("name").contains("leaver");
+            });
   }
 
   private void loseTheRevocationsOfTheLeaverAndF1() throws Exception {

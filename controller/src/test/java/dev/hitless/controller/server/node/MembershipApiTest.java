@@ -5,14 +5,18 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
+import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.controller.server.stream.ControllerAddresses;
+import dev.hitless.controller.server.warmup.InProcessCluster;
 import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.Problems;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.SerialNumber;
+import dev.hitless.wire.agent.Receipt;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.ledger.Founding;
 import dev.hitless.wire.ledger.LedgerRecord;
@@ -32,6 +36,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -59,6 +64,29 @@ class MembershipApiTest {
       JsonNode after = api.send("DELETE", "/v1/cluster/controllers/c2", "").ok();
       assertThat(after.get("controllers").findValuesAsText("name")).containsExactly("c1");
       cluster.assertUnharmed();
+    }
+  }
+
+  /** Disks from before the change then stay held, even if every switch has rebooted. */
+  @Test
+  void aChangeOfMembersLeavesAMarkWithEverySwitchAndASealedReceiptWithTheAgents() throws Exception {
+    List<ControllerSettings> settings = InProcessCluster.in(folder, List.of("c1", "c2", "c3"));
+    var receipts = new CopyOnWriteArrayList<Receipt>();
+    try (var cluster = new TestCluster(settings, _ -> {})) {
+      Rest api = cluster.api(0);
+      api.send("PUT", "/v1/fabric", "{'switches': [{'id': 'spare', 'capacity': 10}]}").ok();
+      CoreQueries coreQueries = cluster.node(0).parts.coreQueries();
+      try (var _ = new KeepingAgent(settings.getFirst(), cluster.node(0), "spare", receipts)) {
+        long position = coreQueries.read(ledger -> ledger.marks().newest().getPosition());
+        long revision = coreQueries.read(Ledger::surveyRevision);
+        cluster.node(2).close();
+
+        api.under("once").send("DELETE", "/v1/cluster/controllers/c3", "").ok();
+
+        assertThat(coreQueries.read(Ledger::surveyRevision)).isGreaterThan(revision);
+        assertThat(receipts.getLast().getMark().getSeal()).isNotZero();
+        assertThat(receipts.getLast().getMark().getPosition()).isGreaterThan(position);
+      }
     }
   }
 

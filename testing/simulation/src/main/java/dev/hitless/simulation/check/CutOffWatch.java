@@ -27,6 +27,13 @@ final class CutOffWatch {
   }
 
   void recorded(Ledger ledger) {
+    if (ledger.quarantines().isUnproven()) {
+      // An eviction then closes the links whether or not the switch is in anybody's way.
+      cabling.switches().stream()
+          .filter(on -> ledger.evicted().contains(on.id()) && ledger.distrusts(on.id()))
+          .forEach(on -> on.links().values().forEach(link -> mayBeClosed.add(link.peer())));
+    }
+
     // A restored ledger may not know of the eviction.
     if (ledger.quarantines().isHeld()) {
       return;

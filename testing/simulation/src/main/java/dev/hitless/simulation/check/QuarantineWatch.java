@@ -10,7 +10,9 @@ import dev.hitless.wire.ledger.Quarantine;
 import java.util.HashSet;
 import java.util.Set;
 
-/** While the ledger has lost nothing, only a stray epoch is a cause for a quarantine or a hold. */
+/**
+ * While the ledger has lost nothing, only a stray epoch or an unproven start is a cause for alarm.
+ */
 final class QuarantineWatch {
   private record Stray(SwitchId on, long epoch) {}
 
@@ -35,7 +37,7 @@ final class QuarantineWatch {
       engine.reach(RarePath.SWITCH_QUARANTINED);
     }
     boolean held = ledger.quarantines().isHeld();
-    if (held && !wasHeld) {
+    if (held && !wasHeld && !record.hasUnprovenStart()) {
       Check.ONE_AGENT_STOPS_NO_OTHER.require(
           ledger.quarantines().current().size() > 1,
           () -> "the cluster is held for " + ledger.quarantines().current().keySet());

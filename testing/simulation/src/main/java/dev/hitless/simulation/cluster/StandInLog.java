@@ -11,6 +11,7 @@ import dev.hitless.simulation.engine.Trouble;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.ledger.UnprovenStart;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -164,6 +165,11 @@ public final class StandInLog {
   public void holdAsRestored(long adminRevision) {
     var hold = AdminRecord.newBuilder().setReadRevision(adminRevision).setHold(Hold.Cause.RESTORED);
     commit(LedgerRecord.newBuilder().setAdmin(hold).build());
+  }
+
+  /** As the real log tells each replica where most voters have started without a proof. */
+  public void recordUnprovenStart() {
+    commit(LedgerRecord.newBuilder().setUnprovenStart(UnprovenStart.getDefaultInstance()).build());
   }
 
   private void commit(LedgerRecord proposed) {

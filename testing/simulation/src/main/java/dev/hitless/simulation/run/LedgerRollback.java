@@ -70,6 +70,7 @@ record LedgerRollback(
     edge.unattended().lastFor(3 * NOTICE_MICROS);
     edge.killAgents();
     RollbackWatch watch = goBackTo(records);
+    cluster.log().recordUnprovenStart();
     cluster.controllers().forEach(ControllerNode::start);
     cluster.engine().runFor(NOTICE_MICROS / 2);
     commitNothing(tenant.value());

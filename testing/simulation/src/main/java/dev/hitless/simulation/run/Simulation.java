@@ -52,6 +52,7 @@ public final class Simulation {
 
   private static final int UNDERLAY_TRIAL_EVERY = 5;
   private static final int GUARD_TRIAL_EVERY = 10;
+  private static final int UNPROVEN_START_TRIAL_EVERY = 10;
 
   /** Of so many seeds, one begins at the lowest level, and the storm raises it. */
   private static final int RAISE_EVERY = 2;
@@ -109,6 +110,10 @@ public final class Simulation {
         new Simulation(new Engine(-seed, timeline), FormatLevel.SUPPORTED)
             .playWithGuards((int) (seed / GUARD_TRIAL_EVERY % 3));
       }
+      if (seed % UNPROVEN_START_TRIAL_EVERY == 4) {
+        new Simulation(new Engine(-seed, timeline), FormatLevel.SUPPORTED).playWithUnprovenStarts();
+      }
+
       if (seed % QUEUE_TRIAL_EVERY == 0) {
         var queueEngine = new Engine(seed, timeline);
         new QueueTrial(queueEngine).play();
@@ -227,6 +232,27 @@ public final class Simulation {
         new Finale(
             cluster, referee, operators, administrator, settling, referee.restores().backUp());
     new GuardTrial(finale).play(ending);
+    cluster.controllers().forEach(ControllerNode::crash);
+  }
+
+  /** The same storm, in which most controllers reboot now and then, and two trials of the hold. */
+  private void playWithUnprovenStarts() {
+    engine.note("unproven start trial", scenario::toString);
+    var settling = new Settling(cluster, referee, operators);
+    var trial = new UnprovenStartTrial(cluster, referee, operators, administrator, settling);
+    cluster.start();
+    administrator.putWholeFabric();
+    new Traffic(cluster, referee).start();
+    trial.rebootDuringTheStorm();
+    storm();
+    settling.await("after the faults stopped");
+    administrator.putWholeFabric();
+    operators.lookUpEveryCommit();
+    settling.await("after every switch was put back in the fabric");
+    operators.beginNothingUnasked();
+    administrator.stopWatching();
+    trial.startBesideASilentSwitch();
+    trial.startFromOldDisks();
     cluster.controllers().forEach(ControllerNode::crash);
   }
 

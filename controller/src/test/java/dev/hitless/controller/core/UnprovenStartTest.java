@@ -1,0 +1,244 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.controller.core.event.CoreSettings;
+import dev.hitless.ledger.state.Quarantines;
+import dev.hitless.ledger.store.MemoryStore;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.agent.Mark;
+import dev.hitless.wire.agent.Witnessed;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Hold;
+import dev.hitless.wire.ledger.Resume;
+import dev.hitless.wire.ledger.Setting;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Stage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Most controllers start without a proof that their disks are current. */
+class UnprovenStartTest extends ThreeSwitches {
+  private int priority = 1;
+
+  @Test
+  void theHoldEndsByItselfOnceTheLastSwitchHasBeenHeard() {
+    startFrom(bench.copyLedger(), WEST, EAST);
+    assertThat(cause()).isEqualTo(Hold.Cause.UNPROVEN_START);
+    assertThat(awaited()).containsExactly(CORE);
+    assertThat(commitOn(WEST).getUndecided().getMessage()).contains("ends by itself");
+
+    connect(CORE);
+
+    assertThat(quarantines().isHeld()).isFalse();
+    assertThat(commitOn(WEST).getCommitted().getVersion()).isEqualTo(2);
+    assertSettles();
+  }
+
+  @Test
+  void noVersionIsUsedAgainBesideAnEdgeThatMissedIt() {
+    MemoryStore old = bench.copyLedger();
+    bench.disconnect(EAST);
+    int lost = commitOn(WEST).getCommitted().getVersion();
+    assertThat(lost).isEqualTo(2);
+
+    startFrom(old, EAST, CORE);
+    assertThat(commitOn(EAST).hasUndecided()).isTrue();
+    connect(WEST);
+
+    assertThat(cause()).isEqualTo(Hold.Cause.SWITCHES_AHEAD);
+    assertThat(commitOn(EAST).hasUndecided()).isTrue();
+    assertThat(accept().hasDone()).isTrue();
+    bench.runUntil(() -> !quarantines().isHeld());
+    assertThat(commitOn(EAST).getCommitted().getVersion()).isGreaterThan(lost);
+  }
+
+  @Test
+  void oneAgentsSealedMarkKeepsItOnThoughEverySwitchAgrees() {
+    MemoryStore old = bench.copyLedger();
+    administer(AdminRecord.newBuilder().setSetting(Setting.newBuilder().setKey("lost")));
+    var receipt = Witnessed.newBuilder().setLatest(bench.ledger().markForSwitches());
+    bench.agent(EAST).disk = hello -> hello.setWitnessed(receipt);
+
+    startFrom(old, WEST, CORE, EAST);
+
+    assertThat(cause()).isEqualTo(Hold.Cause.SWITCHES_AHEAD);
+    startFrom(bench.copyLedger(), WEST, CORE, EAST);
+    assertThat(cause()).as("after another such start").isEqualTo(Hold.Cause.SWITCHES_AHEAD);
+  }
+
+  @Test
+  void aMarkThatAnAgentHasMadeUpDoesNot() {
+    bench.agent(EAST).mark = Mark.newBuilder().setEpoch(1).setPosition(1 << 30).setSeal(1).build();
+
+    startFrom(bench.copyLedger(), WEST, CORE, EAST);
+
+    assertThat(quarantines().isHeld()).isFalse();
+    assertThat(bench.ledger().distrusts(EAST)).isTrue();
+  }
+
+  @Test
+  void anEvictionEndsItAndClosesTheLinksOfThatSwitchUntilItIsBack() {
+    startFrom(bench.copyLedger(), WEST, EAST);
+    assertThat(evict(WEST).hasRefused()).as("the eviction of one that was heard").isTrue();
+
+    assertThat(evict(CORE).hasDone()).isTrue();
+
+    bench.runUntil(() -> !quarantines().isHeld());
+    assertThat(bench.ledger().distrusts(CORE)).isTrue();
+    assertThat(commitOn(WEST).hasCommitted()).isTrue();
+    connect(CORE);
+    assertThat(bench.ledger().distrusts(CORE)).isFalse();
+  }
+
+  @Test
+  void anEvictedSwitchThatReturnsWithALostCommitIsQuarantined() {
+    MemoryStore old = bench.copyLedger();
+    commitOn(CORE);
+    List.of(WEST, EAST).forEach(id -> bench.agent(id).mark = Mark.getDefaultInstance());
+    startFrom(old, WEST, EAST);
+    evict(CORE);
+    bench.runUntil(() -> !quarantines().isHeld());
+
+    connect(CORE);
+
+    assertThat(quarantines().current()).containsOnlyKeys(CORE);
+    assertThat(bench.ledger().distrusts(CORE)).isTrue();
+  }
+
+  @Test
+  void aSwitchThatWasEvictedBeforeIsNotAwaitedAndItsReturnIsNewsForAllSwitches() {
+    bench.disconnect(CORE);
+    evict(CORE);
+    startFrom(bench.copyLedger(), WEST, EAST);
+    assertThat(quarantines().isHeld()).isFalse();
+    long revision = bench.ledger().surveyRevision();
+
+    connect(CORE);
+
+    assertThat(bench.ledger().evicted()).isEmpty();
+    assertThat(bench.ledger().surveyRevision()).isGreaterThan(revision);
+  }
+
+  @Test
+  void anOperatorCannotResumePastASilentSwitch() {
+    startFrom(bench.copyLedger(), WEST, EAST);
+
+    assertThat(resume().getRefused().getMessage()).contains("ends by itself");
+    assertThat(quarantines().isHeld()).isTrue();
+  }
+
+  @Test
+  void aResumeAfterALossWasShownStillWaitsForTheOtherSwitches() {
+    MemoryStore old = bench.copyLedger();
+    commitOn(WEST);
+    startFrom(old, WEST);
+
+    assertThat(resume().hasDone()).isTrue();
+
+    assertThat(cause()).isEqualTo(Hold.Cause.UNPROVEN_START);
+    assertThat(awaited()).containsExactly(CORE, EAST);
+  }
+
+  @Test
+  void anOperatorsHoldOutlastsIt() {
+    administer(AdminRecord.newBuilder().setHold(Hold.Cause.OPERATOR));
+
+    startFrom(bench.copyLedger(), WEST, CORE, EAST);
+
+    assertThat(quarantines().isUnproven()).isFalse();
+    assertThat(cause()).isEqualTo(Hold.Cause.OPERATOR);
+  }
+
+  @Test
+  void itOutlastsARestartThatHasItsProofs() {
+    startFrom(bench.copyLedger(), WEST, EAST);
+
+    bench.startFrom(bench.copyLedger());
+    connect(WEST, EAST);
+
+    assertThat(awaited()).containsExactly(CORE);
+  }
+
+  @Test
+  void aRestartThatHasItsProofsWaitsForNoSilentEdge() {
+    bench.startFrom(bench.copyLedger());
+    connect(CORE);
+
+    assertThat(commitOn(CORE).hasCommitted()).isTrue();
+    assertThat(bench.controllers.values()).noneMatch(Controller::awaitsWitnessesOfRevocations);
+  }
+
+  @Test
+  void controllersThatRanAllAlongCountNoEarlierHello() {
+    bench.recordUnprovenStart();
+    bench.run(5_000);
+    assertThat(awaited()).containsExactly(CORE, EAST, WEST);
+
+    connect(WEST, CORE, EAST);
+
+    assertThat(quarantines().isHeld()).isFalse();
+  }
+
+  @Test
+  void aLedgerThatAwaitsARestoreStaysAsItIs() {
+    administer(AdminRecord.newBuilder().setHold(Hold.Cause.RESTORED));
+
+    startFrom(bench.copyLedger(), WEST);
+
+    assertThat(cause()).isEqualTo(Hold.Cause.RESTORED);
+  }
+
+  /** A replica of release 0.6.0 knows of no such start. */
+  @Test
+  void itChangesNothingAtLevel9() {
+    var older =
+        new Bench(FormatLevel.SIXTH_RELEASE, Bench.oneSwitch(), CoreSettings.DEFAULT, 0, 0, 0);
+    Mark before = older.ledger().marks().newest();
+
+    older.recordUnprovenStart();
+
+    assertThat(older.ledger().marks().newest()).isEqualTo(before);
+  }
+
+  private void startFrom(MemoryStore ledger, SwitchId... heard) {
+    bench.startFrom(ledger);
+    bench.recordUnprovenStart();
+    connect(heard);
+  }
+
+  private void connect(SwitchId... switches) {
+    List.of(switches).forEach(bench::connect);
+    bench.run(5_000);
+  }
+
+  private Answer commitOn(SwitchId id) {
+    return commit(new Change.Builder().put(id, rule(++priority)), Stage.COMMITTED);
+  }
+
+  private Answer evict(SwitchId id) {
+    return administer(AdminRecord.newBuilder().setEvict(id.value()));
+  }
+
+  private Answer resume() {
+    return administer(AdminRecord.newBuilder().setResume(Resume.getDefaultInstance()));
+  }
+
+  private Answer administer(AdminRecord.Builder change) {
+    return bench.await(bench.administer(change));
+  }
+
+  private List<SwitchId> awaited() {
+    return bench.controllers.lastEntry().getValue().switchesAwaitedByHold();
+  }
+
+  private Hold.Cause cause() {
+    return quarantines().hold().orElseThrow().getCause();
+  }
+
+  private Quarantines quarantines() {
+    return bench.ledger().quarantines();
+  }
+}
