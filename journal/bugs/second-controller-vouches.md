@@ -80,3 +80,20 @@ An agent lets no list reinstate a certificate that another open stream names at 
 **The tests.** `AgentsHearOfRevocationsTest.aControllerThatLacksARevocationVouchesForNobodyUntilItHasToldOfIt` and `StolenControllerTest.twoControllersThatLagDoNotUndoItsSecondRevocation`.
 
 **The cost.** A few bytes in each heartbeat. Until it is revoked, a thief that claims a huge revision can make all agents ask for signatures.
+
+## Every cluster of two or more
+
+**The cause.** The agent guessed from three things whether a cluster was large enough to ask: what controllers had said of their number, how many addresses it had, and whether its switch's mark was sealed. Each guess let a thief through.
+
+**The fix.** It now always asks, also in a cluster of two, which has no majority without both. Only an operator can say that there is one voter, by `--lone-controller`. No word of controllers turns the check off any more, which deleted the counting of voters.
+So `cluster remove` refuses to leave one voter while an agent lacks that option, and `cluster status` has an alarm if an agent has it beside three.
+
+A controller that is loading its ledger vouches by the other voters' lists, and may hear only the thief. It can't be made to wait, since agents depend on it while one controller of three is down. So a voter's revocation is answered only once every other voter has it in its own list.
+
+**Turned down.** Demanding the option in every cluster of one would close the last case below. But every such installation of 0.6.0 would stop taking commits at its upgrade, and so would each new one that follows that manual.
+A single address therefore still stands for a cluster of one, until the agent is first told of a second voter. It notes that on its disk for good.
+
+**What is left.** An agent with a single address that has never been told, because its disk is empty or it was away while the cluster grew, obeys whoever has a certificate at that address. It is in just the state of a new agent in a cluster of one.
+And a voter's revocation waits for the others only if the controller that answers has heard that voter since its own start.
+
+**The tests.** `StolenControllerTest` has an empty disk, two addresses, and one address after a second voter. The last two are obeyed without the fix. `MembershipApiTest` has the refused removal and the voter that lacks a revocation.

@@ -1,6 +1,5 @@
 package dev.hitless.controller.core;
 
-import dev.hitless.protocol.FormatLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
@@ -8,6 +7,7 @@ import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Refusal;

@@ -120,6 +120,11 @@ final class PeerAuthorizer {
     return nanos != null && System.nanoTime() - nanos < HEARSAY_LASTS.toNanos();
   }
 
+  /** Whether that member's last answer to a roll call named this certificate as its own. */
+  boolean hasStated(String name, SerialNumber serial) {
+    return certificates.getOrDefault(name, Set.of()).contains(serial);
+  }
+
   /**
    * Whether the process at that member's address has this certificate. One that was replaced is
    * therefore of no use, even if its revocation has been lost. A no asks the member again.

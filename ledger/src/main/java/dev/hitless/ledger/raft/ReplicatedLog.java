@@ -125,6 +125,11 @@ public final class ReplicatedLog implements AutoCloseable {
     return revocations.ask().thenApplyAsync(revoked -> revoked);
   }
 
+  /** The other voters that are silent, or don't have that certificate among the revoked ones. */
+  public CompletableFuture<List<String>> votersThatMayAccept(SerialNumber serial) {
+    return revocations.votersThatMayAccept(serial, MemberList.names(raftAssembly.raft.voters()));
+  }
+
   public LogStatus status() {
     StartGate gate = raftAssembly.localMemberState.gate();
     LocalRaft raft = raftAssembly.raft;

@@ -44,6 +44,31 @@ final class RevocationPoll {
         .thenApply(revoked -> revoked.map(this::withOwn));
   }
 
+  /** Leaves out the certificate's holder, and is empty if no voter holds it. */
+  CompletableFuture<List<String>> votersThatMayAccept(SerialNumber serial, List<String> voters) {
+    String self = memberStatusPoll.own().getName();
+    List<String> others =
+        voters.stream()
+            .filter(name -> !memberStatusPoll.peerAuthorizer.hasStated(name, serial))
+            .toList();
+    if (others.size() == voters.size()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    return memberStatusPoll
+        .askVotersForRevocations()
+        .thenApplyAsync(
+            answers ->
+                others.stream()
+                    .filter(name -> !name.equals(self))
+                    .filter(
+                        name ->
+                            !answers
+                                .getOrDefault(name, RollCallAnswer.getDefaultInstance())
+                                .getRevokedCertificatesList()
+                                .contains(serial.toString()))
+                    .toList());
+  }
+
   private Set<SerialNumber> withOwn(Set<SerialNumber> others) {
     var all = new HashSet<>(others);
     all.addAll(memberStatusPoll.peerAuthorizer.revoked());

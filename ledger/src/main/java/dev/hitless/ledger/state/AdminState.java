@@ -1,6 +1,5 @@
 package dev.hitless.ledger.state;
 
-import dev.hitless.protocol.Feature;
 import com.google.protobuf.ByteString;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.DatapathId;
@@ -12,6 +11,7 @@ import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.Feature;
 import dev.hitless.wire.agent.Guard;
 import dev.hitless.wire.agent.GuardSet;
 import dev.hitless.wire.ledger.AcceptLedger;

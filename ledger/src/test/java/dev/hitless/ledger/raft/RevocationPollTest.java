@@ -2,7 +2,6 @@ package dev.hitless.ledger.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.replication.MemberAddress;
 import dev.hitless.wire.replication.RollCallAnswer;
@@ -38,19 +37,6 @@ class RevocationPollTest {
   void neitherDoesAMajorityWithoutALeaderThatHasCaughtUp() {
     assertThat(revoked(voter("a").setServing(true), voter("b"), voter("c"))).isEmpty();
     assertThat(revoked(leader().setServing(false), voter("b"), voter("c"))).isEmpty();
-  }
-
-  /**
-   * The others have the revocation of the leader's certificate in logs that they have yet to apply.
-   */
-  @Test
-  void norDoesAThiefThatSaysItLeads() {
-    Optional<Set<SerialNumber>> list = revoked(leader(), voter("b"), voter("c"));
-
-    KnownBug.shows(
-        "K12",
-        "the list",
-        () -> assertThat(list).as("the list to sign by").isNotEqualTo(Optional.of(Set.of())));
   }
 
   private static Optional<Set<SerialNumber>> revoked(RollCallAnswer.Builder... answers) {

@@ -39,7 +39,7 @@ public final class RevokedFolder {
   private final Set<SerialNumber> unsaved = new HashSet<>();
 
   private final ReceiptFolder receipts;
-  private final VoterCountFile voters;
+  private final SeveralVotersFile severalVoters;
   private final ControllerListFile controllers;
   private final WitnessFiles witnessed;
   private boolean saving;
@@ -48,7 +48,7 @@ public final class RevokedFolder {
   public RevokedFolder(Path folder) {
     this.folder = folder.toAbsolutePath();
     receipts = new ReceiptFolder(this.folder.resolve("receipts"), Receipts.MAX_KEPT);
-    voters = new VoterCountFile(this.folder);
+    severalVoters = new SeveralVotersFile(this.folder);
     controllers = new ControllerListFile(this.folder);
     witnessed = new WitnessFiles(this.folder);
     try {
@@ -62,8 +62,8 @@ public final class RevokedFolder {
     return revoked.containsKey(serial);
   }
 
-  public VoterCountFile voters() {
-    return voters;
+  public SeveralVotersFile severalVoters() {
+    return severalVoters;
   }
 
   public ControllerListFile controllers() {

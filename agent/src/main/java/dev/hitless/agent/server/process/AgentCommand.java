@@ -73,6 +73,18 @@ public final class AgentCommand implements Callable<Integer> {
       description = "The only addresses that this switch's agent dials.")
   private Map<String, String> controllersOf = Map.of();
 
+  // Off by default. It gains no speed, and lets a cluster that has shrunk to one voter be obeyed.
+  // It
+  // is off because the agent then also obeys a stolen controller, until it hears a true one. Turn
+  // it
+  // on before the cluster goes down to one voter. See journal/bugs/second-controller-vouches.md.
+  @Option(
+      names = "--lone-controller",
+      description =
+          "Obey a controller that no other vouches for. Only for a cluster with one voter, if it"
+              + " once had more or you give several addresses.")
+  private boolean loneController;
+
   @Option(
       names = "--certificates",
       required = true,
@@ -202,7 +214,8 @@ public final class AgentCommand implements Callable<Integer> {
     Credentials credentials = Credentials.load(certificates, Identity.agent(name));
     return new AgentSettings(
         new SwitchAddress(id, Endpoint.parse(openflow), Optional.ofNullable(ovsRunDirs.get(name))),
-        new ControllerList(addresses.stream().map(ControllerAddress::parse).toList(), own != null),
+        new ControllerList(
+            addresses.stream().map(ControllerAddress::parse).toList(), own != null, loneController),
         credentials.forDialingControllers(),
         credentials.trusting(Identity.Kind.CONTROLLER),
         new FenceFile(dataDir.resolve(name)),

@@ -211,7 +211,7 @@ final class ControllerConnection implements ControllerStream.Listener {
     if (beatsNotObeyed == BEATS_BEFORE_WARNING) {
       log.warn(
           "{} doesn't obey controller {}, since no other vouches for it. If the cluster now has only"
-              + " that one, start this agent with only that address",
+              + " that one, start this agent with --lone-controller",
           dialer.id(),
           address);
     }
@@ -307,8 +307,6 @@ final class ControllerConnection implements ControllerStream.Listener {
     }
     if (orders.hasCountersignature()) {
       own.onCountersigned(orders.getCountersignature());
-    } else if (controllerConnections.endorsementPolicy().isAdmission(orders)) {
-      return obey(orders);
     } else if (!isSignOfLife(orders) || controllerConnections.endorsementPolicy().obeys(own)) {
       if (!own.add(orders)) {
         own.call().hangUp();
@@ -344,7 +342,7 @@ final class ControllerConnection implements ControllerStream.Listener {
 
   private CompletableFuture<Void> obey(Orders orders) {
     if (orders.getVoters() > 0) {
-      controllerConnections.endorsementPolicy().countVoters();
+      controllerConnections.endorsementPolicy().onVoters(orders.getVoters());
     }
     if (orders.hasRevoked() && certificate != null) {
       controllerConnections.onRevoked(orders.getRevoked(), this, certificate);

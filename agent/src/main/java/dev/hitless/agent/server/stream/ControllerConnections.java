@@ -78,7 +78,7 @@ public final class ControllerConnections implements AutoCloseable {
     this.dialer = dialer;
     this.controllers = controllers.andThoseIn(dialer.revoked().controllers());
     this.core = core;
-    endorsementPolicy = new EndorsementPolicy(dialer, controllers.given().size(), this::clearances);
+    endorsementPolicy = new EndorsementPolicy(dialer, controllers, this::clearances);
     long phase = ThreadLocalRandom.current().nextLong(BEAT_MS);
     beat = dialer.loop().scheduleWithFixedDelay(this::beat, phase, BEAT_MS, TimeUnit.MILLISECONDS);
     dialer.loop().execute(this::dialMissing);
@@ -103,8 +103,7 @@ public final class ControllerConnections implements AutoCloseable {
         .filter(relay -> relay.inUse().isPresent())
         .forEach(relay -> sign.putRelays(relay.controller(), relay.via()));
     calls().forEach(call -> call.beat(sign.build()));
-    // A controller that was silent when another spoke counts once it is heard again.
-    endorsementPolicy.countVoters();
+
     links.values().forEach(ControllerConnection::beat);
   }
 
@@ -225,8 +224,11 @@ public final class ControllerConnections implements AutoCloseable {
         stream,
         call -> {
           if (!reports.isEmpty() && reports.getFirst().hasHello()) {
-            endorsementPolicy.onHello(reports.getFirst().getHello());
-            batch.getReportsBuilder(0).getHelloBuilder().setWitnessed(witnessed().get());
+            batch
+                .getReportsBuilder(0)
+                .getHelloBuilder()
+                .setLoneController(controllers.lone())
+                .setWitnessed(witnessed().get());
           }
           call.send(batch.build());
           obeyWhatWaits();
@@ -349,6 +351,7 @@ public final class ControllerConnections implements AutoCloseable {
                 .limit(2 * MAX_CONTROLLERS)
                 .toList(),
             false,
+            controllers.lone(),
             controllers.given());
     controllers.writeTo(dialer.revoked().controllers(), dialer.disk());
     dialMissing();

@@ -9,12 +9,16 @@ import java.util.stream.Stream;
  * The controllers that an agent dials.
  *
  * @param pinned whether to keep to these even if a controller names others
+ * @param lone whether an operator says that the cluster has one voter, for which nobody can vouch
  * @param given those that the agent was started with
  */
 public record ControllerList(
-    List<ControllerAddress> addresses, boolean pinned, List<ControllerAddress> given) {
-  public ControllerList(List<ControllerAddress> addresses, boolean pinned) {
-    this(addresses, pinned, addresses);
+    List<ControllerAddress> addresses,
+    boolean pinned,
+    boolean lone,
+    List<ControllerAddress> given) {
+  public ControllerList(List<ControllerAddress> addresses, boolean pinned, boolean lone) {
+    this(addresses, pinned, lone, addresses);
   }
 
   /** With those that the agent before had been told of, since all that are given may have left. */
@@ -26,7 +30,7 @@ public record ControllerList(
       Stream<ControllerAddress> noted =
           controllerListFile.dialledWith(given.toString()).stream().map(ControllerAddress::parse);
       return new ControllerList(
-          Stream.concat(addresses.stream(), noted).distinct().toList(), false, given);
+          Stream.concat(addresses.stream(), noted).distinct().toList(), false, lone, given);
     } catch (IllegalArgumentException _) {
       return this;
     }

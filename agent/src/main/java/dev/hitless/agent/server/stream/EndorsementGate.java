@@ -33,7 +33,7 @@ final class EndorsementGate {
   private long waitingBytes;
   private boolean hasListed;
   private boolean isCutOff;
-  private int voters;
+
   private long vouchedNanos = System.nanoTime() - LEASE.toNanos();
   private OptionalLong nonce = OptionalLong.empty();
   private long challengedNanos;
@@ -67,13 +67,8 @@ final class EndorsementGate {
   Orders take() {
     Orders orders = waiting.remove();
     waitingBytes -= BYTES_PER_MESSAGE + orders.getSerializedSize();
-    voters = orders.getVoters() > 0 ? orders.getVoters() : voters;
-    return orders;
-  }
 
-  /** What it has last been believed to say, or 0. */
-  int voters() {
-    return voters;
+    return orders;
   }
 
   boolean isValid() {

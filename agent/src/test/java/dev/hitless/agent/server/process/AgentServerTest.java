@@ -392,7 +392,7 @@ class AgentServerTest {
                 new HostResolver(InetAddress::getAllByName),
                 new RevokedFolder(folder),
                 Runnable::run),
-            new ControllerList(List.of(site.controller.address()), true),
+            new ControllerList(List.of(site.controller.address()), true, false),
             event -> CompletableFuture.runAsync(() -> events.add(event), Runnable::run),
             () -> 0);
     site.own(controllerConnections);
@@ -470,7 +470,7 @@ class AgentServerTest {
                 new HostResolver(resolver),
                 new RevokedFolder(folder),
                 Runnable::run),
-            new ControllerList(List.of(new ControllerAddress("far", 7101), near), true),
+            new ControllerList(List.of(new ControllerAddress("far", 7101), near), true, true),
             event -> CompletableFuture.runAsync(() -> events.add(event), Runnable::run),
             System::nanoTime);
     site.own(controllerConnections);

@@ -104,7 +104,7 @@ final class Site implements AutoCloseable {
       SwitchId id, Endpoint openflow, List<ControllerAddress> controllers) {
     return new AgentSettings(
         new SwitchAddress(id, openflow, Optional.empty()),
-        new ControllerList(controllers, false),
+        new ControllerList(controllers, false, controllers.size() > 1),
         Credentials.load(folder, Identity.agent(ID.value())).forDialingControllers(),
         trust(),
         new FenceFile(folder.resolve("disk")),

@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.server.disk.ReceiptFolder;
 import dev.hitless.agent.server.disk.RevokedFolder;
-import dev.hitless.agent.server.disk.VoterCountFile.Voters;
 import dev.hitless.agent.server.process.FakeController.Peer;
 import dev.hitless.agent.server.stream.ConnectionContext;
 import dev.hitless.agent.server.stream.ControllerAddress;
@@ -73,8 +72,7 @@ class StolenControllerTest {
   private final BlockingQueue<Event.Received> received = new LinkedBlockingQueue<>();
   private final SerialNumber stolen;
 
-  /** Without a seal, so that an agent with an empty disk takes one controller's word. */
-  private Mark mark = Mark.newBuilder().setPosition(1).build();
+  private final Mark mark = Mark.newBuilder().setPosition(1).build();
 
   StolenControllerTest(@TempDir Path folder) throws IOException {
     this.folder = folder;
@@ -112,27 +110,6 @@ class StolenControllerTest {
     assertThat(disk().contains(stolen)).isFalse();
   }
 
-  @Test
-  void anAgentThatWasDownAtTheRevocationTakesNoOrderFromIt() throws Exception {
-    ControllerConnections first = startAgent();
-    tell(next("c1"), Orders.newBuilder().setVoters(3));
-    next("c2");
-    next("c3");
-    first.close();
-
-    startAgent();
-
-    assertTheThiefIsNotObeyed();
-  }
-
-  @Test
-  void norDoesOneThatHasLostItsDiskAndFindsASealedMark() throws Exception {
-    mark = Mark.newBuilder().setPosition(1).setSeal(1).build();
-    startAgent();
-
-    assertTheThiefIsNotObeyed();
-  }
-
   /** It tries its own signature, an agent's, and a true one of an older challenge. */
   private void assertTheThiefIsNotObeyed() throws Exception {
     Peer thief = next("c3");
@@ -156,8 +133,7 @@ class StolenControllerTest {
 
   @Test
   void aControllerThatAloneIsHeardIsObeyedOnAnothersCountersignature() throws Exception {
-    disk().voters().set(Voters.THREE_OR_MORE, Runnable::run);
-    startAgent();
+    startWaryAgent(NAMES);
     Peer alone = next("c1");
     alone.send(Orders.newBuilder().addOrders(Order.newBuilder().setId(1)).build());
 
@@ -171,76 +147,63 @@ class StolenControllerTest {
     }
   }
 
+  /** Its disk is empty, or from a time when the cluster had one voter. */
   @Test
-  void itTakesTwoToSayThatTheClusterHasShrunk() throws Exception {
-    disk().voters().set(Voters.THREE_OR_MORE, Runnable::run);
-    startAgent();
-    Peer first = next("c1");
-    first.send(revoked(7).build());
-    tell(next("c3"), revoked(7).setVoters(1));
-    assertThat(disk().voters().get()).isEqualTo(Voters.THREE_OR_MORE);
-
-    tell(first, Orders.newBuilder().setVoters(2));
-
-    assertThat(disk().voters().get()).isEqualTo(Voters.ONE_OR_TWO);
-  }
-
-  @Test
-  void aControllerThatWasSilentWhenTheOtherSaidSoCountsOnceItIsHeardAgain() throws Exception {
-    disk().voters().set(Voters.THREE_OR_MORE, Runnable::run);
-    startAgent();
-    Peer first = next("c1");
-    Peer second = next("c2");
-    next("c3").send(revoked(7).build());
-    NAMES.forEach(name -> controller(name).stopListening());
-    tell(first, revoked(7).setVoters(2));
-    first.silent = true;
-    Thread.sleep(Duration.ofSeconds(4));
-    tell(second, revoked(7).setVoters(2));
-
-    first.silent = false;
-
-    await().atMost(Site.PATIENCE).until(() -> disk().voters().get() == Voters.ONE_OR_TWO);
-  }
-
-  @Test
-  void oneControllerIsEnoughToSayThatTheClusterHasGrown() throws Exception {
-    disk().voters().set(Voters.ONE_OR_TWO, Runnable::run);
-    startAgent();
-    next("c1").send(Orders.newBuilder().setVoters(3).build());
-
-    await().atMost(Site.PATIENCE).until(() -> disk().voters().get() == Voters.THREE_OR_MORE);
-  }
-
-  /** The only controller of a cluster that has shrunk instead would say the same. */
-  @Test
-  void anAgentThatMissedTheGrowingTakesNoOrderFromIt() throws Exception {
-    disk().voters().set(Voters.ONE_OR_TWO, Runnable::run);
-    startAgent();
-    next("c3").send(Orders.newBuilder().setVoters(1).addOrders(Order.getDefaultInstance()).build());
-    Event.Received obeyed = received.poll(2, TimeUnit.MINUTES);
-
-    KnownBug.shows(
-        "K12", "the thief's order", () -> assertThat(obeyed).as("the thief's order").isNull());
-  }
-
-  /** A thief could say the same. */
-  @Test
-  void anAgentThatMissedTheShrinkingObeysTheOnlyController() throws Exception {
-    disk().voters().set(Voters.THREE_OR_MORE, Runnable::run);
-    startAgent();
-    next("c1").send(Orders.newBuilder().setVoters(1).addOrders(Order.getDefaultInstance()).build());
-    Event.Received obeyed = received.poll(3, TimeUnit.SECONDS);
-
-    KnownBug.shows("K12", "its order", () -> assertThat(obeyed).as("its order").isNotNull());
-  }
-
-  @Test
-  void anAgentWithAnEmptyDiskAndABlankSwitchTakesNoOrderFromIt() throws Exception {
-    mark = Mark.getDefaultInstance();
-    startAgent();
+  void anAgentThatMissedTheRevocationTakesNoOrderFromIt() throws Exception {
+    startWaryAgent(NAMES);
 
     assertTheThiefIsNotObeyed();
+  }
+
+  @Test
+  void norDoesOneWithTwoAddresses() throws Exception {
+    startWaryAgent(List.of("c1", "c3"));
+
+    assertThat(obeysTheThiefAlone()).isFalse();
+  }
+
+  @Test
+  void norOneWithOnlyItsAddressThatHasEverHeardOfASecondVoter() throws Exception {
+    ControllerConnections first = startWaryAgent(List.of("c3"));
+    Peer thief = next("c3");
+    tell(thief, Orders.newBuilder().setVoters(1));
+    thief.send(Orders.newBuilder().setVoters(2).build());
+    await().atMost(Site.PATIENCE).until(() -> disk().severalVoters().exists());
+    first.close();
+
+    startWaryAgent(List.of("c3"));
+
+    assertThat(obeysTheThiefAlone()).isFalse();
+  }
+
+  /** This is also how the agents of a cluster of one are first started. */
+  @Test
+  void norOneWithOnlyItsAddressAndAnEmptyDisk() throws Exception {
+    startWaryAgent(List.of("c3"));
+
+    boolean obeyed = obeysTheThiefAlone();
+
+    KnownBug.shows("K12", "the thief", () -> assertThat(obeyed).as("the thief").isFalse());
+  }
+
+  @Test
+  void anOperatorCanSayThatTheClusterHasShrunkToOneVoter() throws Exception {
+    disk().severalVoters().set(true, Runnable::run);
+    startAgent();
+    Peer only = next("c1");
+
+    tell(only, Orders.newBuilder().setVoters(1));
+
+    assertThat(only.hello.getLoneController()).isTrue();
+    assertThat(disk().severalVoters().exists()).isFalse();
+  }
+
+  /** An agent that asks for a second controller's word has held the order back. */
+  private boolean obeysTheThiefAlone() throws Exception {
+    Peer thief = next("c3");
+    thief.send(Orders.newBuilder().setVoters(1).addOrders(Order.getDefaultInstance()).build());
+    await().atMost(Site.PATIENCE).until(() -> !received.isEmpty() || thief.challenges.size() > 1);
+    return !received.isEmpty();
   }
 
   @Test
@@ -554,8 +517,7 @@ class StolenControllerTest {
   /** The one that vouched has been cut off since, so it can't tell of the revocation. */
   @Test
   void itIsNotObeyedOnceItsRevocationCanHaveBeenAnswered() throws Exception {
-    disk().voters().set(Voters.THREE_OR_MORE, Runnable::run);
-    startAgent();
+    startWaryAgent(NAMES);
     Peer voucher = next("c1");
     Peer thief = next("c3");
     voucher.send(revoked(6).build());
@@ -578,8 +540,17 @@ class StolenControllerTest {
     return new RevokedFolder(folder.resolve("disk/revoked"));
   }
 
-  /** Its core says hello on every stream. */
+  /** It obeys any one controller, so that tests of what it is told need no second one. */
   private ControllerConnections startAgent() {
+    return startAgent(NAMES, true);
+  }
+
+  private ControllerConnections startWaryAgent(List<String> given) {
+    return startAgent(given, false);
+  }
+
+  /** Its core says hello on every stream. */
+  private ControllerConnections startAgent(List<String> given, boolean lone) {
     var tls = Credentials.load(folder, Identity.agent(Site.ID.value())).forDialingControllers();
     var hello = Report.newBuilder().setHello(Hello.newBuilder().setMark(mark)).build();
     var links = new CompletableFuture<ControllerConnections>();
@@ -595,7 +566,7 @@ class StolenControllerTest {
                 new HostResolver(InetAddress::getAllByName),
                 disk(),
                 Runnable::run),
-            new ControllerList(NAMES.stream().map(this::address).toList(), false),
+            new ControllerList(given.stream().map(this::address).toList(), false, lone),
             event -> {
               if (event instanceof Event.StreamOpened opened) {
                 links.join().send(opened.stream(), List.of(hello));

@@ -1,6 +1,5 @@
 package dev.hitless.controller.core.switches;
 
-import dev.hitless.protocol.Feature;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Ledger;
@@ -8,6 +7,7 @@ import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.Feature;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.peer.Unwitnessed;

@@ -5,6 +5,7 @@ import com.google.protobuf.util.Timestamps;
 import dev.hitless.controller.server.access.RevokedCertificates;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.loop.CoreQueries;
+import dev.hitless.ledger.raft.ReplicatedLog;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.SerialNumber;
@@ -16,6 +17,8 @@ import dev.hitless.wire.api.RevokedCertificate;
 import dev.hitless.wire.api.RevokedCertificateList;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Setting;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -23,26 +26,49 @@ import java.util.Set;
 final class CertificateHandler {
   private static final int MAX_REVOKED = 10_000;
   private static final int MAX_COMMENT_LENGTH = 200;
+  private static final Duration STORING_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration POLL = Duration.ofMillis(50);
 
   /** Followed by a serial number, from before its revocation until that has a receipt. */
   private static final String OWED = "owed-certificate-receipt/";
 
   private final CoreQueries coreQueries;
   private final Credentials own;
+  private final ReplicatedLog log;
   private final ReceiptPublisher receipts;
 
   CertificateHandler(ServiceContext parts) {
     coreQueries = parts.coreQueries();
     own = parts.credentials();
+    log = parts.log();
     receipts = new ReceiptPublisher(parts);
   }
 
   RevokedCertificate revoke(AdminCall call, RevokeCertificateRequest request) {
     RevokedCertificate revoked =
         call.once(RevokedCertificate.parser(), () -> tryToRevoke(call, request));
+    awaitOtherVoters(SerialNumber.parse(revoked.getSerial()));
     receipts.handOutAndOutwait(Receipt.newBuilder().setCertificate(revoked.getSerial()));
     strike(OWED + revoked.getSerial());
     return revoked;
+  }
+
+  /**
+   * A voter that starts without a controller's revocation, and hears only that controller, would
+   * vouch for it to the agents.
+   */
+  private void awaitOtherVoters(SerialNumber serial) {
+    long lastNanos = System.nanoTime() + STORING_TIMEOUT.toNanos();
+    List<String> lacking;
+    while (!(lacking = CoreQueries.await(log.votersThatMayAccept(serial), STORING_TIMEOUT))
+        .isEmpty()) {
+      if (System.nanoTime() - lastNanos > 0) {
+        throw ProblemException.askLater(
+            "it is revoked, but %s may not know that, and could vouch for its holder. Bring that voter back, or remove it from the cluster"
+                .formatted(lacking.getFirst()));
+      }
+      CoreQueries.pause(POLL);
+    }
   }
 
   /** For revocations whose callers found no agent, and haven't come back. */

@@ -76,6 +76,8 @@ final class ClusterHandler {
         .peek(core -> core.ledger().quarantines().hold())
         .map(QuarantineHandler::describe)
         .ifPresent(status::setHold);
+    new LoneControllerFlags(parts).alarm().ifPresent(status::addAlarms);
+
     QuarantineMessages.ofAwaitedByHold(parts.coreQueries().peek(Controller::switchesAwaitedByHold))
         .ifPresent(status::addAlarms);
 
@@ -162,6 +164,7 @@ final class ClusterHandler {
 
   private void remove(AdminCall call, String name) {
     ControllerId id = member(name);
+    new LoneControllerFlags(parts).requireForRemovalOf(name);
     boolean running = parts.peers().channelTo(id).isPresent();
     var handOver = call.order().setName(name);
     boolean handedOverForThis = running && handsOverBeforeRemoval(handOver.build());

@@ -1,12 +1,12 @@
 package dev.hitless.controller.server.service;
 
-import dev.hitless.protocol.Feature;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.controller.server.stream.AgentConnection;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.Receipts;
 import dev.hitless.trust.Endorsement;
 import dev.hitless.wire.agent.Mark;
@@ -50,7 +50,7 @@ record ReceiptPublisher(ServiceContext parts) {
     }
     Set<SwitchId> told = awaitCopies(receipt.get());
     List<SwitchId> all = parts.coreQueries().read(ReceiptPublisher::switchesWithAgents);
-    boolean isLeased = parts.log().status().voters().size() >= 3;
+    boolean isLeased = parts.log().status().voters().size() > 1;
     while (isLeased && !told.containsAll(all) && System.nanoTime() - lastNanos < 0) {
       CoreQueries.pause(POLL);
     }
@@ -133,8 +133,7 @@ record ReceiptPublisher(ServiceContext parts) {
   }
 
   private static Optional<Receipt> receiptIn(Ledger ledger, Receipt.Builder subject) {
-    boolean canBeKept =
-         !ledger.fabric().switches().isEmpty();
+    boolean canBeKept = !ledger.fabric().switches().isEmpty();
     // A sealed mark replaces the agent's own, which an unproven ledger has yet to be compared with.
     Mark mark =
         ledger.has(Feature.UNPROVEN_STARTS) && !ledger.quarantines().isUnproven()

@@ -10,6 +10,7 @@ import dev.hitless.trust.Identity;
 import dev.hitless.trust.PackedSerials;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Challenge;
+import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Orders;
@@ -76,6 +77,7 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
   private volatile boolean isSurveyed;
   private volatile String release = "";
   private volatile int startId;
+  private volatile Optional<Boolean> isLone = Optional.empty();
   private volatile Map<String, String> relays = Map.of();
   private volatile List<PortStatus> edgePorts = List.of();
   private volatile ByteString remembered = ByteString.EMPTY;
@@ -117,6 +119,11 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
 
   public int startId() {
     return startId;
+  }
+
+  /** Whether it was started with {@code --lone-controller}. An agent of 0.6.0 doesn't say. */
+  public Optional<Boolean> isLone() {
+    return isLone;
   }
 
   public String release() {
@@ -332,6 +339,10 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
   private void open(Report report) {
     greeted = report.hasHello();
     level = report.getHello().getLevel();
+    isLone =
+        Optional.of(report.getHello())
+            .filter(Hello::hasLoneController)
+            .map(Hello::getLoneController);
     startId = Long.hashCode(report.getHello().getClaim().getConnectionId());
     release = "%.40s".formatted(report.getHello().getRelease());
     if (!claimed) {

@@ -215,7 +215,7 @@ public final class ConnectedAgents implements AutoCloseable {
     }
   }
 
-  /** Likewise, once agents are told of revocations. Of three or more they obey none alone. */
+  /** Likewise, once agents are told of revocations. Of several they obey none alone. */
   public void announceVoters(int count) {
     if (count != voters && count > 0 && !revoked.equals(RevocationUpdate.NONE)) {
       voters = count;
@@ -238,9 +238,9 @@ public final class ConnectedAgents implements AutoCloseable {
             this::onUnvouched);
   }
 
-  /** With fewer than three voters, agents obey a controller alone. */
+  /** Nobody can vouch for the only voter. */
   private void onUnvouched() {
-    if (voters >= 3) {
+    if (voters > 1) {
       coreLoop.post(new Event.Unvouched());
     }
   }

@@ -58,6 +58,7 @@ final class KeepingAgent implements AutoCloseable {
         Hello.newBuilder()
             .setSwitch(id)
             .setLevel(FormatLevel.SUPPORTED)
+            .setLoneController(false)
             .setClaim(Claim.newBuilder().setDatapathId(number).setInstance(number));
     disk.stream()
         .map(Receipt::getMark)

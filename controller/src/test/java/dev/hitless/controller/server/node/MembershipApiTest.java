@@ -123,6 +123,45 @@ class MembershipApiTest {
     }
   }
 
+  /** That voter could start, hear only the thief, and vouch for it. */
+  @Test
+  void aControllersRevocationIsNotAnsweredWhileAnotherVoterLacksIt() throws Exception {
+    try (var cluster = new TestCluster(folder, "c1", "c2", "c3", "c4", "c5")) {
+      Rest api = cluster.api(0);
+      SerialNumber fourth = SerialNumber.read(cluster.certificates().resolve("c4.pem"));
+      String revocation = "{'id': '%s'}".formatted(fourth);
+      cluster.node(4).close();
+
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(
+              () -> {
+                Rest.Reply reply = api.sendOnce("POST", "/v1/revoked-certificates", revocation);
+                return reply.problem(503, "UNKNOWN").contains("c5 may not know");
+              });
+
+      cluster.restart(4);
+      assertThat(cluster.node(4).parts.credentials().revocations().list().serials())
+          .contains(fourth);
+    }
+  }
+
+  @Test
+  void theLastVoterButOneStaysUntilTheAgentsWouldObeyTheLast() throws Exception {
+    List<ControllerSettings> settings = InProcessCluster.in(folder, List.of("c1", "c2"));
+    try (var cluster = new TestCluster(settings, _ -> {})) {
+      Rest api = cluster.api(0);
+      api.send("PUT", "/v1/fabric", "{'switches': [{'id': 'spare', 'capacity': 10}]}").ok();
+      var receipts = new CopyOnWriteArrayList<Receipt>();
+      try (var _ = new KeepingAgent(settings.getFirst(), cluster.node(0), "spare", receipts)) {
+
+        Rest.Reply reply = api.send("DELETE", "/v1/cluster/controllers/c2", "");
+
+        assertThat(reply.problem(409, "CONFLICT")).contains("spare", "--lone-controller");
+      }
+    }
+  }
+
   @Test
   void aCallThatWasLeftUnfinishedIsNotTakenUpAfterALaterOne() throws Exception {
     try (var cluster = new TestCluster(folder, "c1", "c2", "c3")) {
