@@ -43,3 +43,11 @@ Three switches that have been evicted since before level 5 are believed unsealed
 
 **A second reader** of the second fix started three controllers on empty disks, and on a backup from before the raise. Both were held, and one true witness of old disks was quarantined alone, with its seal accepted.
 No lie was tried on real processes. Reading found no true loss that escapes a hold, but for the one under Cost.
+
+## No hold without a seal
+
+Findings without a seal held the cluster only for the sake of two true losses: controllers on empty disks, and on another cluster's. Empty disks now found no cluster until an operator says so.
+Another cluster's disks have no proof, so that [start is held](../decisions/unproven-starts.md), and a switch with another cluster's tables doesn't vouch for it. So from level 10 the agents' bare word quarantines their own switches, and holds nothing.
+
+The record that quarantines switches already says how many agree with the ledger. Its author now always says that all do, so the ledger's rule and the replay of old logs are as they were. The counting goes with level 9.
+`FalseMarkTest.threeAgentsDoNotHoldItWhileNoOtherHasBeenHeardSinceAStart` was the known bug's test, and now tries each kind of lie.

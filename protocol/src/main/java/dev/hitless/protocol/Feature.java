@@ -6,6 +6,9 @@ package dev.hitless.protocol;
  * so that an upgrade can still be undone.
  */
 public enum Feature {
+  /** No finding holds the cluster unless a seal bears it out. */
+  SEALED_HOLDS(FormatLevel.SEVENTH_RELEASE),
+
   /** A start that most voters can't prove is held until the switches have vouched for it. */
   UNPROVEN_STARTS(FormatLevel.SEVENTH_RELEASE);
 

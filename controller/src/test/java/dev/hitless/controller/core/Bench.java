@@ -24,11 +24,13 @@ import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.agent.Drain;
 import dev.hitless.wire.agent.Drained;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.PutFabric;
+import dev.hitless.wire.ledger.Setting;
 import dev.hitless.wire.ledger.UnprovenStart;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
@@ -259,6 +261,17 @@ final class Bench {
 
   MemoryStore copyLedger() {
     return ((MemoryStore) Objects.requireNonNull(stores.get(controllers.lastKey()))).copy();
+  }
+
+  /** The sealed mark of a record that another history has made after this ledger's newest. */
+  Mark markOfALostRecord() {
+    var lost = new Ledger(copyLedger());
+    var change =
+        AdminRecord.newBuilder()
+            .setReadRevision(lost.adminRevision())
+            .setSetting(Setting.newBuilder().setKey("lost"));
+    lost.apply(LedgerRecord.newBuilder().setAdmin(change).build());
+    return lost.markForSwitches();
   }
 
   /** Starts all controllers again from that ledger, with no agent connected. */

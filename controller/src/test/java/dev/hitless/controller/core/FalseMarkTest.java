@@ -3,7 +3,6 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CoreSettings;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
@@ -67,7 +66,8 @@ class FalseMarkTest {
   }
 
   @Test
-  void marksWithNoSealCountOnOnePerCentOfTheFabric() {
+  void atLevel9MarksWithNoSealCountOnOnePerCentOfTheFabric() {
+    bench = new Bench(FormatLevel.SIXTH_RELEASE, fabricOf(IDS), CoreSettings.DEFAULT, 0, 0, 0);
     loseAMarkTo(IDS.subList(0, 4), mark -> mark.toBuilder().clearSeal().build());
 
     assertThat(isHeld()).isTrue();
@@ -125,11 +125,12 @@ class FalseMarkTest {
     assertThat(isHeld()).isTrue();
   }
 
-  /** As on empty disks, or on those of another cluster. The other switches have rebooted. */
+  /** The other switches have rebooted, and would be filled from the wrong ledger. */
   @Test
-  void threeSwitchesOfAnotherClusterHoldALedgerThatNoSwitchAgreesWith() {
+  void switchesOfAnotherClusterDoNotVouchForDisksThatHaveNoProof() {
     bench = benchOf(TWENTY);
     bench.startFrom(bench.copyLedger());
+    bench.recordUnprovenStart();
     TWENTY.stream().skip(3).forEach(bench::connect);
     THREE.forEach(id -> tell(Lie.CLUSTER, id));
     bench.run(5_000);
@@ -137,18 +138,16 @@ class FalseMarkTest {
     assertThat(isHeld()).isTrue();
   }
 
-  /** The controllers hear just what they would from true witnesses, on another cluster's disks. */
-  @Test
-  void threeAgentsDoNotHoldItWhileNoOtherHasBeenHeardSinceAStart() {
+  @ParameterizedTest
+  @EnumSource
+  void threeAgentsDoNotHoldItWhileNoOtherHasBeenHeardSinceAStart(Lie lie) {
     bench = benchOf(TWENTY);
     bench.startFrom(bench.copyLedger());
-    THREE.forEach(id -> tell(Lie.CLUSTER, id));
+    THREE.forEach(id -> tell(lie, id));
     bench.run(5_000);
 
-    KnownBug.shows(
-        "K30",
-        "the cluster is held",
-        () -> assertThat(isHeld()).as("the cluster is held").isFalse());
+    assertThat(bench.ledger().quarantines().current()).containsOnlyKeys(THREE);
+    assertThat(isHeld()).isFalse();
   }
 
   private void tell(Lie lie, SwitchId id) {

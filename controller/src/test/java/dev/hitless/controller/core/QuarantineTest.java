@@ -159,10 +159,7 @@ class QuarantineTest extends ThreeSwitches {
 
   @Test
   void commitsLostByAForcedStartAreNoticedOnStreamsThatLasted() {
-    for (SwitchId id : List.of(WEST, EAST)) {
-      Mark newest = bench.ledger().marks().newest();
-      bench.agent(id).mark = newest.toBuilder().setPosition(newest.getPosition() + 2).build();
-    }
+    List.of(WEST, EAST).forEach(id -> bench.agent(id).mark = bench.markOfALostRecord());
     bench.standStill(3_000);
 
     assertThat(change(WEST).getUndecided().getMessage()).isNotEmpty();
@@ -175,10 +172,7 @@ class QuarantineTest extends ThreeSwitches {
     List.of(WEST, EAST).forEach(bench::disconnect);
     List.of(WEST, EAST).forEach(bench::connect);
     bench.run(1);
-    for (SwitchId id : List.of(WEST, EAST)) {
-      Mark newest = bench.ledger().marks().newest();
-      bench.agent(id).mark = newest.toBuilder().setPosition(newest.getPosition() + 2).build();
-    }
+    List.of(WEST, EAST).forEach(id -> bench.agent(id).mark = bench.markOfALostRecord());
     bench.standStill(3_000);
 
     bench.run(1_000);
@@ -239,8 +233,10 @@ class QuarantineTest extends ThreeSwitches {
 
   @Test
   void aHoldThatWasAFalseAlarmEndsAndItsSwitchesStayInQuarantine() {
-    returnWithEpoch(CORE, 500);
-    returnWithEpoch(EAST, 500);
+    for (SwitchId id : List.of(CORE, EAST)) {
+      bench.agent(id).mark = bench.markOfALostRecord();
+      redial(id);
+    }
     assertThat(quarantines().isHeld()).isTrue();
 
     administer(AdminRecord.newBuilder().setResume(Resume.getDefaultInstance()));

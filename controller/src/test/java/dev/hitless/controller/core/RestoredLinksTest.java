@@ -13,7 +13,6 @@ import dev.hitless.policy.Port;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.FabricSpecs;
-import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Hold;
@@ -353,8 +352,7 @@ class RestoredLinksTest extends ThreeSwitches {
   }
 
   private void markAhead(SwitchId id) {
-    Mark newest = bench.ledger().marks().newest();
-    bench.agent(id).mark = newest.toBuilder().setPosition(newest.getPosition() + 999).build();
+    bench.agent(id).mark = bench.markOfALostRecord();
   }
 
   private void connect(SwitchId id) {

@@ -4,6 +4,7 @@ import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Quarantines;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.LedgerRecord;
@@ -112,9 +113,14 @@ public final class QuarantineRecorder {
     return quarantines().wouldHold(unrecorded.values(), agreeingCount(), replica.ledger().fabric());
   }
 
+  /**
+   * Findings without a seal bring a hold only if they are as many as this. From level 10 they never
+   * do: empty disks found no cluster by themselves, and another cluster's disks have no proof.
+   */
   private int agreeingCount() {
-
-    return agentsHaveGathered ? agreeing.size() : Integer.MAX_VALUE;
+    return agentsHaveGathered && !replica.ledger().has(Feature.SEALED_HOLDS)
+        ? agreeing.size()
+        : Integer.MAX_VALUE;
   }
 
   private boolean isNews(SwitchId id, Quarantine found) {

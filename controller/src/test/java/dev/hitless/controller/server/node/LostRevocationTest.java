@@ -8,6 +8,7 @@ import dev.hitless.controller.server.service.RevocationRecovery;
 import dev.hitless.controller.server.warmup.InProcessCluster;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchIdentity;
 import dev.hitless.protocol.Receipts;
@@ -306,12 +307,15 @@ class LostRevocationTest {
           .as("it worked while the agents were awaited")
           .isFalse();
 
+      var lost = new Epoch(1 << 20);
+      long seal = node.parts.coreQueries().read(ledger -> ledger.sealOfEpoch(lost));
+      var ahead = Hello.newBuilder().setEpoch(lost.value()).setEpochSeal(seal);
       await()
           .atMost(TestCluster.PATIENCE)
           .pollInterval(Duration.ofSeconds(1))
           .until(
               () -> {
-                List<ManagedChannel> agents = List.of(sayAhead("leaf-1"), sayAhead("leaf-2"));
+                List<ManagedChannel> agents = List.of(say("leaf-1", ahead), say("leaf-2", ahead));
                 boolean held = admin.get("/v1/cluster").ok().has("hold");
                 agents.forEach(ManagedChannel::shutdown);
                 return held;
@@ -336,7 +340,8 @@ class LostRevocationTest {
           .pollInterval(Duration.ofSeconds(1))
           .until(
               () -> {
-                ManagedChannel agent = sayAhead("leaf-1");
+                var ahead = Mark.newBuilder().setEpoch(1).setPosition(1 << 30);
+                ManagedChannel agent = say("leaf-1", Hello.newBuilder().setMark(ahead));
                 boolean found = admin.get("/v1/switches/leaf-1").ok().has("quarantine");
                 agent.shutdown();
                 return found;
@@ -497,7 +502,7 @@ class LostRevocationTest {
     return new KeepingAgent(settings, node, "leaf-1", receipts);
   }
 
-  private ManagedChannel sayAhead(String id) throws Exception {
+  private ManagedChannel say(String id, Hello.Builder seen) throws Exception {
     ManagedChannel channel =
         NettyChannelBuilder.forAddress(settings.listening().agents())
             .sslContext(
@@ -506,10 +511,9 @@ class LostRevocationTest {
             .build();
     long number = SwitchIdentity.instanceFrom(id.hashCode());
     var hello =
-        Hello.newBuilder()
+        seen.clone()
             .setSwitch(id)
-            .setClaim(Claim.newBuilder().setDatapathId(number).setInstance(number))
-            .setMark(Mark.newBuilder().setEpoch(1).setPosition(1 << 30));
+            .setClaim(Claim.newBuilder().setDatapathId(number).setInstance(number));
     AgentStreamGrpc.newBlockingV2Stub(channel)
         .connect()
         .write(Reports.newBuilder().addReports(Report.newBuilder().setHello(hello)).build());
