@@ -22,3 +22,13 @@ Counting only committed rules would let one token hold a whole table, half of it
 
 **A second reader** had an operator and the administrator race some 300 commits, with windows and short time-outs, while one controller was restarted and another refilled. Dry runs under twelve names
 then gave one sum for the token, the same after a restart of all, and 0 once its tenants were empty. Reading found no lasting way past a bound; the bound on bytes was not run, and at that bound an operator's confirmation [was refused too](commits-that-undid-others.md).
+
+## A token's ports
+
+**The problem.** An operator could take a free VLAN at any port, and so send packets to another tenant's machine, or take that tenant's next VLAN.
+
+**The choice.** From level 10 a token may list switches, ports and VLANs. The tenant's owner checks the attachments that a change adds, once the change is resolved, so rules, network files, rollbacks and dry runs all meet the same check.
+It comes before the check for other tenants' attachments, so its refusal shows nothing of them. A commit that adds no attachment pays one look at each of its edits.
+
+**Turned down,** by reasoning. A check in the API sees no file's or rollback's attachments. Refusing by default every port at which another tenant is attached would refuse the VLANs of a shared hypervisor, which the manual promises,
+and would leave a machine open until its tenant's first commit. So a token without ports may still attach anywhere. `AccessTest.anOperatorAddsAttachmentsOnlyAtItsPorts` is the test.

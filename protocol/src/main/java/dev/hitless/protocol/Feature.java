@@ -6,6 +6,9 @@ package dev.hitless.protocol;
  * so that an upgrade can still be undone.
  */
 public enum Feature {
+  /** An operator's token can name the ports at which it may attach tenants. */
+  TOKEN_PORTS(FormatLevel.SEVENTH_RELEASE),
+
   /** No finding holds the cluster unless a seal bears it out. */
   SEALED_HOLDS(FormatLevel.SEVENTH_RELEASE),
 

@@ -48,12 +48,20 @@ public final class TokenCommand extends AdminCommand {
               split = ",",
               paramLabel = "TENANT",
               description = "What an operator may change: names, or prefixes that end in *.")
-          @Nullable List<String> tenants) {
+          @Nullable List<String> tenants,
+      @Option(
+              names = "--port",
+              split = ",",
+              paramLabel = "SWITCH:PORTS[:VLANS]",
+              description =
+                  "Where an operator may add attachments, such as leaf-1:3 or rack7-*:1-24. Default: anywhere.")
+          @Nullable List<String> ports) {
     var request =
         CreateTokenRequest.newBuilder()
             .setName(name)
             .setRole(Role.valueOf(kind.name()))
-            .addAllTenants(tenants == null ? List.of() : tenants);
+            .addAllTenants(tenants == null ? List.of() : tenants)
+            .addAllPorts(ports == null ? List.of() : ports);
     TokenInfo token = change(OperatorGrpc.getCreateTokenMethod(), request.build());
     print(token, token::getSecret);
   }
@@ -66,7 +74,7 @@ public final class TokenCommand extends AdminCommand {
         tokens,
         () ->
             Table.of(
-                "NAME ROLE CREATED BY TENANTS",
+                "NAME ROLE CREATED BY TENANTS PORTS",
                 tokens.getTokensList(),
                 token ->
                     List.of(
@@ -74,7 +82,8 @@ public final class TokenCommand extends AdminCommand {
                         token.getRole().name().toLowerCase(Locale.ROOT),
                         token.hasCreated() ? Phrases.time(token.getCreated()) : "",
                         token.getCreatedBy(),
-                        String.join(",", token.getTenantsList()))));
+                        String.join(",", token.getTenantsList()),
+                        String.join(",", token.getPortsList()))));
   }
 
   @Command(description = "End a token, on every controller.")

@@ -130,7 +130,9 @@ final class Admission {
     Ledger ledger = replica.ledger();
     Set<SwitchId> switches = edits.difference().edits().keySet();
     Optional<Blocker> shared =
-        obstacleOfSize(edits).or(() -> ledger.obstacleTo(tenant, edits.result(), switches));
+        TokenPorts.obstacleTo(call, edits, ledger)
+            .or(() -> obstacleOfSize(edits))
+            .or(() -> ledger.obstacleTo(tenant, edits.result(), switches));
     return shared
         .filter(obstacle -> !obstacle.passing())
         .or(

@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.access;
 
+import dev.hitless.controller.core.rollout.NamePatterns;
 import dev.hitless.ledger.state.TenantNameRedactor;
 import dev.hitless.wire.api.Role;
 import java.util.List;
@@ -60,13 +61,7 @@ public record Principal(String name, Role role, List<String> tenants, String tok
   }
 
   public static boolean covers(List<String> patterns, String tenant) {
-    return patterns.stream().anyMatch(pattern -> covers(pattern, tenant));
-  }
-
-  private static boolean covers(String pattern, String tenant) {
-    return pattern.endsWith("*")
-        ? tenant.regionMatches(0, pattern, 0, pattern.length() - 1)
-        : tenant.equals(pattern);
+    return patterns.stream().anyMatch(pattern -> NamePatterns.covers(pattern, tenant));
   }
 
   @Override

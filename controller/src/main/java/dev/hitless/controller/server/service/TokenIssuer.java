@@ -2,11 +2,13 @@ package dev.hitless.controller.server.service;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Timestamps;
+import dev.hitless.controller.core.rollout.TokenPorts;
 import dev.hitless.controller.server.access.Principal;
 import dev.hitless.controller.server.access.Tokens;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.Receipts;
 import dev.hitless.wire.agent.Receipt;
 import dev.hitless.wire.api.CreateTokenRequest;
@@ -34,6 +36,7 @@ final class TokenIssuer {
   private static final Pattern TENANTS = Pattern.compile("\\*|[a-z0-9][a-z0-9-]{0,62}\\*?");
   private static final int MAX_TOKENS = 10_000;
   private static final int MAX_TENANTS = 1_000;
+  private static final int MAX_PORT_ENTRIES = 1_000;
 
   /** At agents of earlier releases, more would push out those that were revoked for a reason. */
   private static final int MAX_RECEIPTS_AT_ONCE = Receipts.PAGE / 4;
@@ -60,6 +63,9 @@ final class TokenIssuer {
 
   private TokenInfo tryToCreate(AdminCall call, CreateTokenRequest request, String secret) {
     check(request);
+    require(
+        request.getPortsCount() == 0 || coreQueries.read(ledger -> ledger.has(Feature.TOKEN_PORTS)),
+        "ports need format level " + Feature.TOKEN_PORTS.since() + ". Raise the level first");
     if (!call.caller().equals(Principal.FIRST_ADMIN)
         && coreQueries.read(ledger -> ledger.quarantines().isHeld())) {
       throw new ProblemException(
@@ -80,6 +86,7 @@ final class TokenIssuer {
             .setName(request.getName())
             .setRole(request.getRole())
             .addAllTenants(request.getTenantsList())
+            .addAllPorts(request.getPortsList())
             .setCreatedBy(call.caller().name())
             .setCreated(Timestamps.now())
             .build();
@@ -103,6 +110,16 @@ final class TokenIssuer {
     require(
         request.getTenantsCount() <= MAX_TENANTS,
         "a token may name " + MAX_TENANTS + " tenants at most. Use a prefix, such as acme-*");
+    require(
+        request.getPortsCount() == 0 || request.getRole() == Role.OPERATOR,
+        "only an operator takes ports");
+    require(
+        request.getPortsCount() <= MAX_PORT_ENTRIES,
+        "a token may have "
+            + MAX_PORT_ENTRIES
+            + " entries of ports at most. Use ranges, such as rack7-*:1-24");
+    request.getPortsList().forEach(TokenPorts::parse);
+
     for (String tenants : request.getTenantsList()) {
       require(
           TENANTS.matcher(tenants).matches(),

@@ -19,6 +19,7 @@ import io.grpc.stub.ClientCalls;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class AccessTest {
@@ -69,6 +71,40 @@ class AccessTest {
   @AfterAll
   void stop() {
     cluster.close();
+  }
+
+  @Test
+  void anOperatorAddsAttachmentsOnlyAtItsPorts() {
+    String ports = "'ports': ['leaf-1:3-4', 'leaf-*:7:100-199', 'leaf-1:8:untagged']";
+    Rest fenced = admin.as(issue("fenced", "'role': 'OPERATOR', 'tenants': ['fenced'], " + ports));
+    String at = "{'put': {'attachments': [{'switch': 'leaf-1', 'port': %d, %s}]}}";
+
+    fenced.commit("fenced", at.formatted(4, "'vlan': 5")).ok();
+    fenced.commit("fenced", at.formatted(7, "'vlan': 199")).ok();
+    for (String other :
+        List.of(
+            at.formatted(5, "'vlan': 5"),
+            at.formatted(7, "'vlan': 200"),
+            at.formatted(8, "'vlan': 5"),
+            at.formatted(4, "'vlan': 5").replace("leaf-1", "leaf-2"))) {
+      assertThat(fenced.commit("fenced", other).problem(400, "INVALID"))
+          .contains("ports of the token fenced");
+    }
+
+    admin.commit("fenced", at.formatted(5, "'vlan': 5")).ok();
+    fenced.commit("fenced", at.formatted(5, "'vlan': 5, 'mac': '02:00:00:00:00:09'")).ok();
+    fenced.commit("fenced", "{'rollbackTo': 2}").ok();
+    fenced.commit("fenced", "{'rollbackTo': 3}").problem(400, "INVALID");
+    admin.send("DELETE", "/v1/tokens/fenced", "").ok();
+    secrets.remove("fenced");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"leaf-1", "leaf-1:0", "leaf-1:9-3", "leaf-1:1:4095", "a*b:1", ":1"})
+  void portsThatMakeNoSenseAreRefused(String ports) {
+    String token = "{'name': 'odd', 'role': 'OPERATOR', 'tenants': ['x'], 'ports': ['%s']}";
+
+    admin.send("POST", "/v1/tokens", token.formatted(ports)).problem(400, "INVALID");
   }
 
   @Test
