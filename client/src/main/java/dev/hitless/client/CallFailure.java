@@ -48,6 +48,7 @@ public final class CallFailure extends RuntimeException {
   /** Whether the attempt certainly did nothing, though its outcome is given as unknown. */
   static boolean wasNotBegun(Status status, Problem problem) {
     return status.getCause() instanceof ConnectException
+        || TokenCredentials.WITHHELD.equals(status.getDescription())
         || NOT_BEGUN.stream().anyMatch(problem.getMessage()::startsWith);
   }
 

@@ -10,6 +10,7 @@ import dev.hitless.protocol.Shards;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.PingRequest;
 import dev.hitless.wire.api.Pong;
+import io.grpc.CallCredentials;
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
@@ -39,19 +40,18 @@ final class ControllerChannel {
   /** How one attempt ended. */
   record Reply<R>(Optional<R> answer, Status status, Metadata trailers) {}
 
-  private static final Metadata.Key<String> AUTHORIZATION =
-      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
   private static final Metadata.Key<String> REQUEST_ID =
       Metadata.Key.of(RequestIdHeader.NAME, Metadata.ASCII_STRING_MARSHALLER);
   private static final Metadata.Key<String> DEADLINE =
       Metadata.Key.of(DeadlineHeader.NAME, Metadata.ASCII_STRING_MARSHALLER);
-  private static final EncodedRequest<Pong> PING =
-      EncodedRequest.of(OperatorGrpc.getPingMethod(), PingRequest.getDefaultInstance());
+
   private static final Duration PING_LIMIT = Duration.ofSeconds(5);
   private static final int BULK_BYTES = 256 * 1024;
 
   private final URI address;
-  private final Optional<String> token;
+  private final RevocationCheck.Address revocation;
+  private final CallCredentials withToken;
+  private final CallCredentials withoutToken;
   private final Executor dispatcher;
   // gRPC's own threads would outlive the client, and a JVM that exits waits 0.3 s for them.
   private final EventLoopGroup loops =
@@ -67,9 +67,15 @@ final class ControllerChannel {
   private boolean usesBulk;
   private List<Boolean> ownsShard = List.of();
 
-  ControllerChannel(URI address, ClientSettings settings, Executor dispatcher) {
+  ControllerChannel(
+      URI address, ClientSettings settings, Executor dispatcher, RevocationCheck revocationCheck) {
     this.address = address;
-    this.token = settings.token();
+    revocation = revocationCheck.add();
+    Consumer<RevocationCheck.Certificate> onUnknown =
+        shown -> dispatcher.execute(() -> revocation.onShown(shown));
+    withToken = new TokenCredentials(settings.token(), revocationCheck::allows, onUnknown);
+    // Every ping notes its certificate, which may be one that another address has shown.
+    withoutToken = new TokenCredentials(Optional.empty(), _ -> false, onUnknown);
     this.dispatcher = dispatcher;
     ChannelCredentials credentials = credentials(address, settings);
     main = channel(credentials);
@@ -82,6 +88,10 @@ final class ControllerChannel {
 
   ControllerHealth health() {
     return health;
+  }
+
+  boolean mayHaveToken() {
+    return revocation.mayHaveToken();
   }
 
   int unanswered() {
@@ -103,7 +113,18 @@ final class ControllerChannel {
       // gRPC would wait up to two minutes before dialling a controller that has come back.
       main.resetConnectBackoff();
       long sentNanos = System.nanoTime();
-      start(main, PING, PING_LIMIT, Optional.empty(), reply -> onPingReply(reply, sentNanos));
+      List<String> question = revocation.question();
+      var ping = PingRequest.newBuilder().addAllCertificates(question).build();
+      start(
+          main,
+          EncodedRequest.of(OperatorGrpc.getPingMethod(), ping),
+          withoutToken,
+          PING_LIMIT,
+          Optional.empty(),
+          reply -> {
+            revocation.onPingEnded(question, reply.answer());
+            onPingReply(reply, sentNanos);
+          });
     }
   }
 
@@ -141,6 +162,7 @@ final class ControllerChannel {
     start(
         request.size() < BULK_BYTES ? main : bulk,
         request,
+        withToken,
         limit,
         clock.after(lifetime, sentNanos).filter(_ -> request.effect() != RetrySafety.NONE),
         reply -> {
@@ -155,14 +177,18 @@ final class ControllerChannel {
   private <R> void start(
       ManagedChannel channel,
       EncodedRequest<R> request,
+      CallCredentials callCredentials,
       Duration limit,
       Optional<Instant> deadline,
       Consumer<Reply<R>> onReply) {
     ClientCall<byte[], R> call =
         channel.newCall(
-            request.method(), CallOptions.DEFAULT.withDeadlineAfter(limit.toNanos(), NANOSECONDS));
+            request.method(),
+            CallOptions.DEFAULT
+                .withCallCredentials(callCredentials)
+                .withDeadlineAfter(limit.toNanos(), NANOSECONDS));
     var headers = new Metadata();
-    token.ifPresent(secret -> headers.put(AUTHORIZATION, "Bearer " + secret));
+
     request.requestId().ifPresent(id -> headers.put(REQUEST_ID, id));
     deadline.ifPresent(time -> headers.put(DEADLINE, time.toString()));
     call.start(
@@ -220,6 +246,10 @@ final class ControllerChannel {
 
   @Override
   public String toString() {
-    return address + ": " + health;
+    return address
+        + ": "
+        + (revocation.isRevoked()
+            ? "another controller says that its certificate is revoked"
+            : health);
   }
 }

@@ -3,6 +3,7 @@ package dev.hitless.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.hitless.client.ControllerHealth.State;
+import java.net.URI;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,7 @@ final class Dispatcher {
   private final Executor completions =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("hitless-answer").factory());
   private final List<ControllerChannel> links;
+  private final Predicate<URI> takesCalls;
   private final Set<ClientRequest<?>> open = new LinkedHashSet<>();
   private final HedgeBudget budget = new HedgeBudget();
   private final RetryBudget retries = new RetryBudget();
@@ -45,10 +48,13 @@ final class Dispatcher {
   private long ticksSinceSweep;
   private boolean closed;
 
-  Dispatcher(ClientSettings settings) {
+  /** The controllers that take no calls are only asked about the others' certificates. */
+  Dispatcher(ClientSettings settings, Predicate<URI> takesCalls) {
+    this.takesCalls = takesCalls;
+    var revocationCheck = new RevocationCheck();
     links =
         settings.controllers().stream()
-            .map(at -> new ControllerChannel(at, settings, this::run))
+            .map(at -> new ControllerChannel(at, settings, this::run, revocationCheck))
             .toList();
     thread.scheduleWithFixedDelay(this::tick, 0, TICK_MS, MILLISECONDS);
   }
@@ -127,6 +133,8 @@ final class Dispatcher {
     for (int i = 0; i < links.size(); i++) {
       ControllerChannel controllerChannel = links.get(Math.floorMod(turn + i, links.size()));
       if (controllerChannel.health().state() != State.SILENT
+          && controllerChannel.mayHaveToken()
+          && takesCalls.test(controllerChannel.address())
           && !excluded.contains(controllerChannel)
           && (best == null || preference.compare(controllerChannel, best) > 0)) {
         best = controllerChannel;

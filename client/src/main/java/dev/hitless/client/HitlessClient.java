@@ -14,6 +14,7 @@ import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.QueuePage;
 import dev.hitless.wire.api.QueueRequest;
 import io.grpc.MethodDescriptor;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -40,7 +41,12 @@ public final class HitlessClient implements AutoCloseable {
   }
 
   public static HitlessClient connect(ClientSettings settings) {
-    return new HitlessClient(new Dispatcher(settings));
+    return new HitlessClient(new Dispatcher(settings, _ -> true));
+  }
+
+  /** Sends every call to that one of the controllers, unless the others say that it is revoked. */
+  public static HitlessClient connectToOne(ClientSettings settings, URI controller) {
+    return new HitlessClient(new Dispatcher(settings, controller::equals));
   }
 
   /** Completes when a first controller has answered. Calls needn't wait for it. */

@@ -53,6 +53,7 @@ final class FakeController extends OperatorGrpc.OperatorImplBase implements Serv
   final Queue<Received> received = new ConcurrentLinkedQueue<>();
   volatile Behaviour behaviour = COMMIT;
   volatile boolean ready = true;
+  volatile List<String> revoked = List.of();
   volatile List<Boolean> ownsShard = List.of();
   volatile String authorization = "";
   volatile boolean keepsRequestIds;
@@ -119,6 +120,8 @@ final class FakeController extends OperatorGrpc.OperatorImplBase implements Serv
           answer.onNext(
               Pong.newBuilder()
                   .setReady(ready)
+                  .addAllRevokedCertificates(
+                      request.getCertificatesList().stream().filter(revoked::contains).toList())
                   .addAllOwnsShard(ownsShard)
                   .setKeepsRequestIds(keepsRequestIds)
                   .setClock(
@@ -143,9 +146,9 @@ final class FakeController extends OperatorGrpc.OperatorImplBase implements Serv
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-    authorization =
-        String.valueOf(
-            headers.get(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER)));
+    Optional.ofNullable(
+            headers.get(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER)))
+        .ifPresent(header -> authorization = header);
     Optional.ofNullable(
             headers.get(Metadata.Key.of("hitless-request-id", Metadata.ASCII_STRING_MARSHALLER)))
         .ifPresent(requestIds::add);

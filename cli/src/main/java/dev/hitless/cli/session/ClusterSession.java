@@ -137,8 +137,7 @@ public final class ClusterSession {
   }
 
   private HitlessClient connectTo(URI address) {
-    return HitlessClient.connect(
-        new ClientSettings(List.of(address), settings.authority(), settings.token()));
+    return HitlessClient.connectToOne(settings, address);
   }
 
   public HitlessClient client() {

@@ -1,5 +1,7 @@
 package dev.hitless.controller.server.api;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpRequest;
@@ -119,14 +121,24 @@ final class CallAdmission {
             request,
             call,
             RequestLimits.maxBytes(endpoint),
-            _ -> {
-              var pong = endpoint.start(Principal.NOBODY, endpoint.emptyRequest()).get();
-              call.answer(apiTransport.encode(pong).toHttpResponse(), 0);
-            });
+            body -> answerPing(context, call, body));
       } catch (ProblemException e) {
         call.end(e);
       }
       return call.response();
+    }
+
+    private void answerPing(ServiceRequestContext context, OpenCall call, ByteString body) {
+      try {
+        Message ping =
+            body.isEmpty()
+                ? endpoint.emptyRequest()
+                : apiTransport.parse(endpoint, context, body, call.memory()::add);
+        var pong = endpoint.start(Principal.NOBODY, ping).get();
+        call.answer(apiTransport.encode(pong).toHttpResponse(), 0);
+      } catch (ProblemException e) {
+        call.end(e);
+      }
     }
 
     /** The token may have been made through another controller a moment ago. */

@@ -14,11 +14,14 @@ import dev.hitless.controller.server.access.Permission;
 import dev.hitless.controller.server.access.Principal;
 import dev.hitless.controller.server.api.ApiMethod;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.PingRequest;
 import dev.hitless.wire.api.Pong;
 import io.grpc.MethodDescriptor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 
 /** Every call of the API, who may make it, and what answers it. */
@@ -104,7 +107,7 @@ public final class OperatorApi {
     var restoration = new RestoreHandler(parts);
     var backups = new BackupHandler(parts);
     var overview = new OverviewHandler(parts);
-    add(OperatorGrpc.getPingMethod(), NONE, (_, _) -> pong());
+    add(OperatorGrpc.getPingMethod(), NONE, (_, request) -> pong(request));
     add(OperatorGrpc.getGetClusterMethod(), READ, (caller, _) -> cluster.status(caller));
     add(OperatorGrpc.getGetActivityMethod(), READ, (caller, _) -> overview.activity(caller));
     add(OperatorGrpc.getGetAuditMethod(), INSPECT, (_, request) -> overview.audit(request));
@@ -173,8 +176,13 @@ public final class OperatorApi {
     addChange(OperatorGrpc.getRevokeTokenMethod(), ADMINISTER, issuer::revoke);
   }
 
-  private Pong pong() {
+  private Pong pong(PingRequest request) {
+    Set<SerialNumber> revoked = parts.credentials().revocations().list().serials();
     return Pong.newBuilder()
+        .addAllRevokedCertificates(
+            request.getCertificatesList().stream()
+                .filter(serial -> revoked.contains(CertificateHandler.parse(serial)))
+                .toList())
         .setName(parts.self().value())
         .setKeepsRequestIds(FormatLevel.keepsRequestIds(parts.readiness().level()))
         .setFormatLevel(parts.readiness().level())

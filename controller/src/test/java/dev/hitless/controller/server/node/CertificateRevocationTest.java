@@ -9,6 +9,9 @@ import dev.hitless.trust.Authority;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.api.GetAuditRequest;
+import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.PingRequest;
+import dev.hitless.wire.api.Pong;
 import dev.hitless.wire.peer.PeerQueriesGrpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
@@ -55,6 +58,20 @@ class CertificateRevocationTest {
 
     Authority.in(cluster.certificates()).issueAgents(List.of("leaf-2"));
     IntStream.range(0, 3).forEach(at -> awaitCertificateOfLeaf2(at, serialOf("leaf-2")));
+  }
+
+  @Test
+  void aPingSaysWhichOfTheGivenCertificatesAreRevoked() {
+    revoke("0f1").ok();
+    var operator = OperatorGrpc.newBlockingStub(cluster.grpc(0, "none"));
+
+    Pong pong =
+        operator.ping(PingRequest.newBuilder().addCertificates("f1").addCertificates("f2").build());
+
+    assertThat(pong.getRevokedCertificatesList()).containsExactly("f1");
+    var nonsense = PingRequest.newBuilder().addCertificates("xyz").build();
+    assertThat(catchThrowable(() -> operator.ping(nonsense))).hasMessageContaining("hexadecimal");
+    cluster.api(0).send("DELETE", REVOKED + "/f1", "").ok();
   }
 
   @Test
