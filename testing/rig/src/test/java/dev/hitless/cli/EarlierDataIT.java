@@ -112,9 +112,9 @@ rules:
         commit(client, route(10, 3));
         commit(client, route(10, 50).setComment("wider"));
         commit(client, route(11, 5));
-        runEarlier(earlierJars, "token create ana --role operator --tenant t1*").succeeded();
-        runEarlier(earlierJars, "token create gone --role operator --tenant t1*").succeeded();
-        runEarlier(earlierJars, "token revoke gone").succeeded();
+        run("token create ana --role operator --tenant t1*").succeeded();
+        run("token create gone --role operator --tenant t1*").succeeded();
+        run("token revoke gone").succeeded();
         var made = ask(client, OperatorGrpc.getBackUpMethod(), BackUpRequest.getDefaultInstance());
         backup = Files.move(Path.of(made.getDirectory()), scratch.resolve("backup"));
         inBackup = everything(client);
@@ -218,7 +218,8 @@ rules:
       var history = GetHistoryRequest.newBuilder().setTenant(name).build();
       for (VersionInfo version :
           ask(client, OperatorGrpc.getGetHistoryMethod(), history).getVersionsList()) {
-        all.add(version);
+        // Releases before 0.3.0 don't say that, and the source itself is compared below.
+        all.add(version.toBuilder().clearHasSource().build());
         all.add(
             policyOf(
                 client,
