@@ -54,13 +54,22 @@ final class SteppedLab implements AutoCloseable {
   }
 
   SteppedLab(Path scratch, List<String> switchIds, Path jars) throws IOException {
-    var switches = switchIds.stream().map(id -> Map.of("id", id, "capacity", 100)).toList();
-    JsonFiles.write(scratch.resolve("fabric.json"), Map.of("switches", switches));
-    prepared = new OwnLab(scratch.resolve("lab"), Workload.in(scratch), Dataplane.BUILTIN);
+    this(withFabricOf(switchIds, scratch), Dataplane.BUILTIN, jars);
+  }
+
+  /** With the fabric, and the edge ports, of the workload in that folder. */
+  SteppedLab(Path scratch, Dataplane dataplane, Path jars) {
+    prepared = new OwnLab(scratch.resolve("lab"), Workload.in(scratch), dataplane);
     Site plain = prepared.lab().site();
     Jvm jvm = jvmOf(jars);
     site = new Site(plain.dir(), plain.layout(), plain.fabric(), plain.supervisor(), jvm);
     health = new Health(site.dir().ca());
+  }
+
+  private static Path withFabricOf(List<String> switchIds, Path scratch) throws IOException {
+    var switches = switchIds.stream().map(id -> Map.of("id", id, "capacity", 100)).toList();
+    JsonFiles.write(scratch.resolve("fabric.json"), Map.of("switches", switches));
+    return scratch;
   }
 
   static Jvm jvmOf(Path jars) {
@@ -70,9 +79,14 @@ final class SteppedLab implements AutoCloseable {
         cached ? StartCaches.addTo(build) : build, cached, Map.of(), List.of(NO_WARM_UP));
   }
 
-  Lab start(Routes routes) {
+  Lab startWithoutFabric(Routes routes) {
     Lab lab = Lab.at(site, routes);
     lab.start().write(site.dir().labFile());
+    return lab;
+  }
+
+  Lab start(Routes routes) {
+    Lab lab = startWithoutFabric(routes);
     until("the fabric is put", () -> run("fabric apply -f " + site.dir().fabricFile()).code() == 0);
     return lab;
   }
@@ -142,7 +156,7 @@ final class SteppedLab implements AutoCloseable {
         .toList();
   }
 
-  private LabFile file() {
+  LabFile file() {
     return LabFile.read(site.dir().labFile());
   }
 
