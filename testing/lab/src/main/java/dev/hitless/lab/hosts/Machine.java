@@ -15,7 +15,7 @@ import java.util.Objects;
 /**
  * A Linux machine that runs {@code machine.py}. It ends with its input, and so with this program.
  */
-final class Machine implements AutoCloseable {
+public final class Machine implements AutoCloseable {
   private static final String TRIAL =
       "hash python3 ethtool && test -e /proc/net/if_inet6 && busybox udhcpc --help && ip link add name one type veth peer name other";
 
@@ -23,7 +23,7 @@ final class Machine implements AutoCloseable {
   private final Process program;
 
   /** It keeps a file in that folder. */
-  Machine(LabFile lab, String mac, Path folder) throws IOException {
+  public Machine(LabFile lab, String mac, Path folder) throws IOException {
     this.lab = lab;
     try (InputStream source =
         Objects.requireNonNull(Machine.class.getResourceAsStream("machine.py"))) {
@@ -60,7 +60,7 @@ final class Machine implements AutoCloseable {
   }
 
   /** It uses the first such port until it is told to "move". */
-  void plugInto(String switchId, int port) throws IOException {
+  public void plugInto(String switchId, int port) throws IOException {
     String frames =
         lab.switches().stream()
             .filter(each -> each.id().equals(switchId))
@@ -75,7 +75,7 @@ final class Machine implements AutoCloseable {
     }
   }
 
-  String tell(String... order) throws IOException {
+  public String tell(String... order) throws IOException {
     program.outputWriter().append(String.join("\t", order)).append('\n').flush();
     String answer = program.inputReader().readLine();
     if (answer == null) {
