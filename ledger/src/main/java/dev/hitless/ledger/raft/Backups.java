@@ -109,7 +109,8 @@ final class Backups {
       // Alike for all founders, and a term that no election has, so no lost log continues this one.
       long term = Terms.firstOfNextEra(entryDecoder.position().term());
       var position = new LogPosition(term, Math.max(1, entryDecoder.position().index()));
-      RatisSettings.presetTerm(directory, Terms.skippedTo(System.currentTimeMillis(), term));
+      TermFile.preset(
+          RatisSettings.logFolder(directory), Terms.skippedTo(System.currentTimeMillis(), term));
       entryDecoder.setPosition(position);
       store.endBatch();
       Path checkpoint = snapshotStore.freshDraft();

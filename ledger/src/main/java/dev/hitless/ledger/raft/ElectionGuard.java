@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 
 /**
  * Holds back the elections in which Ratis would ask nobody, so that {@link OutboundRaftFilter}
@@ -48,9 +50,10 @@ final class ElectionGuard implements Runnable {
    * Every member runs as a follower, whatever its list says. It must answer ballots, and be able to
    * stand as soon as its log makes it a voter, even if no leader is left to wake it.
    */
-  void startRatis() throws IOException {
+  void startRatis(Function<RaftStorageMetadata, TermFile> termFile) throws IOException {
     ratis.holdElections(true);
     raft.server().start();
+    ratis.storeTermsIn(termFile.apply(raft.division().getRaftLog().loadMetadata()));
     ratis.ignorePauses();
     ratis.afterEachSync(() -> localMemberState.earlyCommits.syncListeners().forEach(Runnable::run));
     synchronized (raft.division()) {

@@ -1,10 +1,12 @@
 package dev.hitless.ledger.raft;
 
 import dev.hitless.trust.PrivateFiles;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.apache.ratis.util.FileUtils;
@@ -52,6 +54,18 @@ final class Folders {
     }
     syncAll(target);
     syncWithParents(target);
+  }
+
+  /**
+   * Leaves the file as it was unless the whole draft is on the disk. The caller syncs the folder.
+   * An interrupt doesn't stop it, so every failure is the disk's.
+   */
+  static void replace(Path file, Path draft, byte[] content) throws IOException {
+    try (var out = new FileOutputStream(draft.toFile())) {
+      out.write(content);
+      out.getFD().sync();
+    }
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   static void syncAll(Path path) throws IOException {

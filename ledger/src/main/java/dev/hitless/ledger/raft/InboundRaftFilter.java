@@ -5,9 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.hitless.ledger.gate.StartGate;
 import dev.hitless.ledger.gate.StartPhase;
 import dev.hitless.ledger.raft.transport.Transport;
-import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -83,11 +81,11 @@ final class InboundRaftFilter {
     AppendEntriesReplyProto reply;
     if (request.getEntriesCount() == 0) {
       takeOffer(request);
-      reply = onDisk(() -> raft.server().appendEntries(withSafeCommit(request)));
+      reply = raft.server().appendEntries(withSafeCommit(request));
     } else {
       synchronized (writing) {
         requireTakingPart();
-        reply = onDisk(() -> appendEntries(withoutHeldEntries(withSafeCommit(request))));
+        reply = appendEntries(withoutHeldEntries(withSafeCommit(request)));
         syncNames();
         takeOffer(request);
       }
@@ -210,7 +208,7 @@ final class InboundRaftFilter {
         localMemberState.beginVote();
       }
       try {
-        RequestVoteReplyProto reply = onDisk(() -> decide(request));
+        RequestVoteReplyProto reply = decide(request);
         if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
           folder.sync();
           storedVote = Map.of(request, reply);
@@ -291,15 +289,5 @@ final class InboundRaftFilter {
 
   interface Step<R> {
     R take() throws IOException;
-  }
-
-  /** Ratis carries on when it can't store a term or a vote. */
-  private <R> R onDisk(Step<R> step) throws IOException {
-    try {
-      return step.take();
-    } catch (FileSystemException | FileNotFoundException e) {
-      fatalErrorHandler.diskFailed(e);
-      throw e;
-    }
   }
 }

@@ -103,6 +103,13 @@ final class LocalRaft {
         && division.getRaftConf().getLogEntryIndex() < 0;
   }
 
+  /** Whether it has run, and yet knows the members only from its settings. */
+  boolean hasLostItsMembers() {
+    return division.getRaftConf().getLogEntryIndex() < 0
+        && !lastPosition().equals(LogPosition.EMPTY)
+        && !holdsOnlyABackup();
+  }
+
   /** Newest first, as far back as the log goes. */
   List<TermRun> lastTerms(int limit) {
     var runs = new ArrayList<TermRun>();

@@ -5,14 +5,12 @@ import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
 /**
  * Makes the names in Ratis's folder durable. Ratis syncs its files and never their directory, so a
@@ -71,15 +69,6 @@ final class LogFolder {
     }
     syncedNames = names;
     beforePromise.run();
-  }
-
-  /** Replaces the list of members that Ratis starts with, unless its log has a later one. */
-  void storeMembers(LogEntryProto list) throws IOException {
-    Path draft = path.resolve("members.tmp");
-    Files.write(draft, list.toByteArray());
-    Folders.sync(draft);
-    Files.move(draft, path.resolve("raft-meta.conf"), StandardCopyOption.ATOMIC_MOVE);
-    sync();
   }
 
   /** Costs a listing of the folder, and a sync only after a segment was begun or removed. */

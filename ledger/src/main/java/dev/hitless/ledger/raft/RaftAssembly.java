@@ -45,6 +45,7 @@ final class RaftAssembly {
 
   private final LogSettings settings;
 
+  private final MembersFile membersFile;
   private final PromiseRecorder promises;
   private final KnownVoters knownVoters;
   private final VoteCollector votes;
@@ -83,11 +84,13 @@ final class RaftAssembly {
             localMemberState,
             snapshotter,
             fatalErrorHandler);
-    receiver = new SnapshotReceiver(snapshotStore, folder, fatalErrorHandler);
+    membersFile = new MembersFile(settings);
+    receiver = new SnapshotReceiver(snapshotStore, folder, membersFile, fatalErrorHandler);
     ratisStateMachine =
         new RatisStateMachine(
             snapshotStore,
             folder,
+            membersFile,
             receiver,
             driver,
             entryBatcher,
@@ -231,7 +234,10 @@ final class RaftAssembly {
     Watchdog.requireRoom(settings);
     LogSegments.mend(RatisSettings.logFolder(settings), snapshotStore.latestIndex());
     folder.syncLeftovers();
-    electionGuard.startRatis();
+    TermFile.preset(RatisSettings.logFolder(settings), 0);
+    membersFile.requireReadable();
+    electionGuard.startRatis(
+        stored -> new TermFile(RatisSettings.logFolder(settings), stored, fatalErrorHandler));
     folder.syncWithParents();
     long firstEntry = raft.division().getRaftLog().getStartIndex();
     if (firstEntry > snapshotStore.latestIndex() + 1) {
@@ -240,6 +246,8 @@ final class RaftAssembly {
       throw new IOException(
           "a file is missing: the log ends at entry %d, and entries up to %d were acknowledged"
               .formatted(raft.lastPosition().index(), irreplaceable));
+    } else if (raft.hasLostItsMembers()) {
+      throw new IOException("raft-meta.conf is missing, and the log no longer names the members");
     }
   }
 

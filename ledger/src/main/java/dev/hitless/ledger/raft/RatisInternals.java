@@ -53,6 +53,20 @@ final class RatisInternals {
     ((JvmPauseMonitor) field(division.getRaftServer(), "pauseMonitor")).stop();
   }
 
+  /** For a server that has started, while no term or vote can change. */
+  void storeTermsIn(TermFile file) {
+    Object log = division.getRaftLog();
+    Object storage = field(log, "storage");
+    InvocationHandler redirecting =
+        (_, method, arguments) ->
+            method.getName().equals("getMetadataFile") ? file : forward(storage, method, arguments);
+    try {
+      replaceByProxy(log, "storage", redirecting);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("this release of Ratis stores its terms otherwise", e);
+    }
+  }
+
   /** As a heartbeat would. */
   void restartElectionTimer() {
     Object timer = ((AtomicReference<?>) field(field(division, "role"), "followerState")).get();
@@ -117,13 +131,17 @@ final class RatisInternals {
           }
         };
     try {
-      Field field = declared(election, "server");
-      Class<?> type = field.getType();
-      field.set(
-          election, Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, patient));
+      replaceByProxy(election, "server", patient);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("this release of Ratis times its elections otherwise", e);
     }
+  }
+
+  private static void replaceByProxy(Object owner, String name, InvocationHandler handler)
+      throws ReflectiveOperationException {
+    Field field = declared(owner, name);
+    Class<?> type = field.getType();
+    field.set(owner, Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
   private static @Nullable Object forward(Object target, Method method, Object[] arguments)

@@ -1,7 +1,5 @@
 package dev.hitless.ledger.raft;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -50,19 +48,12 @@ final class RatisSettings {
     return logFolder(settings.directory());
   }
 
-  private static Path logFolder(Path directory) {
+  static Path logFolder(Path directory) {
     return storage(directory).resolve(GROUP.getUuid().toString()).resolve("current");
   }
 
   static Path storage(Path directory) {
     return directory.resolve("log");
-  }
-
-  /** Has Ratis begin in that term, in a data folder that has no log yet. */
-  static void presetTerm(Path directory, long term) throws IOException {
-    Path folder = Files.createDirectories(logFolder(directory));
-    Folders.sync(Files.writeString(folder.resolve("raft-meta"), "term=" + term + "\nvotedFor=\n"));
-    Folders.syncWithParents(folder);
   }
 
   static RaftProperties properties(LogSettings settings) {

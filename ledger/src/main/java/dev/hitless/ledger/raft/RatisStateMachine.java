@@ -12,6 +12,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
@@ -35,6 +36,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
   private final SnapshotStore snapshotStore;
   private final LogFolder folder;
+  private final MembersFile membersFile;
   private final SnapshotReceiver receiver;
   private final StateDriver driver;
   private final EntryBatcher entryBatcher;
@@ -52,6 +54,7 @@ final class RatisStateMachine extends BaseStateMachine {
   RatisStateMachine(
       SnapshotStore snapshotStore,
       LogFolder folder,
+      MembersFile membersFile,
       SnapshotReceiver receiver,
       StateDriver driver,
       EntryBatcher entryBatcher,
@@ -60,6 +63,7 @@ final class RatisStateMachine extends BaseStateMachine {
       FatalErrorHandler fatalErrorHandler) {
     this.snapshotStore = snapshotStore;
     this.folder = folder;
+    this.membersFile = membersFile;
     this.receiver = receiver;
     this.driver = driver;
     this.entryBatcher = entryBatcher;
@@ -73,6 +77,7 @@ final class RatisStateMachine extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
       throws IOException {
     super.initialize(server, group, storage);
+    membersFile.link();
     snapshotStore.open();
     load();
   }
@@ -163,6 +168,12 @@ final class RatisStateMachine extends BaseStateMachine {
   public void notifyLeaderChanged(RaftGroupMemberId self, RaftPeerId leader) {
     localMemberState.signal();
     driver.setLeader(Optional.of(leader.toString()));
+  }
+
+  /** No later entry is applied before this returns, so none can lead to a purge of this one. */
+  @Override
+  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto list) {
+    fatalErrorHandler.guard("storing the members", () -> membersFile.requireStored(index));
   }
 
   @Override

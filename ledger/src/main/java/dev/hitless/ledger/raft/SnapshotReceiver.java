@@ -19,15 +19,20 @@ final class SnapshotReceiver {
 
   private final SnapshotStore snapshotStore;
   private final LogFolder folder;
+  private final MembersFile membersFile;
   private final FatalErrorHandler fatalErrorHandler;
   private String transfer = "";
   private volatile @Nullable Arrival arrival;
 
   SnapshotReceiver(
-      SnapshotStore snapshotStore, LogFolder folder, FatalErrorHandler fatalErrorHandler) {
+      SnapshotStore snapshotStore,
+      LogFolder folder,
+      MembersFile membersFile,
+      FatalErrorHandler fatalErrorHandler) {
     this.fatalErrorHandler = fatalErrorHandler;
     this.snapshotStore = snapshotStore;
     this.folder = folder;
+    this.membersFile = membersFile;
   }
 
   /** One at a time, and while no entries are being appended. */
@@ -84,7 +89,7 @@ final class SnapshotReceiver {
         // They are a deposed leader's, and Ratis would keep their whole segment.
         log.truncate(end.getIndex()).join();
       }
-      folder.storeMembers(members);
+      storeMembers(members);
       var ratis = new RatisInternals(raft.division());
       ratis.forgetMembersFrom(end.getIndex());
       ratis.addMembers(members);
@@ -95,8 +100,13 @@ final class SnapshotReceiver {
   /** On the thread that applies entries, which may have stored an older list meanwhile. */
   void beforeLoading() throws IOException {
     if (arrival instanceof Arrival(_, _, LogEntryProto members)) {
-      folder.storeMembers(members);
+      storeMembers(members);
     }
     snapshotStore.endReceipt();
+  }
+
+  private void storeMembers(LogEntryProto list) throws IOException {
+    membersFile.store(list);
+    folder.sync();
   }
 }
