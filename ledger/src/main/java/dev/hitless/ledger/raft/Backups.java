@@ -34,7 +34,7 @@ final class Backups {
       // A checkpoint takes room too, for what was only in memory.
       requireRoom(live.directory(), copy, tuning);
       live.checkpoint(draft);
-      Path source = withoutEarlierStates(draft);
+      Path source = Checkpoints.withoutEarlierStates(draft);
       requireRoom(source, copy, tuning);
       Folders.copyStore(source, copy);
       verifyCopy(copy, source);
@@ -44,22 +44,6 @@ final class Backups {
       Folders.delete(copy);
       Folders.delete(draft);
     }
-  }
-
-  /**
-   * A manifest is a log of the store's states, so one that is cut short is that of an earlier
-   * backup. Opening the store begins a new manifest, whose first state is the present one.
-   */
-  private static Path withoutEarlierStates(Path checkpoint) {
-    // Otherwise a damaged manifest would be rewritten as a sound one of an earlier state.
-    try (var store = RocksStore.inspect(checkpoint)) {
-      store.verifyManifest();
-    }
-    Path rewritten = checkpoint.resolve("rewritten");
-    try (var store = RocksStore.open(checkpoint)) {
-      store.checkpoint(rewritten);
-    }
-    return rewritten;
   }
 
   /** On the ledger's own disk, room must be left to compact the store and to take a snapshot. */
@@ -115,7 +99,8 @@ final class Backups {
       store.endBatch();
       Path checkpoint = snapshotStore.freshDraft();
       store.checkpoint(checkpoint);
-      snapshotStore.publish(checkpoint, position);
+      snapshotStore.publish(Checkpoints.withoutEarlierStates(checkpoint), position);
+      snapshotStore.dropDraft();
     } catch (StoreFailure e) {
       throw new IOException("the backup " + backup + " is damaged: " + e.getMessage(), e);
     } finally {

@@ -136,9 +136,13 @@ final class SnapshotStore implements StateMachineStorage {
 
   /** An unused place for a checkpoint. For one thread only. */
   Path freshDraft() throws IOException {
+    dropDraft();
+    return draft;
+  }
+
+  void dropDraft() throws IOException {
     Folders.delete(draft);
     Folders.delete(directory.resolve("draft.tmp"));
-    return draft;
   }
 
   /** Makes a checkpoint the latest snapshot, unless there is a later one. */

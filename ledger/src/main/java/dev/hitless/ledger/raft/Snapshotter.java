@@ -168,7 +168,11 @@ final class Snapshotter {
     try (var taken = RocksStore.inspect(checkpoint)) {
       position = new EntryDecoder(taken).position();
     }
-    snapshotStore.publish(checkpoint, position);
+    if (position.index() > snapshotStore.latestIndex()) {
+      snapshotStore.publish(Checkpoints.withoutEarlierStates(checkpoint), position);
+    }
+    // Its links would keep table files that the store has done with.
+    snapshotStore.dropDraft();
   }
 
   private void purge(RaftServer.Division division) throws IOException {

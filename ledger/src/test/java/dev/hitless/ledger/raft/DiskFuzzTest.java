@@ -3,7 +3,6 @@ package dev.hitless.ledger.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
-import dev.hitless.knownbug.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -138,7 +137,6 @@ class DiskFuzzTest {
     withEachLossOfTheNewest(snapshot, done -> assertRefusedOrHas(whole.checksum(), snapshot, done));
   }
 
-  /** Which states its files allow depends on when RocksDB has compacted. */
   @Test
   void norIsOneThatHasLostItsName() throws IOException {
     cluster.rollBackDisk("c");
@@ -149,12 +147,7 @@ class DiskFuzzTest {
     var whole = new Notebook();
     ReplicatedLog.seed(renamed, restored, whole::restore);
 
-    KnownBug.mayShow(
-        "3-T94",
-        "but was",
-        () ->
-            withEachLossOfTheNewest(
-                renamed, done -> assertRefusedOrHas(whole.checksum(), renamed, done)));
+    withEachLossOfTheNewest(renamed, done -> assertRefusedOrHas(whole.checksum(), renamed, done));
   }
 
   private interface Check {
