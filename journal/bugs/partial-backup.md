@@ -15,8 +15,11 @@ partial copy can lack the list too. The new manifest needs no new format, so eit
 **The test.** `DiskFuzzTest.aBackupWithoutItsNewestFilesAndTheEndOfItsManifestIsNoEarlierBackup` and `norIsASnapshot`. The fuzzer may now
 harm a backup three times, and not once.
 
-**What can't be mended.** A backup that the release before made, and a snapshot that has lost its name, hold nothing that says how they
-should end. Take a new backup after the upgrade. `DiskFuzzTest.norIsOneThatHasLostItsName` shows it (3-T94), and is expected to fail.
-A new manifest for every snapshot would end that for future ones, at the cost of opening each. It was not built.
+**A snapshot that had lost its name (3-T94)** held nothing that said how it should end, and was restored as an earlier state. Every snapshot now gets a new manifest too (`Checkpoints`), which
+`DiskFuzzTest.norIsOneThatHasLostItsName` shows. On stores of 25 to 400 MB and a busy machine, that added 20 to 59 ms to the 160 to 490 of a snapshot, on the snapshots' own thread.
+
+A file with the entry's index in each folder was the other design. The harm that takes the newest files takes that one too, so a folder without it would have to be refused, and with it every earlier release's backup that has been renamed.
+
+**What can't be mended.** A backup of the first release, and a snapshot from before 0.7.0 that has lost its name, hold nothing that says how they should end. A controller replaces its snapshot soon after the upgrade.
 
 **A second reader** found that the new manifest [could hide damage to the old one](damaged-backup.md), and mended that.
