@@ -48,7 +48,7 @@ import picocli.CommandLine.Parameters;
       "  hitless cluster handover c1",
       "  hitless cluster hold",
       "  hitless cluster resume",
-      "  hitless cluster force-start --controller c1:7100",
+      "  hitless cluster force-start --controller c1:7100,c2:7100",
       "  hitless cluster upgrade --restart-controller 'ssh \"$1\" systemctl restart hitless-controller'",
       "  hitless cluster raise-level",
       "  ssh c1 systemctl restart hitless-controller && hitless cluster wait"
@@ -236,14 +236,20 @@ public final class ClusterCommand extends AdminCommand {
   @Command(
       name = "force-start",
       description = {
-        "Let a controller start without all voters. This can lose acknowledged commits.",
-        "It acts on the controller that answers, so give --controller only that one."
+        "Let the controllers start without all voters. This can lose acknowledged commits.",
+        "It tells each controller in --controller that answers. Name all that are waiting."
       })
   void forceStart(
       @Option(names = "--accept-risk", description = "Do it. Otherwise, only say what it risks.")
           boolean acceptRisk) {
     var request = ForceStartRequest.newBuilder().setAcceptRisk(acceptRisk);
-    Notice notice = session().call(OperatorGrpc.getForceStartMethod(), request.build());
+    String answers =
+        session()
+            .callEach(OperatorGrpc.getForceStartMethod(), request.build(), TIME_TO_ANSWER)
+            .stream()
+            .map(Notice::getMessage)
+            .collect(Collectors.joining("\n"));
+    Notice notice = Notice.newBuilder().setMessage(answers).build();
     print(notice, notice::getMessage);
   }
 

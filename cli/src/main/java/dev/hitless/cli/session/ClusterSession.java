@@ -43,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking calls to a cluster, for the length of one command. */
@@ -151,6 +152,24 @@ public final class ClusterSession {
   public <Q extends MessageLite, R> R call(
       MethodDescriptor<Q, R> method, Q request, Duration patience) {
     return client.call(method, request, patience).join();
+  }
+
+  /** The answers of all the controllers that give one in time. It fails only if none does. */
+  public <Q extends MessageLite, R> List<R> callEach(
+      MethodDescriptor<Q, R> method, Q request, Duration patience) {
+    List<CompletableFuture<R>> calls =
+        settings.controllers().stream()
+            .map(
+                address ->
+                    ofEach
+                        .computeIfAbsent(address, this::connectTo)
+                        .call(method, request, patience))
+            .toList();
+    List<R> answers =
+        calls.stream()
+            .flatMap(call -> call.handle((answer, _) -> Stream.ofNullable(answer)).join())
+            .toList();
+    return answers.isEmpty() ? List.of(calls.getFirst().join()) : answers;
   }
 
   public ClusterStatus cluster() {

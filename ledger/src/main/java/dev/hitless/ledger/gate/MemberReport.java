@@ -18,7 +18,15 @@ public record MemberReport(
     boolean overridden,
     boolean intact) {
   /** Whether it is known to remember all that it has promised. */
-  boolean isTrusted() {
+  public boolean isTrusted() {
     return intact || phase == StartPhase.OPEN;
+  }
+
+  /**
+   * A member that is shut and has no proof takes no other's word for a forced start. Its disk may
+   * have forgotten that the other's certificate is revoked.
+   */
+  public boolean mayJoinAForcedStart() {
+    return overridden || intact || phase != StartPhase.SHUT;
   }
 }

@@ -90,7 +90,14 @@ public record StartGate(
     Set<String> present = names(answers, _ -> true);
     var missing = voters.all();
     missing.removeAll(present);
-    boolean excused = overridden || others.stream().anyMatch(MemberReport::overridden);
+    boolean isAnyForced = answers.stream().anyMatch(MemberReport::overridden);
+    Set<String> unforced =
+        names(
+            answers,
+            each ->
+                !each.mayJoinAForcedStart()
+                    && (each.equals(own) || voters.all().contains(each.member())));
+    boolean excused = isAnyForced && unforced.isEmpty();
     boolean allPresent = missing.isEmpty() || (excused && voters.isMajority(present));
     boolean resumes = intact && voters.isMajority(names(answers, MemberReport::isTrusted));
     boolean mayElect = allPresent || resumes;
@@ -142,6 +149,11 @@ public record StartGate(
           "the election of the voter with the best log");
     }
     String absent = String.join(", ", missing);
+    if (isAnyForced && !unforced.isEmpty()) {
+      return waiting(
+          "%s, or for the start to be forced at %s too"
+              .formatted(absent, String.join(", ", new TreeSet<>(unforced))));
+    }
     return waiting(
         absent
             + (intact
@@ -191,7 +203,9 @@ public record StartGate(
     return new StartGate(self, StartPhase.OPEN, termFloor, bestLog, false, intact, "");
   }
 
-  /** Lets a cold start go ahead with a bare majority, here and at every member that hears of it. */
+  /**
+   * Lets a cold start go ahead with a bare majority: see {@link MemberReport#mayJoinAForcedStart}.
+   */
   public StartGate override() {
     return new StartGate(
         self, phase, termFloor, bestLog, phase != StartPhase.OPEN, intact, waitingFor);

@@ -4,6 +4,7 @@ import static java.util.Comparator.comparing;
 
 import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.MemberReport;
+import dev.hitless.ledger.gate.StartPhase;
 import dev.hitless.ledger.gate.Terms;
 import dev.hitless.ledger.gate.Voters;
 import dev.hitless.wire.replication.MemberAddress;
@@ -43,7 +44,7 @@ final class KnownVoters {
     if (!Terms.isFirstOfAnEra(best.getLastTerm())) {
       remembered = best;
     }
-    doubted = silentButMayVote(best, counted);
+    doubted = silentButMayVote(MemberStatusPoll.forGate(answers.getFirst()), best, counted);
     namesakes =
         answers.stream()
             .skip(1)
@@ -93,10 +94,12 @@ final class KnownVoters {
    * Even the best log may be from before they were made voters, whether it has them as listeners,
    * as removed, or not at all. One is enough to hide a commit, if it has replaced a voter.
    */
-  private List<MemberAddress> silentButMayVote(RollCallAnswer best, List<RollCallAnswer> answers) {
+  private List<MemberAddress> silentButMayVote(
+      MemberReport own, RollCallAnswer best, List<RollCallAnswer> answers) {
     Voters voters = MemberStatusPoll.forGate(best).voters();
     List<MemberReport> reports = answers.stream().map(MemberStatusPoll::forGate).toList();
-    boolean forced = reports.stream().anyMatch(MemberReport::overridden);
+    boolean forced =
+        own.mayJoinAForcedStart() && reports.stream().anyMatch(MemberReport::overridden);
     // A change of members is on a majority's disks. A leader's word is no proof: it may be deposed.
     boolean forgetful = !forced && voters.mayHaveForgotten(reports);
     mayLackVoters = forgetful && hasRun(best);
@@ -106,6 +109,11 @@ final class KnownVoters {
             && voters.all().size() == 1
             && reports.stream().noneMatch(MemberReport::leads))) {
       named.forEach(each -> suspects.add(each.toWire()));
+    }
+    if (!forced && hasOneWitnessAtMost(own, reports)) {
+      named.stream()
+          .filter(each -> own.voters().all().contains(each.name()))
+          .forEach(each -> suspects.add(each.toWire()));
     }
     if (forgetful && log(best).equals(LogPosition.EMPTY)) {
       // One of them may have the only copy of the ledger.
@@ -126,6 +134,17 @@ final class KnownVoters {
     Set<String> known = new HashSet<>(voters.all());
     answers.forEach(answer -> known.add(answer.getName()));
     return suspects.stream().filter(each -> known.add(each.getName())).toList();
+  }
+
+  /**
+   * A voter without a proof doesn't take one member's word that its other voters are gone. That
+   * member may be a thief, and they the only ones who know it.
+   */
+  private static boolean hasOneWitnessAtMost(MemberReport own, List<MemberReport> reports) {
+    return own.phase() == StartPhase.SHUT
+        && !own.intact()
+        && own.voters().all().contains(own.member())
+        && reports.stream().filter(MemberReport::isTrusted).count() < 2;
   }
 
   private static boolean isLaterThan(RecalledVoters recalled, RollCallAnswer best) {

@@ -17,6 +17,7 @@ import dev.hitless.wire.replication.RollCallAnswer;
 import dev.hitless.wire.replication.RollCallRequest;
 import io.grpc.Context;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,6 +49,10 @@ final class PeerAuthorizer {
   private final Map<String, Long> namedAsVoterNanos = new ConcurrentHashMap<>();
   private final Set<String> beingAsked = ConcurrentHashMap.newKeySet();
   private final Map<String, Introduction> lastShown = new ConcurrentHashMap<>();
+
+  /** The highest revision would let a thief's own list hide the one that names it. */
+  private final Map<String, Set<SerialNumber>> revokedByMember = new ConcurrentHashMap<>();
+
   private final Set<String> foundSilent = ConcurrentHashMap.newKeySet();
   private final Map<String, MemberAddress> referred = new ConcurrentHashMap<>();
 
@@ -65,6 +70,7 @@ final class PeerAuthorizer {
     this.ask = ask;
     revocations = own.map(Credentials::revocations).orElseGet(Revocations::new);
     transport.admit(this::mayMake);
+    transport.refuse(this::isSaidToBeRevoked);
     transport.serve(RaftRpcs.INTRODUCE, _ -> CompletableFuture.completedFuture(introduction()));
   }
 
@@ -74,6 +80,9 @@ final class PeerAuthorizer {
         || rpcMethod.equals(RaftRpcs.SHOW_REFERENCES)) {
       // A newcomer and a member need not know each other. None of these calls tells anything.
       return true;
+    }
+    if (isSaidToBeRevoked(caller.certificate())) {
+      return false;
     }
     boolean isMember = isOnRoster(caller.name()) || isSaidToVote(caller.name());
     boolean isGenuine = isMember && isCertificateOf(caller.name(), caller.certificate());
@@ -111,6 +120,11 @@ final class PeerAuthorizer {
     return introduction.build();
   }
 
+  private boolean isSaidToBeRevoked(SerialNumber serial) {
+    return !revocations.isCurrent()
+        && revokedByMember.values().stream().anyMatch(list -> list.contains(serial));
+  }
+
   private boolean isOnRoster(String name) {
     return name.equals(raft.name()) || raft.hasMember(name);
   }
@@ -133,6 +147,9 @@ final class PeerAuthorizer {
     if (name.equals(raft.name())) {
       return ownCertificates().contains(serial);
     }
+    if (isSaidToBeRevoked(serial)) {
+      return false;
+    }
     Set<SerialNumber> stated = certificates.get(name);
     if (stated != null && (stated.isEmpty() || stated.contains(serial))) {
       return true;
@@ -149,13 +166,21 @@ final class PeerAuthorizer {
   }
 
   Set<SerialNumber> revoked() {
-    return revocations.list().serials();
+    Set<SerialNumber> revoked = revocations.list().serials();
+    if (revocations.isCurrent()) {
+      return revoked;
+    }
+    var all = new HashSet<>(revoked);
+    revokedByMember.values().forEach(all::addAll);
+    return all;
   }
 
   RollCallRequest addTo(RollCallRequest request) {
-    return revocations.isCurrent()
-        ? request
-        : request.toBuilder().setRevocationsRevision(revocations.list().revision()).build();
+    if (revocations.isCurrent()) {
+      return request;
+    }
+    long known = localMemberState.gate().isTrusted() ? revocations.list().revision() : 0;
+    return request.toBuilder().setRevocationsRevision(known).build();
   }
 
   RollCallAnswer addTo(RollCallAnswer answer, RollCallRequest request) {
@@ -171,9 +196,9 @@ final class PeerAuthorizer {
 
   void onAnswer(RollCallAnswer answer) {
     if (answer.getRevocationsRevision() != 0) {
-      revocations.consider(
-          new RevocationList(
-              answer.getRevocationsRevision(), parse(answer.getRevokedCertificatesList())));
+      onRevocations(answer);
+    } else {
+      revokedByMember.remove(answer.getName());
     }
     introduced.remove(answer.getName());
     certificates.put(answer.getName(), parse(answer.getCertificatesList()));
@@ -184,6 +209,15 @@ final class PeerAuthorizer {
     }
     answer.getVotersList().forEach(this::meet);
     answer.getOutgoingVotersList().forEach(this::meet);
+  }
+
+  /** A member without a proof may be passing on a thief's list, so its word lifts no revocation. */
+  private void onRevocations(RollCallAnswer answer) {
+    Set<SerialNumber> serials = parse(answer.getRevokedCertificatesList());
+    revokedByMember.put(answer.getName(), serials);
+    if (MemberStatusPoll.forGate(answer).isTrusted()) {
+      revocations.consider(new RevocationList(answer.getRevocationsRevision(), serials));
+    }
   }
 
   /** It counts as that member's answer would, if its address has shown that certificate. */

@@ -68,10 +68,11 @@ class StartGateTest {
   void aListenersBetterLogIsWaitedForIfCommitsMayBeLost() {
     MemberReport listener = restarted("d", new LogPosition(OLD.term(), OLD.index() + 1));
     MemberReport forced = StartGate.shut("b").override().answer(2, false, OLD, THREE);
+    StartGate told = shut.override();
 
     assertThat(
             List.of(
-                afterRollCall(THREE, forced, listener),
+                told.onRollCall(told.answer(2, false, OLD, THREE), List.of(forced, listener), true),
                 afterRollCall(
                     THREE, restarted("b", LogPosition.EMPTY), restarted("c", OLD), listener),
                 afterRollCall(
@@ -200,12 +201,21 @@ class StartGateTest {
   }
 
   @Test
-  void theOverrideSpreadsButStillNeedsAMajority() {
+  void eachMemberWithoutAProofIsForcedItselfAndThatStillNeedsAMajority() {
     MemberReport told = StartGate.shut("b").override().answer(7, false, BEST, THREE);
     StartGate alone = shut.override();
 
-    assertThat(afterRollCall(THREE, told).mayBack(8, BEST)).isTrue();
-    assertThat(afterRollCall(THREE, told).mayBack(8, OLD)).isFalse();
+    MemberReport own = alone.answer(2, false, OLD, THREE);
+    StartGate proven = shut.onIntactDisk();
+
+    assertThat(afterRollCall(THREE, told).phase()).isEqualTo(StartPhase.SHUT);
+    assertThat(afterRollCall(THREE, told).waitingFor()).contains("forced at a too");
+    assertThat(alone.onRollCall(own, List.of(restarted("b", BEST)), true).waitingFor())
+        .contains("forced at b too");
+    assertThat(alone.onRollCall(own, List.of(told), true).mayBack(8, BEST)).isTrue();
+    assertThat(alone.onRollCall(own, List.of(told), true).mayBack(8, OLD)).isFalse();
+    assertThat(proven.onRollCall(proven.answer(2, false, OLD, THREE), List.of(told), true).phase())
+        .isEqualTo(StartPhase.COLD_START);
     assertThat(alone.onRollCall(alone.answer(2, false, OLD, THREE), List.of(), true).phase())
         .isEqualTo(StartPhase.SHUT);
   }

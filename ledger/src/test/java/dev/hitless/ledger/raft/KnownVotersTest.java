@@ -33,6 +33,17 @@ class KnownVotersTest {
     assertThat(voters.doubted()).isEmpty();
   }
 
+  @Test
+  void oneMemberCannotTalkAVoterWithoutAProofOutOfTheOthers() {
+    var thief =
+        answer("b", 9).setPhase(RollCallAnswer.GatePhase.OPEN).setOverridden(true).clearVoters();
+    thief.addVotersBuilder().setName("b");
+
+    voters.correct(List.of(answer("a", 1).build(), thief.setLeads(true).build()));
+
+    assertThat(voters.doubted()).extracting(MemberAddress::getName).containsExactly("c");
+  }
+
   private static RollCallAnswer.Builder answer(String name, long term) {
     var answer = RollCallAnswer.newBuilder().setName(name).setLastTerm(term);
     List.of("a", "b", "c").forEach(voter -> answer.addVotersBuilder().setName(voter));

@@ -53,7 +53,7 @@ class LostHistoryTest {
       cluster.start("a");
       cluster.start("b");
       if (forced) {
-        cluster.node("a").log.overrideGate();
+        cluster.nodes().forEach(node -> node.log.overrideGate());
       } else {
         cluster.start("c");
       }
@@ -76,7 +76,7 @@ class LostHistoryTest {
       commit(cluster, "lost");
       List.of("a", "c").forEach(cluster::crash);
       cluster.emptyDisk("a");
-      cluster.start("b");
+      cluster.start("b").log.overrideGate();
       cluster.start("a").log.overrideGate();
       commit(cluster, "new");
       if (bySnapshot) {
@@ -366,11 +366,12 @@ class LostHistoryTest {
       ALL.forEach(cluster::crash);
       List<Node> left = List.of(cluster.start("a"), cluster.start("b"));
       left.forEach(node -> node.log.raftAssembly.localMemberState.standAside(Duration.ofHours(1)));
-      cluster.node("a").log.overrideGate();
+      left.forEach(node -> node.log.overrideGate());
       eventually("both skip", () -> left.stream().allMatch(node -> node.log.wasStartedByForce()));
       long skippedMs = System.currentTimeMillis();
       eventually("the clock outruns the terms", () -> System.currentTimeMillis() > skippedMs + 100);
       Node newcomer = cluster.start("d");
+      newcomer.log.overrideGate();
       eventually("d hears of the start", () -> newcomer.phase() == StartPhase.COLD_START);
       left.forEach(node -> node.log.raftAssembly.localMemberState.standAside(Duration.ZERO));
       cluster.node("a").commit("new");

@@ -108,14 +108,15 @@ class OldDiskTest {
       loseAllCopiesButOne(cluster, false);
       cluster.start("a");
       cluster.start("c");
-      cluster.node("a").log.overrideGate();
+      cluster.nodes().forEach(node -> node.log.overrideGate());
       assertThat(cluster.node("c").read()).containsExactly("early", "acknowledged");
       cluster.stop("a");
       cluster.crash("c");
 
       cluster.emptyDisk("c");
       cluster.start("b").log.overrideGate();
-      cluster.start("c").commit("afterwards");
+      cluster.start("c").log.overrideGate();
+      cluster.node("c").commit("afterwards");
 
       assertThat(cluster.node("b").read()).containsExactly("early", "afterwards");
     }

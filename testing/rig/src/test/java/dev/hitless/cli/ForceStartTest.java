@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,7 +36,7 @@ class ForceStartTest {
   private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
 
   @Test
-  void bothStartOnceOneIsToldAndTheHoldDoesNotWaitForThatOne(@TempDir Path folder)
+  void bothStartOnceEachIsToldAndTheHoldDoesNotWaitForTheFirst(@TempDir Path folder)
       throws Exception {
     List<ControllerSettings> founders = InProcessCluster.in(folder, List.of("c1", "c2", "c3"));
     try (var first = start(founders.get(0));
@@ -61,7 +62,10 @@ class ForceStartTest {
 
       await()
           .atMost(PATIENCE)
-          .until(() -> forceStart(founders.getFirst(), true).code() == 0 && other.isReady());
+          .until(() -> forceStart(founders.getFirst(), true).out().contains("forced at c2 too"));
+      await()
+          .atMost(PATIENCE)
+          .until(() -> forceStartAtEach(founders).code() == 0 && other.isReady());
       await()
           .atMost(PATIENCE)
           .untilAsserted(
@@ -131,7 +135,7 @@ class ForceStartTest {
       List<ControllerSettings> apart = onOtherPorts(founders);
       try (var _ = start(apart.get(1));
           var _ = start(apart.get(2))) {
-        await().atMost(PATIENCE).until(() -> forceStart(apart.get(1), true).code() == 0);
+        await().atMost(PATIENCE).until(() -> forceStartAtEach(apart.subList(1, 3)).code() == 0);
         await().atMost(PATIENCE).until(() -> isHeldByForce(apart.get(1)));
       }
       Files.move(founders.get(1).dataDirectory(), folder.resolve("lost"));
@@ -249,15 +253,28 @@ class ForceStartTest {
     return cluster(controller, "force-start", "--accept-risk=" + acceptRisk);
   }
 
+  private static Finished forceStartAtEach(List<ControllerSettings> controllers) {
+    return run(controllers, "cluster", "force-start", "--accept-risk");
+  }
+
   private static Finished cluster(ControllerSettings controller, String... words) {
     return run(controller, "cluster", words);
   }
 
   private static Finished run(ControllerSettings controller, String command, String... words) {
-    InetSocketAddress api = controller.listening().api();
+    return run(List.of(controller), command, words);
+  }
+
+  private static Finished run(
+      List<ControllerSettings> controllers, String command, String... words) {
+    ControllerSettings controller = controllers.getFirst();
     var arguments = new ArrayList<>(List.of(command));
     arguments.addAll(List.of(words));
-    arguments.add("--controller=" + api.getHostString() + ":" + api.getPort());
+    arguments.add(
+        controllers.stream()
+            .map(each -> each.listening().api())
+            .map(api -> api.getHostString() + ":" + api.getPort())
+            .collect(Collectors.joining(",", "--controller=", "")));
     arguments.add("--ca=" + controller.certificates().resolve("ca.pem"));
     arguments.add("--token-file=" + controller.certificates().resolve("admin.token"));
     return Finished.inProcess(arguments.toArray(String[]::new));

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.hitless.controller.server.warmup.InProcessCluster;
-import dev.hitless.knownbug.KnownBug;
+import dev.hitless.ledger.gate.StartPhase;
+import dev.hitless.ledger.raft.ReplicatedLog;
 import dev.hitless.ledger.raft.transport.RpcMethod;
 import dev.hitless.ledger.raft.transport.Transport;
 import dev.hitless.trust.Authority;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
+import dev.hitless.trust.RevocationList;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.api.GetAuditRequest;
 import dev.hitless.wire.peer.PeerQueriesGrpc;
@@ -22,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,25 +75,53 @@ class StolenCertificateTest {
     }
   }
 
-  /** To the empty disk, the thief is the member that its flags name. */
+  /**
+   * To the empty disk, the thief is the member that its flags name. So it answers its roll call.
+   */
   @Test
-  void anEmptyDiskAnswersNoRollCallOfAThiefWhoHasTheMembersAddressToo() throws Exception {
+  void aThiefWhoHasTheMembersAddressTooCannotForceAnEmptyDisksGate() throws Exception {
+    revokeTheSecondAndEmptyTheFirst();
+    try (var empty = new ControllerServer(settings.getFirst(), _ -> {});
+        var thief = new ControllerServer(settings.get(1), _ -> {})) {
+      thief.parts.log().overrideGate();
+
+      requireShutOnceItWaitsFor(empty, "forced at c1 too");
+    }
+  }
+
+  @Test
+  void norCanItsOwnListHideTheOneThatRevokesIt() throws Exception {
+    revokeTheSecondAndEmptyTheFirst();
+    try (var empty = new ControllerServer(settings.getFirst(), _ -> {});
+        var thief = new ControllerServer(settings.get(1), _ -> {})) {
+      thief.parts.credentials().revocations().follow(new RevocationList(1_000_000, Set.of()));
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(() -> empty.parts.credentials().revocations().list().revision() == 1_000_000);
+
+      try (var _ = new ControllerServer(settings.get(2), _ -> {})) {
+        requireShutOnceItWaitsFor(empty, "c2:");
+      }
+    }
+  }
+
+  private void revokeTheSecondAndEmptyTheFirst() throws Exception {
     try (var cluster = new TestCluster(settings, _ -> {})) {
       cluster.node(1).close();
       revoke(cluster, genuine("c2"));
     }
     Files.move(settings.getFirst().dataDirectory(), folder.resolve("lost"));
-    Files.move(settings.get(1).dataDirectory(), folder.resolve("stolen"));
-    try (var empty = new ControllerServer(settings.getFirst(), _ -> {});
-        var _ = new ControllerServer(settings.get(1), _ -> {})) {
-      await()
-          .atMost(TestCluster.PATIENCE)
-          .until(() -> empty.parts.log().isCertificateOf("c2", genuine("c2").serial()));
-      boolean answered = reaches(genuine("c2"), "RollCall");
+  }
 
-      KnownBug.shows(
-          "A1", "is answered", () -> assertThat(answered).as("the thief is answered").isFalse());
-    }
+  private static void requireShutOnceItWaitsFor(ControllerServer node, String awaited) {
+    ReplicatedLog log = node.parts.log();
+    await()
+        .atMost(TestCluster.PATIENCE)
+        .until(
+            () ->
+                log.status().phase() != StartPhase.SHUT
+                    || log.status().waitingFor().contains(awaited));
+    assertThat(log.status().phase()).isEqualTo(StartPhase.SHUT);
   }
 
   @Test

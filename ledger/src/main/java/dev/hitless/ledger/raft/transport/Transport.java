@@ -4,6 +4,7 @@ import dev.hitless.protocol.HostAndPort;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.Revocations;
+import dev.hitless.trust.SerialNumber;
 import dev.hitless.trust.limit.CertifiedConnection;
 import dev.hitless.trust.limit.ConnectionBudgets;
 import io.grpc.Metadata;
@@ -84,6 +85,7 @@ public final class Transport implements AutoCloseable {
 
   private record Address(String hostAndPort, long addedAt) {}
 
+  private volatile Predicate<SerialNumber> isRefused = _ -> false;
   private final Optional<Tls> tls;
   private final EventLoopGroup network;
   private final ExecutorService handlers;
@@ -274,9 +276,15 @@ public final class Transport implements AutoCloseable {
     return link;
   }
 
+  /** Drops the replies that come under those certificates, as if they were revoked. */
+  public void refuse(Predicate<SerialNumber> certificates) {
+    isRefused = certificates;
+  }
+
   /** A handshake sees only new connections. */
   private boolean isRevoked(Peer peer) {
-    return tls.orElseThrow().revocations().list().serials().contains(peer.certificate());
+    return tls.orElseThrow().revocations().list().serials().contains(peer.certificate())
+        || isRefused.test(peer.certificate());
   }
 
   private MemberChannel dial(String address, Predicate<Peer> isBelieved) throws IOException {
