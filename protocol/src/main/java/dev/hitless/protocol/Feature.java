@@ -6,6 +6,9 @@ package dev.hitless.protocol;
  * so that an upgrade can still be undone.
  */
 public enum Feature {
+  /** The outcome of a call that is not a commit is kept for a day, however many calls follow. */
+  CALLS_KEPT_A_DAY(FormatLevel.SEVENTH_RELEASE),
+
   /** An operator's token can name the ports at which it may attach tenants. */
   TOKEN_PORTS(FormatLevel.SEVENTH_RELEASE),
 

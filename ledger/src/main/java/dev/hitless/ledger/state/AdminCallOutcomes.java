@@ -9,18 +9,26 @@ import java.util.Objects;
 
 /**
  * What has become of the calls that are not commits, by request id. The oldest are forgotten when
- * the room is used up: to refuse new ones instead would keep a token from being revoked.
+ * the room is used up, but none within a day.
  */
 public final class AdminCallOutcomes {
   /** For administrators, and as much again for operators. */
   static final long MAX_BYTES = 64L << 20;
 
+  /** The most that the calls of one day may take. That is about six million. */
+  static final long MAX_BYTES_OF_A_DAY = 1L << 30;
+
+  /** So that the first call after a flood has expired doesn't hold up the ledger. */
+  private static final int MAX_FORGOTTEN_AT_ONCE = 64;
+
   /** The keys of a state and of its place in the queue. */
   private static final int KEY_BYTES = 80;
 
   private final Store store;
+  private final LedgerClock ledgerClock;
 
-  AdminCallOutcomes(Store store) {
+  AdminCallOutcomes(Store store, LedgerClock ledgerClock) {
+    this.ledgerClock = ledgerClock;
     this.store = store;
   }
 
@@ -34,11 +42,18 @@ public final class AdminCallOutcomes {
     return queue(false).getLatestWork();
   }
 
+  /** Whether a call with a new id should wait, since nothing can be forgotten to make room. */
+  public boolean isFull(boolean ofOperators) {
+    StoredCallQueue queue = queue(ofOperators);
+    return queue.getBytes() > MAX_BYTES_OF_A_DAY
+        && !hasExpired(keyAt(ofOperators, queue.getFirst()));
+  }
+
   boolean isAsRead(CallNote note) {
     return find(note.getKey()).getRevision() == note.getReadRevision();
   }
 
-  void keep(CallNote note) {
+  void keep(CallNote note, boolean forADay) {
     boolean byOperator = note.getByOperator();
     byte[] key = Keys.callState(note.getKey().toByteArray());
     StoredCallQueue.Builder queue = queue(byOperator).toBuilder();
@@ -50,19 +65,32 @@ public final class AdminCallOutcomes {
       }
     }
     long bytes = queue.getBytes() - bytesOf(key);
-    store.put(
-        key,
-        note.getState().toBuilder().setRevision(note.getReadRevision() + 1).build().toByteArray());
+    CallState.Builder state = note.getState().toBuilder().setRevision(note.getReadRevision() + 1);
+    if (forADay) {
+      state.setKeptUntilMs(ledgerClock.ms() + Archive.USUAL_RETENTION.getMs());
+    }
+    store.put(key, state.build().toByteArray());
     bytes += bytesOf(key);
-    while (bytes > MAX_BYTES) {
-      byte[] place = Keys.callInQueue(byOperator, queue.getFirst());
-      byte[] oldest = Objects.requireNonNull(store.get(place));
+    long until = forADay ? queue.getFirst() + MAX_FORGOTTEN_AT_ONCE : Long.MAX_VALUE;
+    while (bytes > MAX_BYTES && queue.getFirst() < until) {
+      byte[] oldest = keyAt(byOperator, queue.getFirst());
+      if (!hasExpired(oldest)) {
+        break;
+      }
       bytes -= bytesOf(oldest);
       store.delete(oldest);
-      store.delete(place);
+      store.delete(Keys.callInQueue(byOperator, queue.getFirst()));
       queue.setFirst(queue.getFirst() + 1);
     }
     store.put(Keys.callQueue(byOperator), queue.setBytes(bytes).build().toByteArray());
+  }
+
+  private byte[] keyAt(boolean ofOperators, long place) {
+    return Objects.requireNonNull(store.get(Keys.callInQueue(ofOperators, place)));
+  }
+
+  private boolean hasExpired(byte[] key) {
+    return Keys.parse(CallState.parser(), store.get(key)).getKeptUntilMs() <= ledgerClock.ms();
   }
 
   private StoredCallQueue queue(boolean ofOperators) {

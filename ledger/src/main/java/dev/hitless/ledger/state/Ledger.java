@@ -94,7 +94,7 @@ public final class Ledger {
     madeCommits = new OutcomeTrail(store, false);
     refusedCommits = new OutcomeTrail(store, true);
     administration = new AdminState(store, () -> ownership().level());
-    calls = new AdminCallOutcomes(store);
+    calls = new AdminCallOutcomes(store, ledgerClock);
     marks = new Marks(store, Marks.MAX_RECORDS, Marks.MAX_EPOCHS);
     byte[] map = store.get(Keys.OWNERSHIP);
     ownership =
@@ -238,14 +238,14 @@ public final class Ledger {
     if (!calls.isAsRead(note)) {
       return new Applied.Noted();
     } else if (record.getAdmin().getKindCase() == AdminRecord.KindCase.KIND_NOT_SET) {
-      calls.keep(note);
+      calls.keep(note, has(Feature.CALLS_KEPT_A_DAY));
       return new Applied.Noted();
     }
     Applied applied = administer(record);
     if (note.hasState()
         && applied instanceof Applied.Administered(Optional<Refusal> refusal)
         && refusal.isEmpty()) {
-      calls.keep(note);
+      calls.keep(note, has(Feature.CALLS_KEPT_A_DAY));
     }
     return applied;
   }

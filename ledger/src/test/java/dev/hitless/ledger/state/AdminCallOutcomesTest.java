@@ -9,6 +9,7 @@ import dev.hitless.wire.ledger.CallState;
 import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Resume;
+import dev.hitless.wire.ledger.StoredCallQueue;
 import org.junit.jupiter.api.Test;
 
 class AdminCallOutcomesTest extends OneSwitchLedger {
@@ -33,16 +34,38 @@ class AdminCallOutcomesTest extends OneSwitchLedger {
   }
 
   @Test
-  void theOldestAreForgottenAndOperatorsPushOutOnlyTheirOwn() {
+  void theOldestAreForgottenOnlyAfterADayAndOperatorsPushOutOnlyTheirOwn() {
     apply(AdminRecord.newBuilder().setCall(note("admin", 1)));
     long fitting = AdminCallOutcomes.MAX_BYTES / MIB - 1;
     for (int call = 0; call <= fitting; call++) {
       apply(AdminRecord.newBuilder().setCall(note("op-" + call, MIB).setByOperator(true)));
     }
 
+    assertThat(isKept("op-0")).isTrue();
+    age(Archive.USUAL_RETENTION.getMs(), Archive.USUAL_RETENTION);
+    apply(AdminRecord.newBuilder().setCall(note("later", 1).setByOperator(true)));
+
     assertThat(isKept("op-0")).isFalse();
     assertThat(isKept("op-1")).isTrue();
     assertThat(isKept("admin")).isTrue();
+  }
+
+  @Test
+  void theRoomOfADayIsFullUntilItsOldestCallExpires() {
+    apply(AdminRecord.newBuilder().setCall(note("first", 1)));
+    assertThat(ledger.calls().isFull(false)).isFalse();
+    byte[] queue = Keys.callQueue(false);
+    store.put(
+        queue,
+        Keys.parse(StoredCallQueue.parser(), store.get(queue)).toBuilder()
+            .setBytes(AdminCallOutcomes.MAX_BYTES_OF_A_DAY + 1)
+            .build()
+            .toByteArray());
+
+    assertThat(ledger.calls().isFull(false)).isTrue();
+    assertThat(ledger.calls().isFull(true)).isFalse();
+    age(Archive.USUAL_RETENTION.getMs(), Archive.USUAL_RETENTION);
+    assertThat(ledger.calls().isFull(false)).isFalse();
   }
 
   private boolean isKept(String id) {

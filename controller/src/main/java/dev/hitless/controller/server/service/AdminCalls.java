@@ -11,6 +11,9 @@ import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.Sha256;
 import dev.hitless.wire.api.HandOverRequest;
 import dev.hitless.wire.api.PutFabricRequest;
+import dev.hitless.wire.api.RevokeCertificateRequest;
+import dev.hitless.wire.api.RevokeTokenRequest;
+import dev.hitless.wire.api.Role;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,6 +39,9 @@ final class AdminCalls {
         RequestId.current().or(() -> madeUpFor(request)).filter(_ -> areIdsKept());
     byte[] type = (request.getDescriptorForType().getName() + ' ').getBytes(UTF_8);
     var fingerprint = ByteString.copyFrom(Sha256.of(type, essenceOf(request).toByteArray()));
+    if (id.isPresent() && !isRevocation(request)) {
+      requireRoom(id.get(), caller);
+    }
     if (id.isPresent() && !running.add(id.get().key())) {
       throw ProblemException.askLater("an earlier attempt at this call is still under way");
     }
@@ -43,6 +49,21 @@ final class AdminCalls {
       return handler.apply(new AdminCall(parts, caller, id, fingerprint, operatorsRecords));
     } finally {
       id.map(RequestId::key).ifPresent(running::remove);
+    }
+  }
+
+  /** Whoever has used the room up must not thereby keep its access. */
+  private static boolean isRevocation(Message request) {
+    return request instanceof RevokeTokenRequest || request instanceof RevokeCertificateRequest;
+  }
+
+  private void requireRoom(RequestId id, Principal caller) {
+    boolean isOperator = caller.role() != Role.ADMIN;
+    if (parts.coreQueries().peek(core -> core.ledger().calls().isFull(isOperator))
+        && parts.coreQueries().read(ledger -> ledger.calls().find(id.key())).getRevision() == 0) {
+      throw ProblemException.askLater(
+          "the outcomes of the last day's calls fill their room, and new calls wait until the oldest"
+              + " expire. See who makes them with hitless audit. Revocations still work");
     }
   }
 
