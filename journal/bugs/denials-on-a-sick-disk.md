@@ -8,7 +8,7 @@
 
 **The fix.** A denial that the disk has refused, or not taken in 0.2 s, goes to the other controllers. At most 16 are on their way to each, in room that no other entry needs. After a loss, the next write adds an entry with the number that is missing.
 
-**The test.** `AuditTrailTest.aDenialThatTheDiskRefusesIsKeptByAnotherAndCountedHere`.
+**The test.** `AuditTrailTest.aDenialThatTheDiskRefusesIsKeptByAnotherAndWrittenHereLater`.
 
 **What is left, and why no fix is possible.** A call has been made once it is sent, whatever its answer. Strangers can send more than any disks can take, and to hold their calls back would only keep operators out too.
 
@@ -22,5 +22,19 @@
 
 **The cost.** One more sync for each commit, shared among those that arrive together.
 
-**What is left.** The manual promises that commits go on while no controller can write its audit files. So after a second the commit begins anyway, and a crash then loses the line: `aCommitThatIsBegunIsOnADiskThoughAllHang` is expected to fail. The line is on one disk only.
-So is `aDenialThatTheOnlyDiskRefusesIsInTheTrailLater`: a call must be denied whatever the disks do, and such an entry is only counted.
+## A lost disk, and a disk that is mended
+
+**The causes.** That line was on one disk only, however long the commit waited in a queue. And an entry that the disk refused was counted and dropped.
+
+| option | result |
+|---|---|
+| Every commit waits for its line on two disks | Not built. It adds a call to another controller, and a sync there, to every commit, though nearly all are in the ledger a few milliseconds later |
+| Every commit's line is sent to the others, with no wait | Not built. It has the same cost in work |
+| **The line is sent once its commit has been unanswered for 0.1 s** | Chosen (`UnansweredCommits`). At most 160 go each second, so that overload doesn't feed itself |
+
+Up to 10,000 refused entries of each file now wait in memory, and are written when the disk takes them. Only those beyond are counted as missing.
+
+**The tests.** `AuditTrailTest.aCommitThatWaitsInAQueueIsOnAnotherControllersDiskToo`, `aDenialThatTheOnlyDiskRefusesIsInTheTrailLater` and `AuditQueueTest`.
+
+**What is left.** The manual promises that commits go on while no controller can write its audit files. So after a second the commit begins anyway, and a crash then loses the line: `aCommitThatIsBegunIsOnADiskThoughAllHang` is expected to fail.
+A disk that is lost within 0.2 s of the call takes the line too.

@@ -76,6 +76,7 @@ public final class AuditLog implements AutoCloseable {
   private final ExecutorService denialWriter = thread("audit-denials");
   private final Map<Trail, AuditQueue> trails = new EnumMap<>(Trail.class);
   private final AuditQueue denials;
+  private final UnansweredCommits unanswered = new UnansweredCommits();
   private final Map<Trail, LastingTrail> lasting;
 
   private volatile Function<AuditCopy, List<CompletableFuture<Boolean>>> copyToPeers =
@@ -113,6 +114,10 @@ public final class AuditLog implements AutoCloseable {
     var _ =
         writer.scheduleWithFixedDelay(
             this::writeUnawaited, WRITE_EVERY_MS, WRITE_EVERY_MS, TimeUnit.MILLISECONDS);
+    long sweepMs = UnansweredCommits.PATIENCE.toMillis();
+    var _ =
+        writer.scheduleWithFixedDelay(
+            () -> unanswered.copyOverdue(copyToPeers), sweepMs, sweepMs, TimeUnit.MILLISECONDS);
   }
 
   public String controller() {
@@ -126,6 +131,7 @@ public final class AuditLog implements AutoCloseable {
 
   private synchronized void writeUnawaited() {
     trails.values().forEach(AuditQueue::flush);
+    queues().forEach(AuditQueue::retryRefused);
     try {
       for (var each : outcomes.entrySet()) {
         requireNonNull(copiers.get(each.getKey())).copyFrom(each.getValue());
@@ -179,6 +185,19 @@ public final class AuditLog implements AutoCloseable {
     }
     var all = withColleagues(own, copy);
     return await(atLeast(1, all), Duration.ofNanos(lastNanos - System.nanoTime()));
+  }
+
+  /**
+   * Like {@link #sync}, for the entry that begins a commit. Unless {@link #onAnswered} follows
+   * soon, the other controllers get it too.
+   */
+  public void beginCommit(Trail trail, AuditEntry.Builder entry, Duration patience) {
+    sync(trail, entry, patience);
+    unanswered.add(AuditCopy.newBuilder().setTrail(trail).setEntry(entry).build());
+  }
+
+  public void onAnswered(String callId) {
+    unanswered.remove(callId);
   }
 
   /**

@@ -25,6 +25,9 @@ final class AuditQueue {
   private static final int MAX_WAITING = 100_000;
   private static final long FILE_BYTES = 64 << 20;
 
+  /** Entries that the disk has refused, and that wait in memory for it to be mended. */
+  private static final int MAX_REFUSED = 10_000;
+
   private record Waiting(AuditEntry entry, CompletableFuture<Boolean> written) {}
 
   private final AuditFile file;
@@ -33,6 +36,8 @@ final class AuditQueue {
   private final BlockingQueue<Waiting> waiting = new ArrayBlockingQueue<>(MAX_WAITING);
   private final AtomicBoolean isDue = new AtomicBoolean();
   private final LongAdder lost = new LongAdder();
+  private final LongAdder everRefused = new LongAdder();
+  private volatile List<AuditEntry> refused = List.of();
   private Optional<LongFunction<AuditEntry>> gapEntry = Optional.empty();
   private long reported;
 
@@ -53,18 +58,34 @@ final class AuditQueue {
     if (!waiting.offer(new Waiting(entry, written))) {
       lost.increment();
       written.complete(false);
-    } else if (!isDue.getAndSet(true)) {
-      try {
-        writer.execute(this::flush);
-      } catch (RejectedExecutionException _) {
-        written.complete(false);
-      }
+    } else if (!flushSoon()) {
+      written.complete(false);
     }
     return written;
   }
 
+  /** Never blocks. */
+  void retryRefused() {
+    if (!refused.isEmpty()) {
+      flushSoon();
+    }
+  }
+
+  /** False once the log is closed. */
+  private boolean flushSoon() {
+    try {
+      if (!isDue.getAndSet(true)) {
+        writer.execute(this::flush);
+      }
+      return true;
+    } catch (RejectedExecutionException _) {
+      return false;
+    }
+  }
+
+  /** With those that were refused at first, and may have been written since. */
   long lostCount() {
-    return lost.sum();
+    return lost.sum() + everRefused.sum();
   }
 
   /** Newest first, with all that were added before the call. */
@@ -88,27 +109,49 @@ final class AuditQueue {
 
   private void writeWaiting() {
     var entries = new ArrayList<Waiting>();
-    if (waiting.drainTo(entries) > 0) {
-      boolean written = write(entries.stream().map(Waiting::entry).toList());
-      entries.forEach(each -> each.written.complete(written));
+    waiting.drainTo(entries);
+    List<AuditEntry> all =
+        Stream.concat(refused.stream(), entries.stream().map(Waiting::entry)).toList();
+    if (all.isEmpty()) {
+      return;
     }
+    boolean written = append(all, entries.size());
+    if (written) {
+      refused = List.of();
+    } else {
+      int kept = Math.min(all.size(), MAX_REFUSED);
+      everRefused.add(kept - refused.size());
+      lost.add(all.size() - kept);
+      refused = List.copyOf(all.subList(0, kept));
+    }
+    entries.forEach(each -> each.written.complete(written));
   }
 
   /** Blocks, and says whether they are durable. */
   boolean write(List<AuditEntry> entries) {
     synchronized (fileLock) {
-      try {
-        long missing = lost.sum() - reported;
-        Stream<AuditEntry> gap =
-            gapEntry.filter(_ -> missing > 0).map(of -> of.apply(missing)).stream();
-        file.append(Stream.concat(entries.stream(), gap).toList());
-        reported += missing;
-        return true;
-      } catch (IOException e) {
+      boolean written = append(entries, entries.size());
+      if (!written) {
         lost.add(entries.size());
-        LOG.error("could not write {} audit entries: {}", entries.size(), e.toString());
-        return false;
       }
+      return written;
+    }
+  }
+
+  /** A failure is logged only if some of the entries are new. */
+  private boolean append(List<AuditEntry> entries, int newCount) {
+    try {
+      long missing = lost.sum() - reported;
+      Stream<AuditEntry> gap =
+          gapEntry.filter(_ -> missing > 0).map(of -> of.apply(missing)).stream();
+      file.append(Stream.concat(entries.stream(), gap).toList());
+      reported += missing;
+      return true;
+    } catch (IOException e) {
+      if (newCount > 0) {
+        LOG.error("could not write {} audit entries: {}", newCount, e.toString());
+      }
+      return false;
     }
   }
 }

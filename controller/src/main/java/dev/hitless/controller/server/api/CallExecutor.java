@@ -196,6 +196,8 @@ public final class CallExecutor {
     } catch (RuntimeException e) {
       LOG.error("{} failed", endpoint.name(), e);
       answer = ProblemException.askElsewhere("this controller failed; see its log").problem();
+    } finally {
+      callId.ifPresent(audit::onAnswered);
     }
     if (callId.isPresent()) {
       var entry = entry(endpoint, caller, request, answer).setCallId(callId.get());
@@ -266,7 +268,7 @@ public final class CallExecutor {
                     : shortened(summary(request)));
     if (audited.isInRecords()) {
       // Its records name the caller, so it may go on where no disk takes the entry.
-      audit.sync(
+      audit.beginCommit(
           trail,
           entry,
           Comparators.min(

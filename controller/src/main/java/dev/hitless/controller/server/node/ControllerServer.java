@@ -221,7 +221,10 @@ public final class ControllerServer implements AutoCloseable {
             "hitless.certificates.refused", own.revocations(), Revocations::refusedCount)
         .description("Connections that were refused because their certificate is revoked")
         .register(metricsPage.meters());
-    metricsPage.gauge("audit.lost", "Audit entries that were not written", audit::lostCount);
+    metricsPage.gauge(
+        "audit.lost",
+        "Audit entries that the disk did not take, at once or at all",
+        audit::lostCount);
     metricsPage.gauge(
         "certificate.expiry.timestamp.seconds",
         "When its certificate expires",

@@ -154,7 +154,7 @@ class AuditTrailTest {
   }
 
   @Test
-  void aDenialThatTheDiskRefusesIsKeptByAnotherAndCountedHere(@TempDir Path folder)
+  void aDenialThatTheDiskRefusesIsKeptByAnotherAndWrittenHereLater(@TempDir Path folder)
       throws Exception {
     List<ControllerSettings> settings = InProcessCluster.in(folder, List.of("c1", "c2"));
     Path file = settings.getFirst().dataDirectory().resolve("audit/denials.jsonl");
@@ -174,7 +174,9 @@ class AuditTrailTest {
       Files.delete(file);
       stranger.get("/v1/tenants/later").problem(401, "UNAUTHENTICATED");
 
-      assertThat(two.api(0).get("/v1/audit").text()).contains("coveted", "could not write");
+      assertThat(two.api(0).get("/v1/audit").text()).contains("coveted", "later");
+      assertThat(linesOf(settings.getFirst(), "denials", "UNAUTHENTICATED"))
+          .anyMatch(line -> line.contains("coveted"));
     }
   }
 
@@ -190,7 +192,7 @@ class AuditTrailTest {
 
       String trail = lone.api(0).get("/v1/audit").ok().toString();
 
-      KnownBug.mayShow("K28", "coveted", () -> assertThat(trail).contains("coveted"));
+      assertThat(trail).contains("coveted");
     }
   }
 
@@ -285,6 +287,29 @@ class AuditTrailTest {
     assertThat(outcomesOfCommit("prompt answered-19"))
         .filteredOn("OK"::equals)
         .hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void aCommitThatWaitsInAQueueIsOnAnotherControllersDiskToo(@TempDir Path folder)
+      throws Exception {
+    List<ControllerSettings> settings = InProcessCluster.in(folder, List.of("c1", "c2"));
+    String commit =
+        """
+        {'requestId': 'waiting', 'timeoutMs': 600000,
+         'put': {'rules': [{'switch': 'dead', 'priority': 1, 'action': {'drop': true}}]}}""";
+    try (var two = new TestCluster(settings, _ -> {})) {
+      var reply =
+          CompletableFuture.supplyAsync(
+              () -> two.api(0).commit("stuck", commit), Thread::startVirtualThread);
+
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(
+              () -> linesOf(settings.getLast(), "begun", "BEGUN").toString().contains("waiting"));
+
+      two.api(0).send("POST", "/v1/tenants/stuck/commits/waiting/cancel", "{}").ok();
+      reply.join().problem(422, "CANCELLED");
+    }
   }
 
   /** The log writes under its own lock, so holding that is a disk that hangs. */
