@@ -3,15 +3,18 @@ package dev.hitless.ledger.raft;
 import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.toCollection;
 
+import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.Terms;
+import dev.hitless.ledger.gate.Voters;
 import dev.hitless.wire.replication.RollCallAnswer;
+import dev.hitless.wire.replication.TermRun;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
 
 /**
- * Notices that the best log is of another history than a majority's. A start from old disks skips
- * terms, so one of its disks outranks the newer ones that were left aside. No I/O.
+ * Notices that the best log is of another history than another member's. A start from old disks
+ * skips terms, so one of its disks outranks the newer ones that were left aside. No I/O.
  */
 final class ForkDetector {
   static final String LEFT_OUT =
@@ -40,7 +43,7 @@ final class ForkDetector {
         && other.getListenersList().stream().noneMatch(each -> each.getName().equals(name));
   }
 
-  /** What a start has to wait for, if electing the best log would erase a majority's entries. */
+  /** What a start has to wait for, if electing the best log would erase another history. */
   static Optional<String> among(List<RollCallAnswer> heard) {
     List<RollCallAnswer> answers = MemberStatusPoll.withoutLoneBackups(heard);
     if (answers.stream().anyMatch(RollCallAnswer::getOverridden)) {
@@ -53,13 +56,46 @@ final class ForkDetector {
             .filter(each -> hasPartedFrom(best, each))
             .map(RollCallAnswer::getName)
             .collect(toCollection(TreeSet::new));
-    return MemberStatusPoll.forGate(best).voters().isMajority(parted)
+    Voters voters = MemberStatusPoll.forGate(best).voters();
+    if (!voters.isMajority(parted)) {
+      // Voters that have forgotten nothing go on, and only the member that they would erase waits.
+      boolean allWait =
+          voters.mayHaveForgotten(answers.stream().map(MemberStatusPoll::forGate).toList());
+      parted.clear();
+      answers.stream()
+          .filter(each -> allWait || each.equals(heard.getFirst()))
+          .filter(each -> wasLeftAside(each, best, voters))
+          .forEach(each -> parted.add(each.getName()));
+    }
+    return !parted.isEmpty()
         ? Optional.of(
             ("a choice between two histories: %s have entries that %s, which was started later,"
                     + " may erase. Copy every folder, empty those of the history to give up, and"
                     + " start again")
                 .formatted(String.join(", ", parted), best.getName()))
         : Optional.empty();
+  }
+
+  /**
+   * Whether the best log goes on from an unproven start that didn't have the other's disk. All
+   * voters take part in such a start, and it goes on from the best of their logs. A listener may
+   * have had a few more entries, which were never committed.
+   */
+  private static boolean wasLeftAside(RollCallAnswer other, RollCallAnswer best, Voters voters) {
+    LogPosition end = MemberStatusPoll.forGate(other).log();
+    List<TermRun> runs = best.getTermsList();
+    int later = (int) runs.stream().filter(run -> run.getTerm() > end.term()).count();
+    if (later == 0) {
+      return false;
+    }
+    TermRun next = runs.get(later - 1);
+    // Where the log no longer shows the term before, only a longer log is known to be better.
+    long termBefore = later < runs.size() ? runs.get(later).getTerm() : end.term();
+    var startedFrom = new LogPosition(termBefore, next.getFirstIndex() - 1);
+    return Terms.haveASkipBetween(end.term(), next.getTerm())
+        && Terms.eraOf(end.term()) == Terms.eraOf(next.getTerm())
+        && !startedFrom.isAtLeast(end)
+        && (voters.all().contains(other.getName()) || end.isFarPast(startedFrom.index()));
   }
 
   /** True, too, if the best log doesn't show its terms that far back. */

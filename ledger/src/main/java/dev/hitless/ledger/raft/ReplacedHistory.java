@@ -26,7 +26,10 @@ record ReplacedHistory(
 
   /** A snapshot doesn't show where the histories parted, so this log may only be behind. */
   void beforeInstalling(TermIndex snapshot) throws IOException {
-    if (isOfALaterEra(snapshot)) {
+    LogPosition own = raft.lastPosition();
+    if (isOfALaterEra(snapshot)
+        || (!own.equals(LogPosition.EMPTY)
+            && Terms.haveASkipBetween(own.term(), snapshot.getTerm()))) {
       keep();
     }
   }

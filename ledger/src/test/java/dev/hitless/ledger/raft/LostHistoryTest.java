@@ -358,6 +358,51 @@ class LostHistoryTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoTheDisksOfAWrongStartEraseTheOnlyNewerOne(boolean othersRun) throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
+      commit(cluster, "early");
+      ALL.forEach(cluster::crash);
+      for (String name : ALL) {
+        cluster.copyDisk(name);
+      }
+      cluster.startAll().node("a").commit("kept");
+      ALL.forEach(cluster::crash);
+      Cluster.copyTree(cluster.disk("a"), root.resolve("newer"));
+      for (String name : ALL) {
+        cluster.rollBackDisk(name);
+      }
+      long keptMs = System.currentTimeMillis();
+      eventually("a second passes", () -> System.currentTimeMillis() > keptMs + 1_000);
+      commit(cluster.startAll(), "wrong");
+      List<String> away = othersRun ? List.of("a") : ALL;
+      away.forEach(cluster::crash);
+      cluster.emptyDisk("a");
+      Cluster.copyTree(root.resolve("newer"), cluster.disk("a"));
+      if (!othersRun) {
+        cluster.emptyDisk("b");
+      }
+
+      for (String name : away) {
+        cluster.start(name);
+      }
+      for (Node node : away.stream().map(cluster::node).toList()) {
+        eventually(
+            node.name + " has heard all",
+            () -> node.phase() != StartPhase.SHUT || awaitsAChoice(node));
+        assertThat(node.phase()).isEqualTo(StartPhase.SHUT);
+      }
+
+      List.of("b", "c").forEach(cluster::crash);
+      for (String name : List.of("b", "c")) {
+        cluster.emptyDisk(name);
+        cluster.start(name);
+      }
+      assertThat(cluster.node("c").read()).containsExactly("early", "kept");
+    }
+  }
+
   /** It follows no leader below a term that it has skipped to, and no election would pass that. */
   @Test
   void aNewcomerThatWaitedThroughAForcedStartCanBeAdded() throws Exception {
@@ -411,6 +456,10 @@ class LostHistoryTest {
     return cluster.node("a").log.raftAssembly.raft.lastPosition().term();
   }
 
+  private static boolean awaitsAChoice(Node node) {
+    return node.log.status().waitingFor().contains("a choice between two histories");
+  }
+
   private static void requireStoppedOrPutRight(Cluster cluster, Path lostDisk)
       throws IOException, LogFailure {
     cluster.emptyDisk("c");
@@ -420,8 +469,12 @@ class LostHistoryTest {
       cluster.node("a").read();
     }
     Node returned = cluster.start("c");
-    eventually("c serves or stops", () -> returned.notebook.caughtUp || returned.failure.isDone());
-    if (returned.failure.isDone()) {
+    eventually(
+        "c serves, stops or waits",
+        () -> returned.notebook.caughtUp || returned.failure.isDone() || awaitsAChoice(returned));
+    if (awaitsAChoice(returned)) {
+      assertThat(returned.phase()).isEqualTo(StartPhase.SHUT);
+    } else if (returned.failure.isDone()) {
       assertThat(returned.awaitFailure()).contains("holds commits that the cluster has lost");
     } else {
       assertThat(returned.read()).containsExactly("early", "new");
