@@ -30,5 +30,23 @@ We first meant to say that of every distrusted switch, but an evicted one with a
 **The cost.** A third key for each port that has changed hands, and a transaction when a tenant joins such a port. If the host loses power just before that, the port may have to be bound by hand.
 An automatic rollback closes a shared port that was bound by hand during its window, and one that another tenant joined then if the database was lost too. A commit with a window reads all attachments of each switch on which it leaves a port.
 
-**Its limits.** An interface with over 16 tenants counts as a trunk, and has no note. Nor has a port that changed hands under an earlier release. Below level 9, or if it was evicted too, a switch that a restore has left out gets an ordinary refill, which the `?` lets through.
+**Its limits, before level 10.** An interface with over 16 tenants counts as a trunk, and has no note. Nor has a port that changed hands under an earlier release. Below level 9, or if it was evicted too, a switch that a restore has left out gets an ordinary refill, which the `?` lets through.
 A new database shows nothing until the port's tenant has been refilled, and never shows whether a shared port has changed hands. The port then goes to the interface that asks for it, as it would for a tenant that had stayed. Two machines with one name and no `iface-id` are one interface, as ever.
+
+## Unknown means no
+
+Each of those limits was a port with no note, which the agent took for anybody's. From level 10 every port in use has a note, begun at the raise with the tenants that are attached, and a restore or a rollback is served only if the note names its tenant.
+
+- The bound of 16 tenants is now 4,200, more than a port has VLANs. Beyond it the oldest that have left are forgotten, where the whole note used to go.
+- A port that an operator has bound ahead to another interface counts as having changed hands.
+- After a lost database no rollback passes, not even an automatic one to a shared port. A restore closes every port that it brings back.
+- Once a cluster has had a restore, the refill of an evicted switch counts as a restore's. The ledger could have noted which switches a restore left out, but that is a format for one rare case, and a switch with its database serves the same tenants either way.
+
+**We meant to delete `?` and `*` too, and kept them.** Without `?`, the second tenant of a shared port would close it at each ordinary refill of a new database, though both are attached in the ledger. So would a tenant whose agent died between its write and the note.
+Without `*`, an automatic rollback whose window spans the raise would close a shared port.
+
+**The cost.** A commit that brings a new tenant to a port is followed by a transaction on Open vSwitch's database, as one that uses a new port always was. That was not timed.
+
+**What no note can show.** After a lost database, an ordinary refill gives the port to the interface that asks for its number, since that request is all that the operator has said. A port that a restore had closed is forgotten with the rest.
+
+The tests are in `BoundPortsTest`, from `norOneThatSeventeenTenantsShare` on, and `RestoredLinksTest.soIsOneThatWasEvictedToo`. Three tests had asserted that a new database serves a restore or an automatic rollback. They now show that with the database kept, and the closed port without it.

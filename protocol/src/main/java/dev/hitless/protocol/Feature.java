@@ -16,7 +16,19 @@ public enum Feature {
   SEALED_HOLDS(FormatLevel.SEVENTH_RELEASE),
 
   /** A start that most voters can't prove is held until the switches have vouched for it. */
-  UNPROVEN_STARTS(FormatLevel.SEVENTH_RELEASE);
+  UNPROVEN_STARTS(FormatLevel.SEVENTH_RELEASE),
+
+  /** Open vSwitch stops sending over a link whose far port no longer echoes, with no agent. */
+  LINK_LEASES(FormatLevel.SEVENTH_RELEASE),
+
+  /** Agents replace the addresses that an operator has given a link's BFD, so it is turned too. */
+  READDRESSED_BFD(FormatLevel.SEVENTH_RELEASE),
+
+  /** A port that is bound by a name serves no later interface with that name. */
+  INTERFACE_ORIGINS(FormatLevel.SEVENTH_RELEASE),
+
+  /** Every port notes its tenants, and serves no other whose attachment comes back. */
+  NOTED_PORT_TENANTS(FormatLevel.SEVENTH_RELEASE);
 
   private final int since;
 

@@ -12,6 +12,7 @@ import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.policy.Attachment;
+import dev.hitless.protocol.Feature;
 import dev.hitless.wire.agent.EdgePortList;
 import dev.hitless.wire.agent.KnownPorts;
 import dev.hitless.wire.agent.Report;
@@ -184,23 +185,24 @@ final class EdgePorts {
    */
   private Set<Integer> enteredAsStranger(InstalledSlice held, InstalledSlice next, Write write) {
     var ports = new TreeSet<Integer>();
-    List<Integer> passedOn = write.getKnownPorts().getPassedOnList();
-    if (bridge != null
-        && isOn(bridge)
-        && !(bridge.bindings().tenants().isEmpty() && passedOn.isEmpty())) {
-      StoredBindings stored = bridge.bindings();
-      for (Attachment claim : next.claims()) {
-        if ((stored.isAnothers(claim.port(), write.getTenant())
-                || (passedOn.contains(claim.port()) && !stored.keepsItsLast(claim.port())))
-            && next.isCurrent(claim)) {
-          ports.add(claim.port());
-        }
-      }
-      held.claims().stream()
-          .filter(claim -> ports.contains(claim.port()) && held.isCurrent(claim))
-          .forEach(claim -> ports.remove(claim.port()));
+    if (bridge == null || !isOn(bridge)) {
+      return ports;
     }
+    next.claims().stream().filter(next::isCurrent).forEach(claim -> ports.add(claim.port()));
+    held.claims().stream().filter(held::isCurrent).forEach(claim -> ports.remove(claim.port()));
+    StoredBindings stored = bridge.bindings();
+    List<Integer> passedOn = write.getKnownPorts().getPassedOnList();
+    ports.removeIf(
+        port ->
+            !isStranger(stored, port, write.getTenant())
+                && (!passedOn.contains(port) || stored.keepsItsLast(port)));
     return ports;
+  }
+
+  private boolean isStranger(StoredBindings stored, int port, int tenant) {
+    return Feature.NOTED_PORT_TENANTS.isOnAt(level)
+        ? stored.mayBeAnothers(port, tenant)
+        : stored.isAnothers(port, tenant);
   }
 
   /** They serve nobody from now on. */
@@ -428,7 +430,7 @@ final class EdgePorts {
       stored = stored.withFirstNotes(known.interfaces());
     }
     wantedBindings =
-        stored.with(wanted, withoutLinks(decidedFor), bindings, arrivals, tables::tenantsAt);
+        stored.with(wanted, withoutLinks(decidedFor), bindings, arrivals, tables::tenantsAt, level);
     pinChanges = bindings.pinChanges();
     missing = withoutLinks(decidedFor);
     missing.removeIf(port -> !bindings.serving(port).isEmpty());
@@ -457,7 +459,8 @@ final class EdgePorts {
     return new PortBindings(
         known.interfaces().stream().filter(each -> !linkPorts.contains(each.number())).toList(),
         stored,
-        withoutLinks(portsInUse));
+        withoutLinks(portsInUse),
+        Feature.INTERFACE_ORIGINS.isOnAt(level));
   }
 
   private Set<Integer> withoutLinks(Set<Integer> ports) {

@@ -82,6 +82,36 @@ class RestoredLinksTest extends ThreeSwitches {
   }
 
   @Test
+  void soIsOneThatWasEvictedToo() {
+    List.of(WEST, CORE, EAST).forEach(this::connect);
+    // An eviction cuts off a switch that is in the way, as the second on which a commit fails is.
+    for (SwitchId id : List.of(WEST, CORE)) {
+      var doomed = submit(call(new Change.Builder().put(id, rule(2)), Stage.COMMITTED));
+      bench.runUntil(() -> acme().open().isPresent());
+      bench.disconnect(id);
+      assertThat(bench.await(doomed).hasRefused()).isTrue();
+    }
+    connect(WEST);
+    bench.await(bench.administer(AdminRecord.newBuilder().setEvict(CORE.value())));
+    assertThat(bench.ledger().isolatedSwitches().contains(CORE)).isTrue();
+    bench.startFrom(bench.copyLedger());
+    bench.run(15_000);
+    connect(WEST);
+    startByForce();
+    connect(EAST);
+    assertThat(accept(CORE).hasDone()).isTrue();
+    bench.runUntil(() -> !bench.ledger().quarantines().isHeld());
+    assertThat(bench.ledger().isolatedSwitches().contains(CORE)).isTrue();
+    FakeAgent core = bench.agent(CORE);
+    core.slices.put(acme().number().value(), LOST_SLICE);
+
+    connect(CORE);
+    bench.runUntil(() -> !bench.ledger().distrusts(CORE));
+
+    assertThat(core.writes.getLast().getOverwritesHistory()).isTrue();
+  }
+
+  @Test
   void aRestoreOpensNoLinkThatTheQuarantineHasClosed() {
     connect(WEST);
     returnAhead(CORE);

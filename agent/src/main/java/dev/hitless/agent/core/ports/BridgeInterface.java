@@ -5,6 +5,7 @@ package dev.hitless.agent.core.ports;
  *
  * @param id by which a hypervisor knows the machine's interface under any name; empty if none
  * @param group the name of its bond, or else of the port that has only this interface
+ * @param groupOrigin of that bond or port
  * @param number that it has in OpenFlow
  * @param requested the number that somebody chose for it, which it gets only if that is free; 0 if
  *     none
@@ -14,7 +15,9 @@ package dev.hitless.agent.core.ports;
 public record BridgeInterface(
     String name,
     String id,
+    Origin origin,
     String group,
+    Origin groupOrigin,
     int number,
     int requested,
     int pin,
@@ -41,6 +44,16 @@ public record BridgeInterface(
   }
 
   boolean isCalled(String binding) {
-    return binding.equals(name) || binding.equals(identity());
+    return origin.fits(name, binding)
+        || (!id.isEmpty() && (binding.equals(id) || binding.equals(identity())));
+  }
+
+  boolean isInGroup(String binding) {
+    return groupOrigin.fits(group, binding);
+  }
+
+  /** Whether the binding means this interface, or its bond. */
+  boolean answersTo(String binding) {
+    return isCalled(binding) || isInGroup(binding);
   }
 }

@@ -32,13 +32,22 @@ public final class PortBindings {
   private final Map<Integer, BridgeInterface> byRequest = new HashMap<>();
   private final Map<String, List<BridgeInterface>> byName = new HashMap<>();
   private final Map<String, List<BridgeInterface>> byGroup = new HashMap<>();
+  private final Map<String, List<BridgeInterface>> byId = new HashMap<>();
   private final Set<Integer> inUse;
+  private final boolean addsOrigins;
   private final SortedMap<Integer, String> bindings;
   private Map<Integer, List<BridgeInterface>> serving;
 
-  /** The interfaces must leave out those at a link's port. */
+  /**
+   * @param interfaces without those at a link's port
+   * @param addsOrigins whether a binding by name is to get its {@link Origin}
+   */
   public PortBindings(
-      List<BridgeInterface> interfaces, Map<Integer, String> stored, Set<Integer> inUse) {
+      List<BridgeInterface> interfaces,
+      Map<Integer, String> stored,
+      Set<Integer> inUse,
+      boolean addsOrigins) {
+    this.addsOrigins = addsOrigins;
     this.inUse = new TreeSet<>(inUse);
     for (BridgeInterface each : interfaces) {
       byNumber.put(each.number(), each);
@@ -50,8 +59,12 @@ public final class PortBindings {
       for (String name : new TreeSet<>(List.of(each.name(), each.identity()))) {
         byName.computeIfAbsent(name, _ -> new ArrayList<>()).add(each);
       }
+      if (!each.id().isEmpty()) {
+        byId.computeIfAbsent(each.id(), _ -> new ArrayList<>()).add(each);
+      }
     }
     bindings = new TreeMap<>(stored);
+    this.inUse.forEach(this::followToNewBridge);
     serving = resolve();
     this.inUse.forEach(this::bindIfUnbound);
     serving = resolve();
@@ -75,9 +88,7 @@ public final class PortBindings {
 
   /** Whether that interface, or a member of that bond, has the number. */
   public boolean isAt(int number, String binding) {
-    return holderOf(number)
-        .filter(it -> it.isCalled(binding) || it.group().equals(binding))
-        .isPresent();
+    return holderOf(number).filter(it -> it.answersTo(binding)).isPresent();
   }
 
   public boolean isAskedFor(int number) {
@@ -86,14 +97,31 @@ public final class PortBindings {
 
   /** Whether the bridge has an interface or a bond of that name which serves no port. */
   public boolean hasFree(String binding) {
-    return byName.getOrDefault(binding, byGroup.getOrDefault(binding, List.of())).stream()
+    return meantBy(binding).stream()
         .anyMatch(each -> serving.values().stream().noneMatch(all -> all.contains(each)));
   }
 
   /** Whether some port is bound to that name, or served by what has it. */
   public boolean isTaken(String binding) {
-    return bindings.containsValue(binding)
-        || ((byName.containsKey(binding) || byGroup.containsKey(binding)) && !hasFree(binding));
+    return bindings.containsValue(binding) || (!meantBy(binding).isEmpty() && !hasFree(binding));
+  }
+
+  private List<BridgeInterface> meantBy(String binding) {
+    List<BridgeInterface> called = called(binding);
+    return called.isEmpty() ? inGroup(binding) : called;
+  }
+
+  /** A word that names an interface or a bond is never taken for an id. */
+  private List<BridgeInterface> called(String binding) {
+    String name = Origin.nameIn(binding);
+    return (byName.containsKey(name) || byGroup.containsKey(name) ? byName : byId)
+        .getOrDefault(name, List.of()).stream().filter(each -> each.isCalled(binding)).toList();
+  }
+
+  private List<BridgeInterface> inGroup(String binding) {
+    return byGroup.getOrDefault(Origin.nameIn(binding), List.of()).stream()
+        .filter(each -> each.isInGroup(binding))
+        .toList();
   }
 
   /** Whether each port in use has its own interface at its number, or is missing and unclaimed. */
@@ -142,6 +170,27 @@ public final class PortBindings {
             .isEmpty();
   }
 
+  /**
+   * Network managers make a bridge and all its rows anew at each boot. An interface that has the
+   * same name there and asks for the port's number is configured to be the same.
+   */
+  private void followToNewBridge(int port) {
+    String binding = bindings.getOrDefault(port, AWAITS);
+    BridgeInterface asking = byRequest.get(port);
+    if (asking == null
+        || Origin.in(binding)
+            .filter(old -> !old.bridge().equals(asking.origin().bridge()))
+            .isEmpty()
+        || !meantBy(binding).isEmpty()) {
+      return;
+    }
+    if (asking.name().equals(Origin.nameIn(binding))) {
+      bindings.put(port, asking.origin().after(asking.name()));
+    } else if (asking.group().equals(Origin.nameIn(binding))) {
+      bindings.put(port, asking.groupOrigin().after(asking.group()));
+    }
+  }
+
   private void bindIfUnbound(int port) {
     boolean isNew = bindings.putIfAbsent(port, AWAITS) == null;
     BridgeInterface holder = byRequest.getOrDefault(port, byNumber.get(port));
@@ -158,24 +207,28 @@ public final class PortBindings {
     }
   }
 
-  /** A bond outlasts its members, and an id the names that its interface is given. */
+  /**
+   * A bond outlasts its members, and an id the names that its interface is given. A name alone
+   * would outlast the machine that it was meant for.
+   */
   private void nameDurably(int port) {
     if (serving(port).isEmpty()) {
       return;
     }
     BridgeInterface first = serving(port).getFirst();
-    if (!first.isCalled(bindings.getOrDefault(port, AWAITS))) {
-      return;
-    }
+    String binding = bindings.getOrDefault(port, AWAITS);
+    boolean withOrigin = addsOrigins || Origin.in(binding).isPresent();
     boolean hasBondToItself =
         first.role() != Role.ALONE
             && serving.entrySet().stream()
                 .filter(other -> other.getKey() != port)
                 .noneMatch(other -> other.getValue().stream().anyMatch(bondOf(first)::contains));
-    if (hasBondToItself) {
-      bindings.put(port, first.group());
-    } else if (List.of(first).equals(byName.get(first.identity()))) {
+    if (hasBondToItself || !first.isCalled(binding)) {
+      bindings.put(port, withOrigin ? first.groupOrigin().after(first.group()) : first.group());
+    } else if (binding.equals(first.id()) || List.of(first).equals(byId.get(first.id()))) {
       bindings.put(port, first.identity());
+    } else if (withOrigin && !binding.equals(BridgeInterface.BY_ID + first.id())) {
+      bindings.put(port, first.origin().after(first.name()));
     }
   }
 
@@ -185,7 +238,7 @@ public final class PortBindings {
     var taken = new HashSet<BridgeInterface>();
     List<Integer> ports = bindings.keySet().stream().sorted(strongestClaimFirst()).toList();
     for (int port : ports) {
-      byName.getOrDefault(bindings.get(port), List.of()).stream()
+      called(bindings.getOrDefault(port, AWAITS)).stream()
           .filter(each -> !taken.contains(each))
           .min(
               Comparator.comparing((BridgeInterface each) -> !each.hasCarrier())
@@ -201,7 +254,7 @@ public final class PortBindings {
       found.computeIfAbsent(
           port,
           _ ->
-              byGroup.getOrDefault(bindings.get(port), List.of()).stream()
+              inGroup(bindings.getOrDefault(port, AWAITS)).stream()
                   .filter(taken::add)
                   .sorted(
                       Comparator.comparing(BridgeInterface::role)

@@ -37,7 +37,8 @@ public final class PortReports {
         PortStatus.newBuilder()
             .setPort(port)
             .setState(stateOf(port, bindings))
-            .setInterface(bindings.bindings().getOrDefault(port, PortBindings.AWAITS));
+            .setInterface(
+                Origin.nameIn(bindings.bindings().getOrDefault(port, PortBindings.AWAITS)));
     serving.forEach(each -> status.addNumbers(each.number()));
     bindings
         .holderOf(port)

@@ -2,6 +2,7 @@ package dev.hitless.agent.core.ports;
 
 import dev.hitless.agent.core.ports.PortUse.Arrival;
 import dev.hitless.policy.Port;
+import dev.hitless.protocol.Feature;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param present which an operator may set too
  * @param last what each port was bound to when it last had attachments. It outlasts the binding,
  *     since a rollback may bring them back
- * @param tenants the {@link PortTenants} of each port that has passed from one interface to another
+ * @param tenants the {@link PortTenants} of each port; below {@link Feature#NOTED_PORT_TENANTS},
+ *     only of those that have passed from one interface to another
  * @param newcomers as {@link PortReleases#notes}
  */
 public record StoredBindings(
@@ -43,7 +45,8 @@ public record StoredBindings(
       Set<Integer> inUse,
       PortBindings ports,
       Map<Integer, Arrival> arrivals,
-      IntFunction<Set<Integer>> tenantsAt) {
+      IntFunction<Set<Integer>> tenantsAt,
+      int level) {
     var notes = new TreeMap<>(last);
     if (notes.size() > next.size() + MAX_FREE_PORTS) {
       notes.keySet().removeIf(port -> !next.containsKey(port) && !ports.hasFree(lastOf(port)));
@@ -65,6 +68,12 @@ public record StoredBindings(
       served.compute(
           port,
           (_, _) -> noteAfter(port, binding, ports, arrivals.get(port), tenantsAt).orElse(null));
+      boolean isFirstNote = !served.containsKey(port) || !last.containsKey(port);
+      if (Feature.NOTED_PORT_TENANTS.isOnAt(level) && isFirstNote) {
+        unnoted(port)
+            .noteAfter(binding, tenantsAt.apply(port), null)
+            .ifPresent(note -> served.put(port, note));
+      }
     }
     return new StoredBindings(next, notes, served, newcomers);
   }
@@ -78,7 +87,7 @@ public record StoredBindings(
     boolean isRenamed =
         arrival != Arrival.REUSED
             && lastOf(port).equals(present.get(port))
-            && ports.serving(port).stream().anyMatch(each -> each.isCalled(lastOf(port)));
+            && ports.serving(port).stream().anyMatch(each -> each.answersTo(lastOf(port)));
     boolean isRebound =
         last.containsKey(port)
             ? !binding.equals(lastOf(port)) && !isRenamed
@@ -113,19 +122,33 @@ public record StoredBindings(
         && tenantsOf(port).excludes(tenant, present.getOrDefault(port, lastOf(port)));
   }
 
-  /** Whether that tenant may only have been missing from the tables when the port was bound. */
-  public boolean awaitsRefill(int port, int tenant) {
-    return tenantsOf(port).awaitsRefill(tenant);
+  /** Whether nothing shows that the tenant has had the interface which the port would get. */
+  public boolean mayBeAnothers(int port, int tenant) {
+    return !tenantsOf(port).names(tenant, present.getOrDefault(port, lastOf(port)));
   }
 
-  /** Whether the port's note is there only because the bindings were lost. */
+  /** Whether that tenant may only have been missing from the tables when the port was bound. */
+  public boolean awaitsRefill(int port, int tenant) {
+    return knownOf(port).awaitsRefill(tenant);
+  }
+
+  /** Whether the port's note is not there because it has passed to another interface. */
   public boolean mayBeUnchanged(int port) {
-    return tenantsOf(port).mayBeUnchanged();
+    return knownOf(port).mayBeUnchanged();
   }
 
   /** Whether the port's last interface is known, and it has been given no other since. */
   public boolean keepsItsLast(int port) {
     return last.containsKey(port) && lastOf(port).equals(present.getOrDefault(port, lastOf(port)));
+  }
+
+  private PortTenants knownOf(int port) {
+    return tenants.containsKey(port) ? tenantsOf(port) : unnoted(port);
+  }
+
+  /** A new database can't show whether a port has changed hands. */
+  private PortTenants unnoted(int port) {
+    return last.containsKey(port) ? PortTenants.LOST : PortTenants.UNKNOWN;
   }
 
   private PortTenants tenantsOf(int port) {

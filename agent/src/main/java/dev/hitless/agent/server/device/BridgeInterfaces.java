@@ -7,6 +7,7 @@ import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.ports.BridgeInterface;
 import dev.hitless.agent.core.ports.BridgeInterface.Role;
+import dev.hitless.agent.core.ports.Origin;
 import dev.hitless.agent.core.ports.StoredBindings;
 import dev.hitless.agent.server.device.Ovsdb.Row;
 import dev.hitless.openflow.connection.SwitchClient;
@@ -79,7 +80,7 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
     List<List<Row>> tables =
         database.transact(
             List.of(
-                Ovsdb.select("Bridge", "name", "ports"),
+                selectWithIds("Bridge", List.of("name", "ports")),
                 selectWithIds("Port", PORT_COLUMNS),
                 selectWithIds("Interface", INTERFACE_COLUMNS),
                 Ovsdb.select(Ovsdb.ROOT, IDS)));
@@ -88,11 +89,16 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
     Map<Integer, PortState> byNumber =
         states.stream().collect(toMap(PortState::number, Function.identity(), (one, _) -> one));
     var found = new ArrayList<BridgeInterface>();
-    for (Row port : referredTo(own(tables.get(0)), "ports", ports)) {
-      for (Row each : referredTo(port, "interfaces", interfaces)) {
+    Row ownBridge = own(tables.get(0));
+    for (Row port : referredTo(ownBridge, "ports", ports)) {
+      List<Row> members = referredTo(port, "interfaces", interfaces);
+      // No hypervisor hands out the name of a bond of network cards.
+      boolean hasCard = members.stream().anyMatch(each -> !burnedInAddressOf(each).isEmpty());
+      var groupOrigin = new Origin(shortId(ownBridge), shortId(port), hasCard ? "cards" : "");
+      for (Row each : members) {
         PortState state = byNumber.get(each.optional("ofport").map(Integer::valueOf).orElse(0));
         if (state != null && hasName(state, each.text("name"))) {
-          found.add(describe(each, port, state));
+          found.add(describe(each, port, groupOrigin, state));
         }
       }
     }
@@ -187,7 +193,7 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
     return prefix(switchId, PRESENT);
   }
 
-  private static BridgeInterface describe(Row row, Row port, PortState state) {
+  private static BridgeInterface describe(Row row, Row port, Origin groupOrigin, PortState state) {
     int requested = row.optional(REQUEST).map(Integer::valueOf).orElse(0);
     int pin = 0;
     Matcher note = PIN_VALUE.matcher(row.map(IDS).getOrDefault(PIN, ""));
@@ -200,12 +206,24 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
     return new BridgeInterface(
         row.text("name"),
         row.map(IDS).getOrDefault("iface-id", ""),
+        new Origin(groupOrigin.bridge(), shortId(row), burnedInAddressOf(row)),
         port.text("name"),
+        groupOrigin,
         state.number(),
         requested,
         pin,
         state.hasCarrier(),
         roleOf(row, port));
+  }
+
+  private static String shortId(Row row) {
+    return row.id().substring(0, row.id().indexOf('-'));
+  }
+
+  /** Empty for a locally administered one, which systemd may derive from the interface's name. */
+  private static String burnedInAddressOf(Row row) {
+    String address = row.text("mac_in_use").replace(":", "");
+    return address.matches("(?!0+$).[048c].{10}") ? address : "";
   }
 
   /** All delivered frames have one source, which balance-slb must keep on one member. */

@@ -3,10 +3,10 @@ package dev.hitless.agent.server.device;
 import static java.util.stream.Collectors.toSet;
 
 import dev.hitless.agent.core.ports.BridgeInterface;
+import dev.hitless.agent.core.ports.Origin;
 import dev.hitless.agent.server.device.Ovsdb.Row;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -28,7 +28,7 @@ final class ServedPorts {
         tables.get(0).stream()
             .flatMap(root -> root.map(IDS).entrySet().stream())
             .filter(each -> each.getKey().startsWith(BridgeInterfaces.bindingPrefix(switchId)))
-            .map(Map.Entry::getValue)
+            .map(each -> Origin.nameIn(each.getValue()))
             .collect(toSet());
     Set<String> interfaces =
         ids(

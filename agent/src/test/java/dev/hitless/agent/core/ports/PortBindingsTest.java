@@ -12,11 +12,24 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PortBindingsTest {
   private static final int PORTS = 5;
+  private static final Origin FIRST = new Origin("bridge", "row1", "");
   private static final List<String> BINDINGS =
-      List.of(PortBindings.AWAITS, "eth0", "eth1", "eth2", "bond", "iface-id:x", "gone");
+      List.of(
+          PortBindings.AWAITS,
+          "eth0",
+          "eth1",
+          "eth2",
+          "bond",
+          "iface-id:x",
+          "x",
+          "gone",
+          FIRST.after("eth0"),
+          "eth1/old.row0.");
 
   /** An agent stores what it decides and reads that back, so the next decision must be the same. */
   @Test
@@ -36,14 +49,14 @@ class PortBindingsTest {
       }
       String given = interfaces + " " + stored + " " + inUse;
       for (int time = 0; time < PORTS; time++) {
-        var decided = new PortBindings(interfaces, stored, inUse);
+        var decided = new PortBindings(interfaces, stored, inUse, round % 2 == 0);
         assertThat(inUse.stream().flatMap(port -> decided.serving(port).stream()))
             .as(given)
             .doesNotHaveDuplicates();
         stored = decided.bindings();
       }
 
-      assertThat(new PortBindings(interfaces, stored, inUse).bindings())
+      assertThat(new PortBindings(interfaces, stored, inUse, round % 2 == 0).bindings())
           .as(given)
           .isEqualTo(stored);
     }
@@ -51,9 +64,9 @@ class PortBindingsTest {
 
   @Test
   void aNewPortDoesNotTakeAnotherPortsInterfaceThatHasItsNumberByChance() {
-    var vault = new BridgeInterface("vault", "", "vault", 9, 0, 0, true, Role.ALONE);
+    var vault = vault(FIRST, 0);
 
-    var bindings = new PortBindings(List.of(vault), Map.of(5, "vault"), Set.of(5, 9));
+    var bindings = new PortBindings(List.of(vault), Map.of(5, "vault"), Set.of(5, 9), false);
 
     assertThat(bindings.serving(5)).containsExactly(vault);
     assertThat(bindings.serving(9)).isEmpty();
@@ -61,11 +74,39 @@ class PortBindingsTest {
 
   @Test
   void anInterfaceGoesToANewPortWhoseNumberItWasGivenOnPurpose() {
-    var vault = new BridgeInterface("vault", "", "vault", 9, 9, 0, true, Role.ALONE);
+    var vault = vault(FIRST, 9);
 
-    var bindings = new PortBindings(List.of(vault), Map.of(5, "vault"), Set.of(5, 9));
+    var bindings = new PortBindings(List.of(vault), Map.of(5, "vault"), Set.of(5, 9), false);
 
     assertThat(bindings.bindings()).isEqualTo(Map.of(5, PortBindings.AWAITS, 9, "vault"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "bridge, row1, '', 0, true",
+    "bridge, row2, '', 0, false",
+    "bridge, row2, '', 5, false",
+    "bridge, row2, card1, 0, true",
+    "bridge, row2, card2, 5, false",
+    "remade, row2, '', 0, false",
+    "remade, row2, '', 5, true"
+  })
+  void aNamesakeIsServedOnlyIfItIsTheSameCardOrAsksForThePortOnANewBridge(
+      String bridge, String row, String hardware, int requested, boolean isServed) {
+    BridgeInterface first = vault(new Origin("bridge", "row1", "card1"), 0);
+    Map<Integer, String> stored =
+        new PortBindings(List.of(first), Map.of(5, "vault"), Set.of(5), true).bindings();
+    BridgeInterface next = vault(new Origin(bridge, row, hardware), requested);
+
+    var bindings = new PortBindings(List.of(next), stored, Set.of(5), true);
+
+    assertThat(bindings.serving(5).contains(next)).isEqualTo(isServed);
+  }
+
+  private static BridgeInterface vault(Origin origin, int requested) {
+    var ofPort = new Origin(origin.bridge(), "port", "");
+    return new BridgeInterface(
+        "vault", "", origin, "vault", ofPort, 9, requested, 0, true, Role.ALONE);
   }
 
   private static List<BridgeInterface> randomInterfaces(Random random) {
@@ -78,7 +119,9 @@ class PortBindingsTest {
           new BridgeInterface(
               "eth" + index,
               random.nextInt(4) == 0 ? "x" : "",
+              FIRST,
               bonded ? "bond" : "eth" + index,
+              new Origin("bridge", "port", ""),
               numbers.get(index),
               random.nextBoolean() ? 0 : random.nextInt(PORTS),
               0,

@@ -10,11 +10,13 @@ import static org.awaitility.Awaitility.await;
 
 import dev.hitless.agent.Examples;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
+import dev.hitless.agent.core.ports.Origin;
 import dev.hitless.agent.server.process.FakeController.Peer;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.ovs.PrivateOvs;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.KnownPorts;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.api.PortStatus;
@@ -42,6 +44,7 @@ class BoundPortsTest {
   private final PrivateOvs ovs;
   private AgentServer agent;
   private Peer peer;
+  private int level = FormatLevel.SUPPORTED;
 
   BoundPortsTest(@TempDir Path folder) throws Exception {
     site = new Site(folder);
@@ -59,7 +62,7 @@ class BoundPortsTest {
 
   @Test
   void aStrangerThatGetsTheNumberIsShutOutAndTheInterfaceIsFollowed() throws Exception {
-    plug("vault");
+    plug("vault", "external_ids:iface-id=host-2");
     commit(1, SLICE);
     awaitServing("vault");
 
@@ -69,7 +72,7 @@ class BoundPortsTest {
     await().atMost(Site.PATIENCE).until(() -> port().getNumberHeldBy().equals("lodger"));
     assertShutOut("lodger");
 
-    plug("vault", "ofport_request=9");
+    plug("vault", "ofport_request=9", "external_ids:iface-id=host-2");
     awaitServing("vault");
     awaitState(State.MOVED);
     assertThat(exits("lodger", 1)).isEmpty();
@@ -144,13 +147,14 @@ class BoundPortsTest {
 
   @Test
   void aNewAgentWithoutAControllerFindsThatNumbersWereSwapped() throws Exception {
-    plug("vault");
+    vsctl("set interface till external_ids:iface-id=host-1");
+    plug("vault", "external_ids:iface-id=host-2");
     commit(1, SLICE);
     awaitState(State.UP);
     agent.stop(Site.ID);
     vsctl("del-port till -- del-port vault");
-    plug("till", "ofport_request=2");
-    plug("vault", "ofport_request=1");
+    plug("till", "ofport_request=2", "external_ids:iface-id=host-1");
+    plug("vault", "ofport_request=1", "external_ids:iface-id=host-2");
 
     site.startAgent(ovs.openflow(), List.of());
 
@@ -285,7 +289,7 @@ class BoundPortsTest {
     }
     peer.ask(write(1, 7, settled(2, rest))).join();
     settle();
-    assertThat(vsctl("get Open_vSwitch . external_ids:hitless-leaf-1-port-2")).isEqualTo("next");
+    assertThat(boundName(2)).isEqualTo("next");
     assertThat(ovs.appctl("bridge/dump-flows", "br0"))
         .doesNotContainPattern("table_id=6, .*priority=4");
   }
@@ -367,7 +371,7 @@ class BoundPortsTest {
     assertThat(exits("till", 2)).containsExactly("next");
     assertThat(exits("vault", 1)).isEmpty();
     settle();
-    assertThat(vsctl("get Open_vSwitch . external_ids:hitless-leaf-1-port-2")).isEqualTo("next");
+    assertThat(boundName(2)).isEqualTo("next");
   }
 
   @Test
@@ -424,14 +428,12 @@ class BoundPortsTest {
     commit(2, Slice.of(attachment(1, 20)));
     vsctl("set interface tap0 ofport_request=5");
     peer.ask(write(1, 8, settled(1, Slice.of(attachment(5, 30))))).join();
-    await()
-        .atMost(Site.PATIENCE)
-        .until(() -> vsctl("get Open_vSwitch . external_ids").contains("port-5=tap0"));
+    await().atMost(Site.PATIENCE).until(() -> boundName(5).equals("tap0"));
 
     writeAfter(7, 2, settled(3, SLICE), KnownPorts.newBuilder().addUsed(5).addReturning(2));
     settle();
 
-    assertThat(vsctl("get Open_vSwitch . external_ids:hitless-leaf-1-port-2")).isEqualTo("\"\"");
+    assertThat(boundName(2)).isEmpty();
   }
 
   @Test
@@ -465,8 +467,154 @@ class BoundPortsTest {
     restore.getWriteBuilder().clearStamp().setKeepStamp(true);
     assertThat(peer.ask(restore).join().hasWritten()).isTrue();
 
-    List<String> served = exits("till", 2);
-    KnownBug.shows("3-T23", "lodger", () -> assertThat(served).isEmpty());
+    assertShutOut("lodger");
+  }
+
+  @Test
+  void norOneThatGotThePortUnderAReleaseThatKeptNoNote() throws Exception {
+    passThePortToTenant8();
+    agent.stop(Site.ID);
+    vsctl("remove Open_vSwitch . external_ids hitless-leaf-1-tenants-2");
+    restartAgent();
+
+    restoreTenant7();
+
+    assertShutOut("lodger");
+  }
+
+  @Test
+  void norOneThatANewDatabaseHasOnlySeenAnotherTenantCommitTo() throws Exception {
+    plug("lodger", "ofport_request=2");
+    attachTenant8(1);
+
+    restoreTenant7();
+
+    assertShutOut("lodger");
+  }
+
+  @Test
+  void norOneThatWasBoundByHandForATenantThatIsYetToCommit() throws Exception {
+    plug("vault");
+    commit(1, SLICE);
+    commit(2, Slice.of(attachment(1, 20)));
+    settle();
+    plug("lodger");
+    vsctl("set Open_vSwitch . external_ids:hitless-leaf-1-port-2=lodger");
+    agent.stop(Site.ID);
+    restartAgent();
+
+    restoreTenant7();
+
+    assertShutOut("lodger");
+  }
+
+  @Test
+  void aRestoreBringsAllOfAPortsTenantsBackToTheInterfaceThatTheyHad() throws Exception {
+    shareThePortThatTenant7ThenLeaves();
+    agent.stop(Site.ID);
+    ovs.powerOff();
+    ovs.powerOn();
+    restartAgent();
+
+    restore(8, Slice.of(attachment(2, 30)));
+    restoreTenant7();
+
+    assertThat(exits("till", 2)).containsExactly("vault");
+  }
+
+  @Test
+  void theRaiseClosesNoPortAndNorDoesAnAutomaticRollbackAcrossIt() throws Exception {
+    level = FormatLevel.LOWEST;
+    agent.stop(Site.ID);
+    restartAgent();
+    shareThePortThatTenant7ThenLeaves();
+    assertThat(vsctl("get Open_vSwitch . external_ids")).doesNotContain("vault/", "tenants");
+
+    level = FormatLevel.SEVENTH_RELEASE;
+    settle();
+    rollBackAutomatically(rollingBack().addUsed(2));
+
+    assertThat(exits("till", 2)).containsExactly("vault");
+    assertThat(vsctl("get Open_vSwitch . external_ids")).contains("vault/", "tenants");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewInterfaceWithTheOldOnesNameIsShutOutUntilItIsBoundByHand(boolean agentIsDown)
+      throws Exception {
+    plug("vault", "ofport_request=2");
+    commit(1, SLICE);
+    awaitState(State.UP);
+    if (agentIsDown) {
+      agent.stop(Site.ID);
+    }
+
+    vsctl("del-port vault");
+    plug("vault", "ofport_request=2");
+    if (agentIsDown) {
+      restartAgent();
+    }
+
+    await().atMost(Site.PATIENCE).until(() -> port().getNumberHeldBy().equals("vault"));
+    settle();
+    assertShutOut("vault");
+    vsctl("set Open_vSwitch . external_ids:hitless-leaf-1-port-2=vault");
+    awaitServing("vault");
+  }
+
+  @Test
+  void norDoesARollbackServeIt() throws Exception {
+    plug("vault");
+    commit(1, SLICE);
+    awaitState(State.UP);
+    commit(2, Slice.of(attachment(1, 20)));
+    settle();
+    vsctl("del-port vault");
+    plug("vault", "ofport_request=2");
+
+    writeAfter(7, 2, settled(3, SLICE), rollingBack());
+    settle();
+
+    assertShutOut("vault");
+  }
+
+  @Test
+  void norIsANewBondWithTheOldOnesNameServed() throws Exception {
+    bond("active-backup");
+    commit(1, SLICE);
+    awaitState(State.UP);
+    vsctl("del-port pair");
+    awaitState(State.MISSING);
+
+    bond("active-backup");
+
+    await().atMost(Site.PATIENCE).until(() -> port().getNumberHeldBy().equals("left"));
+    assertShutOut("left");
+  }
+
+  @Test
+  void aNetworkCardIsKnownByItsAddressWhenItIsAddedAgain() throws Exception {
+    plug("vault", "type=internal", "mac=\"00:1b:21:00:00:07\"");
+    commit(1, SLICE);
+    awaitState(State.UP);
+    vsctl("del-port vault");
+    awaitState(State.MISSING);
+
+    plug("vault", "type=internal", "mac=\"00:1b:21:00:00:07\"");
+
+    awaitServing("vault");
+  }
+
+  @Test
+  void anOperatorMayNameAnInterfaceByItsBareId() throws Exception {
+    commit(1, SLICE);
+    awaitState(State.MISSING);
+    plug("vnet0", "external_ids:iface-id=host-17");
+
+    vsctl("set Open_vSwitch . external_ids:hitless-leaf-1-port-2=host-17");
+
+    awaitServing("vnet0");
+    await().atMost(Site.PATIENCE).until(() -> port().getInterface().equals("iface-id:host-17"));
   }
 
   @Test
@@ -519,7 +667,7 @@ class BoundPortsTest {
         KnownPorts.newBuilder().addUsed(2));
     settle();
 
-    assertThat(vsctl("get Open_vSwitch . external_ids:hitless-leaf-1-port-2")).isEqualTo("lodger");
+    assertThat(boundName(2)).isEqualTo("lodger");
   }
 
   @Test
@@ -588,13 +736,16 @@ class BoundPortsTest {
   }
 
   @Test
-  void soDoesARestoreOfASwitchThatHasLostItsDatabase() throws Exception {
+  void aRestoreOfASwitchThatHasLostItsDatabaseLeavesItsPortsToBeBoundByHand() throws Exception {
     plug("vault", "ofport_request=2");
     restore(8, Slice.of(attachment(2, 30)));
-
     restoreTenant7();
+    assertShutOut("vault");
 
-    assertThat(exits("till", 2)).containsExactly("vault");
+    vsctl("set Open_vSwitch . external_ids:hitless-leaf-1-port-1=till");
+    vsctl("set Open_vSwitch . external_ids:hitless-leaf-1-port-2=vault");
+
+    awaitServing("vault");
   }
 
   @Test
@@ -620,15 +771,22 @@ class BoundPortsTest {
   }
 
   @Test
-  void anAutomaticRollbackLeavesASharedPortOpenAcrossALostDatabase() throws Exception {
-    plug("vault", "ofport_request=2");
-    refill(8, Slice.of(attachment(2, 30)));
-    Order.Builder rollback = write(1, 7, settled(3, SLICE));
-    rollback.getWriteBuilder().setKnownPorts(rollingBack().addUsed(2)).setRollsBack(true);
+  void anAutomaticRollbackLeavesASharedPortOpen() throws Exception {
+    shareThePortThatTenant7ThenLeaves();
 
-    assertThat(peer.ask(rollback).join().hasWritten()).isTrue();
+    rollBackAutomatically(rollingBack().addUsed(2));
 
     assertThat(exits("till", 2)).containsExactly("vault");
+  }
+
+  @Test
+  void itClosesOneWhoseTenantsWereLostWithTheDatabase() throws Exception {
+    plug("lodger", "ofport_request=2");
+    refill(8, Slice.of(attachment(2, 30)));
+
+    rollBackAutomatically(rollingBack().addUsed(2));
+
+    assertShutOut("lodger");
   }
 
   @Test
@@ -685,8 +843,8 @@ class BoundPortsTest {
   }
 
   @Test
-  void itBringsAllOfAPortsTenantsBackToANewDatabase() throws Exception {
-    plug("vault", "ofport_request=2");
+  void itBringsAllOfAPortsTenantsBackToTheirOwnInterface() throws Exception {
+    shareThePortThatTenant7ThenLeaves();
     overwrite(8, Slice.of(attachment(2, 30)));
 
     overwrite(7, SLICE);
@@ -913,7 +1071,9 @@ class BoundPortsTest {
   /** The second survey is answered once all that the first has caused is done. */
   private void settle() {
     for (int time = 0; time < 2; time++) {
-      assertThat(peer.ask(survey(1, 100)).join().hasSurveyed()).isTrue();
+      Order.Builder survey = survey(1, 100);
+      survey.getSurveyBuilder().setLevel(level);
+      assertThat(peer.ask(survey).join().hasSurveyed()).isTrue();
     }
   }
 
@@ -946,6 +1106,12 @@ class BoundPortsTest {
 
   private void awaitState(State state) {
     await().atMost(Site.PATIENCE).until(() -> port().getPort() == 2 && port().getState() == state);
+  }
+
+  private String boundName(int port) throws IOException {
+    String binding =
+        vsctl("--if-exists get Open_vSwitch . external_ids:hitless-leaf-1-port-" + port);
+    return Origin.nameIn(binding.replace("\"", ""));
   }
 
   private PortStatus port() {

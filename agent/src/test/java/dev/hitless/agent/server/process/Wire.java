@@ -20,11 +20,11 @@ final class Wire implements AutoCloseable {
     this.socket = socket;
   }
 
-  /** Adds an interface of that name and number, and returns once the switch hears it. */
+  /** Adds an interface with that number, and that name and id. Returns once the switch hears it. */
   static Wire plug(PrivateOvs ovs, Path folder, String name, int number) throws IOException {
     Path path = PrivateOvs.port(folder, number).path();
     ovs.vsctl(
-        "add-port br0 %1$s -- set interface %1$s type=dummy ofport_request=%2$d options:pstream=punix:%3$s"
+        "add-port br0 %1$s -- set interface %1$s type=dummy ofport_request=%2$d external_ids:iface-id=%1$s options:pstream=punix:%3$s"
             .formatted(name, number, path)
             .split(" "));
     ovs.appctl("netdev-dummy/set-admin-state", name, "up");

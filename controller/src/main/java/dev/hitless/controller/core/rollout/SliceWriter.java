@@ -10,6 +10,7 @@ import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Pin;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
+import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
@@ -249,10 +250,15 @@ final class SliceWriter {
     return !tenant.leftovers().stream().allMatch(sessions::isUp);
   }
 
-  /** An eviction distrusts a switch too, but loses no commit. */
+  /**
+   * An eviction distrusts a switch too, and loses no commit. But once there has been a restore,
+   * nothing says whether that left the evicted switch out.
+   */
   private boolean mayHoldLostHistory(SwitchId id) {
     Ledger ledger = replica.ledger();
-    return ledger.distrusts(id) && !ledger.isolatedSwitches().contains(id);
+    return ledger.distrusts(id)
+        && (!ledger.isolatedSwitches().contains(id)
+            || !ledger.quarantines().acceptedEpoch().equals(Epoch.NONE));
   }
 
   private void send(SliceProgress sliceProgress, Round round) {

@@ -121,6 +121,18 @@ public record PortStatuses(ConnectedAgents agents) {
         };
   }
 
+  private static String whatIsMissing(PortStatus port) {
+    return switch (port.getInterface()) {
+      case "" -> "no interface has ofport_request=" + port.getPort();
+      case "(unknown)" -> "an attachment came back that may have been made for another interface";
+      case String name when name.startsWith("iface-id:") ->
+          "its interface %s is gone or serves another port".formatted(name);
+      case String name ->
+          "its interface %s is gone or serves another port (a new one of that name doesn't count)"
+              .formatted(name);
+    };
+  }
+
   private static String whyClosed(PortStatus port) {
     String refused =
         port.getNumberHeldBy().isEmpty()
@@ -128,12 +140,6 @@ public record PortStatuses(ConnectedAgents agents) {
             : ", and %s, which has that number, is not let in".formatted(port.getNumberHeldBy());
     return ("is closed: %s%s. To give the port to an interface, run there: ovs-vsctl set"
             + " Open_vSwitch . external_ids:hitless-%s-port-%d=INTERFACE")
-        .formatted(
-            port.getInterface().isEmpty()
-                ? "no interface has ofport_request=" + port.getPort()
-                : "its interface %s is gone or serves another port".formatted(port.getInterface()),
-            refused,
-            port.getSwitch(),
-            port.getPort());
+        .formatted(whatIsMissing(port), refused, port.getSwitch(), port.getPort());
   }
 }

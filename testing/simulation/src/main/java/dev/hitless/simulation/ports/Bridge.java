@@ -4,6 +4,7 @@ import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.pipeline.Ipv6Fixtures;
 import dev.hitless.agent.core.ports.BridgeInterface;
+import dev.hitless.agent.core.ports.Origin;
 import dev.hitless.agent.core.ports.StoredBindings;
 import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.openflow.wire.FlowDump;
@@ -44,6 +45,13 @@ final class Bridge {
   void restart() {
     tables = new FlowTables(CAPACITY);
     roles = new Roles<>();
+  }
+
+  /** The bindings as an operator would write them. */
+  Map<Integer, String> boundNames() {
+    var names = new TreeMap<>(bindings);
+    names.replaceAll((_, binding) -> Origin.nameIn(binding));
+    return names;
   }
 
   void loseDisk() {
@@ -129,7 +137,17 @@ final class Bridge {
   }
 
   private BridgeInterface describe(int number, String name) {
+    var origin = new Origin("bridge", name, "");
     return new BridgeInterface(
-        name, "", name, number, 0, pins.getOrDefault(name, 0), true, BridgeInterface.Role.ALONE);
+        name,
+        "",
+        origin,
+        name,
+        origin,
+        number,
+        0,
+        pins.getOrDefault(name, 0),
+        true,
+        BridgeInterface.Role.ALONE);
   }
 }

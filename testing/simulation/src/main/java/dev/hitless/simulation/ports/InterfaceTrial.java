@@ -152,12 +152,12 @@ public final class InterfaceTrial {
     if (mayBindHolder
         && former == null
         && holder != null
-        && holder.equals(bridge.bindings.get(port))) {
+        && holder.equals(bridge.boundNames().get(port))) {
       meant.put(port, holder);
     }
     settle();
     Check.SETTLES.require(
-        bridge.bindings.equals(meant), () -> bridge.bindings + " is stored for " + meant);
+        bridge.boundNames().equals(meant), () -> bridge.bindings + " is stored for " + meant);
   }
 
   private boolean isFree(String name) {
