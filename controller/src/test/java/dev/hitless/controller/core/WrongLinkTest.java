@@ -43,6 +43,33 @@ class WrongLinkTest extends ThreeSwitches {
   }
 
   @Test
+  void aTenantDoesNotCommitWhileASwitchThatItCrossesIsBeingRestarted() {
+    say(CORE, answered().setRestart(Cabling.Restart.UNDER_RULES));
+    bench.disconnect(CORE);
+
+    Answer refused = commit(new Change.Builder().put(EAST, rule(9)), Stage.COMMITTED);
+    var waiting = submit(call(new Change.Builder().put(EAST, rule(9)), Stage.IN_FORCE));
+    bench.run(1_000);
+
+    assertThat(refused.getRefused().getMessage()).contains("being restarted on core");
+    assertThat(acme().committed().version().value()).isEqualTo(1);
+    bench.connect(CORE);
+    assertThat(bench.await(waiting).hasCommitted()).isTrue();
+  }
+
+  @Test
+  void oneThatLeavesThatSwitchCommitsAndSoDoAllOnceTheRestartHasTakenTooLong() {
+    say(CORE, answered().setRestart(Cabling.Restart.ON_ROUTES));
+    bench.run(120_000);
+    assertThat(commit(new Change.Builder().put(EAST, rule(9)), Stage.IN_FORCE).hasCommitted())
+        .isTrue();
+
+    say(WEST, answered().setRestart(Cabling.Restart.UNDER_RULES));
+    assertThat(commit(new Change.Builder().delete(WEST, HOST), Stage.IN_FORCE).hasCommitted())
+        .isTrue();
+  }
+
+  @Test
   void nothingIsInForceOverAWrongLinkUntilItIsMended() {
     commit(new Change.Builder().put(WEST, UP), Stage.COLLECTED);
     say(CORE, answered().addLinks(wrong(1, new Port(EAST, 49))));

@@ -343,6 +343,7 @@ final class Admission {
             .isolatedSwitches()
             .awaitedFor(tenant, result, difference.edits().keySet(), fabric);
     needed.removeIf(sessions::isUp);
+    needed.addAll(sessions.announcedRestarts().inTheWayOf(result));
     needed.addAll(sessions.cablingReports().closedTo(tenant.committed(), difference));
     needed.addAll(sessions.witnesses().awaitedFor(tenant));
     for (SwitchId unready : replica.ledger().unready()) {

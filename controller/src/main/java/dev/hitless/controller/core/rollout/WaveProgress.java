@@ -82,9 +82,10 @@ final class WaveProgress {
     return needed;
   }
 
-  /** Whether every switch that is needed has confirmed this very attempt. */
+  /** Whether every switch that is needed has confirmed this very attempt, and could serve it. */
   boolean isPrepared(Wave wave) {
-    return needed.stream().allMatch(id -> isPrepared(id, wave));
+    return needed.stream().allMatch(id -> isPrepared(id, wave))
+        && sessions.announcedRestarts().inTheWayOf(wave.result()).isEmpty();
   }
 
   boolean isOutOfTime(Wave wave) {

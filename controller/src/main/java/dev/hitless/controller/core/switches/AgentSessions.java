@@ -55,6 +55,7 @@ public final class AgentSessions {
   private final SurveyScheduler surveys;
   private final SuspectSlices suspectSlices;
   private final CablingReports cablingReports;
+  private final AnnouncedRestarts announcedRestarts;
   private final LinkStates linkStates;
   private final LinkDrains drains;
   private final LinkDrains restoreDrains;
@@ -91,6 +92,7 @@ public final class AgentSessions {
     unprovenStartCheck = new UnprovenStartCheck(replica, out);
     suspectSlices = new SuspectSlices(replica, this::reaches);
     cablingReports = new CablingReports(replica);
+    announcedRestarts = new AnnouncedRestarts(out);
     linkStates = new LinkStates(replica, out);
     drains =
         new LinkDrains(
@@ -228,6 +230,10 @@ public final class AgentSessions {
     return cablingReports;
   }
 
+  public AnnouncedRestarts announcedRestarts() {
+    return announcedRestarts;
+  }
+
   public LinkDrains drains() {
     return drains;
   }
@@ -349,6 +355,7 @@ public final class AgentSessions {
 
   private void onCabling(AgentSession agentSession, Cabling cabling) {
     changes += cablingReports.onReport(agentSession.switchId, cabling) ? 1 : 0;
+    changes += announcedRestarts.onReport(agentSession.switchId, cabling.getRestart()) ? 1 : 0;
     linkStates.onReport(agentSession.switchId, cabling);
     if (!stateOf(agentSession.switchId).has(CONFIRMS_NOTHING)) {
       forgetUnbelieved(agentSession);

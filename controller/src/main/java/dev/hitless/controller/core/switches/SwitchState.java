@@ -40,6 +40,8 @@ public final class SwitchState {
     UNPLACED(BLOCKS_COMMITS, CONFIRMS_NOTHING),
     /** A commit that begins to use one of those links waits until it answers. */
     LINKS_UNPROVEN(),
+    /** Its Open vSwitch is being restarted. Commits of the tenants that cross it wait. */
+    RESTARTING(),
     /** The whole cluster is, until an operator resumes or restores it. */
     HELD(NO_ORDERS, BLOCKS_COMMITS),
     /** The cluster's format level is too low for this release, until an operator raises it. */
@@ -101,6 +103,7 @@ public final class SwitchState {
       case MISPLACED -> sessions.cablingReports().isMisplaced(id) && !ledger.quarantines().isHeld();
       case UNPLACED -> sessions.cablingReports().isUnplaced(id) && !ledger.quarantines().isHeld();
       case LINKS_UNPROVEN -> !sessions.cablingReports().unprovenAt(id).isEmpty();
+      case RESTARTING -> sessions.announcedRestarts().includes(id);
       case HELD -> sessions.quarantines().isHeld();
       case LEVEL_TOO_LOW -> ledger.isTooOldToCommit();
       case DISCONNECTED -> !sessions.isOpen(id) && !sessions.upgrades().includes(id);
@@ -140,6 +143,10 @@ public final class SwitchState {
           Optional.of(
               "nothing has answered on the links at ports %s of %s, which are closed%s"
                   .formatted(new TreeSet<>(sessions.cablingReports().unprovenAt(id)), id, advice));
+      case RESTARTING ->
+          Optional.of(
+              "Open vSwitch is being restarted on %s, and would drop a new version's packets until that has ended. Try again"
+                  .formatted(id));
       case HELD, LEVEL_TOO_LOW, DISCONNECTED, AGENT_UPGRADING, UNREADY, CLOSING_LINKS, EVICTED ->
           Optional.empty();
     };
