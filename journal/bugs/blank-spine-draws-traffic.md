@@ -29,4 +29,6 @@ the fabric is split keeps BFD down until it reaches as far as its neighbours, an
 **Beside an adopted bridge's BFD** a session has another address, since the usual one is taken. The agent notes `bfd:turned-by-hitless` when both ends have the entries, and within 5 s `hitless-steer keep` has the gate readdress the packets, before the first turn and after the second.
 That takes two flows of the gate for each such link, and no format level. `AdoptionIT.noStepThatGoesWrongOrIsUndoneCutsATenantOff` empties a spine under paused agents.
 
-**What is left.** A session whose `bfd_local_dst_mac` an operator has set keeps it. If both ends have that, the link is as before, which `OpenVswitchCableTest.soDoesOneWhoseSessionsHaveAddressesOfTheirOwn` shows. Turning any address back was not built.
+**An operator's own addresses** were kept at first, so a link that had them at both ends was as before. No entry can turn such packets back, since the far session takes them before any table.
+From level 10 the agents replace both addresses once they have agreed, except on an adoption's patch ports. By reasoning the session may go down once at that moment, and frames then take a detour or the last resort.
+`aSwitchWithNoRoutesKeepsItsNeighboursBfdDown` now runs with such addresses too. It replaces a test that was expected to fail, in which the agents had never agreed.

@@ -28,9 +28,10 @@ A slower answer still finds the link closed. Until it comes, that link looks jus
 No limit of that wait is right for both: the agent sees the same count and the same silence in the two cases, for as long as the link holds the question.
 `CarrierCountsTest.aWholeLinkThatAnswersOnlyAfterTheTakeoverLosesNothing` is expected to fail.
 
-## What is left
+## What was tried first
 
-The link leaks until an agent is back. A switch by itself can act only on a port's present state, and the host gives it a carrier like any other. That leaves BFD, which we tried by hand on a dummy bridge of Open vSwitch 3.1,
+The link then still leaked until an agent was back. On Open vSwitch, [a lease](../decisions/link-leases.md) now ends that, and most of 3-T59 too. What follows is how things stood before.
+ A switch by itself can act only on a port's present state, and the host gives it a carrier like any other. That leaves BFD, which we tried by hand on a dummy bridge of Open vSwitch 3.1,
 with an entry that outputs only to a live port:
 
 | at the far end | the packet |

@@ -17,3 +17,12 @@ The simulation counts a switch as not yet refilled while it drops by those two e
 A model that checked these changes found that this excuse has no limit of time, so `aControllerThatSendsNoSurveyIsWaitedForSixChecks` holds the longer wait to its bound.
 
 **The cost.** Its hosts can send again only after the survey: up to 1.6 s later with no controller, and 4.8 s in a held cluster. If the agent dies meanwhile they wait for the next, as if it had died in the refill. A switch that reaches no controller still forwards without the guard, and `guard status` names it.
+
+## With no controller, the neighbours know
+
+That last case needs no controller. Until its first survey the agent asks over each open link for the revision of the neighbour's newest guard. If that is newer than its own, no packet enters until a survey has come, however late the answer is.
+
+To wait for a survey in every case would have been simpler. But then a restart of Open vSwitch during an outage of the controllers would cut all its hosts off, [which was a bug](running-agent-leaves-switch-dark.md), though no guard had changed.
+The frames need no format level, since agents of 0.6.0 ignore them. The test is `UnprovenLinksTest.withNoControllerItLetsPacketsInUnlessANeighbourHasANewerGuard`.
+
+A switch that hears neither a controller nor a neighbour's agent can't tell this from a restart with no new guard, and forwards as it would if it had only been cut off. If a link opens after the wait has ended, packets pass it until the neighbour has answered.

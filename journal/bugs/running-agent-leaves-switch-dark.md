@@ -28,5 +28,14 @@ The first agent then put its older rules back. A successor with another folder c
 
 **A note that could not be written** kept the predecessor's name, as a model saw by reading. The serving agent would then have dropped its memory at the next restart of Open vSwitch, and needed a controller. It now tries again every second, and replaces only that name (`MasterNoteTest.theNoteIsWrittenOnceItDoes`).
 
-**What is left.** A successor of an earlier release leaves no name, nor does one whose database takes no write: at first that stopped its takeover, as a model found with a full disk (`MasterNoteTest`). Nor does the built-in switch keep anything across a reboot, so there this looks just like one lost disk, after which the memory is needed.
-`SuccessorTest.norIfTheSwitchKeepsNoNoteAndTheDiskWasEmptiedBeforeAndAfter` is expected to fail.
+**That left** a successor whose database took no write, a bridge that was made anew, and the built-in switch, which keeps nothing across a reboot. Each time the agent took the lack of a name for its own.
+
+## No note, no memory
+
+An agent now puts its memory back only if the note names it. After a reboot, a bridge with no note and the built-in switch wait for a controller.
+A successor that can't write the note still takes over, so that links and ports are watched, but says no hello and takes no order until it has.
+To write the note before the takeover would have left the switch with no agent beside a full disk, and would have cost the old agent its memory at each aborted upgrade.
+The built-in switch could have counted its masters across a power cycle, but not across a restart of its process, and only labs run it.
+
+The tests are `OpenVswitchTest.anAgentThatWasCutOffPutsNothingBackAfterASuccessorWithAnotherFolder`, `AgentServerTest.aRebootEndsTheStreamsAndIsFollowedByANewHelloWithNothingPutBack` and `SuccessorTest.aSuccessorThatCouldLeaveNoNoteTakesNoOrderUntilItHas`.
+The second used to assert the opposite. The test that was expected to fail has gone, since its switch claimed to have had no other master.

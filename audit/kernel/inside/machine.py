@@ -66,6 +66,8 @@ class Machine:
             raise RuntimeError(f"the restart exited with {restart.returncode}")
         if before & {file.read_text() for file in pid_files}:
             raise RuntimeError("a daemon of Open vSwitch has not been restarted")
+        if "hitless-restart" in run("ovs-vsctl", "get", "Bridge", plan.LEAVES[0], "external_ids"):
+            raise RuntimeError("commits would go on waiting after the restart")
         if "cookie=0x20" not in run(*ofctl, "dump-flows", plan.LEAVES[0], "table=20"):
             raise RuntimeError("the restart has lost another program's flow")
         self._neighbour.await_usual_session()
@@ -76,6 +78,8 @@ class Machine:
         restart.send_signal(signal.SIGSTOP)
         if _has_bridges() and "flow-restore-wait" not in run("ovs-vsctl", "get", "Open_vSwitch", ".", "other_config"):
             raise RuntimeError(f"the restart was not stopped when {moment}")
+        if "hitless-restart=rules" not in run("ovs-vsctl", "get", "Bridge", plan.LEAVES[0], "external_ids"):
+            raise RuntimeError(f"the agent had not been told to have commits wait when {moment}")
         for host in self._using_arp:
             host.expire_neighbour()
             wait_until(f"{host.cable} has an answer from its neighbour, when {moment}", host.has_been_answered)

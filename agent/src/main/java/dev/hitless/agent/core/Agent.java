@@ -47,6 +47,10 @@ public final class Agent {
   private final boolean hasServedBefore;
   private @Nullable Fence fence;
   private boolean keptForwarding;
+
+  /** Its predecessor could undo whatever it wrote for a controller meanwhile. */
+  private boolean owesNote;
+
   private boolean refilling;
   private boolean portsShut;
   private int mendsWithPortsShut;
@@ -154,7 +158,8 @@ public final class Agent {
         rewrites.advanceCycle();
         identification.lookAgain();
       }
-      case Event.TablesChanged(List<FlowUpdate> updates) -> {
+      case Event.TablesChanged changed -> {
+        List<FlowUpdate> updates = cablingChecks.leases().takeOwn(changed.updates());
         dirtyPartitions.note(updates, tables);
         if (!updates.isEmpty()) {
           // Mending may take long, and commits that leave this switch alone must wait for it too.
@@ -166,6 +171,7 @@ public final class Agent {
       case Event.Checked(boolean switchWasHeard) -> {
         progress.check(switchWasHeard);
         cablingChecks.onCheck();
+        cablingChecks.leases().onCheck(switchWasHeard);
         driftRepair.macs().onCheck();
         if (!identification.isReplaced()) {
           driftRepair.hold().onCheck(!streams.where(_ -> true).isEmpty());
@@ -176,7 +182,11 @@ public final class Agent {
               .forEach(frame -> driftRepair.ports().send(frame.port(), frame.bytes()));
         }
       }
-      case Event.Woke _ -> cablingChecks.awaitSurvey();
+      case Event.Woke _ -> {
+        cablingChecks.awaitSurvey();
+        cablingChecks.leases().onAgentWoke();
+      }
+      case Event.LearnsEntries _ -> cablingChecks.leases().enable();
       case Event.PassesFrames(long secret) -> cablingChecks.enable(secret);
       case Event.HasTracker tracker -> driftRepair.forms().describe(tracker);
       case Event.NeedsGuards _ -> driftRepair.guard();
@@ -188,7 +198,10 @@ public final class Agent {
               .or(() -> ipv6Router.answer(frame))
               .or(() -> driftRepair.macs().hear(frame))
               .ifPresent(answer -> driftRepair.ports().send(frame.port(), answer));
-      case Event.FrameArrived(PortFrame frame) -> cablingChecks.onFrame(frame);
+      case Event.FrameArrived(PortFrame frame) -> {
+        cablingChecks.onFrame(frame);
+        driftRepair.hold().onFrame(frame);
+      }
       case Event.CarrierChanged(int port, boolean hasCarrier) -> {
         cablingChecks.onCarrier(port, hasCarrier);
         driftRepair.ports().onCarrierChanged();
@@ -197,6 +210,8 @@ public final class Agent {
       case Event.CarriersCounted counted -> cablingChecks.onCounted(counted);
       case Event.CarriersMissed missed -> cablingChecks.onCarriersMissed(missed.ports());
       case Event.FramesWithheld(boolean withheld) -> cablingChecks.onFramesWithheld(withheld);
+      case Event.RestartAnnounced(var restart) -> cablingChecks.onRestartAnnounced(restart);
+      case Event.NoteOwed(boolean isOwed) -> owesNote = isOwed;
       case Event.KeptForwarding _ -> keptForwarding = true;
       case Event.BfdChanged(int port, boolean isDown) -> cablingChecks.onBfd(port, isDown);
       case Event.InterfacesChanged _ -> driftRepair.ports().onInterfacesChanged();
@@ -245,6 +260,7 @@ public final class Agent {
     }
     if (blank || restored) {
       cablingChecks.counts().forget();
+      cablingChecks.leases().onSwitchRestarted();
     }
     if (restored || !identification.isInTables()) {
       dirtyPartitions.add(TablePartition.FIXTURES);
@@ -261,6 +277,9 @@ public final class Agent {
     if (handover.takeTurn(takeover.tenure().served())) {
       return;
     }
+    if (cablingChecks.takeTurn()) {
+      return;
+    }
     if (cablingChecks.takeStale()) {
       driftRepair.rewriteFixtures();
       return;
@@ -270,6 +289,7 @@ public final class Agent {
       cablingChecks.onRefilled();
     }
     cablingChecks.speak();
+    driftRepair.hold().speak();
     if (driftRepair.routes().takeStale()
         || driftRepair.macs().takeStale()
         || driftRepair.hold().takeStale()) {
@@ -283,7 +303,7 @@ public final class Agent {
       driftRepair.mendNext();
     } else if (streams.holdsReports()) {
       outbox.confirmMaster(streams::release);
-    } else if (!rewrites.takeTurn(streams)) {
+    } else if (!rewrites.takeTurn(streams) && !owesNote) {
       work(fence);
     }
   }

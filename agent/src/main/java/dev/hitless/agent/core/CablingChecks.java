@@ -1,6 +1,7 @@
 package dev.hitless.agent.core;
 
 import dev.hitless.agent.core.pipeline.BfdEntries;
+import dev.hitless.agent.core.pipeline.LeaseEntries;
 import dev.hitless.agent.core.pipeline.LinkEntries;
 import dev.hitless.agent.core.pipeline.LinkEntries.Trust;
 import dev.hitless.agent.core.pipeline.LinkFrames;
@@ -52,6 +53,7 @@ final class CablingChecks {
   private final TurnedBfd bfd;
   private final TakeoverQuestions ahead;
   private final MovedLinks moved;
+  private final LinkLeases leases;
   private final SortedMap<Integer, CablingCheck> byPort = new TreeMap<>();
   private final Map<Integer, Bound> instances = new HashMap<>();
   private final CarrierCounts counts = new CarrierCounts();
@@ -73,6 +75,7 @@ final class CablingChecks {
 
   private boolean surveyed;
   private boolean framesAreWithheld;
+  private Cabling.Restart restart = Cabling.Restart.NO_RESTART;
   private int checksSinceSurvey;
   private boolean entriesAreStale;
   private boolean hasNews;
@@ -93,6 +96,11 @@ final class CablingChecks {
     bfd = new TurnedBfd(outbox);
     ahead = new TakeoverQuestions(outbox);
     moved = new MovedLinks(id, outbox, tables);
+    leases = new LinkLeases(id, outbox, this::isOpen);
+  }
+
+  LinkLeases leases() {
+    return leases;
   }
 
   TurnedBfd bfd() {
@@ -143,6 +151,7 @@ final class CablingChecks {
     trust = LinkEntries.trustAmong(fixtures);
     blank = isBlank(fixtures);
     bfd.recall(fixtures);
+    leases.recall(fixtures, byPort.keySet());
     awaitSurvey();
     // Answering as a former instance, it would pass for a clone, and might get no survey.
     entriesAreStale |= !byPort.values().stream().map(this::answering).allMatch(fixtures::contains);
@@ -230,6 +239,7 @@ final class CablingChecks {
           return inherited || trust == Trust.LINKS_START_OPEN ? 0 : LinkEntries.UNPROVEN;
         });
     counts.adopt(byPort.keySet());
+    leases.adopt(settings.level());
     // The fabric may have been corrected to what a link has answered.
     if (trust == Trust.UNPLACED
         && byPort.values().stream().anyMatch(cablingCheck -> cablingCheck.closedFor() == 0)) {
@@ -289,6 +299,7 @@ final class CablingChecks {
         all.addAll(LinkEntries.closing(cablingCheck.port, cablingCheck.closedFor()));
       }
     }
+    all.addAll(leases.entriesFor(byPort.values(), bfd.turns()));
     return all;
   }
 
@@ -324,13 +335,19 @@ final class CablingChecks {
       long before = counts.noted(cablingCheck.port);
       long count = counted.of(cablingCheck.port);
       if (counts.showsUntoldChange(cablingCheck.port, count)
-          && !ahead.proves(cablingCheck.port, count)) {
+          && !ahead.proves(cablingCheck.port, count)
+          && !(CarrierCounts.areOfOneInterface(before, count) && leases.doubt(cablingCheck.port))) {
         cablingCheck.onCarrierReturned();
         hasNews = true;
       }
       entriesAreStale |= counts.noted(cablingCheck.port) != before;
     }
     counts.keep(counted);
+  }
+
+  /** Returns whether it has started a request. */
+  boolean takeTurn() {
+    return leases.takeTurn(!byPort.isEmpty(), port -> onCarriersMissed(Set.of(port)));
   }
 
   void onCarriersMissed(Set<Integer> ports) {
@@ -348,6 +365,11 @@ final class CablingChecks {
       hasNews = true;
       answeredSinceBfd.remove(port);
     }
+  }
+
+  void onRestartAnnounced(Cabling.Restart announced) {
+    restart = announced;
+    hasNews = true;
   }
 
   void onFramesWithheld(boolean withheld) {
@@ -376,6 +398,11 @@ final class CablingChecks {
     if (answer != null) {
       ahead.onAnswer(frame.port(), answer);
     }
+    if (cablingCheck != null
+        && cablingCheck.closedFor() == 0
+        && LeaseEntries.isEchoFrom(cablingCheck.expected, frame.bytes())) {
+      entriesAreStale |= leases.onEcho(cablingCheck.port);
+    }
     if (cablingCheck == null || answer == null || nonces == null) {
       return;
     }
@@ -387,6 +414,7 @@ final class CablingChecks {
     LinkFrames.Errand errand = answer.errand();
     if (errand.equals(LinkFrames.Errand.NONE)) {
       cablingCheck.take(answer);
+      entriesAreStale |= answer.farEnd() == cablingCheck.expected && leases.onAnswer(frame.port());
     } else {
       drainer.onAnswer(cablingCheck, answer, nonces);
     }
@@ -427,6 +455,9 @@ final class CablingChecks {
   /** Whether the links' entries are to be written anew, which the caller must then do. */
   boolean takeStale() {
     boolean stale = entriesAreStale;
+    if (stale) {
+      leases.forgetClosedLinks();
+    }
     entriesAreStale = false;
     return stale;
   }
@@ -515,6 +546,7 @@ final class CablingChecks {
     return Optional.of(
         cabling
             .setEarly(checksSinceSurvey < EARLY_CHECKS)
+            .setRestart(restart)
             .setWithholdsBfd(bfd.isWithheld())
             .setUnplaced(trust == Trust.UNPLACED)
             .setWasBlank(

@@ -55,6 +55,10 @@ final class CarrierCounts {
     told.keySet().removeIf(port -> noted(port) == 0);
   }
 
+  static boolean areOfOneInterface(long earlier, long later) {
+    return later > earlier && later - earlier < Event.CarriersCounted.CHANGES;
+  }
+
   /** Also notes that count, so the caller must close the link if so. */
   boolean showsUntoldChange(int port, long count) {
     long before = noted(port);
@@ -63,8 +67,7 @@ final class CarrierCounts {
     }
     noted.put(port, count);
     long known = told.getOrDefault(port, 0L);
-    boolean isSameInterface = count > before && count - before < Event.CarriersCounted.CHANGES;
-    long changes = isSameInterface ? count - before : Math.max(known, 1);
+    long changes = areOfOneInterface(before, count) ? count - before : Math.max(known, 1);
     told.put(port, Math.max(known - changes, 0));
     return before != 0 && changes > known;
   }

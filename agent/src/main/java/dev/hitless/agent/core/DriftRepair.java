@@ -73,7 +73,7 @@ final class DriftRepair {
   private final InstalledRoutes routes;
   private final LearnedMacs macs;
   private final EntryForms forms;
-  private final EntryHold hold = new EntryHold();
+  private final EntryHold hold;
   private final BitSet due = new BitSet();
 
   /** The parts that the switch has refused to have mended, since it last took any mending. */
@@ -120,6 +120,7 @@ final class DriftRepair {
       CablingChecks cablingChecks) {
     this.cablingChecks = cablingChecks;
     routes = new InstalledRoutes(outbox, cablingChecks, dirtyPartitions);
+    hold = new EntryHold(outbox, cablingChecks, this::fixtures);
     macs = new LearnedMacs(tables);
     forms = new EntryForms(tables.zones());
     ports = new EdgePorts(outbox, streams, tables);

@@ -132,9 +132,21 @@ public sealed interface Effect {
    *
    * @param turned the links whose sessions are to send by way of the tables from now on
    * @param direct whether all are to stop that
+   * @param readdresses whether a session with an operator's addresses is turned too
    */
-  record RunBfd(Set<Integer> links, boolean hasRoutes, Set<Integer> turned, boolean direct)
+  record RunBfd(
+      Set<Integer> links,
+      boolean hasRoutes,
+      Set<Integer> turned,
+      boolean direct,
+      boolean readdresses)
       implements Effect {}
+
+  /** Has a switch that {@linkplain Event.LearnsEntries learns} send itself a tick each second. */
+  record RunTicks() implements Effect {}
+
+  /** Of those links, as their echoes would. It may be lost. */
+  record RenewLeases(List<Integer> ports) implements Effect {}
 
   record EndStream(long stream, String why) implements Effect {}
 

@@ -2,21 +2,46 @@ package dev.hitless.agent.core;
 
 import dev.hitless.agent.core.pipeline.GuardEntries;
 import dev.hitless.agent.core.pipeline.Ipv6Fixtures;
+import dev.hitless.agent.core.pipeline.LinkFrames.NewestGuard;
 import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.frame.PortFrame;
+import dev.hitless.wire.agent.Guard;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /**
  * Lets no packet enter at a switch that has been off, until a survey has brought the guards that
- * came meanwhile. A switch must come back with no controller too, so the wait is short.
+ * came meanwhile. A switch must come back with no controller too, so the wait is short, unless a
+ * neighbour's agent knows of a guard that this one lacks.
  */
 final class EntryHold {
   private static final int CHECKS_FOR_A_STREAM = 2;
   private static final int CHECKS_FOR_A_SURVEY = 6;
 
+  private final Outbox outbox;
+  private final CablingChecks cablingChecks;
+  private final Supplier<List<Flow>> fixtures;
+  private final Set<Integer> askedSinceCheck = new HashSet<>();
+  private final SortedSet<Integer> owedAnswers = new TreeSet<>();
+
+  /** The revision of a guard that a neighbour has and this switch lacks; 0 if none is known. */
+  private long missingGuard;
+
   private boolean isOn;
   private boolean awaitsSurvey;
   private int checks;
   private boolean isStale;
+
+  EntryHold(Outbox outbox, CablingChecks cablingChecks, Supplier<List<Flow>> fixtures) {
+    this.outbox = outbox;
+    this.cablingChecks = cablingChecks;
+    this.fixtures = fixtures;
+  }
 
   void begin() {
     isOn = true;
@@ -26,10 +51,14 @@ final class EntryHold {
   void end() {
     isOn = false;
     awaitsSurvey = false;
+    missingGuard = 0;
   }
 
   void onCheck(boolean hasStream) {
-    if (isOn && ++checks >= (hasStream ? CHECKS_FOR_A_SURVEY : CHECKS_FOR_A_STREAM)) {
+    askedSinceCheck.clear();
+    if (isOn
+        && missingGuard == 0
+        && ++checks >= (hasStream ? CHECKS_FOR_A_SURVEY : CHECKS_FOR_A_STREAM)) {
       isOn = false;
       isStale = true;
     }
@@ -37,6 +66,49 @@ final class EntryHold {
 
   /** The switch has lost its place while it was off, however late that is heard. */
   void onTurnedAway() {
+    holdAgain();
+  }
+
+  void onFrame(PortFrame frame) {
+    if (NewestGuard.isAskedFor(frame.bytes()) && cablingChecks.ports().contains(frame.port())) {
+      owedAnswers.add(frame.port());
+    }
+    NewestGuard.in(frame.bytes())
+        .filter(told -> awaitsSurvey && cablingChecks.isOpen(frame.port()))
+        .filter(told -> told.revision() > newestKnownGuard())
+        .ifPresent(
+            told -> {
+              missingGuard = told.revision();
+              holdAgain();
+            });
+  }
+
+  /** Asks over each open link until a survey has come, and answers the neighbours that ask. */
+  void speak() {
+    var frames = new ArrayList<PortFrame>();
+    if (awaitsSurvey && missingGuard == 0) {
+      cablingChecks.ports().stream()
+          .filter(cablingChecks::isOpen)
+          .filter(askedSinceCheck::add)
+          .forEach(port -> frames.add(new PortFrame(port, NewestGuard.request())));
+    }
+    if (!owedAnswers.isEmpty()) {
+      byte[] answer = new NewestGuard(newestKnownGuard()).frame();
+      owedAnswers.forEach(port -> frames.add(new PortFrame(port, answer)));
+      owedAnswers.clear();
+    }
+    if (!frames.isEmpty()) {
+      outbox.emit(new Effect.SendFrames(frames));
+    }
+  }
+
+  private long newestKnownGuard() {
+    return GuardEntries.read(fixtures.get()).stream()
+        .mapToLong(Guard::getRevision)
+        .reduce(missingGuard, Math::max);
+  }
+
+  private void holdAgain() {
     isStale |= awaitsSurvey && !isOn;
     isOn = awaitsSurvey;
   }

@@ -13,6 +13,7 @@ import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
 import dev.hitless.wire.agent.BridgeFlaw;
+import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.agent.Order;
 import java.util.List;
 import java.util.Map;
@@ -102,8 +103,20 @@ public sealed interface Event {
    */
   record KeptForwarding() implements Event {}
 
+  /** The switch is about to be restarted while its cache forwards, or that has ended. */
+  record RestartAnnounced(Cabling.Restart restart) implements Event {}
+
+  /**
+   * Whether the switch's note of its last agent still names another, because it could not be
+   * written. If so, this comes before the reply to {@link Effect.TakeOverDisk}.
+   */
+  record NoteOwed(boolean isOwed) implements Event {}
+
   /** Until its restart has ended, Open vSwitch hands no frame to its agent. */
   record FramesWithheld(boolean withheld) implements Event {}
+
+  /** Packets can make the switch add entries that expire. This comes before {@link Agent#start}. */
+  record LearnsEntries() implements Event {}
 
   /** Packets see a bundle only some time after it. If so, this comes before {@link Agent#start}. */
   record CachesFlows() implements Event {}

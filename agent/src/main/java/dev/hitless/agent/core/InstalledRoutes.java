@@ -44,7 +44,7 @@ final class InstalledRoutes {
   private Set<Integer> doubted = Set.of();
 
   private Optional<Cabling> seen = Optional.empty();
-  private Effect.RunBfd watched = new Effect.RunBfd(Set.of(), false, Set.of(), false);
+  private Effect.RunBfd watched = new Effect.RunBfd(Set.of(), false, Set.of(), false, false);
   private boolean lacksBfdEntries;
 
   InstalledRoutes(Outbox outbox, CablingChecks cablingChecks, DirtyPartitions dirty) {
@@ -140,9 +140,11 @@ final class InstalledRoutes {
     Set<Integer> ports = cablingChecks.ports();
     Set<Integer> turned = cablingChecks.bfd().turnedAmong(ports);
     boolean direct = cablingChecks.bfd().isOff();
-    if (!watched.equals(new Effect.RunBfd(ports, !table.isNone(), turned, direct))) {
+    boolean readdresses = cablingChecks.bfd().readdresses();
+    if (!watched.equals(new Effect.RunBfd(ports, !table.isNone(), turned, direct, readdresses))) {
       watched =
-          new Effect.RunBfd(new TreeSet<>(ports), !table.isNone(), new TreeSet<>(turned), direct);
+          new Effect.RunBfd(
+              new TreeSet<>(ports), !table.isNone(), new TreeSet<>(turned), direct, readdresses);
       outbox.emit(watched);
     }
     if (!dirty.exists() && cablingChecks.passesFrames()) {

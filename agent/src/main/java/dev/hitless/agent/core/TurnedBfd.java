@@ -28,6 +28,7 @@ final class TurnedBfd {
   private final Set<Integer> askedSinceCheck = new HashSet<>();
   private boolean isOn;
   private boolean isSurveyed;
+  private boolean readdresses;
   private boolean hasRoutes;
   private int checksToComeUp;
 
@@ -43,6 +44,7 @@ final class TurnedBfd {
   void adopt(SwitchSettings settings) {
     isOn = settings.turnsBfd();
     isSurveyed = true;
+    readdresses = Feature.READDRESSED_BFD.isOnAt(settings.level());
     if (!isOn) {
       agreed.clear();
     }
@@ -81,6 +83,11 @@ final class TurnedBfd {
   /** Whether no session may, as when a restore has gone back to a fabric with no underlay. */
   boolean isOff() {
     return isSurveyed && !isOn;
+  }
+
+  /** The far agent must do the same, or the session would stay down. */
+  boolean readdresses() {
+    return readdresses;
   }
 
   void onCheck(boolean isAnySessionDown) {

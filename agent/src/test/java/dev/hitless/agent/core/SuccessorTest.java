@@ -7,14 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.Examples;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
-import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -213,16 +211,20 @@ class SuccessorTest {
   }
 
   @Test
-  void norIfTheSwitchKeepsNoNoteAndTheDiskWasEmptiedBeforeAndAfter() {
-    rig.emptyDisk();
-    succeed().die();
-    rig.emptyDisk();
-    rig.reboot();
-    comeBack();
+  void aSuccessorThatCouldLeaveNoNoteTakesNoOrderUntilItHas() {
+    Rig.Running fresh = rig.starting();
+    fresh.tell(new Event.NoteOwed(true));
+    fresh.send(1, Examples.survey(1, Rig.CAPACITY));
+    long write = fresh.send(1, version(2));
+    Set<Flow> before = rig.flows();
 
-    List<Flow> rules = rig.flowsIn(PipelineLayout.RULES);
+    fresh.settle();
+    assertThat(rig.flows()).isEqualTo(before);
+    assertThat(fresh.reports).noneMatch(Report::hasHello);
 
-    KnownBug.shows("3-T15", "older rules", () -> assertThat(rules).as("older rules").isEmpty());
+    fresh.tell(new Event.NoteOwed(false));
+    fresh.settle();
+    assertThat(fresh.answer(write).hasWritten()).isTrue();
   }
 
   private void abortAnUpgrade() {

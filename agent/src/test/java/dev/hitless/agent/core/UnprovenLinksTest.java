@@ -119,6 +119,43 @@ class UnprovenLinksTest extends CablingChecksTest {
     assertThat(told().getUnplaced()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 5})
+  void withNoControllerItLetsPacketsInUnlessANeighbourHasANewerGuard(long newestGuard) {
+    rig.reboot();
+    agent = passingFrames(agent.reconnected());
+    agent.settle();
+    answerFrom(RIGHT, INSTANCE);
+    assertThat(frames()).anyMatch(frame -> LinkFrames.NewestGuard.isAskedFor(frame.bytes()));
+
+    arrive(new LinkFrames.NewestGuard(newestGuard).frame());
+    pass(8);
+
+    assertThat(departures(1, Examples.frame(20, 2)).isEmpty()).isEqualTo(newestGuard > 0);
+    agent.ask(survey(1, RIGHT));
+    assertOpen();
+  }
+
+  @Test
+  void anAgentTellsANeighbourThatAsksOfItsNewestGuard() {
+    Order.Builder guarding = survey(2, RIGHT);
+    guarding
+        .getSurveyBuilder()
+        .getGuardsBuilder()
+        .addGuardsBuilder()
+        .setName("g")
+        .setRevision(2)
+        .addDenyBuilder()
+        .setIpProto(1);
+    agent.ask(guarding);
+
+    arrive(LinkFrames.NewestGuard.request());
+
+    assertThat(
+            frames().stream().flatMap(frame -> LinkFrames.NewestGuard.in(frame.bytes()).stream()))
+        .containsExactly(new LinkFrames.NewestGuard(2));
+  }
+
   @Test
   void savedFlowsProveNoLinkToANewAgent() {
     rig.writeAsAStranger(List.of(FlowMod.add(SavedFlowsGuard.CLOSED)));

@@ -3,6 +3,7 @@ package dev.hitless.openflow.connection;
 import static dev.hitless.openflow.wire.Messages.FACTORY;
 
 import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.FlowAction;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.FlowMod;
 import dev.hitless.openflow.flow.FlowSink;
@@ -39,6 +40,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import org.projectfloodlight.openflow.protocol.OFAggregateStatsReply;
 import org.projectfloodlight.openflow.protocol.OFControllerRole;
@@ -148,6 +150,17 @@ public final class SwitchClient implements AutoCloseable {
         (out, xid) ->
             frames.forEach(
                 frame -> PacketCodec.writeOut(out, xid, List.of(frame.port()), frame.bytes())));
+  }
+
+  /** For each port, applies its action to an empty frame, as if that had come by the port. */
+  public CompletableFuture<Void> actAsIfReceived(
+      List<Integer> ports, IntFunction<FlowAction> actionAt) {
+    byte[] frame = new byte[Headers.ETHERNET_BYTES];
+    return confirm(
+        (out, xid) ->
+            ports.forEach(
+                port ->
+                    PacketCodec.writeOut(out, xid, port, List.of(actionAt.apply(port)), frame)));
   }
 
   /** Fails if the switch knows no packet-out. It sends nothing anywhere. */

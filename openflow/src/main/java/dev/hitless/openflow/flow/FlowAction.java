@@ -370,6 +370,21 @@ public sealed interface FlowAction {
     }
   }
 
+  /**
+   * Open vSwitch's extension: adds or renews an entry that expires after so many seconds. That
+   * outputs to the port by which this packet came.
+   *
+   * @param key the upper half of the metadata, which is all that the entry matches
+   */
+  record LearnOutput(int table, int priority, long cookie, int key, int seconds)
+      implements FlowAction {
+    @Override
+    public String toString() {
+      return "learn(table=%d,hard_timeout=%d,priority=%d,cookie=0x%x,metadata[32..63]=0x%x,output:in_port)"
+          .formatted(table, seconds, priority, cookie, key);
+    }
+  }
+
   record WriteMetadata(long value, long mask) implements FlowAction {
     @Override
     public String toString() {

@@ -131,6 +131,7 @@ final class ActionCodec {
         out.writeZero(UNUSED_BUNDLE_BYTES);
         ports.forEach(out::writeShort);
       }
+      case FlowAction.LearnOutput learn -> LearnCodec.write(out, learn);
       case FlowAction.Load load -> LoadCodec.write(out, load);
       case FlowAction.SampleConnection sample -> {
         SamplingCodec.write(out, sample);

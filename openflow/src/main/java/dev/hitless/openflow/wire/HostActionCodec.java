@@ -222,6 +222,7 @@ final class HostActionCodec {
           run.readableBytes() > MOVED_FIELD_AT && run.getInt(MOVED_FIELD_AT + 4) == NXM_IN_PORT
               ? new FlowAction.SetInPortFromSource()
               : null;
+      case LearnCodec.LEARN -> LearnCodec.guess(run);
       case CLEAR_CONNTRACK -> new FlowAction.ClearState();
       case CONNTRACK -> run.readableBytes() > ZONE_AT ? guessTrack(run) : null;
       case CLONE ->

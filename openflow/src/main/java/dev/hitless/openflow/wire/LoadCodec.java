@@ -13,11 +13,11 @@ final class LoadCodec {
   static final int BUNDLE_LOAD = 13;
 
   // The headers of fields: class, number and bytes.
-  private static final int NXM_IN_PORT = 2;
+  static final int NXM_IN_PORT = 2;
   private static final int NXM_ETH_DST = 1 << 9 | 6;
   private static final int NXM_ETH_SRC = 2 << 9 | 6;
   private static final int NXM_REG11 = 1 << 16 | 11 << 9 | 4;
-  private static final int OXM_METADATA = 0x8000 << 16 | 2 << 9 | 8;
+  static final int OXM_METADATA = 0x8000 << 16 | 2 << 9 | 8;
 
   /** The highest random weight, of a hash of addresses and of TCP's, UDP's or SCTP's ports. */
   private static final int HASH_OF_CONNECTION = 1 << 16 | 3;

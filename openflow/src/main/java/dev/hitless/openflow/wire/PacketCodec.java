@@ -11,23 +11,30 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** Packet-ins, and packet-outs whose only actions are outputs to numbered ports. */
+/** Packet-ins and packet-outs. One that is read may only output to numbered ports. */
 public final class PacketCodec {
   public static final int MAX_FRAME_BYTES = Messages.MAX_BYTES - 64;
 
   private static final int NO_BUFFER = -1;
   private static final int BY_ACTION = 1;
-  private static final int OUTPUT_BYTES = 16;
   private static final int MATCH_AT = 24;
   private static final int IN_PORT_HEADER = 0x8000_0004;
 
   private PacketCodec() {}
 
   public static void writeOut(ByteBuf out, int xid, List<Integer> ports, byte[] frame) {
+    List<FlowAction.Output> outputs = ports.stream().map(FlowAction.Output::new).toList();
+    writeOut(out, xid, FlowAction.Output.CONTROLLER, outputs, frame);
+  }
+
+  /** Applies those actions to the frame, as if it had come by that port. */
+  public static void writeOut(
+      ByteBuf out, int xid, int inPort, List<? extends FlowAction> actions, byte[] frame) {
     int start = Messages.begin(out, Messages.PACKET_OUT, xid);
-    out.writeInt(NO_BUFFER).writeInt(FlowAction.Output.CONTROLLER);
-    out.writeShort(ports.size() * OUTPUT_BYTES).writeZero(6);
-    ports.forEach(port -> ActionCodec.write(out, new FlowAction.Output(port)));
+    int lengthAt = out.writeInt(NO_BUFFER).writeInt(inPort).writerIndex();
+    int actionsAt = out.writeZero(8).writerIndex();
+    actions.forEach(action -> ActionCodec.write(out, action));
+    out.setShort(lengthAt, out.writerIndex() - actionsAt);
     Structures.end(out.writeBytes(frame), start);
   }
 

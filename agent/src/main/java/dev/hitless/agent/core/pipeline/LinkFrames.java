@@ -110,6 +110,30 @@ public final class LinkFrames {
     }
   }
 
+  /** The revision of the newest guard that the sending agent knows of; 0 if none. */
+  public record NewestGuard(long revision) {
+    private static final long ASKING = ASKER | 7L << Short.SIZE;
+    private static final long TELLING = ASKER | 8L << Short.SIZE;
+
+    public static byte[] request() {
+      return withSource(ASKING, question(0, Errand.NONE));
+    }
+
+    public static boolean isAskedFor(byte[] frame) {
+      return hasSource(ASKING, frame);
+    }
+
+    public byte[] frame() {
+      return withSource(TELLING, question(revision, Errand.NONE));
+    }
+
+    public static Optional<NewestGuard> in(byte[] frame) {
+      return hasSource(TELLING, frame)
+          ? Optional.of(new NewestGuard(Headers.read(frame, Headers.ETHERNET_BYTES, Long.BYTES)))
+          : Optional.empty();
+    }
+  }
+
   private LinkFrames() {}
 
   private static byte[] withSource(long source, byte[] frame) {

@@ -1,6 +1,7 @@
 package dev.hitless.agent.core.tables;
 
 import dev.hitless.agent.core.pipeline.CookiePages;
+import dev.hitless.agent.core.pipeline.LeaseEntries;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.SliceReader;
 import dev.hitless.openflow.flow.Flow;
@@ -77,7 +78,8 @@ public record PartitionDump(
 
           @Override
           public void foreign(ForeignFlow flow) {
-            if (part.holds(flow.table(), flow.cookie())) {
+            if (part.holds(flow.table(), flow.cookie())
+                && !LeaseEntries.isLearned(flow.table(), flow.cookie())) {
               foreign.add(flow);
             }
           }

@@ -43,6 +43,7 @@ final class BfdSessions {
 
   private final BridgeInterfaces interfaces;
   private volatile Effect.@Nullable RunBfd wanted;
+  private volatile boolean keepsTicks;
 
   BfdSessions(BridgeInterfaces interfaces) {
     this.interfaces = interfaces;
@@ -53,9 +54,29 @@ final class BfdSessions {
     onInterfacesChanged();
   }
 
+  void runTicks() {
+    keepsTicks = true;
+    onInterfacesChanged();
+  }
+
   void onInterfacesChanged() {
     if (wanted != null) {
       Thread.startVirtualThread(this::update);
+    }
+    if (keepsTicks) {
+      Thread.startVirtualThread(this::keepTicks);
+    }
+  }
+
+  private synchronized void keepTicks() {
+    try {
+      new TickPorts(interfaces).keep();
+    } catch (IOException e) {
+      log.warn(
+          "{} can't add the ports for its ticks, so a cable that is moved while its agent is down"
+              + " goes on carrying packets: {}",
+          interfaces.id(),
+          e.getMessage());
     }
   }
 
@@ -63,9 +84,12 @@ final class BfdSessions {
     Effect.RunBfd plan = Objects.requireNonNull(wanted);
     try {
       var changes = new ArrayList<Map<String, ?>>();
-      for (Ovsdb.Row row : interfaces.rows(List.of("name", "ofport", COLUMN))) {
+      for (Ovsdb.Row row : interfaces.rows(List.of("name", "ofport", "type", COLUMN))) {
         int number = row.optional("ofport").map(Integer::valueOf).orElse(0);
-        List<List<?>> mutations = mutationsFor(row.map(COLUMN), number, plan);
+        List<List<?>> mutations =
+            needsOurAddresses(row, number, plan)
+                ? readdressing()
+                : mutationsFor(row.map(COLUMN), number, plan);
         if (!mutations.isEmpty()) {
           changes.add(Ovsdb.mutate("Interface", Ovsdb.named(row.text("name")), mutations));
         }
@@ -79,6 +103,24 @@ final class BfdSessions {
           interfaces.id(),
           e.getMessage());
     }
+  }
+
+  /** A patch port's are those of an adoption, whose gate readdresses the packets instead. */
+  private static boolean needsOurAddresses(Ovsdb.Row row, int number, Effect.RunBfd plan) {
+    Map<String, String> has = row.map(COLUMN);
+    return plan.readdresses()
+        && plan.turned().contains(number)
+        && !row.text("type").equals("patch")
+        && !(has.getOrDefault(SENDS_TO, FAR_TABLES).equals(FAR_TABLES)
+            && has.getOrDefault(OWN_PACKETS, USUAL_DESTINATION).equals(USUAL_DESTINATION));
+  }
+
+  private static List<List<?>> readdressing() {
+    return List.of(
+        Ovsdb.delete(COLUMN, SENDS_TO),
+        Ovsdb.delete(COLUMN, OWN_PACKETS),
+        Ovsdb.insert(COLUMN, SENDS_TO, FAR_TABLES),
+        Ovsdb.insert(COLUMN, OWN_PACKETS, USUAL_DESTINATION));
   }
 
   private static List<List<?>> mutationsFor(

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.server.device.BridgeSettings.Flaw;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.agent.Cabling;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,7 @@ final class BridgeKeeper {
   private final List<Event> untold = new ArrayList<>();
   private @Nullable Consumer<Event> listener;
   private List<Flaw> known = List.of();
+  private Cabling.Restart restart = Cabling.Restart.NO_RESTART;
 
   BridgeKeeper(SwitchId id) {
     this.id = id;
@@ -38,6 +40,10 @@ final class BridgeKeeper {
   /** For one thread at a time. */
   void keep(BridgeSettings bridge) throws IOException {
     tellOfInterfaces();
+    if (restart != bridge.restart()) {
+      restart = bridge.restart();
+      tell(new Event.RestartAnnounced(restart));
+    }
     note(bridge.flaws());
     if (!bridge.flaws().isEmpty() && bridge.mayBeRepairedAs(id)) {
       bridge.repair();
@@ -65,12 +71,15 @@ final class BridgeKeeper {
     if (!flaws.equals(known)) {
       known = flaws;
       flaws.forEach(flaw -> log.error("Switch {} has been set up wrongly: {}", id, flaw.problem()));
-      var event = new Event.BridgeJudged(flaws.stream().map(Flaw::kind).distinct().toList());
-      if (listener == null) {
-        untold.add(event);
-      } else {
-        listener.accept(event);
-      }
+      tell(new Event.BridgeJudged(flaws.stream().map(Flaw::kind).distinct().toList()));
+    }
+  }
+
+  private synchronized void tell(Event event) {
+    if (listener == null) {
+      untold.add(event);
+    } else {
+      listener.accept(event);
     }
   }
 

@@ -2,15 +2,20 @@ package dev.hitless.agent.server.device;
 
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.server.device.Ovsdb.Row;
+import dev.hitless.openflow.frame.WallClock;
 import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.BridgeFlaw;
+import dev.hitless.wire.agent.Cabling;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * What Open vSwitch's database says about a bridge.
@@ -20,6 +25,7 @@ import java.util.function.Predicate;
  * @param servedAs the switch that an agent has served it as; empty if none has
  * @param inBand whether hidden flows may let a manager's or controller's traffic past all tables
  * @param restoreWait the value of {@code flow-restore-wait}; empty if it has none
+ * @param restart that hitless-restart-ovs has announced
  */
 record BridgeSettings(
     Ovsdb database,
@@ -29,13 +35,15 @@ record BridgeSettings(
     String servedAs,
     boolean inBand,
     List<Flaw> flaws,
-    String restoreWait) {
+    String restoreWait,
+    Cabling.Restart restart) {
 
   private static final String DATAPATH_ID = "datapath-id";
   private static final String DISABLE_IN_BAND = "disable-in-band";
   private static final String VLAN_LIMIT = "vlan-limit";
   private static final String KERNEL = "system@ovs-system";
   private static final String SERVED_AS = "hitless-switch";
+  private static final Pattern RESTART = Pattern.compile("(rules|routes)-until-([0-9]{1,18})");
 
   /**
    * A setting under which packets can pass the rules, or the rules can vanish.
@@ -95,7 +103,8 @@ record BridgeSettings(
         bridge.map("external_ids").getOrDefault(SERVED_AS, ""),
         !"true".equals(bridge.map("other_config").get(DISABLE_IN_BAND)),
         flaws,
-        restoreWaitIn(tables.get(3)));
+        restoreWaitIn(tables.get(3)),
+        restartOf(bridge));
   }
 
   boolean isInKernel() {
@@ -207,6 +216,19 @@ record BridgeSettings(
   /** By TRUE, hitless-restart-ovs says that the flows are back, and keeps Open vSwitch waiting. */
   boolean awaitsAgents() {
     return restoreWait.equals("TRUE");
+  }
+
+  /** The announcement has the second at which it ends, in case the command is killed. */
+  private static Cabling.Restart restartOf(Row bridge) {
+    Matcher announced =
+        RESTART.matcher(bridge.map("external_ids").getOrDefault("hitless-restart", ""));
+    if (!announced.matches()
+        || Long.parseLong(announced.group(2)) < TimeUnit.NANOSECONDS.toSeconds(WallClock.nanos())) {
+      return Cabling.Restart.NO_RESTART;
+    }
+    return announced.group(1).equals("rules")
+        ? Cabling.Restart.UNDER_RULES
+        : Cabling.Restart.ON_ROUTES;
   }
 
   private static String restoreWaitIn(List<Row> root) {

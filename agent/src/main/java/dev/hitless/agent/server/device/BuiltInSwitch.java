@@ -4,6 +4,8 @@ import static dev.hitless.agent.core.Event.CarriersCounted.count;
 
 import dev.hitless.agent.core.Event;
 import dev.hitless.openflow.connection.SwitchClient;
+import dev.hitless.openflow.flow.Role;
+import dev.hitless.openflow.flow.RoleState;
 import dev.hitless.policy.SwitchId;
 import java.util.HashMap;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +38,14 @@ final class BuiltInSwitch implements Vendor {
                   "{} keeps table {} at {} entries: {}", id, table, current, refusal.toString());
               return current;
             });
+  }
+
+  /** Its only trace of a master is the role's generation, which a restart forgets. */
+  @Override
+  public CompletableFuture<Boolean> mayHaveHadOtherMasterThan(long agent) {
+    return client
+        .requestRole(Role.NO_CHANGE, 0)
+        .thenApply(role -> role.generation() == RoleState.NO_GENERATION);
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.hitless.agent.core.pipeline.BundleSplitter;
 import dev.hitless.agent.core.pipeline.CookiePages;
 import dev.hitless.agent.core.pipeline.DropCause;
 import dev.hitless.agent.core.pipeline.Ipv6Fixtures;
+import dev.hitless.agent.core.pipeline.LeaseEntries;
 import dev.hitless.agent.core.pipeline.MarkEntry;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.PortEntries;
@@ -219,16 +220,28 @@ public final class Device implements AutoCloseable {
     vendor.countCarriers(listener);
   }
 
-  public CompletableFuture<Boolean> hadOtherMasterThan(long agent) {
-    return vendor.hadOtherMasterThan(agent);
+  public CompletableFuture<Boolean> mayHaveHadOtherMasterThan(long agent) {
+    return vendor.mayHaveHadOtherMasterThan(agent);
   }
 
-  public CompletableFuture<?> noteMaster(long agent) {
-    return vendor.noteMaster(agent);
+  public CompletableFuture<?> noteMaster(long agent, Consumer<Event> listener) {
+    return vendor.noteMaster(agent, listener);
   }
 
   public void runBfd(Effect.RunBfd plan) {
     vendor.runBfd(plan);
+  }
+
+  public boolean learnsEntries() {
+    return vendor instanceof OpenVswitch;
+  }
+
+  public void runTicks() {
+    vendor.runTicks();
+  }
+
+  public void renewLeases(List<Integer> ports) {
+    client.actAsIfReceived(ports, LeaseEntries::renewing);
   }
 
   public void send(List<PortFrame> frames) {

@@ -1,11 +1,13 @@
 package dev.hitless.agent.server.device;
 
+import dev.hitless.agent.core.Event;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +29,8 @@ final class MasterNote implements AutoCloseable {
     this.bridge = bridge;
   }
 
-  CompletableFuture<Boolean> namesOtherThan(long agent) {
+  /** Also if it names nobody, since a bridge that was made anew may have had any other agent. */
+  CompletableFuture<Boolean> doesNotName(long agent) {
     return transact(Ovsdb.select("Bridge", "name", IDS))
         .thenApply(
             rows -> {
@@ -37,12 +40,16 @@ final class MasterNote implements AutoCloseable {
                       .findAny()
                       .map(row -> row.map(IDS).get(KEY))
                       .orElse("");
-              return !found.isEmpty() && !found.equals(Long.toString(agent));
+              return !found.equals(Long.toString(agent));
             });
   }
 
-  /** An agent that has found its name writes nothing, so no pause lets it hide a successor's. */
-  CompletableFuture<?> name(long agent) {
+  /**
+   * An agent that has found its name writes nothing, so no pause lets it hide a successor's.
+   *
+   * @param listener hears a {@link Event.NoteOwed} if the write fails, and another once it is done
+   */
+  CompletableFuture<?> name(long agent, Consumer<Event> listener) {
     String name = Long.toString(agent);
     String before = found;
     List<List<?>> naming = List.of(Ovsdb.delete(IDS, KEY), Ovsdb.insert(IDS, KEY, name));
@@ -51,17 +58,19 @@ final class MasterNote implements AutoCloseable {
         : transact(Ovsdb.mutate("Bridge", Ovsdb.named(bridge.name()), naming))
             .exceptionally(
                 failure -> {
-                  // The predecessor is ousted by now, so to give up would leave the switch with no
-                  // agent.
+                  // The predecessor is ousted by now, so this agent must still watch the switch.
                   log.warn(
-                      "Can't note the agent of bridge {}: {}", bridge.name(), failure.getMessage());
-                  replaceLater(before, name);
+                      "Bridge {} takes no commits until Open vSwitch's database takes a write: {}",
+                      bridge.name(),
+                      failure.getMessage());
+                  listener.accept(new Event.NoteOwed(true));
+                  replaceLater(before, name, listener);
                   return List.of();
                 });
   }
 
   /** Or this agent would later take its predecessor for a successor. A third's name stays. */
-  private void replaceLater(String before, String name) {
+  private void replaceLater(String before, String name, Consumer<Event> listener) {
     List<List<?>> replacing =
         List.of(Ovsdb.delete(IDS, Ovsdb.pair(KEY, before)), Ovsdb.insert(IDS, KEY, name));
     CompletableFuture.delayedExecutor(RETRY_MS, TimeUnit.MILLISECONDS)
@@ -69,10 +78,13 @@ final class MasterNote implements AutoCloseable {
             () -> {
               if (!closed) {
                 transact(Ovsdb.mutate("Bridge", Ovsdb.named(bridge.name()), replacing))
-                    .exceptionally(
-                        _ -> {
-                          replaceLater(before, name);
-                          return List.of();
+                    .whenComplete(
+                        (_, failure) -> {
+                          if (failure == null) {
+                            listener.accept(new Event.NoteOwed(false));
+                          } else {
+                            replaceLater(before, name, listener);
+                          }
                         });
               }
             });

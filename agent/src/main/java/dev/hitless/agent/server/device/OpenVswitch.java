@@ -155,13 +155,13 @@ final class OpenVswitch implements Vendor {
   }
 
   @Override
-  public CompletableFuture<Boolean> hadOtherMasterThan(long agent) {
-    return master.namesOtherThan(agent);
+  public CompletableFuture<Boolean> mayHaveHadOtherMasterThan(long agent) {
+    return master.doesNotName(agent);
   }
 
   @Override
-  public CompletableFuture<?> noteMaster(long agent) {
-    return master.name(agent);
+  public CompletableFuture<?> noteMaster(long agent, Consumer<Event> listener) {
+    return master.name(agent, listener);
   }
 
   boolean hasKeptForwarding() {
@@ -189,6 +189,11 @@ final class OpenVswitch implements Vendor {
   @Override
   public void runBfd(Effect.RunBfd plan) {
     bfd.run(plan);
+  }
+
+  @Override
+  public void runTicks() {
+    bfd.runTicks();
   }
 
   @Override

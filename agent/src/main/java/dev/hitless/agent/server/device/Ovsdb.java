@@ -111,6 +111,16 @@ record Ovsdb(Path socket) {
     return Map.of("op", "mutate", "table", table, "where", where, "mutations", mutations);
   }
 
+  /** A transaction may insert one row in each table. */
+  static Map<String, ?> insertRow(String table, Map<String, ?> row) {
+    return Map.of("op", "insert", "table", table, "row", row, "uuid-name", table);
+  }
+
+  /** A reference to the row that the same transaction inserts there. */
+  static List<?> newRowOf(String table) {
+    return List.of("named-uuid", table);
+  }
+
   static List<?> named(String name) {
     return List.of(List.of("name", "==", name));
   }

@@ -63,14 +63,11 @@ interface Vendor extends AutoCloseable {
   /** The listener hears the {@link Event.CarriersCounted} from now on, on any thread. */
   void countCarriers(Consumer<Event> listener);
 
-  /**
-   * Whether the last agent to {@link #noteMaster} was another. False if the switch keeps no note.
-   */
-  default CompletableFuture<Boolean> hadOtherMasterThan(long agent) {
-    return CompletableFuture.completedFuture(false);
-  }
+  /** False only if the switch shows that no other agent has served it since that one. */
+  CompletableFuture<Boolean> mayHaveHadOtherMasterThan(long agent);
 
-  default CompletableFuture<?> noteMaster(long agent) {
+  /** The listener hears of a {@link Event.NoteOwed}, on any thread. */
+  default CompletableFuture<?> noteMaster(long agent, Consumer<Event> listener) {
     return CompletableFuture.completedFuture(null);
   }
 
@@ -87,6 +84,9 @@ interface Vendor extends AutoCloseable {
 
   /** Returns at once. */
   default void runBfd(Effect.RunBfd plan) {}
+
+  /** Returns at once. */
+  default void runTicks() {}
 
   @Override
   void close();

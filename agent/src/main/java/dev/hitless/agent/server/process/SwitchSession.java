@@ -215,6 +215,9 @@ final class SwitchSession {
       handle(new Event.KeptForwarding());
     }
     handle(new Event.CarriesIpv6(device.ipv6Fixtures()));
+    if (device.learnsEntries()) {
+      handle(new Event.LearnsEntries());
+    }
     if (device.cachesFlows()) {
       handle(new Event.CachesFlows());
     }
@@ -316,6 +319,8 @@ final class SwitchSession {
           controllerConnections.send(stream, reports);
       case Effect.TellSuccessor(var copy) -> wantedCopy.complete(copy);
       case Effect.RunBfd plan -> device.runBfd(plan);
+      case Effect.RunTicks _ -> device.runTicks();
+      case Effect.RenewLeases(List<Integer> ports) -> device.renewLeases(ports);
       case Effect.SendFrames(List<PortFrame> frames) -> device.send(frames);
       case Effect.EndStream(long stream, String why) -> {
         log.debug("{} ends a stream: {}", assignment.id(), why);
@@ -345,10 +350,13 @@ final class SwitchSession {
       case Effect.ReadDisk _ ->
           onDisk(fence::read)
               .thenCombine(
-                  device.hadOtherMasterThan(fence.agentName()), SwitchSession::withSwitchsWord);
+                  device.mayHaveHadOtherMasterThan(fence.agentName()),
+                  SwitchSession::withSwitchsWord);
       case Effect.TakeOverDisk _ ->
           onDisk(fence::takeOver)
-              .thenCombine(device.noteMaster(fence.agentName()), (disk, _) -> disk);
+              .thenCombine(
+                  device.noteMaster(fence.agentName(), event -> loop.execute(() -> handle(event))),
+                  (disk, _) -> disk);
       case Effect.StoreGeneration(long generation) ->
           onDisk(() -> fence.storeGeneration(generation));
       case Effect.ReplaceEpoch(Epoch stray, Epoch next) ->

@@ -134,18 +134,22 @@ class AgentServerTest {
     assertThat(site.witnessed()).contains("accepted 3 1 0 0 0");
   }
 
+  /** The built-in switch keeps no note of its last agent, so any other may have served it since. */
   @Test
-  void aRebootEndsTheStreamsAndIsFollowedByTheOldRulesAndANewHello() throws Exception {
+  void aRebootEndsTheStreamsAndIsFollowedByANewHelloWithNothingPutBack() throws Exception {
     site.startAgent(openflow);
     Peer before = site.surveyed(1, CAPACITY);
+    Surveyed empty = before.ask(survey(1, CAPACITY)).join().getSurveyed();
     before.ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
     Surveyed held = before.ask(survey(1, CAPACITY)).join().getSurveyed();
     switches.execute(new Command.OnSwitch(Command.SwitchVerb.POWER_OFF, Site.ID.value())).join();
     before.ended.join();
     switches.execute(new Command.OnSwitch(Command.SwitchVerb.POWER_ON, Site.ID.value())).join();
 
-    assertThat(site.nextHello().ask(survey(1, CAPACITY)).join().getSurveyed()).isEqualTo(held);
-    assertThat(site.witnessed()).contains("repaired 6");
+    Peer after = site.nextHello();
+    assertThat(after.ask(survey(1, CAPACITY)).join().getSurveyed()).isEqualTo(empty);
+    after.ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
+    assertThat(after.ask(survey(1, CAPACITY)).join().getSurveyed()).isEqualTo(held);
   }
 
   /** On such a switch an agent waits for no paused controller, since it demotes nobody. */

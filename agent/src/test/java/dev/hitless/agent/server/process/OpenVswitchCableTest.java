@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.agent.Examples;
 import dev.hitless.agent.server.metrics.MetricsServer;
 import dev.hitless.agent.server.process.FakeController.Peer;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.ovs.PrivateOvs;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.RouteTable;
@@ -13,6 +12,7 @@ import dev.hitless.policy.Slice;
 import dev.hitless.protocol.LinkFaults;
 import dev.hitless.protocol.RouteOrders;
 import dev.hitless.wire.agent.Cable;
+import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.agent.Echo;
 import dev.hitless.wire.agent.LinkFinding;
 import dev.hitless.wire.agent.LinkFinding.State;
@@ -33,6 +33,8 @@ import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One bridge, whose fabric has links from port 49 to 50 and from 51 to 52. */
 @Timeout(300)
@@ -77,14 +79,9 @@ class OpenVswitchCableTest {
 
       ovs.vsctl("del-port", "p49");
       ovs.addPorts(List.of(49), Map.of());
-      String unwatched = fateOfAPacket(ovs);
       site.startAgent(ovs.openflow());
 
       Awaitility.await().atMost(Site.PATIENCE).until(() -> fateOfAPacket(ovs).endsWith("drop"));
-      KnownBug.shows(
-          "3-E1",
-          "with no agent",
-          () -> assertThat(unwatched).as("with no agent").endsWith("drop"));
     }
   }
 
@@ -105,6 +102,28 @@ class OpenVswitchCableTest {
       ofctl(ovs, "mod-port", "50", "receive");
       ovs.vsctl("remove", "Open_vSwitch", ".", "other_config", "flow-restore-wait");
       Awaitility.await().atMost(Site.PATIENCE).until(() -> !fateOfAPacket(ovs).endsWith("drop"));
+    }
+  }
+
+  @Test
+  void theControllersHearOfAnAnnouncedRestartUntilItsTimeIsUp(@TempDir Path folder)
+      throws Exception {
+    try (var site = new Site(folder)) {
+      PrivateOvs ovs = site.own(PrivateOvs.start(folder));
+      sendOverAProvenLink(site, ovs, folder).stop(Site.ID);
+      ovs.vsctl("set", "bridge", "br0", "external_ids:hitless-restart=rules-until-99999999999");
+
+      site.startAgent(ovs.openflow());
+      Peer peer = site.nextHello();
+      assertThat(peer.hello.getCabling().getRestart()).isEqualTo(Cabling.Restart.UNDER_RULES);
+
+      ovs.vsctl("set", "bridge", "br0", "external_ids:hitless-restart=rules-until-1");
+      var echo = Order.newBuilder().setEcho(Echo.newBuilder().setWithLinks(true));
+      Awaitility.await()
+          .atMost(Site.PATIENCE)
+          .until(
+              () -> peer.ask(echo).join().getEchoed().getCabling().getRestart(),
+              Cabling.Restart.NO_RESTART::equals);
     }
   }
 
@@ -191,11 +210,17 @@ class OpenVswitchCableTest {
     }
   }
 
-  @Test
-  void aSwitchWithNoRoutesKeepsItsNeighboursBfdDown(@TempDir Path folder) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSwitchWithNoRoutesKeepsItsNeighboursBfdDown(boolean hasOwnAddresses, @TempDir Path folder)
+      throws Exception {
     try (var site = new Site(folder)) {
       PrivateOvs ovs = site.own(PrivateOvs.start(folder));
       cableWithBfd(ovs, folder);
+      String own = "_dst_mac=\"00:23:20:00:68:69\"";
+      for (String name : hasOwnAddresses ? List.of("p49", "p50") : List.<String>of()) {
+        ovs.vsctl("set", "interface", name, "bfd:bfd_local" + own, "bfd:bfd_remote" + own);
+      }
       Order.Builder survey = survey();
       survey.getSurveyBuilder().setTurnsBfd(true);
       try (var before = new Site(Files.createDirectory(folder.resolve("before")))) {
@@ -203,9 +228,11 @@ class OpenVswitchCableTest {
         Peer peer = before.nextHello();
         peer.ask(survey).join();
         peer.ask(routes(false)).join();
-        Awaitility.await()
-            .atMost(Site.PATIENCE)
-            .until(() -> ovs.vsctl("get", "interface", "p50", "bfd").contains("bfd_local_dst_mac"));
+        for (String name : List.of("p49", "p50")) {
+          Awaitility.await()
+              .atMost(Site.PATIENCE)
+              .until(() -> ovs.vsctl("get", "interface", name, "bfd").contains("20:00:68:01"));
+        }
         awaitSession(ovs, "Forwarding: true");
       }
 
@@ -227,36 +254,7 @@ class OpenVswitchCableTest {
     }
   }
 
-  @Test
-  void soDoesOneWhoseSessionsHaveAddressesOfTheirOwn(@TempDir Path folder) throws Exception {
-    try (var site = new Site(folder)) {
-      PrivateOvs ovs = site.own(PrivateOvs.start(folder));
-      cableWithBfd(ovs, folder);
-      String own = "_dst_mac=\"00:23:20:00:68:69\"";
-      for (String name : List.of("p49", "p50")) {
-        ovs.vsctl("set", "interface", name, "bfd:bfd_local" + own, "bfd:bfd_remote" + own);
-      }
-      Order.Builder survey = survey();
-      survey.getSurveyBuilder().setTurnsBfd(true);
-      site.startAgent(ovs.openflow());
-      Peer peer = site.nextHello();
-      peer.ask(survey).join();
-      await(peer, State.RIGHT);
-      peer.ask(routes(true)).join();
-
-      String session =
-          Awaitility.await()
-              .atMost(Site.PATIENCE)
-              .until(
-                  () -> ovs.appctl("bfd/show", "p49"),
-                  said -> said.contains("Local Session State: up"));
-
-      KnownBug.shows(
-          "3-J7", "Forwarding: true", () -> assertThat(session).contains("Forwarding: false"));
-    }
-  }
-
-  private static void ofctl(PrivateOvs ovs, String command, String... arguments) throws Exception {
+  static void ofctl(PrivateOvs ovs, String command, String... arguments) throws Exception {
     var ofctl = new ProcessBuilder("ovs-ofctl", "-OOpenFlow14", command, ovs.openflow().toString());
     ofctl.command().addAll(List.of(arguments));
     assertThat(ofctl.start().waitFor()).isZero();

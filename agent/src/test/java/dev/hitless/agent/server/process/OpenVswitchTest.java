@@ -65,6 +65,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(300)
 class OpenVswitchTest {
@@ -794,8 +796,10 @@ class OpenVswitchTest {
                 .doesNotContainValue("Datapath actions: drop"));
   }
 
-  @Test
-  void anAgentThatWasCutOffPutsNothingBackAfterASuccessorWithAnotherFolder() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAgentThatWasCutOffPutsNothingBackAfterASuccessorWithAnotherFolder(boolean noteIsLost)
+      throws Exception {
     Path socket = folder.resolve(PrivateOvs.BRIDGE + ".mgmt");
     Path way = Files.createSymbolicLink(folder.resolve("way"), socket);
     site.startAgent(new Endpoint.Unix(way));
@@ -806,6 +810,9 @@ class OpenVswitchTest {
     try (var other = new Site(Files.createDirectory(folder.resolve("other")))) {
       other.startAgent(ovs.openflow());
       other.surveyed(1, CAPACITY).ask(write(1, 7, settled(2, forwarding(1, 2)))).join();
+    }
+    if (noteIsLost) {
+      ovs.vsctl("remove", "bridge", PrivateOvs.BRIDGE, "external_ids", "hitless-agent");
     }
     ovs.powerOff();
     ovs.powerOn();

@@ -130,6 +130,9 @@ public final class FinalTables implements FlowSink {
 
   @Override
   public void foreign(ForeignFlow flow) {
+    if (Flows.isLease(flow)) {
+      return;
+    }
     slices.computeIfAbsent((int) flow.cookie(), _ -> new Slice()).stray++;
   }
 

@@ -16,6 +16,7 @@ import dev.hitless.openflow.flow.FlowAction.GotoTable;
 import dev.hitless.openflow.flow.FlowAction.Output;
 import dev.hitless.openflow.flow.FlowAction.SetField;
 import dev.hitless.openflow.flow.FlowAction.WriteMetadata;
+import dev.hitless.openflow.flow.ForeignFlow;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
@@ -69,6 +70,14 @@ public final class Flows {
     return flow.table() == PORTS
         && (address == BfdAddresses.SENT || address == BfdAddresses.TURNED)
         && flow.actions().contains(new Output(Output.IN_PORT));
+  }
+
+  /** Open vSwitch learns two such entries for each link. They expire, as no tenant's does. */
+  static boolean isLease(ForeignFlow flow) {
+    long kind = flow.cookie() >>> 48;
+    return flow.table() == EGRESS
+        && (int) flow.cookie() == NOBODY
+        && (kind == 0x1ea5 || kind == 0x1ea6);
   }
 
   /** The ledger's mark is kept in the actions of an entry for packets to port 0, which none is. */

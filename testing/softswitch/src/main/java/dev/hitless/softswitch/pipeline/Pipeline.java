@@ -126,6 +126,7 @@ public final class Pipeline {
           packet.set(Field.IN_PORT, port);
         }
         case FlowAction.Meter _, FlowAction.Note _ -> {}
+        case FlowAction.LearnOutput _ -> throw new IllegalStateException("no table takes it");
         case FlowAction.SetInPortFromSource _ -> {
           inPort = (int) (packet.headers().get(Field.ETH_SRC) & Field.IN_PORT.fullMask());
           packet.set(Field.IN_PORT, inPort);

@@ -90,6 +90,7 @@ final class ActionLists {
             case FlowAction.SetInPortFromSource _ -> prepend(SET_IN_PORT_FROM_SOURCE, 0, list);
             case FlowAction.ResubmitCopy(int reg2, int table) ->
                 prepend(RESUBMIT_COPY, (long) reg2 << Integer.SIZE | table, list);
+            case FlowAction.LearnOutput _ -> throw new IllegalArgumentException("it can't learn");
             case FlowAction.Meter(int id) -> prepend(METER, id, list);
             case FlowAction.ToController(int meter) -> prepend(TO_CONTROLLER, meter, list);
             case FlowAction.AnswerSolicitation(boolean advertises) ->

@@ -87,6 +87,7 @@ public final class Validation {
         }
         case FlowAction.ResubmitCopy(_, int next) ->
             OpenFlowError.BAD_ACTION.unless(FlowTables.exists(next));
+        case FlowAction.LearnOutput _ -> throw OpenFlowError.BAD_ACTION.exception();
         case FlowAction.Meter _ -> OpenFlowError.REPEATED_INSTRUCTION.unless(i == 0);
         case FlowAction.Note(List<Long> words) -> {
           noted += words.size();
