@@ -54,3 +54,19 @@ Nine of those from 88400001 on failed. One is above, and two were [a bug](link-c
 | 90500206, 90501912, 90515223 | `SETTLES` | The last commit came under 12 s before the limit, so its version was still in its grace. That is the backlog of 5300359 |
 | 90509476 | `SETTLES` | A commit had no outcome 30 s after the faults. Not traced |
 | 90514896 | `SETTLES` | A version was not collected early beside a switch that stood still. That may be K37, and is not traced |
+
+## The thirteen, settled
+
+None was a fault of the product. With only the simulation's classes replaced, each of the thirteen passes on `6bacc579`.
+
+| seeds | the judge's mistake | the new judge, and what it still catches |
+|---|---|---|
+| 90501308, 90519328, 90519354, 90509672, 90518496 | It wanted an entry back that the last survey had made needless: the one that waits for the guards, a removed guard, or those of a removed link | `DriftWatch` sees each survey as it is delivered. It excuses only a missing entry that this survey no longer asks for, and never a stray |
+| 90505590 | A list of slices waited behind a held write, and was dated by the last wait for the flow cache | A list is dated as a survey is: never before it came, nor before the overtaken wait |
+| 90509466, 90509964 | A flip reached the tables before the next epoch was accepted, but its wait for the cache began afterwards, and dated it | A write whose own stamp is its tenant's last change in the tables is dated by that change. One that changes the tables after the next epoch is dated after it, as before |
+| 90514896 | The trial stalled a switch 131 ms after shard 0 had moved, when waiting is right (K37) | The trial first lets the shards settle |
+| 90500206, 90501912, 90515223 | A commit was made under 12 s before the limit, and its old version had to be gone before its grace period was over | If every call has its answer at the limit, the cluster has until 15 s after its last commit |
+| 90509476 | The faults left the fabric split, and each of 24 queued commits rightly waited 10 s for a route | A storm that leaves 20 calls or more open may take longer, for as long as one is answered every 11 s, and for two minutes at most |
+
+The last two rows do lengthen the limit, for those cases alone and only after the storm. The earlier limit asked for what the product must not do: to cut a grace period short, or to refuse a commit before its deadline.
+A short queue must still be answered in 30 s. We did not put the fabric back before the limit begins, which would also have passed 90509476, since nothing would then show that a split fabric comes to rest.

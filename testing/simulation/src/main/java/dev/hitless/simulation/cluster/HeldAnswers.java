@@ -40,7 +40,7 @@ final class HeldAnswers {
         ownChangeMicros.put(before, flipped);
       }
     }
-    if (order.hasWrite() || order.hasSurvey()) {
+    if (order.hasWrite() || order.hasSurvey() || order.hasListSlices()) {
       receivedMicros.put(order, nowMicros);
     }
   }
@@ -74,6 +74,12 @@ final class HeldAnswers {
   long decidedMicros(Order order, long latestMicros) {
     Long received = receivedMicros.remove(order);
     Long own = ownChangeMicros.remove(order);
+    Long flipped = flippedMicros.remove(order);
+    if (flipped != null
+        && flipped.equals(changedMicrosByTenant.get(order.getWrite().getTenant()))) {
+      // Its flip is the last that the tables saw of its tenant, however late the wait began.
+      return Math.min(flipped, latestMicros);
+    }
     Long overtaken = overtakenByBeginning.get(latestMicros);
     if (received == null || overtaken == null) {
       return latestMicros;

@@ -14,9 +14,26 @@ import java.util.Optional;
 /** Waits until nobody has anything left to do. */
 record Settling(Cluster cluster, Referee referee, Operators operators) {
   private static final long LIMIT_MICROS = 30 * SECOND;
+  private static final long LONGEST_BACKLOG_MICROS = 120 * SECOND;
 
   void await(String occasion) {
     await(occasion, LIMIT_MICROS);
+  }
+
+  /** As {@link #await}, but the storm's {@link Backlog} may go on while it keeps moving. */
+  void awaitAfterTheStorm() {
+    var backlog = new Backlog(cluster.engine(), referee, operators);
+    long limitMicros = cluster.engine().nowMicros() + LIMIT_MICROS;
+    cluster
+        .engine()
+        .runUntil(
+            () -> {
+              backlog.observe();
+              return unfinished().isEmpty()
+                  || (cluster.engine().nowMicros() >= limitMicros && !backlog.isBeingWorkedOff());
+            },
+            LONGEST_BACKLOG_MICROS);
+    await("after the time for the storm's backlog", 0);
   }
 
   void await(String occasion, long limitMicros) {

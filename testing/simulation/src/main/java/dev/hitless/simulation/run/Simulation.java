@@ -182,7 +182,7 @@ public final class Simulation {
     trial.playFirstUse();
     new Traffic(cluster, referee).start();
     RestoreWatch.Backup backup = storm();
-    settling.await("after the faults stopped");
+    settling.awaitAfterTheStorm();
     administrator.putWholeFabric();
     operators.lookUpEveryCommit();
     settling.await("after every switch was put back in the fabric");
@@ -216,7 +216,7 @@ public final class Simulation {
         () -> engine.nowMicros() < endMicros && cluster.isStormy(),
         () -> cluster.sites().forEach(SwitchNode::startAgent));
     storm();
-    new Settling(cluster, referee, operators).await("after the faults stopped");
+    new Settling(cluster, referee, operators).awaitAfterTheStorm();
     cluster.controllers().forEach(ControllerNode::crash);
   }
 
@@ -245,7 +245,7 @@ public final class Simulation {
     new Traffic(cluster, referee).start();
     trial.rebootDuringTheStorm();
     storm();
-    settling.await("after the faults stopped");
+    settling.awaitAfterTheStorm();
     administrator.putWholeFabric();
     operators.lookUpEveryCommit();
     settling.await("after every switch was put back in the fabric");
@@ -263,7 +263,7 @@ public final class Simulation {
     new Traffic(cluster, referee).start();
     RestoreWatch.Backup backup = storm();
     var settling = new Settling(cluster, referee, operators);
-    settling.await("after the faults stopped");
+    settling.awaitAfterTheStorm();
     administrator.putWholeFabric();
     operators.lookUpEveryCommit();
     settling.await("after every switch was put back in the fabric");

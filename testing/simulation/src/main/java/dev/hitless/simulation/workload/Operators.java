@@ -278,6 +278,10 @@ public final class Operators {
     commits.forEach(call -> insisting.add(converse(question(call, Call.Kind.LOOKUP)).insist()));
   }
 
+  public int unansweredCount() {
+    return (int) insisting.stream().filter(conversation -> conversation.answer().isEmpty()).count();
+  }
+
   public Optional<Conversation> anyUnanswered() {
     insisting.removeIf(conversation -> conversation.answer().isPresent());
     return insisting.stream().findFirst();

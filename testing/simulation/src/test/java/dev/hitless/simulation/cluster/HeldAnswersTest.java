@@ -46,6 +46,23 @@ class HeldAnswersTest {
     assertThat(dateAfterTheNextOwnersFlip()).isGreaterThan(NEXT_EPOCH);
   }
 
+  @Test
+  void aFlipIsDatedByItselfThoughItsWaitBeganAfterTheNextEpoch() {
+    answers.onOrder(old, 20);
+    answers.onAdded(stamp(2), 30);
+
+    assertThat(answers.decidedMicros(old, LAST_WAIT)).isEqualTo(30);
+  }
+
+  @Test
+  void butNotIfItsTenantChangedAgainAfterThatEpoch() {
+    answers.onOrder(old, 20);
+    answers.onAdded(stamp(2), 30);
+    answers.onChanged(stamp(1), 50);
+
+    assertThat(answers.decidedMicros(old, LAST_WAIT)).isGreaterThan(NEXT_EPOCH);
+  }
+
   private long dateAfterTheNextOwnersFlip() {
     answers.onOrder(flip(2, 3), NEXT_EPOCH);
     answers.onAdded(stamp(3), 50);
