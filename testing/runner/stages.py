@@ -42,6 +42,7 @@ def _words(line: str) -> Callable[[Path], list[str]]:
 PREPARATION = [
     Job("packages", "packages", _words("scripts/install-test-packages"), after=()),
     Job("build", "build", _words("scripts/build --tests"), cores=8, memory_gib=4, after=("packages",)),
+    Job("releases", "releases", _words("scripts/build-releases"), cores=8, memory_gib=4, after=("packages",)),
 ]
 
 STATIC = [
@@ -75,11 +76,16 @@ def _cores() -> list[Job]:
     return jobs
 
 
+def _needed_by(test: junit.TestClass) -> tuple[str, ...]:
+    return ("build", "releases") if re.search(r"\bEarlierRelease\b", test.source.read_text()) else ("build",)
+
+
 def of_class(test: junit.TestClass, filters: list[str], suffix: str = "") -> Job:
     if test.name.endswith("IT"):
         lab = junit.job("labs", test.name + suffix, [test], filters, cores=LAB_CORES, memory_gib=LAB_GIB)
-        return replace(lab, runs_alone=test.name in ALONE)
-    return junit.job("unit", f"{test.module.name}.{test.name}{suffix}", [test], filters)
+        return replace(lab, runs_alone=test.name in ALONE, after=_needed_by(test))
+    unit = junit.job("unit", f"{test.module.name}.{test.name}{suffix}", [test], filters)
+    return replace(unit, after=_needed_by(test))
 
 
 def _simulation(test: junit.TestClass, name: str, filters: list[str], flags: list[str]) -> Job:

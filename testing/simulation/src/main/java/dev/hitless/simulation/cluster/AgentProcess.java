@@ -56,7 +56,7 @@ public final class AgentProcess {
     this.switchNode = switchNode;
     this.number = number;
     paused = new Trouble(engine);
-    rereads = engine.dice().percent(50);
+    rereads = engine.networkDice().percent(50);
     relays = new RelayChoice(nowMs());
     core = new Agent(claimed);
     connection = new SwitchConnection(cluster, this, switchNode.roles());
@@ -96,7 +96,8 @@ public final class AgentProcess {
     engine.note(this, () -> "starts");
     startCore();
     engine.after(MILLISECOND, this::tick);
-    engine.repeat(() -> engine.dice().between(20, 180) * MILLISECOND, () -> alive, this::tick);
+    engine.repeat(
+        () -> engine.networkDice().between(20, 180) * MILLISECOND, () -> alive, this::tick);
     engine.repeat(() -> Event.Checked.PERIOD_MS * MILLISECOND, () -> alive, this::check);
   }
 
@@ -118,7 +119,7 @@ public final class AgentProcess {
     if (switchNode.handsOver()) {
       perform(core.on(new Event.HasPredecessor()), engine.nowMicros());
     }
-    perform(core.start(switchNode.datapath(), engine.dice().anyLong()), engine.nowMicros());
+    perform(core.start(switchNode.datapath(), engine.networkDice().anyLong()), engine.nowMicros());
   }
 
   /** Like its socket, it serves one at a time. The answer may never come. */
@@ -172,7 +173,7 @@ public final class AgentProcess {
     streams.keySet().stream()
         .filter(stream -> stream.controllerNode() == controller)
         .forEach(stream -> stream.stalled().lastFor(micros));
-    engine.after(engine.dice().spread(1, micros), () -> dial(controller));
+    engine.after(engine.networkDice().spread(1, micros), () -> dial(controller));
   }
 
   public void reconnect() {

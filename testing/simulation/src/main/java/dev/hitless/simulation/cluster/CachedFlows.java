@@ -50,7 +50,7 @@ public final class CachedFlows {
     this.cluster = cluster;
     this.switchNode = switchNode;
     engine = cluster.engine();
-    exists = engine.dice().percent(40);
+    exists = engine.networkDice().percent(40);
   }
 
   boolean exists() {
@@ -108,9 +108,9 @@ public final class CachedFlows {
   /** Some time later, all that is stale now has gone. */
   void revise(Runnable then) {
     long beganMicros = engine.nowMicros();
-    boolean slow = cluster.isStormy() && engine.dice().percent(5);
+    boolean slow = cluster.isStormy() && engine.networkDice().percent(5);
     engine.after(
-        engine.dice().spread(MILLISECOND, (slow ? 300 : 20) * MILLISECOND),
+        engine.networkDice().spread(MILLISECOND, (slow ? 300 : 20) * MILLISECOND),
         () -> {
           stale.removeIf(entry -> entry.sinceMicros() <= beganMicros);
           then.run();

@@ -39,7 +39,7 @@ public final class Cluster {
     members.addAll(controllers);
     scenario.cabling().switches().forEach(plan -> sites.add(new SwitchNode(this, plan)));
     troubled = sites.getFirst();
-    log = new StandInLog(this, engine.dice().oneOf(controllers));
+    log = new StandInLog(this, engine.networkDice().oneOf(controllers));
   }
 
   public void start() {
@@ -115,7 +115,7 @@ public final class Cluster {
 
   /** Often the switch that a fault struck last, since trouble and remedies gather in one place. */
   public SwitchNode anyTroubledSwitch() {
-    return engine.dice().percent(60) ? troubled : engine.dice().oneOf(sites);
+    return engine.networkDice().percent(60) ? troubled : engine.networkDice().oneOf(sites);
   }
 
   public void markTroubled(SwitchNode switchNode) {

@@ -63,17 +63,17 @@ public final class ControllerProcess {
     core =
         new Controller(
             node.id(),
-            engine.dice().anyLong(),
-            new DigestKey(engine.dice().anyLong(), engine.dice().anyLong()),
+            engine.networkDice().anyLong(),
+            new DigestKey(engine.networkDice().anyLong(), engine.networkDice().anyLong()),
             cluster.scenario().coreSettings());
     stuck = new Trouble(engine);
     lane = new SimulatedLane(cluster, this);
     replica = new StandInReplica(cluster, node, disk, stuck, this::deliver);
     requests = new Pipe(engine, cluster.network()::latencyMicros, this::isRunning);
-    int skewMs = cluster.isStormy() ? engine.dice().oneOf(0, 20, 3_000) : 0;
-    clockAtZeroMs = WALL_CLOCK_MS + engine.dice().between(-skewMs, skewMs);
+    int skewMs = cluster.isStormy() ? engine.networkDice().oneOf(0, 20, 3_000) : 0;
+    clockAtZeroMs = WALL_CLOCK_MS + engine.networkDice().between(-skewMs, skewMs);
     cluster.observer().clockSkewed(Math.abs(clockAtZeroMs - WALL_CLOCK_MS));
-    stopwatchAtZeroMs = 1_000_000_000L + engine.dice().between(0, 1_000_000_000);
+    stopwatchAtZeroMs = 1_000_000_000L + engine.networkDice().between(0, 1_000_000_000);
   }
 
   public Controller core() {
@@ -170,7 +170,7 @@ public final class ControllerProcess {
     core.on(event, nowMs());
     if (!flushDue) {
       flushDue = true;
-      engine.after(engine.dice().between(0, 300), this::flush);
+      engine.after(engine.networkDice().between(0, 300), this::flush);
     }
   }
 
@@ -242,9 +242,9 @@ public final class ControllerProcess {
   /** Jobs end in any order, and some take long enough for their tenant or the fabric to change. */
   private void compute(Effect.Compute job) {
     boolean isSlow =
-        cluster.isStormy() && !cluster.scenario().isCalm() && engine.dice().percent(10);
+        cluster.isStormy() && !cluster.scenario().isCalm() && engine.networkDice().percent(10);
     engine.after(
-        engine.dice().between(0, isSlow ? 400_000 : 2_000),
+        engine.networkDice().between(0, isSlow ? 400_000 : 2_000),
         () -> {
           if (alive) {
             hear(job.run());

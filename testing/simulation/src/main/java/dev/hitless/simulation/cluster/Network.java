@@ -45,22 +45,22 @@ public final class Network {
 
   long latencyMicros(Host from, Host to) {
     boolean slow = from.slow().isOn() || to.slow().isOn();
-    return latencyMicros() + (slow ? engine.dice().spread(20 * MILLISECOND, SECOND) : 0);
+    return latencyMicros() + (slow ? engine.networkDice().spread(20 * MILLISECOND, SECOND) : 0);
   }
 
   public long latencyMicros() {
     return hiccups()
-        ? engine.dice().spread(10 * MILLISECOND, SECOND)
-        : engine.dice().between(50, (int) weather.latencyMicros());
+        ? engine.networkDice().spread(10 * MILLISECOND, SECOND)
+        : engine.networkDice().between(50, (int) weather.latencyMicros());
   }
 
   boolean hiccups() {
-    return engine.dice().percent(weather.hiccupPercent());
+    return engine.networkDice().percent(weather.hiccupPercent());
   }
 
   /** How many copies of a message arrive, where it may be lost or repeated. */
   public int copies() {
-    int roll = engine.dice().between(0, 99);
+    int roll = engine.networkDice().between(0, 99);
     return roll < weather.lossPercent() ? 0 : roll < 2 * weather.lossPercent() ? 2 : 1;
   }
 }

@@ -49,7 +49,7 @@ public final class SimulatedLane {
   /** The others see its connections close, unless its whole machine went. */
   void stop() {
     arrivals.close();
-    if (engine.dice().percent(50)) {
+    if (engine.networkDice().percent(50)) {
       broadcast(lane -> lane.monitor.onGone(node.id(), nowMs()));
     }
   }

@@ -36,7 +36,8 @@ public final class StandInLog {
     this.network = cluster.network();
     this.leader = firstLeader;
     echoing = new Trouble(engine);
-    engine.repeat(() -> engine.dice().between(50, 600) * MILLISECOND, () -> true, this::keepLeader);
+    engine.repeat(
+        () -> engine.networkDice().between(50, 600) * MILLISECOND, () -> true, this::keepLeader);
   }
 
   /** The cluster will look as if an earlier release had founded it. */
@@ -98,7 +99,7 @@ public final class StandInLog {
   public void elect() {
     List<ControllerNode> able = cluster.members().stream().filter(this::hasMajority).toList();
     if (!able.isEmpty()) {
-      leader = engine.dice().oneOf(able);
+      leader = engine.networkDice().oneOf(able);
       engine.note("ledger", () -> leader + " leads");
     }
   }
@@ -111,7 +112,7 @@ public final class StandInLog {
             .filter(each -> hasMajority(each) && network.carries(leader.host(), each.host()))
             .toList();
     if (!fit.isEmpty()) {
-      leader = engine.dice().oneOf(fit);
+      leader = engine.networkDice().oneOf(fit);
       engine.reach(RarePath.UNFIT_LEADER_MADE_WAY);
       engine.note("ledger", () -> leader + " is handed the lead");
     }
@@ -153,7 +154,7 @@ public final class StandInLog {
     for (int copy = 0; copy < copies; copy++) {
       if (copy > 0 || network.hiccups() || author.proposalsStray().isOn()) {
         engine.after(
-            engine.dice().spread(MILLISECOND, 3 * SECOND),
+            engine.networkDice().spread(MILLISECOND, 3 * SECOND),
             () -> pipeFrom(author).send(() -> commit(record)));
       } else {
         inOrder.send(() -> commit(record));
@@ -181,9 +182,9 @@ public final class StandInLog {
     for (ControllerNode replica : cluster.controllers()) {
       replica.process().ifPresent(process -> process.replica().offer(index));
     }
-    if (echoing.isOn() && engine.dice().percent(50)) {
-      LedgerRecord earlier = get(engine.dice().between(Math.max(0, index - 20), index - 1));
-      engine.after(engine.dice().between(0, 1_000), () -> commit(earlier));
+    if (echoing.isOn() && engine.networkDice().percent(50)) {
+      LedgerRecord earlier = get(engine.networkDice().between(Math.max(0, index - 20), index - 1));
+      engine.after(engine.networkDice().between(0, 1_000), () -> commit(earlier));
     }
   }
 }

@@ -88,7 +88,7 @@ final class StandInReplica {
       core.accept(new Event.Recorded(cluster.log().get(disk.applied()).toByteString()));
       disk.countRecord();
       cluster.observer().applied(node.host(), disk);
-      if (engine.dice().percent(2)) {
+      if (engine.networkDice().percent(2)) {
         node.keep(disk.copy());
       }
     }
@@ -97,14 +97,14 @@ final class StandInReplica {
   private boolean takesSnapshot() {
     boolean behind = cluster.log().size() - disk.applied() > SNAPSHOT_LAG;
     return node.snapshotsOnly().isOn()
-        || (behind && cluster.isStormy() && engine.dice().percent(5));
+        || (behind && cluster.isStormy() && engine.networkDice().percent(5));
   }
 
   /** A replica that is cut off from the leader goes on believing what it last heard. */
   void refreshHints() {
     if (node.misled().isOn()) {
-      if (engine.dice().percent(5)) {
-        hint(Optional.of(engine.dice().oneOf(cluster.controllers()).id()));
+      if (engine.networkDice().percent(5)) {
+        hint(Optional.of(engine.networkDice().oneOf(cluster.controllers()).id()));
       }
     } else if (cluster.log().reaches(node)) {
       if (!members.equals(cluster.members())) {
@@ -113,7 +113,7 @@ final class StandInReplica {
         core.accept(new Event.MembersChanged(ids));
       }
       hint(Optional.of(cluster.log().leader().id()));
-    } else if (engine.dice().percent(2)) {
+    } else if (engine.networkDice().percent(2)) {
       hint(Optional.empty());
     }
   }

@@ -16,11 +16,11 @@ public record Stranger(Engine engine, SwitchNode switchNode) {
     if (rules.isEmpty()) {
       return;
     }
-    Flow victim = engine.dice().oneOf(rules);
+    Flow victim = engine.faultDice().oneOf(rules);
     var stray = new Flow(victim.table(), victim.priority(), 0, victim.match(), List.of());
     FlowMod mod =
         engine
-            .dice()
+            .faultDice()
             .oneOf(
                 List.of(
                     FlowMod.deleteStrict(victim),
@@ -32,7 +32,7 @@ public record Stranger(Engine engine, SwitchNode switchNode) {
 
   /** Empties one table, or all. */
   public void flush() {
-    int table = engine.dice().between(0, 2 * PipelineLayout.TABLE_COUNT);
+    int table = engine.faultDice().between(0, 2 * PipelineLayout.TABLE_COUNT);
     FlowFilter doomed =
         table < PipelineLayout.TABLE_COUNT ? FlowFilter.ALL.table(table) : FlowFilter.ALL;
     engine.note(switchNode, () -> "has table " + doomed.table() + " flushed");

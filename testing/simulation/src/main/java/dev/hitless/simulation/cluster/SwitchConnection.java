@@ -116,11 +116,11 @@ final class SwitchConnection {
     if (monitorPaused || updates.isEmpty()) {
       return;
     }
-    if (cluster.isStormy() && engine.dice().percent(10)) {
+    if (cluster.isStormy() && engine.networkDice().percent(10)) {
       engine.reach(RarePath.FLOW_MONITOR_PAUSED);
       monitorPaused = true;
       send(List.of(new FlowUpdate.Paused()));
-      engine.after(engine.dice().spread(10, MAX_MONITOR_PAUSE_MICROS), this::resumeMonitor);
+      engine.after(engine.networkDice().spread(10, MAX_MONITOR_PAUSE_MICROS), this::resumeMonitor);
     } else {
       send(updates);
     }
@@ -207,7 +207,7 @@ final class SwitchConnection {
   }
 
   private void askPredecessor() {
-    long transferMicros = engine.dice().spread(1_000, HANDOVER_TIMEOUT_MICROS);
+    long transferMicros = engine.networkDice().spread(1_000, HANDOVER_TIMEOUT_MICROS);
     var first = new CompletableFuture<Optional<TableCopy>>();
     first.thenAccept(
         copy ->
@@ -336,7 +336,7 @@ final class SwitchConnection {
   /** Not every switch says so, and no agent may depend on it. */
   private void tellDemoted(boolean surely) {
     switchNode.disown(this);
-    if (surely || engine.dice().percent(50)) {
+    if (surely || engine.networkDice().percent(50)) {
       toAgent.send(() -> agent.deliver(new Event.Demoted(), engine.nowMicros()));
     }
   }

@@ -196,7 +196,7 @@ public final class SwitchNode {
   }
 
   public SwitchNode withNewDatapath() {
-    datapath = new DatapathId(engine.dice().anyLong() | 1);
+    datapath = new DatapathId(engine.networkDice().anyLong() | 1);
     return this;
   }
 
@@ -217,9 +217,9 @@ public final class SwitchNode {
 
   /** Takes the agents with it. The epoch may be so near that the ledger soon passes it. */
   public SwitchNode takeStrayEpoch() {
-    long near = disk.epoch().value() + engine.dice().between(1, 5);
+    long near = disk.epoch().value() + engine.networkDice().between(1, 5);
     return takeStrayEpoch(
-        engine.dice().oneOf(List.of(near, near, 1_000_000L, Long.MIN_VALUE, -1L)));
+        engine.networkDice().oneOf(List.of(near, near, 1_000_000L, Long.MIN_VALUE, -1L)));
   }
 
   public SwitchNode takeStrayEpoch(long epoch) {
@@ -250,7 +250,7 @@ public final class SwitchNode {
   public void unplugCable(long micros) {
     List<Integer> plugged = plan.links().keySet().stream().filter(this::hasCarrier).toList();
     if (!plugged.isEmpty()) {
-      unplugCable(engine.dice().oneOf(plugged), micros);
+      unplugCable(engine.networkDice().oneOf(plugged), micros);
     }
   }
 

@@ -5,7 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** The only source of chance in a run. */
+/** A source of chance. A run has no other than its {@link Engine}'s. */
 public final class Dice {
   private final SplittableRandom random;
 

@@ -24,12 +24,18 @@ public final class Engine {
   private final PriorityQueue<Step> steps = new PriorityQueue<>();
   private final Coverage coverage = new Coverage();
   private final Dice dice;
+  private final Dice workloadDice;
+  private final Dice faultDice;
+  private final Dice networkDice;
   private final Timeline timeline;
   private long nowMicros;
   private long scheduled;
 
   public Engine(long seed, Timeline timeline) {
     this.dice = new Dice(seed);
+    workloadDice = new Dice(dice.anyLong());
+    faultDice = new Dice(dice.anyLong());
+    networkDice = new Dice(dice.anyLong());
     this.timeline = timeline;
   }
 
@@ -37,8 +43,26 @@ public final class Engine {
     return nowMicros;
   }
 
+  /** For the scenario and the trials. */
   public Dice dice() {
     return dice;
+  }
+
+  /** For what operators and hosts do. */
+  public Dice workloadDice() {
+    return workloadDice;
+  }
+
+  public Dice faultDice() {
+    return faultDice;
+  }
+
+  /**
+   * For delays, losses and retries. Only these are rolled for each message, so a core that sends
+   * one more message draws no other workload or faults.
+   */
+  public Dice networkDice() {
+    return networkDice;
   }
 
   public Coverage coverage() {

@@ -50,7 +50,8 @@ public final class Pipe {
     while (!queue.isEmpty()) {
       long wait = queue.element().dueMicros() - engine.nowMicros();
       if (wait > 0 || !passable.getAsBoolean()) {
-        engine.after(wait > 0 ? wait : engine.dice().between(1, 40) * MILLISECOND, this::pump);
+        engine.after(
+            wait > 0 ? wait : engine.networkDice().between(1, 40) * MILLISECOND, this::pump);
         return;
       }
       queue.remove().action().run();

@@ -32,7 +32,7 @@ public final class Nemesis {
     this.cluster = cluster;
     this.administrator = administrator;
     engine = cluster.engine();
-    dice = engine.dice();
+    dice = engine.faultDice();
     faults = dice.lopsided(List.copyOf(kinds));
     moments = dice.lopsided(List.of(Moment.values()));
   }

@@ -13,9 +13,9 @@ public record Starvation(Engine engine, long untilMicros) {
   public static void ofAllControllers(Cluster cluster, long micros) {
     Engine engine = cluster.engine();
     var starvation = new Starvation(engine, engine.nowMicros() + micros);
-    int laneMs = engine.dice().oneOf(0, 100, 300, 800);
-    int deciderMs = engine.dice().oneOf(300, 800, 2_000);
-    int syncMs = engine.dice().oneOf(1, 1, 300);
+    int laneMs = engine.faultDice().oneOf(0, 100, 300, 800);
+    int deciderMs = engine.faultDice().oneOf(300, 800, 2_000);
+    int syncMs = engine.faultDice().oneOf(1, 1, 300);
     for (ControllerProcess process : cluster.runningControllers()) {
       starvation.stall(process.lane().starved(), laneMs);
       starvation.stall(process.stuck(), Math.max(laneMs, deciderMs));
@@ -25,7 +25,7 @@ public record Starvation(Engine engine, long untilMicros) {
 
   private void stall(Trouble thread, int maxMs) {
     if (maxMs > 0 && engine.nowMicros() < untilMicros) {
-      long micros = engine.dice().between(maxMs / 2, maxMs) * MILLISECOND;
+      long micros = engine.faultDice().between(maxMs / 2, maxMs) * MILLISECOND;
       thread.lastFor(micros);
       engine.after(micros + 60 * MILLISECOND, () -> stall(thread, maxMs));
     }

@@ -36,7 +36,8 @@ record Strike(
       case SLOW_DISK ->
           controller
               .slowSyncs()
-              .lastFor(micros, cluster.engine().dice().oneOf(50, 300, 1_000) * Engine.MILLISECOND);
+              .lastFor(
+                  micros, cluster.engine().faultDice().oneOf(50, 300, 1_000) * Engine.MILLISECOND);
       case STICK_DECIDER -> controller.process().ifPresent(each -> each.stuck().lastFor(micros));
       case STARVE_ALL_CONTROLLERS -> Starvation.ofAllControllers(cluster, micros);
       case LAG_REPLICA -> controller.lagging().lastFor(micros);
@@ -80,7 +81,7 @@ record Strike(
   }
 
   private void stepClock() {
-    Dice dice = cluster.engine().dice();
+    Dice dice = cluster.engine().faultDice();
     ControllerNode node = cluster.withBadClock(controller);
     node.setClockErrorMs(
         dice.oneOf(1, -1) * 1_000L * dice.oneOf(4, 15, 3_600, 26 * 3_600, 400 * 86_400));
@@ -94,7 +95,7 @@ record Strike(
   private void keepCorrupting() {
     Engine engine = cluster.engine();
     long overAtMicros = engine.nowMicros() + micros;
-    long gapMicros = engine.dice().spread(1 + micros / 200, 1 + micros / 2);
+    long gapMicros = engine.faultDice().spread(1 + micros / 200, 1 + micros / 2);
     engine.repeat(
         () -> gapMicros, () -> engine.nowMicros() < overAtMicros, target().stranger()::corruptRule);
   }
@@ -107,21 +108,21 @@ record Strike(
   /** A switch that is frozen meanwhile stands for one whose agent waits for flow-restore-wait. */
   private void restartWithSavedFlows() {
     restoreSavedFlows();
-    long restoringMicros = cluster.engine().dice().spread(1, micros);
+    long restoringMicros = cluster.engine().faultDice().spread(1, micros);
     cluster
         .engine()
         .after(
             micros - restoringMicros,
             () -> {
               switchNode.reboot();
-              if (cluster.engine().dice().percent(50)) {
+              if (cluster.engine().faultDice().percent(50)) {
                 switchNode.frozen().lastFor(restoringMicros + 1);
               }
             });
   }
 
   private void wrongBridge() {
-    Dice dice = cluster.engine().dice();
+    Dice dice = cluster.engine().faultDice();
     SwitchNode bridge =
         dice.oneOf(cluster.sites().stream().filter(each -> each != switchNode).toList());
     if (dice.percent(40)) {
@@ -133,7 +134,7 @@ record Strike(
   /** Only if the fabric gives the datapath ids. Otherwise whoever comes first is believed. */
   private void impersonate(SwitchNode on) {
     if (administrator.givesDatapaths()) {
-      if (cluster.engine().dice().percent(50)) {
+      if (cluster.engine().faultDice().percent(50)) {
         killAgents();
       }
       cluster.engine().after(micros, on.startAgentOf(switchNode.id())::die);
@@ -156,7 +157,7 @@ record Strike(
   private void splitBrain() {
     Engine engine = cluster.engine();
     cutFromControllers(controller.host());
-    long delay = engine.dice().percent(30) ? 0 : engine.dice().between(0, (int) micros);
+    long delay = engine.faultDice().percent(30) ? 0 : engine.faultDice().between(0, (int) micros);
     var rest = new Strike(cluster, administrator, controller, switchNode, micros - delay);
     engine.after(delay, rest::leaveToZombie);
   }
@@ -167,7 +168,7 @@ record Strike(
         cut(peer.host(), target().host());
       }
     }
-    if (cluster.engine().dice().percent(60)) {
+    if (cluster.engine().faultDice().percent(60)) {
       switchNode.loseDisk().reboot();
     }
   }
@@ -212,8 +213,8 @@ record Strike(
   }
 
   private void cutPeersOneWay() {
-    boolean outwards = cluster.engine().dice().percent(50);
-    for (ControllerNode peer : cluster.engine().dice().someOf(cluster.controllers(), 70)) {
+    boolean outwards = cluster.engine().faultDice().percent(50);
+    for (ControllerNode peer : cluster.engine().faultDice().someOf(cluster.controllers(), 70)) {
       cut((outwards ? controller : peer).host(), (outwards ? peer : controller).host());
     }
   }
@@ -223,8 +224,8 @@ record Strike(
   }
 
   private void cutBetweenControllers() {
-    Host other = cluster.engine().dice().oneOf(cluster.controllers()).host();
-    if (cluster.engine().dice().percent(50)) {
+    Host other = cluster.engine().faultDice().oneOf(cluster.controllers()).host();
+    if (cluster.engine().faultDice().percent(50)) {
       cutBothWays(controller.host(), other);
     } else {
       cluster.network().peerPortCut(controller.host(), other).lastFor(micros);

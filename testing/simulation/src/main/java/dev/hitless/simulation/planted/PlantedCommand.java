@@ -9,6 +9,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -65,7 +66,9 @@ public final class PlantedCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     PrintWriter out = spec.commandLine().getOut();
-    List<Path> files = patchFiles();
+    List<Path> files = new ArrayList<>(patchFiles());
+    // The rarest first, or the last of them would run while every other thread is idle.
+    files.sort(Comparator.comparingInt(PlantedCommand::seedsAllowedBy).reversed());
     int atOnce = Math.clamp(threads / THREADS_PER_BUG, 1, files.size());
     int missed = 0;
     try (ExecutorService pool = Executors.newFixedThreadPool(atOnce)) {
@@ -80,6 +83,14 @@ public final class PlantedCommand implements Callable<Integer> {
     out.println(missed == 0 ? "Every planted bug was caught." : missed + " not caught.");
     out.flush();
     return missed == 0 ? 0 : 1;
+  }
+
+  private static int seedsAllowedBy(Path file) {
+    try {
+      return Patch.read(file).seeds();
+    } catch (IOException | IllegalArgumentException reportedByItsTrial) {
+      return 0;
+    }
   }
 
   private List<Path> patchFiles() throws IOException {

@@ -49,7 +49,7 @@ public final class Administrator {
     this.cluster = cluster;
     this.referee = referee;
     engine = cluster.engine();
-    dice = engine.dice();
+    dice = engine.workloadDice();
     FabricSpec.Builder spec = FabricSpecs.write(cluster.scenario().cabling()).toBuilder();
     if (dice.percent(60)) {
       for (SwitchSpec.Builder each : spec.getSwitchesBuilderList()) {

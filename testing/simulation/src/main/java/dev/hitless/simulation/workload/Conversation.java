@@ -44,9 +44,9 @@ public final class Conversation {
   /** An impatient client hedges: it asks again while earlier attempts are still under way. */
   Conversation insist() {
     askOnce();
-    boolean hedges = cluster.isStormy() && engine.dice().percent(25);
+    boolean hedges = cluster.isStormy() && engine.networkDice().percent(25);
     engine.after(
-        hedges ? engine.dice().spread(100, 300 * MILLISECOND) : SECOND,
+        hedges ? engine.networkDice().spread(100, 300 * MILLISECOND) : SECOND,
         () -> {
           if (heard == null) {
             insist();
@@ -57,7 +57,7 @@ public final class Conversation {
 
   void askOnce() {
     if (referee.hasOneHistory()) {
-      askOnce(engine.dice().oneOf(cluster.controllers()));
+      askOnce(engine.networkDice().oneOf(cluster.controllers()));
     }
   }
 

@@ -45,7 +45,7 @@ public final class Operators {
     this.cluster = cluster;
     this.referee = referee;
     engine = cluster.engine();
-    dice = engine.dice();
+    dice = engine.workloadDice();
     kinds = dice.lopsided(List.of(Amendments.Kind.values()));
     hastyPercent = dice.oneOf(0, 10, 50);
     cancellingPercent = dice.oneOf(0, 5, 30);

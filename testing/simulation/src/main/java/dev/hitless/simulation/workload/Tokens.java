@@ -20,7 +20,7 @@ final class Tokens {
   Tokens(Cluster cluster) {
     this.cluster = cluster;
     engine = cluster.engine();
-    dice = engine.dice();
+    dice = engine.workloadDice();
   }
 
   void start() {

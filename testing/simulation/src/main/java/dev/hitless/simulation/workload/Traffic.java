@@ -46,7 +46,7 @@ public final class Traffic {
     this.cluster = cluster;
     this.referee = referee;
     engine = cluster.engine();
-    dice = engine.dice();
+    dice = engine.workloadDice();
   }
 
   public void start() {
