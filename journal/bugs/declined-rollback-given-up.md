@@ -14,3 +14,6 @@
 that took no other commit, only a rebooted switch that was full. `Backlog` now gives that refusal the five minutes that any lack of room has. Two more cases of `RollbackTest` fail without it. Two tries on real processes never had the switch decline.
 
 **A third reader** only read that mend, and found no break.
+
+**From release 0.7.0** no lack of room ends the attempts. The five minutes were to keep a rollback from striking weeks later, but it has always waited that long for a silent switch, an alarm is raised after one minute,
+and the tenant's other commits wait for it, so it can't be forgotten (`FirstLevelDataTest.aRollbackWaitsForRoomHoweverLongThatTakes`).

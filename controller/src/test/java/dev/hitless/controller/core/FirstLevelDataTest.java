@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.policy.Version;
+import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.StoredOwnership;
 import dev.hitless.wire.ledger.StoredTenant;
 import dev.hitless.wire.peer.Call;
@@ -34,24 +37,31 @@ class FirstLevelDataTest extends Unconfirmed {
   }
 
   @Test
-  void aRollbackThatIsRefusedIsGivenUpWithAnAlarm() throws InvalidProtocolBufferException {
+  void aRollbackWaitsForRoomHoweverLongThatTakes() throws InvalidProtocolBufferException {
     takeTheRoomOfARollback();
-    bench.run(300_000);
-    assertThat(acme().rollback()).isPresent();
-    bench.run(120_000);
+    bench.run(420_000);
+    assertThat(bench.alarms).singleElement().asString().contains("acme is not yet rolled back");
+
+    assertThat(setCore(100, false).hasDone()).isTrue();
 
     assertSettles();
-    assertThat(acme().version()).isEqualTo(new Version(3));
-    assertThat(acme().reserved()).isEmpty();
-    assertThat(bench.alarms).hasSize(2);
-    assertThat(bench.alarms.getFirst()).contains("acme is not yet rolled back");
-    assertThat(bench.alarms.getLast()).contains("acme could not be rolled back");
+    assertThat(acme().committed().sliceOn(CORE).ruleCount()).isEqualTo(11);
   }
 
   @Test
-  void theLedgerRemembersThatUntilTheTenantsNextCommit() throws InvalidProtocolBufferException {
-    takeTheRoomOfARollback();
-    bench.run(420_000);
+  void oneWhosePolicyHasBecomeInvalidIsGivenUpAndRememberedUntilTheTenantsNextCommit()
+      throws InvalidProtocolBufferException {
+    var leave = new Change.Builder().delete(CORE, rule(1));
+    bench.await(submit(call(leave, Stage.COLLECTED).setConfirmWithinMs(10_000)));
+    startAtFirstLevel(bench.copyLedger(), List.of(WEST, CORE, EAST));
+    Fabric edges = new Fabric.Builder().add(WEST, 100, false).add(EAST, 100, false).build();
+    var put = PutFabric.newBuilder().setFabric(FabricSpecs.write(edges));
+    assertThat(bench.await(bench.administer(AdminRecord.newBuilder().setPutFabric(put))).hasDone())
+        .isTrue();
+    raiseLevel();
+    bench.run(30_000);
+    assertThat(acme().reserved()).isEmpty();
+    assertThat(bench.alarms).anyMatch(each -> each.contains("acme could not be rolled back"));
     bench.restartAll(0);
     bench.run(3_000);
 

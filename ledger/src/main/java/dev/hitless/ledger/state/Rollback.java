@@ -14,9 +14,6 @@ import java.util.regex.Pattern;
 public record Rollback(Version unconfirmed, Version to, ConfirmWindow window) {
   private static final Pattern REQUEST_IDS = Pattern.compile("unconfirmed-\\d+-");
 
-  /** How long after the window it waits for room or an attachment that is in lasting use. */
-  private static final long PATIENCE_MS = 300_000;
-
   /** Whether it could be taken for some tenant's rollback, so that no client may use it. */
   public static boolean isReserved(String requestId) {
     return REQUEST_IDS.matcher(requestId).lookingAt();
@@ -38,18 +35,13 @@ public record Rollback(Version unconfirmed, Version to, ConfirmWindow window) {
 
   /**
    * What a lack of room or of an attachment means for an attempt: it waits, and if it runs out of
-   * time the next one follows. Only a lasting obstacle ends that, and only after some minutes.
+   * time the next one follows.
    */
-  public Blocker waitingOut(Blocker obstacle, long ageMs) {
-    return obstacle.passing() || ageMs < window.getEndAgeMs() + PATIENCE_MS
-        ? Blocker.passing(Refusal.Reason.TIMED_OUT, obstacle.refusal().getMessage())
-        : obstacle;
+  public static Blocker waitingOut(Refusal lack) {
+    return Blocker.passing(Refusal.Reason.TIMED_OUT, lack.getMessage());
   }
 
-  /**
-   * Whether this refusal ends the attempts. Waiting longer helps only with what is known to pass;
-   * otherwise the rollback would strike whenever the obstacle went, perhaps weeks later.
-   */
+  /** Whether this refusal ends the attempts, as it does if the old policy has become invalid. */
   public boolean isGivenUpAt(String requestId, Refusal refusal) {
     return isAttemptedBy(requestId)
         && refusal.getReason() != Refusal.Reason.SWITCH_UNREACHABLE

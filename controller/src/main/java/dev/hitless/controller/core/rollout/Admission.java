@@ -6,6 +6,7 @@ import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.controller.core.switches.SwitchState;
 import dev.hitless.ledger.state.Blocker;
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
@@ -112,11 +113,11 @@ final class Admission {
     };
   }
 
-  private Blocker asMetBy(PendingCommit pendingCommit, Tenant tenant, Blocker obstacle) {
+  private static Blocker asMetBy(PendingCommit pendingCommit, Tenant tenant, Blocker obstacle) {
     return tenant
         .rollback()
         .filter(rollback -> rollback.isAttemptedBy(pendingCommit.id()))
-        .map(rollback -> rollback.waitingOut(obstacle, replica.ledger().ageMs()))
+        .map(_ -> Rollback.waitingOut(obstacle.refusal()))
         .orElse(obstacle);
   }
 
@@ -161,8 +162,11 @@ final class Admission {
 
   /** Whether it ends a confirm window and does nothing else. No bound stops that. */
   static boolean isConfirmation(Call call, Tenant tenant) {
-    return tenant.rollback().isPresent()
-        && call.getChange().getEditsCount() == 0
+    return tenant.rollback().isPresent() && isEmpty(call);
+  }
+
+  static boolean isEmpty(Call call) {
+    return call.getChange().getEditsCount() == 0
         && !call.getChange().getReplace()
         && !call.hasRollbackTo()
         && !call.hasCompile()

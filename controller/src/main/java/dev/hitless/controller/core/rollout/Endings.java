@@ -5,7 +5,7 @@ import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Outbox;
-import dev.hitless.ledger.state.Blocker;
+import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.Provenance;
@@ -94,12 +94,7 @@ final class Endings {
         .rollback()
         .filter(rollback -> rollback.isAttemptedBy(requestId))
         .filter(_ -> found.getReason() == Refusal.Reason.TABLE_FULL)
-        .map(
-            rollback ->
-                rollback.waitingOut(
-                    Blocker.lasting(found.getReason(), found.getMessage()),
-                    replica.ledger().ageMs()))
-        .map(Blocker::refusal)
+        .map(_ -> Rollback.waitingOut(found).refusal())
         .orElse(found);
   }
 
