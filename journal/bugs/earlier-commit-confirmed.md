@@ -20,4 +20,15 @@ They still go, in their order, in the wave of a later commit, so a stream of com
 
 **The cost.** Such a commit is refused as `TIMED_OUT` if the window outlasts it. The refusal says how to confirm.
 
-**What is left.** The order is that of arrival at the owner. Two requests that are both waiting when it dies may reach the next in either order. `soItDoesIfTheOwnerDiesAndTheLaterOneReachesTheNextFirst` shows that, and is expected to fail.
+## A plain change must name its base
+
+The order of arrival at the owner says nothing once an owner has died, or a first attempt was lost. From level 10 a plain change confirms only if its `baseVersion` is the unconfirmed version. Without one it waits as an overtaken one does, and joins no wave behind a step with a window.
+The command line reads the tenant first, and names the base. It doesn't with `--request-id`, since that run may be the repeat. The cost is one read for each command, and that other changes of the tenant wait during a window.
+
+## What is left
+
+An empty commit, and one with a window of its own, still confirm without a base. `OvertakenCommitTest.andShouldIfItHasAWindowOfItsOwnThen` is expected to fail.
+
+We built the strict rule too, under which those wait or are refused as well. It closes the bug, but ends streams of commits that each have a window, since a client can't name a base that an overloaded owner may turn away.
+Five tests of such streams then failed, and so did seed 40 of the simulation, whose queue trial allows no refusal on a healthy cluster. The audit's load sends such streams too.
+Doubting them only after a handover would be one more guess, and would miss an attempt that was lost on its way. A fix needs a request to say which version its author had seen when it was first sent, without having to follow that version directly.

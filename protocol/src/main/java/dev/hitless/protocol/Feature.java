@@ -6,6 +6,12 @@ package dev.hitless.protocol;
  * so that an upgrade can still be undone.
  */
 public enum Feature {
+  /** A plain change confirms an unconfirmed commit only if it names that version as its base. */
+  STATED_CONFIRMATIONS(FormatLevel.SEVENTH_RELEASE),
+
+  /** An alarm names the tenants whose files need compiling again. One would stop an upgrade. */
+  OUTDATED_POLICY_ALARM(FormatLevel.SEVENTH_RELEASE),
+
   /** The outcome of a call that is not a commit is kept for a day, however many calls follow. */
   CALLS_KEPT_A_DAY(FormatLevel.SEVENTH_RELEASE),
 

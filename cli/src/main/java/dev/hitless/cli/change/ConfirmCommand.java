@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
     name = "confirm",
     description = {
       "Keep a change that was applied with --confirm-within.",
-      "This commits a version that alters nothing. Any other commit confirms too."
+      "This commits a version that alters nothing. A later apply of one file confirms too."
     },
     footer = "  hitless confirm shop")
 public final class ConfirmCommand extends OperatorCommand implements Runnable {

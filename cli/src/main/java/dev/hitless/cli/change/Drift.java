@@ -6,13 +6,11 @@ import dev.hitless.network.apply.CopyMark;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitState;
 import dev.hitless.wire.api.CommitStatus;
-import dev.hitless.wire.api.GetTenantRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.QueuePage;
 import dev.hitless.wire.api.QueueRequest;
 import dev.hitless.wire.api.QueuedCommit;
 import dev.hitless.wire.api.TenantPolicy;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -20,8 +18,6 @@ import java.util.concurrent.CompletionException;
 
 /** Tells whether a tenant differs from what a request asks for. */
 final class Drift {
-  private static final Duration GLANCE_PATIENCE = Duration.ofSeconds(3);
-
   private Drift() {}
 
   /**
@@ -102,17 +98,9 @@ final class Drift {
   static Optional<CommitStatus> unchangedFile(
       OperatorCommand command, CommitRequest.Builder request) {
     ClusterSession session = command.session();
-    var glance =
-        GetTenantRequest.newBuilder()
-            .setTenant(request.getTenant())
-            .setPolicyOnly(true)
-            .setPageSize(1);
     try {
       return request.hasNetwork()
-              && hasFile(
-                  session,
-                  session.call(OperatorGrpc.getGetTenantMethod(), glance.build(), GLANCE_PATIENCE),
-                  request)
+              && hasFile(session, Submission.glanceAt(session, request.getTenant()), request)
               && warnOfBusy(command, Set.of(request.getTenant())).isEmpty()
           ? unchanged(session, request, dryRun(session, request, 0))
           : Optional.empty();

@@ -57,6 +57,11 @@ final class Submission {
       CommitOptions options,
       CommitRequest.Builder wanted,
       Earlier earlier) {
+    if (options.givenRequestId().isEmpty()
+        && wanted.getRequestId().isEmpty()
+        && !wanted.hasBaseVersion()) {
+      unconfirmedVersion(command.session(), wanted.getTenant()).ifPresent(wanted::setBaseVersion);
+    }
     CommitRequest request = options.complete(wanted);
     var submission = new Submission(command, request);
     HitlessClient client = command.session().client();
@@ -65,11 +70,30 @@ final class Submission {
             submission.howToFindOut(),
             () -> {
               Outcome outcome = submission.await(client);
-              return outcome instanceof Outcome.Refused(Problem problem)
-                      && problem.getReason() == Problem.Reason.REQUEST_ID_REUSED
+              return isIdReused(outcome)
                   ? submission.joinFirst(client, options, earlier).orElse(outcome)
                   : outcome;
             }));
+  }
+
+  /**
+   * A command that is run after an unconfirmed commit confirms it, by naming it as its base. One
+   * with a request id may be the repeat of an earlier run, and so doesn't.
+   */
+  private static Optional<Integer> unconfirmedVersion(ClusterSession session, String tenant) {
+    try {
+      return Optional.of(glanceAt(session, tenant))
+          .filter(TenantPolicy::hasConfirmBy)
+          .map(TenantPolicy::getVersion);
+    } catch (CompletionException _) {
+      // The tenant is new, or else the commit will tell what is wrong.
+      return Optional.empty();
+    }
+  }
+
+  static TenantPolicy glanceAt(ClusterSession session, String tenant) {
+    var read = GetTenantRequest.newBuilder().setTenant(tenant).setPolicyOnly(true).setPageSize(1);
+    return session.call(OperatorGrpc.getGetTenantMethod(), read.build(), READ_PATIENCE);
   }
 
   /** Waits for a commit that is under way. Empty if the id is unused, or was refused. */
@@ -90,16 +114,35 @@ final class Submission {
   private Optional<Outcome> joinFirst(
       HitlessClient client, CommitOptions options, Earlier earlier) {
     try {
-      return versionMadeBy(command.session(), request.getTenant(), request.getRequestId())
-          .flatMap(earlier::requestThatMade)
-          .map(first -> options.complete(first.setRequestId(request.getRequestId())))
-          .map(first -> new Submission(command, first).await(client));
+      Optional<Integer> made =
+          versionMadeBy(command.session(), request.getTenant(), request.getRequestId());
+      if (made.isEmpty()) {
+        return Optional.empty();
+      }
+      Optional<CommitRequest> first =
+          earlier
+              .requestThatMade(made.get())
+              .map(each -> options.complete(each.setRequestId(request.getRequestId())));
+      Optional<Outcome> outcome = first.map(each -> new Submission(command, each).await(client));
+      if (request.hasBaseVersion() || outcome.filter(each -> !isIdReused(each)).isPresent()) {
+        return outcome;
+      }
+      // The first run named its base if that version awaited confirmation.
+      int base =
+          new VersionHistory(command.session(), request.getTenant()).versionBefore(made.get());
+      CommitRequest confirming = first.orElse(request).toBuilder().setBaseVersion(base).build();
+      return Optional.of(new Submission(command, confirming).await(client));
     } catch (CompletionException e) {
       if (e.getCause() instanceof CallFailure failure) {
         return Optional.of(new Outcome.Unknown(failure.problem()));
       }
       throw e;
     }
+  }
+
+  private static boolean isIdReused(Outcome outcome) {
+    return outcome instanceof Outcome.Refused(Problem problem)
+        && problem.getReason() == Problem.Reason.REQUEST_ID_REUSED;
   }
 
   private Outcome await(HitlessClient client) {
@@ -158,10 +201,8 @@ final class Submission {
   /** The window began at the commit, which may be long before this answer, and may be over. */
   private String whatFollows(int version) {
     String tenant = request.getTenant();
-    var read = GetTenantRequest.newBuilder().setTenant(tenant).setPolicyOnly(true).setPageSize(1);
     try {
-      TenantPolicy latest =
-          command.session().call(OperatorGrpc.getGetTenantMethod(), read.build(), READ_PATIENCE);
+      TenantPolicy latest = glanceAt(command.session(), tenant);
       if (latest.getVersion() != version) {
         return "Version %d has followed it since, and may have undone it. See: hitless history %s"
             .formatted(latest.getVersion(), tenant);

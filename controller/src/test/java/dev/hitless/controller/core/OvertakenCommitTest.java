@@ -57,6 +57,46 @@ class OvertakenCommitTest extends Unconfirmed {
 
   @Test
   void soItDoesIfTheOwnerDiesAndTheLaterOneReachesTheNextFirst() {
+    assertThat(versionAfterTheOwnersDeath()).isEqualTo(4);
+  }
+
+  @Test
+  void andShouldIfItHasAWindowOfItsOwnThen() {
+    earlier.setConfirmWithinMs(60_000);
+
+    int version = versionAfterTheOwnersDeath();
+
+    KnownBug.shows("3-T60", "but was: 3", () -> assertThat(version).isEqualTo(4));
+  }
+
+  @Test
+  void soItDoesIfNoControllerEverSawItsFirstAttempt() {
+    commitUnconfirmed(2, 20_000);
+
+    assertFollowsTheRollback(submit(earlier));
+  }
+
+  @Test
+  void itDoesNotConfirmByJoiningTheWaveOfAWindow() {
+    bench.slowDownWrites(WEST, 200);
+    submit(call(new Change.Builder().put(WEST, rule(5)), Stage.COMMITTED));
+    bench.run(20);
+    submit(call(rules(2, 2), Stage.COMMITTED).setConfirmWithinMs(20_000));
+
+    assertThat(bench.await(submit(earlier)).getCommitted().getVersion()).isEqualTo(5);
+    assertThat(acme().committed().sliceOn(CORE)).containsExactly(rule(1));
+  }
+
+  @Test
+  void aChangeThatNamesTheUnconfirmedVersionConfirmsIt() {
+    commitUnconfirmed(2, 20_000);
+
+    assertThat(bench.await(submit(earlier.setBaseVersion(2))).getCommitted().getVersion())
+        .isEqualTo(3);
+    assertThat(acme().rollback()).isEmpty();
+  }
+
+  private int versionAfterTheOwnersDeath() {
     bench.disconnect(EAST);
     bench.call(owner(), earlier);
     bench.run(500);
@@ -64,9 +104,7 @@ class OvertakenCommitTest extends Unconfirmed {
     bench.await(submit(call(rules(2, 2), Stage.COMMITTED).setConfirmWithinMs(20_000)));
     bench.connect(EAST);
 
-    int version = bench.await(submit(earlier)).getCommitted().getVersion();
-
-    KnownBug.shows("3-T60", "but was: 3", () -> assertThat(version).isEqualTo(4));
+    return bench.await(submit(earlier)).getCommitted().getVersion();
   }
 
   @Test

@@ -106,7 +106,12 @@ class StarvedRoomTest extends ThreeSwitches {
     submitAs("bolt", rules(CORE, 1, 60), 60_000);
     bench.run(1_500);
 
-    assertCommitted(submitAs("cog", rules(CORE, 3, 3), 10_000));
+    assertCommitted(
+        submit(
+            call(rules(CORE, 3, 3), Stage.COMMITTED)
+                .setTenant("cog")
+                .setBaseVersion(2)
+                .setTimeoutMs(10_000)));
     bench.run(5_000);
 
     assertThat(bench.rollbacks).isEmpty();

@@ -99,8 +99,8 @@ final class ConfirmTimer {
   static Refusal whyOvertakenWait(Tenant tenant) {
     return Blocker.passing(
             Refusal.Reason.TIMED_OUT,
-            ("version %s went ahead while this change waited, and must first be rolled back or"
-                    + " confirmed: hitless confirm %s")
+            ("version %s awaits confirmation, and this change may have been sent before it. Wait for"
+                    + " the rollback, name that version as baseVersion, or run: hitless confirm %s")
                 .formatted(tenant.version(), tenant.id()))
         .refusal();
   }

@@ -3,16 +3,19 @@ package dev.hitless.controller.core.rollout;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.queue.CallMemoryPool;
 import dev.hitless.controller.core.switches.SwitchDowntimes;
+import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Edit;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.Feature;
 import dev.hitless.wire.peer.Call;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** A change that has no outcome yet, however many calls are waiting for it. */
 final class PendingCommit {
@@ -44,6 +47,7 @@ final class PendingCommit {
   final WaitTimes times;
   final LivenessCheck.Round echoRound;
   private final LongSupplier nowMs;
+  private final Supplier<Ledger> ledger;
   private Read read = Read.NOT_ASKED;
 
   private Optional<Setback> setback = Optional.empty();
@@ -52,12 +56,14 @@ final class PendingCommit {
   PendingCommit(
       Call call,
       LongSupplier nowMs,
+      Supplier<Ledger> ledger,
       SwitchDowntimes downtimes,
       ChangeResolver changeResolver,
       Optional<CallMemoryPool.Claim> memory,
       boolean early) {
     this.call = call;
     this.nowMs = nowMs;
+    this.ledger = ledger;
     arrivedMs = nowMs.getAsLong();
     this.changeResolver = changeResolver;
     this.memory = memory;
@@ -79,13 +85,33 @@ final class PendingCommit {
     return memory.isEmpty();
   }
 
-  /** Whether it came before its tenant's unconfirmed commit, and so says nothing in its favour. */
+  /**
+   * Whether it may have been sent before its tenant's unconfirmed commit, and so says nothing in
+   * its favour. The order of arrival doesn't tell, since any request may be a repeat.
+   */
   boolean isOvertakenIn(Tenant tenant) {
     return tenant
         .rollback()
         .map(rollback -> rollback.window().getOvertakenList())
-        .filter(ids -> !ids.isEmpty() && Collections.binarySearch(ids, Rollback.hashOf(id())) >= 0)
+        .filter(
+            ids ->
+                confirmsNothing()
+                    || (!ids.isEmpty()
+                        && Collections.binarySearch(ids, Rollback.hashOf(id())) >= 0))
         .isPresent();
+  }
+
+  /**
+   * Whether it is a plain change that doesn't say which version its author has seen. An empty
+   * commit is sent to confirm, and one with a window to take over from the last.
+   */
+  boolean confirmsNothing() {
+    return ledger.get().has(Feature.STATED_CONFIRMATIONS)
+        && !isAutomatic()
+        && !call.hasBaseVersion()
+        && call.getMalformed().isEmpty()
+        && call.getConfirmWithinMs() == 0
+        && !Admission.isEmpty(call);
   }
 
   Call call() {

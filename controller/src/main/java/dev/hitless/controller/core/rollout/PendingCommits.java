@@ -150,13 +150,20 @@ final class PendingCommits {
             onDrafted);
     if (Rollback.isReserved(call.getRequestId())) {
       return new PendingCommit(
-          call, out::nowMs, sessions.switchDowntimes(), changeResolver, Optional.empty(), false);
+          call,
+          out::nowMs,
+          replica::ledger,
+          sessions.switchDowntimes(),
+          changeResolver,
+          Optional.empty(),
+          false);
     }
     var memory =
         new CallMemoryPool.Claim(call, call.getSerializedSize(), () -> shed(call.getRequestId()));
     return new PendingCommit(
         call,
         out::nowMs,
+        replica::ledger,
         sessions.switchDowntimes(),
         changeResolver,
         Optional.of(memory),

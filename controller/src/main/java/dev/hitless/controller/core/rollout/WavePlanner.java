@@ -154,8 +154,7 @@ final class WavePlanner {
         waiting.add(pendingCommit);
         continue;
       } else if (begin.getStepsCount() > 0
-          && (pendingCommit.wasUndone() != repeated
-              || !mayJoin(pendingCommit.call(), begin, tenant))) {
+          && (pendingCommit.wasUndone() != repeated || !mayJoin(pendingCommit, begin, tenant))) {
         break;
       }
 
@@ -348,10 +347,12 @@ final class WavePlanner {
 
   /**
    * The ledger judges a whole wave by one token's bounds, which a window's one confirmation may
-   * pass.
+   * pass. A step confirms the one before it.
    */
-  private boolean mayJoin(Call call, Begin.Builder begin, Tenant tenant) {
+  private boolean mayJoin(PendingCommit request, Begin.Builder begin, Tenant tenant) {
+    Call call = request.call();
     return !Admission.isConfirmation(call, tenant)
+        && !(request.confirmsNothing() && begin.getStepsList().getLast().getConfirmWithinMs() != 0)
         && admission.chargedTo(call, tenant).equals(begin.getSteps(0).getChargedTo());
   }
 
