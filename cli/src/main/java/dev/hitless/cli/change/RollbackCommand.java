@@ -125,7 +125,10 @@ public final class RollbackCommand extends OperatorCommand implements Runnable {
             target -> {
               Optional<Detour> detour = detourTo(target, latest);
               return Optional.of(backTo(target, detour).setBaseVersion(latest))
-                  .filter(_ -> detour.filter(Detour::undoesNothing).isEmpty());
+                  .filter(
+                      _ ->
+                          detour.filter(Detour::undoesNothing).isEmpty()
+                              || !past.wasOnlyMovedAfter(target));
             })
         .flatMap(Optional::stream)
         .findFirst();

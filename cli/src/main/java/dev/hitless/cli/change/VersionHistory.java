@@ -1,6 +1,7 @@
 package dev.hitless.cli.change;
 
 import dev.hitless.cli.session.ClusterSession;
+import dev.hitless.network.apply.Drains;
 import dev.hitless.network.apply.StoredFile;
 import dev.hitless.network.apply.TenantState;
 import dev.hitless.network.source.NetworkSearch;
@@ -35,6 +36,16 @@ public record VersionHistory(ClusterSession session, String tenant) {
             each -> each.getVersion() <= version && each.getPutCount() + each.getDeleteCount() > 0)
         .filter(each -> !each.getRequestId().startsWith(MOVED_BY_DRAIN))
         .mapToInt(each -> versionBefore(each.getVersion()));
+  }
+
+  /** Whether the next version came from applying the same file again, over other paths. */
+  boolean wasOnlyMovedAfter(int version) {
+    return newestFirst()
+        .map(VersionInfo::getVersion)
+        .takeWhile(later -> later > version)
+        .min(Integer::compare)
+        .filter(next -> Drains.differOnlyInPaths(stateAt(version), stateAt(next)))
+        .isPresent();
   }
 
   /** Of those that are kept. */
