@@ -15,6 +15,7 @@ import dev.hitless.cli.change.CancelCommand;
 import dev.hitless.cli.change.ConfirmCommand;
 import dev.hitless.cli.change.DeleteCommand;
 import dev.hitless.cli.change.PlanCommand;
+import dev.hitless.cli.change.RecompileCommand;
 import dev.hitless.cli.change.RollbackCommand;
 import dev.hitless.cli.fabric.FabricCommand;
 import dev.hitless.cli.fabric.LinkCommand;
@@ -84,6 +85,7 @@ public final class Hitless {
           List.of(
               entry("plan", PlanCommand.class),
               entry("apply", ApplyCommand.class),
+              entry("recompile", RecompileCommand.class),
               entry("confirm", ConfirmCommand.class),
               entry("rollback", RollbackCommand.class),
               entry("delete", DeleteCommand.class),

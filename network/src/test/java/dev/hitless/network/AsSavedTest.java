@@ -33,7 +33,7 @@ class AsSavedTest {
           .replace("leaf-9, port: 1, vlan: 7", "leaf-9, <<: [*web, {port: 2}]");
 
   static Stream<String> forms() {
-    String again = "- allow: {from: *webs, to: db, protocol: tcp, ports: 5432}\n";
+    String again = "- allow: {from: *webs, to: db, protocol: tcp, ports: 5432, replies: true}\n";
     return Stream.of(
         "\uFEFF" + PLAIN.replace("\n", "\r\n"),
         "---\n" + PLAIN + "---\n# nothing more\n",

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.network.RandomNetwork.Host;
 import dev.hitless.network.apply.CompiledPolicies;
+import dev.hitless.network.apply.TenantState;
 import dev.hitless.network.compile.Compiler;
 import dev.hitless.network.compile.PathLimits;
 import dev.hitless.network.source.Network;
@@ -93,7 +94,7 @@ class CompilerTest {
   }
 
   @Property(tries = 500, seed = "3", shrinking = ShrinkingMode.OFF)
-  void aPolicyComesFromItsFileWhicheverPathsItWasGiven(@ForAll Random random) {
+  void aPolicyComesFromItsFileAndKeepsThePathsThatItWasGiven(@ForAll Random random) {
     String yaml = RandomNetwork.draw(random).yaml();
     Network network = NetworkReader.read("net.yaml", yaml);
     Policy policy = Clos.compile(yaml, Clos.WHOLE);
@@ -115,10 +116,12 @@ class CompilerTest {
         // The drains have left it no way.
         continue;
       }
-      policy = policy.after(fabric.labels().applyTo(change), policy.version().plus(1));
+      var before = new TenantState(policy, "", Policy.NONE, false);
+      policy = policy.after(policy.differenceMadeBy(change), policy.version().plus(1));
 
-      assertThat(CompiledPolicies.comeFrom(yaml, policy, fabric)).as(yaml).isTrue();
-      assertThat(CompiledPolicies.comeFrom(yaml, policy, Clos.WHOLE)).as(yaml).isTrue();
+      assertThat(CompiledPolicies.comeFrom(yaml, policy, before, fabric, dead)).as(yaml).isTrue();
+      Change again = Compiler.compile(network, fabric, policy, PathLimits.lenient(dead, policy));
+      assertThat(policy.differenceMadeBy(again).edits()).as(yaml).isEmpty();
     }
   }
 

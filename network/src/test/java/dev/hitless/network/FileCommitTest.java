@@ -3,7 +3,6 @@ package dev.hitless.network;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.network.apply.CopyMark;
 import dev.hitless.network.apply.Drains;
 import dev.hitless.network.apply.FileCommit;
@@ -17,10 +16,8 @@ import dev.hitless.network.trace.PacketPath;
 import dev.hitless.network.trace.PacketPath.Ending;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
-import dev.hitless.policy.Condition;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Match;
-import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Prefix;
@@ -34,7 +31,6 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FileCommitTest {
@@ -54,8 +50,6 @@ class FileCommitTest {
   private static final String CLOSED = FILE.replace("[80, 443]", "443");
   private static final String DENYING =
       FILE.replace("#", "- deny: {from: any, to: any, protocol: udp, ports: 53}");
-  private static final String WITHOUT_A = FILE.replace("  a:", "# a:");
-  private static final String A_ELSEWHERE = FILE.replace("leaf-0, port: 1", "leaf-5, port: 1");
   private static final SwitchId LEAF = new SwitchId("leaf-0");
   private static final Rule BLOCK = new Rule(60_000, Match.ALL, Action.DROP);
 
@@ -176,34 +170,6 @@ class FileCommitTest {
   }
 
   @Test
-  void trafficIsNotMovedAroundABlock() {
-    edit(new Change.Builder().put(LEAF, BLOCK).put(core(), BLOCK));
-    apply(CLOSED);
-
-    fabric = Clos.draining(Set.of(core().value()));
-    assertThatThrownBy(this::recompile).hasMessageContaining("get around a block");
-    assertChangesNothing(CLOSED);
-  }
-
-  @Test
-  void aDenyCanBeAddedThoughThePathOfABlockDrains() {
-    for (String paths : List.of("explicit: true", "throughOneOf: [core-0, core-1]")) {
-      fabric = Clos.WHOLE;
-      overwrite(FILE.replace("explicit: true", paths));
-      edit(new Change.Builder().put(core(), BLOCK));
-      fabric = Clos.draining(Set.of(core().value()));
-      Set<SwitchId> before = Set.copyOf(tenant.policy().switches());
-
-      assertThat(apply(DENYING.replace("explicit: true", paths)))
-          .anyMatch(warning -> warning.contains("stays on core"));
-
-      assertThat(tenant.policy().switches()).containsExactlyInAnyOrderElementsOf(before);
-      assertThat(tenant.policy().sliceOn(LEAF).rules())
-          .anyMatch(rule -> rule.match().dstPort() == 53);
-    }
-  }
-
-  @Test
   void aBlockOnAWaypointOfTheUnderlayStopsNoFile() {
     fabric = fabric.labelled(SwitchLabels.NONE);
     List<SwitchId> all = fabric.switches().stream().map(Fabric.Switch::id).toList();
@@ -230,111 +196,10 @@ class FileCommitTest {
     assertThat(moved.sliceOn(LEAF).tracksConnections()).isFalse();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"10.0.0.1", "10.0.0.0/31"})
-  void aBlockedMachineThatWasLeftOutDoesNotReturnElsewhere(String named) {
-    Rule block = blockOf(named);
-    edit(new Change.Builder().put(LEAF, block));
-    List.of(WITHOUT_A, FILE, WITHOUT_A).forEach(this::apply);
-
-    assertRefused(A_ELSEWHERE, "a is added on leaf-5");
-
-    edit(new Change.Builder().put(new SwitchId("leaf-5"), block));
-    apply(A_ELSEWHERE);
-  }
-
-  @Test
-  void norDoesOneWhoseBlockAlsoNamesAMachineOfAnotherSwitch() {
-    edit(new Change.Builder().put(LEAF, blockOf("10.0.0.0/24")));
-    apply(WITHOUT_A);
-    assertRefused(A_ELSEWHERE, "a is added on leaf-5");
-
-    assertChangesNothing(WITHOUT_A);
-    apply(A_ELSEWHERE.replace("10.0.0.1", "10.0.0.9").replace("  a:", "  d:"));
-    assertRefused(A_ELSEWHERE, "a is added on leaf-5");
-  }
-
-  @Test
-  void norDoesOneThatAnEarlierReleaseLeftOutWithNoNote() {
-    Rule block = blockOf("10.0.0.0/24");
-    edit(new Change.Builder().put(LEAF, block));
-    apply(WITHOUT_A);
-    var withoutNotes = new Change.Builder();
-    blocksBesides(block).forEach(note -> withoutNotes.delete(LEAF, note));
-    edit(withoutNotes);
-
-    KnownBug.shows(
-        "3-T47",
-        "Expecting code to raise a throwable",
-        () -> assertRefused(A_ELSEWHERE, "a is added on leaf-5"));
-  }
-
-  /** Earlier releases know a block by {@link Compiler#isBlock} alone. */
-  @Test
-  void theNoteOfAnAbsentMachineIsNoBlockAfterGoingBack() {
-    Rule block = blockOf("10.0.0.0/24");
-    edit(new Change.Builder().put(LEAF, block));
-
-    apply(WITHOUT_A);
-
-    KnownBug.shows("3-T47", "ipProto=0", () -> assertThat(blocksBesides(block)).isEmpty());
-  }
-
-  private List<Rule> blocksBesides(Rule block) {
-    return tenant.policy().sliceOn(LEAF).rules().stream()
-        .filter(rule -> Compiler.isBlock(rule) && !rule.equals(block))
-        .toList();
-  }
-
-  @Test
-  void anAbsentMachineIsForgottenWhenItReturnsOrItsBlockGoes() {
-    Rule block = blockOf("10.0.0.0/24");
-    edit(new Change.Builder().put(LEAF, block));
-    Policy before = tenant.policy();
-    List.of(WITHOUT_A, FILE).forEach(this::apply);
-    assertThat(before.differenceTo(tenant.policy()).edits()).isEmpty();
-
-    apply(WITHOUT_A);
-    edit(new Change.Builder().delete(LEAF, block));
-
-    assertThat(apply(A_ELSEWHERE)).isEmpty();
-    assertThat(tenant.policy().sliceOn(LEAF).rules()).noneMatch(Compiler::isBlock);
-  }
-
-  @Test
-  void aBlockStillGuardsItsPrefixOnceAMachineHasTakenACopyAlong() {
-    edit(new Change.Builder().put(LEAF, blockOf("10.0.0.0/31")));
-    apply(A_ELSEWHERE);
-
-    assertRefused(adding("leaf-5", "10.0.0.0", A_ELSEWHERE), "d is added on leaf-5");
-  }
-
-  @Test
-  void soDoesOneForAnotherPortThanItsSwitchsDefaultRouteHas() {
-    Rule block = blockOf("10.0.0.0/31");
-    Match onPort = block.match().and(List.of(Condition.of(MatchField.IN_PORT, 1)));
-    edit(new Change.Builder().put(LEAF, new Rule(block.priority(), onPort, Action.DROP)));
-    apply(adding("leaf-0", "0.0.0.0/0", WITHOUT_A));
-
-    assertRefused(adding("leaf-0", "0.0.0.0/0", A_ELSEWHERE), "a is added on leaf-5");
-  }
-
   private static String adding(String on, String address, String file) {
     return file.replace(
         "rules:",
         "  d: {switch: %s, port: 4, vlan: 7, address: %s}\nrules:".formatted(on, address));
-  }
-
-  private static Rule blockOf(String source) {
-    var from = Condition.of(MatchField.IP_SRC, Prefix.parse(source));
-    return new Rule(60_000, Match.of(List.of(from)), Action.DROP);
-  }
-
-  @Test
-  void trafficIsNotMovedToTheUnderlayPastABlock() {
-    edit(new Change.Builder().put(core(), BLOCK));
-
-    assertRefused(FILE.replace("true}\nendpoints", "false}\nendpoints"), "get around a block");
   }
 
   @Test
@@ -351,40 +216,6 @@ class FileCommitTest {
     assertThat(udpOnLeaf9(2, 2, 3)).as("from b").isEqualTo(Ending.DROPPED_BY_RULE);
     assertThat(udpOnLeaf9(1, 3, 2)).as("to b").isEqualTo(Ending.DROPPED_BY_RULE);
     assertThat(udpOnLeaf9(1, 3, 4)).as("from c to d").isEqualTo(Ending.DELIVERED);
-  }
-
-  @Test
-  void aBlockDoesNotFollowAGatewayOntoTheEndpointsInsideIt() {
-    String gateway =
-        FILE.replace("10.0.0.2", "0.0.0.0/0").replace("leaf-0, port: 2", "leaf-5, port: 2");
-    apply(gateway);
-    edit(new Change.Builder().put(new SwitchId("leaf-5"), BLOCK));
-
-    assertRefused(gateway.replace("leaf-5", "leaf-9"), "can't follow b without stopping a");
-  }
-
-  @Test
-  void trafficIsNotTakenOffItsWaypointPastABlock() {
-    String oneWay =
-        FILE.replace("from: any, to: any", "from: a, to: b").replace(", replies: true", "");
-    for (String explicit : List.of("true", "false")) {
-      overwrite(oneWay.replace("true}", explicit + ", through: core-0}"));
-      edit(new Change.Builder().put(core(), BLOCK));
-
-      assertRefused(oneWay.replace("true}", explicit + "}"), "get around a block");
-    }
-  }
-
-  @Test
-  void aPathIsNotCutShortBeforeABlock() {
-    String direct =
-        FILE.replace("from: any, to: any", "from: a, to: c")
-            .replace(", replies: true", "")
-            .replace("leaf-9, port: 1", "agg-0, port: 20");
-    overwrite(direct.replace("true}", "true, through: core-0}"));
-    edit(new Change.Builder().put(core(), BLOCK));
-
-    assertRefused(direct, "get around a block");
   }
 
   @Test
@@ -515,7 +346,7 @@ class FileCommitTest {
 
     fabric = Clos.WHOLE;
 
-    KnownBug.shows("3-T97", "Expecting empty", () -> assertChangesNothing(text));
+    assertChangesNothing(text);
   }
 
   @Test
@@ -525,7 +356,7 @@ class FileCommitTest {
 
     dead = Set.of();
 
-    KnownBug.shows("3-T97", "Expecting empty", () -> assertChangesNothing(FILE));
+    assertChangesNothing(FILE);
   }
 
   @Test
@@ -548,7 +379,7 @@ class FileCommitTest {
 
     var paths = Drains.reroute(tenant, fabric, lenient());
 
-    KnownBug.shows("3-T98", "other paths", () -> assertThat(paths).as("other paths").isPresent());
+    assertThat(paths).as("other paths").isPresent();
   }
 
   private Port uplinkInUse() {
@@ -602,50 +433,5 @@ class FileCommitTest {
       assertThat(tenant.policy().sliceOn(new SwitchId("leaf-9")).rules())
           .noneMatch(rule -> rule.action() instanceof Action.Output to && to.port() == uplink);
     }
-  }
-
-  @Test
-  void aFirstFileDoesNotPutABlockedAddressElsewhere() {
-    tenant = TenantState.NEW;
-    Match ofC = Match.of(List.of(Condition.of(MatchField.IP_SRC, Prefix.parse("10.0.0.3"))));
-    edit(new Change.Builder().put(LEAF, new Rule(60_000, ofC, Action.DROP)));
-
-    assertRefused(FILE, "c is added on leaf-9");
-    apply(FILE.replace("leaf-9, port: 1", "leaf-0, port: 3"));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, 0.0.0.0/0", "1, 10.0.0.3", "-1, 10.0.0.3"})
-  void aMachineThatWasLeftOutDoesNotReturnPastABlockOfItsPlace(int port, String target) {
-    var block = new Rule(60_000, towards(port, target), Action.DROP);
-    edit(new Change.Builder().put(LEAF, block));
-    List.of(WITHOUT_A, FILE, WITHOUT_A, WITHOUT_A).forEach(this::apply);
-
-    assertRefused(A_ELSEWHERE, "a is added on leaf-5");
-    apply(
-        WITHOUT_A.replace(
-            "rules:", "  d: {switch: leaf-5, port: 2, vlan: 7, address: 10.0.0.4}\nrules:"));
-
-    edit(new Change.Builder().put(new SwitchId("leaf-5"), block));
-    apply(A_ELSEWHERE);
-    assertThat(tenant.policy().sliceOn(LEAF).rules())
-        .filteredOn(Compiler::isBlock)
-        .containsExactly(block);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"2, 0.0.0.0/0", "-1, 10.0.0.2"})
-  void butItDoesBesideOneOfAnotherPortOrOneThatShieldsANeighbour(int port, String target) {
-    edit(new Change.Builder().put(LEAF, new Rule(60_000, towards(port, target), Action.DROP)));
-
-    apply(WITHOUT_A);
-    apply(A_ELSEWHERE);
-
-    assertThat(tenant.policy().sliceOn(new SwitchId("leaf-5")).attachmentCount()).isOne();
-  }
-
-  private static Match towards(int inPort, String target) {
-    return new Match(
-        inPort, Prefix.ANY, Prefix.parse(target), Match.ANY, Match.ANY, Match.ANY, Match.ANY);
   }
 }

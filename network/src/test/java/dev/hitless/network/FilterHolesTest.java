@@ -34,10 +34,11 @@ class FilterHolesTest {
       """;
 
   private static final String TRACKED = NETWORK + "groups: []\n";
+  private static final String STATELESS = NETWORK.replace("replies: true", "replies: stateless");
 
   @Test
   void aReplyDoesNotOutrankADeny() {
-    Policy policy = Clos.compile(NETWORK, Clos.WHOLE);
+    Policy policy = Clos.compile(STATELESS, Clos.WHOLE);
     assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 1024, WEB, 22))).isFalse();
 
     assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 443, WEB, 22)))
@@ -47,7 +48,7 @@ class FilterHolesTest {
 
   @Test
   void repliesOpenNoServiceOfTheClient() {
-    Policy policy = Clos.compile(NETWORK, Clos.WHOLE);
+    Policy policy = Clos.compile(STATELESS, Clos.WHOLE);
     assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 1024, WEB, 25))).isFalse();
 
     assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 443, WEB, 25).withSyn()))
@@ -123,7 +124,7 @@ class FilterHolesTest {
 
   @Test
   void repliesIncludeFragmentationNeededAndNoOtherIcmp() {
-    Policy policy = Clos.compile(NETWORK, Clos.WHOLE);
+    Policy policy = Clos.compile(STATELESS, Clos.WHOLE);
 
     assertThat(arrives(policy, "leaf-3", 10, icmp(OUTSIDER, WEB, 3, 4))).isTrue();
     assertThat(arrives(policy, "leaf-1", 10, icmp(WEB, OUTSIDER, 3, 4)))
@@ -184,7 +185,7 @@ class FilterHolesTest {
 
   @Test
   void anOuterEndpointCannotSendUnderAnInnerOnesAddress() {
-    Policy policy = Clos.compile(NETWORK, Clos.WHOLE);
+    Policy policy = Clos.compile(STATELESS, Clos.WHOLE);
     assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 443, WEB, 40_000))).isTrue();
 
     assertThat(arrives(policy, "leaf-3", 10, tcp(DB, 443, WEB, 40_000)))
@@ -194,7 +195,7 @@ class FilterHolesTest {
 
   @Test
   void aLastLineThatDeniesEverythingLeavesRepliesAlone() {
-    Policy policy = Clos.compile(NETWORK + "- deny: {from: any, to: any}\n", Clos.WHOLE);
+    Policy policy = Clos.compile(STATELESS + "- deny: {from: any, to: any}\n", Clos.WHOLE);
 
     assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 443, WEB, 40_000))).isTrue();
   }

@@ -1,12 +1,16 @@
 package dev.hitless.network;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hitless.network.source.NetworkException;
+import dev.hitless.network.source.NetworkReader;
+import dev.hitless.network.source.NetworkSearch;
 import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -70,5 +74,41 @@ class MistakesTest {
     } catch (NetworkException _) {
       // Any other exception fails the test.
     }
+  }
+
+  private static final String LEASING =
+      """
+      tenant: acme
+      subnets:
+        main: {prefix: 10.0.0.0/16, dhcp: true}
+      endpoints:
+        web: {switch: leaf-0, port: 1, mac: "02:00:00:00:00:01", addresses: [10.0.1.1, 192.0.2.1]}
+        out: {switch: leaf-0, port: 2, mac: "02:00:00:00:00:02", address: 0.0.0.0/0}
+      """;
+
+  @ParameterizedTest
+  @CsvSource({
+    "'dhcp: true', 'dhcp: ', 3, dhcp is empty",
+    "02:00:00:00:00:01, 01:00:5e:00:00:01, 5, multicast",
+    "02:00:00:00:00:01, ff:ff:ff:ff:ff:ff, 5, multicast"
+  })
+  void aTypoIsRefusedInANewFileAndNotInAStoredOne(
+      String right, String wrong, int line, String fix) {
+    String file = LEASING.replace(right, wrong);
+
+    assertThatThrownBy(() -> NetworkReader.read("net.yaml", file))
+        .hasMessageStartingWith("net.yaml:" + line + ": ")
+        .hasMessageContaining(fix);
+    assertThat(NetworkReader.readStored("net.yaml", file).endpoints()).hasSize(3);
+    assertThat(new NetworkSearch("acme").isNetwork(file)).isTrue();
+  }
+
+  @Test
+  void aHostThatGetsNoLeaseIsNamed() {
+    assertThat(NetworkReader.read("net.yaml", LEASING).warnings()).isEmpty();
+    assertThat(NetworkReader.read("net.yaml", LEASING.replace("10.0.1.1", "10.1.1.1")).warnings())
+        .singleElement()
+        .asString()
+        .contains("net.yaml:5", "web", "10.1.1.1", "no lease");
   }
 }

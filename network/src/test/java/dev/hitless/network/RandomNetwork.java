@@ -27,17 +27,13 @@ record RandomNetwork(List<Host> hosts, List<Line> lines, Optional<String> throug
       return pattern.equals("any") || host.name().matches(pattern.replace("*", ".*"));
     }
 
-    boolean mustSayStateless() {
-      return replies && allow && protocol != 6;
-    }
-
-    String yaml(boolean saysStateless) {
+    String yaml() {
       return "- %s: {from: %s, to: %s, replies: %s%s%s}\n"
           .formatted(
               allow ? "allow" : "deny",
               from,
               to,
-              replies && allow && saysStateless ? "stateless" : replies,
+              replies && allow ? "stateless" : replies,
               protocol == 0 ? "" : ", protocol: " + protocol,
               port == 0 ? "" : ", ports: " + port);
     }
@@ -155,7 +151,6 @@ record RandomNetwork(List<Host> hosts, List<Line> lines, Optional<String> throug
   }
 
   String yaml() {
-    boolean saysStateless = lines.stream().anyMatch(Line::mustSayStateless);
     return "tenant: acme\nendpoints:\n"
         + hosts.stream()
             .map(
@@ -164,7 +159,7 @@ record RandomNetwork(List<Host> hosts, List<Line> lines, Optional<String> throug
                         .formatted(host.name(), host.leaf(), host.port(), host.address()))
             .collect(Collectors.joining())
         + "rules:\n"
-        + lines.stream().map(line -> line.yaml(saysStateless)).collect(Collectors.joining())
+        + lines.stream().map(Line::yaml).collect(Collectors.joining())
         + "paths:\n  avoid: "
         + avoid
         + through.map(id -> "\n  through: " + id).orElse("");

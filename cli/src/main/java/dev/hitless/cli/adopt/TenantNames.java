@@ -6,9 +6,6 @@ import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.wire.api.ListTenantsRequest;
-import dev.hitless.wire.api.OperatorGrpc;
-import dev.hitless.wire.api.TenantList;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -47,14 +44,7 @@ record TenantNames(List<String> words) {
   }
 
   static List<String> startingWith(ClusterSession session, String prefix) {
-    var names = new ArrayList<String>();
-    var request = ListTenantsRequest.newBuilder().setPrefix(prefix);
-    do {
-      TenantList page = session.call(OperatorGrpc.getListTenantsMethod(), request.build());
-      page.getTenantsList().forEach(each -> names.add(each.getTenant()));
-      request.setPageToken(page.getNextPageToken());
-    } while (!request.getPageToken().isEmpty());
-    return names;
+    return session.tenantNames(ListTenantsRequest.newBuilder().setPrefix(prefix));
   }
 
   private static Predicate<String> pattern(String word) {

@@ -150,6 +150,7 @@ public final class PlanCommand extends OperatorCommand implements Runnable {
             .limit(FULLEST_SHOWN)
             .toList();
     return entries(touched)
+        + attachmentEntries(touched)
         + "\nThe fullest tables, while both versions are live:\n"
         + Table.of(
             "SWITCH PEAK CAPACITY USE",
@@ -171,5 +172,14 @@ public final class PlanCommand extends OperatorCommand implements Runnable {
         ? ""
         : "%nFlow entries: %,d added and %,d removed. Of the switches that change, %s then has most of this tenant's: %,d.%n"
             .formatted(added, removed, most.getSwitch(), most.getEntries());
+  }
+
+  private static String attachmentEntries(List<TableUse> touched) {
+    TableUse most =
+        Collections.max(touched, Comparator.comparingInt(TableUse::getAttachmentEntries));
+    return most.getAttachmentEntries() == 0
+        ? ""
+        : "Its attachments then take most entries on %s: %,d, in a table of their own.%n"
+            .formatted(most.getSwitch(), most.getAttachmentEntries());
   }
 }

@@ -119,7 +119,9 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
     try {
       DecidingLine.Finding found =
           DecidingLine.of(
-              NetworkReader.read(stored.getTenant(), file), sending.entry(), sending.packet());
+              NetworkReader.readStored(stored.getTenant(), file),
+              sending.entry(),
+              sending.packet());
       return Optional.of(
           found.sentence()
               + (found.allows() == isDelivered ? "" : " But the policy differs from that file."));

@@ -21,11 +21,13 @@ import dev.hitless.wire.api.Items;
 import dev.hitless.wire.api.LinkList;
 import dev.hitless.wire.api.ListLinksRequest;
 import dev.hitless.wire.api.ListSwitchesRequest;
+import dev.hitless.wire.api.ListTenantsRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.PingRequest;
 import dev.hitless.wire.api.Pong;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.SwitchList;
+import dev.hitless.wire.api.TenantList;
 import dev.hitless.wire.api.TenantPolicy;
 import io.grpc.MethodDescriptor;
 import java.io.IOException;
@@ -205,6 +207,17 @@ public final class ClusterSession {
   public boolean has(Feature feature) {
     Pong pong = call(OperatorGrpc.getPingMethod(), PingRequest.getDefaultInstance());
     return feature.isOnAt(pong.getFormatLevel()) || feature.isOnAt(cluster().getLevel());
+  }
+
+  /** The names on all pages of that list. */
+  public List<String> tenantNames(ListTenantsRequest.Builder request) {
+    var names = new ArrayList<String>();
+    do {
+      TenantList page = call(OperatorGrpc.getListTenantsMethod(), request.build());
+      page.getTenantsList().forEach(each -> names.add(each.getTenant()));
+      request.setPageToken(page.getNextPageToken());
+    } while (!request.getPageToken().isEmpty());
+    return names;
   }
 
   public SwitchList switches() {

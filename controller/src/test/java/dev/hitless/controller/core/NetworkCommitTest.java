@@ -4,16 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.controller.core.work.JobScheduler;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.network.apply.CopyMark;
 import dev.hitless.policy.Action;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Entry;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Match;
+import dev.hitless.policy.Policy;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
@@ -24,8 +28,11 @@ import dev.hitless.wire.peer.Preview;
 import dev.hitless.wire.peer.Stage;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The owner compiles a network file on a worker, against the version that it replaces. */
 class NetworkCommitTest {
@@ -208,7 +215,84 @@ class NetworkCommitTest {
 
     Answer next = nextFileAfterADenyWithSource(FILE.replace("443", "22"));
 
-    KnownBug.shows("3-T87", "refused", () -> assertThat(next.hasRefused()).as("refused").isTrue());
+    assertThat(next.getRefused().getMessage()).contains("came from no network file");
+  }
+
+  @Test
+  void norIsATenantsFirst() {
+    assertThat(nextFileAfterADenyWithSource(FILE).hasRefused()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSavedPlanOfANewFileCountsAsCompiledUnlessItsDeliveryIsEdited(boolean isEdited) {
+    Preview plan = send(file(FILE).setKind(Call.Kind.VALIDATE)).getPreview();
+    var change = new Change.Builder();
+    for (Entry entry :
+        PackedChanges.unpack(plan.getDifference()).edits().firstEntry().getValue().put()) {
+      change.put(
+          Bench.LEAF,
+          isEdited && entry instanceof Rule rule && rule.action() instanceof Action.Output to
+              ? new Rule(rule.priority(), rule.match(), new Action.Output(1, 10, to.setDscp()))
+              : entry);
+    }
+    send(file(FILE).clearCompile().setChange(PackedChanges.pack(change.build(false))));
+
+    assertThat(send(file(FILE.replace("443", "80"))).hasRefused()).isEqualTo(isEdited);
+  }
+
+  @Test
+  void aRollbackOnOtherPathsBringsTheAttachmentsOfItsVersionAndNoOthers() {
+    send(file(FILE));
+    Change first = Policy.NONE.differenceTo(bench.ledger().tenantOrUnborn(SHOP).committed());
+    send(file(FILE.replace("port: 2", "port: 3")));
+    Supplier<Call.Builder> back =
+        () ->
+            file(FILE)
+                .clearCompile()
+                .setChange(PackedChanges.pack(new Change(first.edits(), true)));
+
+    assertThat(send(back.get().setReroutedVersion(2)).getRefused().getMessage())
+        .contains("exactly the attachments of version 2");
+    assertThat(send(back.get().setReroutedVersion(7)).getRefused().getMessage())
+        .contains("version 7 is not in the history");
+    assertThat(send(back.get().setReroutedVersion(1)).hasCommitted()).isTrue();
+  }
+
+  @Test
+  void aBlockAlsoStopsIpv6ButTheSameRuleOfATenantWithNoFileDoesNot() {
+    send(
+        file(
+            FILE.replace(
+                "address: 10.0.1.5",
+                "mac: '02:00:00:00:00:01', address: [10.0.1.5, '2001:db8::5']")));
+    Slice before = slice();
+    var plain = new TenantId("plain");
+    send(put(plain, new Rule(1, Match.ALL.in(IpVersion.V6), Action.DROP)));
+
+    send(put(SHOP, BLOCK));
+    send(put(plain, BLOCK));
+
+    assertThat(slice().minus(before).rules())
+        .map(rule -> rule.match().version())
+        .containsExactlyInAnyOrder(IpVersion.values());
+    assertThat(bench.ledger().tenantOrUnborn(plain).committed().ruleCount()).isEqualTo(2);
+    Change deletion = new Change.Builder().delete(Bench.LEAF, BLOCK).build(false);
+    send(Bench.commitOf(SHOP, "lift", deletion, Stage.IN_FORCE));
+    assertThat(slice()).isEqualTo(before);
+  }
+
+  @Test
+  void aDryRunCountsTheSecondEntryOfAnAttachmentBesideARuleForIpv6() {
+    Change host =
+        new Change.Builder().put(Bench.LEAF, new Attachment(1, 10, Attachment.NO_MAC)).build(false);
+    send(Bench.commitOf(SHOP, "host", host, Stage.IN_FORCE));
+
+    assertThat(Stream.of(IpVersion.values()))
+        .map(version -> put(SHOP, new Rule(1, Match.ALL.in(version), Action.DROP)))
+        .map(call -> send(call.setKind(Call.Kind.VALIDATE)).getPreview().getPeaks(0))
+        .map(PeakUse::getAttachmentEntries)
+        .containsExactly(1, 2);
   }
 
   private Answer nextFileAfterADenyWithSource(String source) {

@@ -5,21 +5,20 @@ import dev.hitless.network.compile.PathLimits;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.source.NetworkReader;
-import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Entry;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
-import dev.hitless.policy.Rule;
-import dev.hitless.policy.SwitchId;
-import java.util.HashSet;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.Slice;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** Tells the rules that a file compiles to from those that only claim it as their source. */
 public final class CompiledPolicies {
-  /** As each format level compiles, and as a rollback does that goes around a drain. */
+  /** As this release compiles, and as earlier ones did. */
   private static final List<UnaryOperator<Network>> FORMS =
       List.of(
           UnaryOperator.identity(),
@@ -27,20 +26,26 @@ public final class CompiledPolicies {
           Network::withoutTracking,
           Network::belowLevel6);
 
-  private record Placed(SwitchId on, Entry entry) {}
-
   private CompiledPolicies() {}
 
-  /** Apart from its blocks, and from its paths, which depend on what was down or drained then. */
-  public static boolean comeFrom(String file, Policy policy, Fabric fabric) {
+  /**
+   * Whether the policy, apart from its blocks, is exactly what the tenant's last file was compiled
+   * to, or what applying that file would give now.
+   */
+  public static boolean comeFrom(
+      String file, Policy policy, TenantState tenant, Fabric fabric, Set<Port> deadLinks) {
+    if (CopyMark.areAlike(file, tenant.file())
+        && Blocks.of(policy).editsSince(tenant.compiled()).edits().isEmpty()) {
+      return true;
+    }
     Policy rules = Blocks.of(policy).rest();
-    PathLimits limits = PathLimits.lenient(Set.of(), rules).keepingPaths();
-    Set<Placed> decisions = decisionsOf(rules, fabric);
+    PathLimits limits = PathLimits.lenient(deadLinks, tenant.policy());
     try {
-      Network read = NetworkReader.read("the last file", file);
+      Network read = NetworkReader.readStored("the source", file);
       for (UnaryOperator<Network> form : FORMS) {
-        Change compiled = Compiler.compile(form.apply(read), fabric, rules, limits);
-        if (decisionsOf(Policy.NONE.after(compiled, policy.version()), fabric).equals(decisions)) {
+        Change compiled = Compiler.compile(form.apply(read), fabric, tenant.policy(), limits);
+        if (rules.differenceMadeBy(fabric.labels().applyTo(compiled)).edits().values().stream()
+            .allMatch(edit -> verdictsOf(edit.put()).equals(verdictsOf(edit.delete())))) {
           return true;
         }
       }
@@ -50,27 +55,41 @@ public final class CompiledPolicies {
     }
   }
 
-  private static Set<Placed> decisionsOf(Policy policy, Fabric fabric) {
-    var decisions = new HashSet<Placed>();
-    for (SwitchId id : policy.switches()) {
-      for (Entry entry : policy.sliceOn(id)) {
-        if (!(entry instanceof Rule rule)) {
-          decisions.add(new Placed(id, entry));
-        } else if (!Compiler.isPartOfAPath(rule, fabric.require(id))) {
-          decisions.add(
-              new Placed(id, new Rule(rule.priority(), rule.match(), anyWay(rule.action()))));
-        }
-      }
+  /**
+   * Whether an earlier release has left the tenant with rules that let more through than its file
+   * and its blocks say: replies that are not tracked, or IPv6 past a block.
+   */
+  public static boolean areOutdated(TenantState tenant, Fabric fabric) {
+    Policy policy = tenant.policy();
+    if (tenant.file().isEmpty()) {
+      return false;
+    } else if (Blocks.of(policy).leaveIpv6Open()) {
+      return true;
+    } else if (tracks(tenant.compiled())) {
+      return false;
     }
-    return decisions;
+    try {
+      Network network = NetworkReader.readStored("the last file", tenant.file());
+      return network.clauses().stream().anyMatch(Network.Clause::tracked)
+          && Compiler.compile(network, fabric, policy, PathLimits.lenient(Set.of(), policy))
+              .edits()
+              .values()
+              .stream()
+              .anyMatch(edit -> edit.put().tracksConnections());
+    } catch (NetworkException _) {
+      // A file that can't be compiled any more must be looked at too.
+      return true;
+    }
   }
 
-  /** A waypoint may be at an edge, so a packet that is delivered there may as well be sent on. */
-  private static Action anyWay(Action action) {
-    return switch (action) {
-      case Action.Output to -> new Action.Output(1, Action.Output.NO_VLAN, to.setDscp());
-      case Action.Towards to -> new Action.Output(1, Action.Output.NO_VLAN, to.setDscp());
-      default -> action;
-    };
+  /** Programs bring rules that another release has compiled, and each tells openers differently. */
+  private static Slice verdictsOf(Slice slice) {
+    var entries = new ArrayList<Entry>(slice.attachments());
+    slice.rules().forEach(rule -> Compiler.withoutTurning(rule).ifPresent(entries::add));
+    return Slice.of(entries);
+  }
+
+  static boolean tracks(Policy policy) {
+    return policy.switches().stream().anyMatch(id -> policy.sliceOn(id).tracksConnections());
   }
 }

@@ -1,5 +1,6 @@
 package dev.hitless.network.apply;
 
+import dev.hitless.network.compile.Compiler;
 import dev.hitless.network.compile.PathLimits;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkException;
@@ -33,6 +34,18 @@ public final class Drains {
                 && (links.contains(link.peer()) || links.contains(new Port(on.id(), port))));
   }
 
+  /** The underlay goes around what it can, but another waypoint may be better. */
+  private static boolean isImpairedWaypoint(Slice slice, Fabric.Switch on, Set<Port> dead) {
+    return slice.usesUnderlay()
+        && !Compiler.transitRules(slice).isEmpty()
+        && on.links().entrySet().stream()
+            .anyMatch(
+                link ->
+                    link.getValue().draining()
+                        || dead.contains(link.getValue().peer())
+                        || dead.contains(new Port(on.id(), link.getKey())));
+  }
+
   /**
    * The same network and blocks, on the best paths that there are. Empty if the policy uses nothing
    * that drains or is down, or can't be given other paths.
@@ -44,15 +57,14 @@ public final class Drains {
         .noneMatch(
             on ->
                 areUsedBy(policy.sliceOn(on.id()), on)
+                    || isImpairedWaypoint(policy.sliceOn(on.id()), on, limits.deadLinks())
                     || sendsOver(limits.deadLinks(), policy.sliceOn(on.id()), on))) {
       return Optional.empty();
     }
     try {
       // A file that an earlier release compiled may now get tracked replies, or address checks.
-      Network read = NetworkReader.read("the last file", then.file());
-      boolean wasTracked =
-          policy.switches().stream().anyMatch(id -> policy.sliceOn(id).tracksConnections());
-      Network network = wasTracked ? read : read.withoutTracking();
+      Network read = NetworkReader.readStored("the last file", then.file());
+      Network network = CompiledPolicies.tracks(policy) ? read : read.withoutTracking();
       var unhurried = new TenantState(policy, then.file(), then.compiled(), false);
       return Optional.of(FileCommit.of(then.file(), network, fabric, limits, unhurried).policy())
           .filter(whole -> changesOnlyRules(policy.differenceMadeBy(whole)));

@@ -2,11 +2,8 @@ package dev.hitless.network.apply;
 
 import dev.hitless.network.compile.Compiler;
 import dev.hitless.network.compile.PathLimits;
-import dev.hitless.network.source.Effort;
 import dev.hitless.network.source.Network;
-import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.network.source.NetworkException;
-import dev.hitless.network.source.NetworkReader;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Edit;
 import dev.hitless.policy.Fabric;
@@ -15,7 +12,6 @@ import dev.hitless.policy.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * What applying a network file to a tenant comes to.
@@ -41,32 +37,13 @@ public record FileCommit(Change policy, Version base, String source, List<String
     if (blocks.all().isEmpty()) {
       return plain;
     }
-    List<Endpoint> before =
-        tenant.file().isEmpty()
-            ? List.of()
-            : NetworkReader.endpointsOf("the last file", tenant.file());
-    var effort = new Effort(network.start());
-    blocks.requireNoneLeftBehind(before, network.endpoints(), effort);
-    List<Move> moves = Move.between(before, network.endpoints(), effort);
-    Optional<Blocks.Block> bypassed = blocks.findBypassed(plain.policy(), moves, fabric);
-    if (bypassed.isPresent() && limits.choice() == PathLimits.Choice.BEST) {
-      return of(text, network, fabric, limits.keepingPaths(), tenant);
-    } else if (bypassed.isPresent()) {
-      throw new OverwriteException(
-          "this moves traffic of %s that may then get around a block: %s. Write a deny for it in the file, and delete the block or overwrite it"
-              .formatted(network.tenant(), bypassed.get()));
-    }
+    var placement = new BlockPlacement(blocks, tenant.file(), network, plain.policy(), fabric);
     var warnings = new ArrayList<>(plain.warnings());
     warnings.add(
         "%s keeps what blocks it has beside its file, %d in all, such as %s"
             .formatted(network.tenant(), blocks.all().size(), blocks.all().getFirst()));
-    return new FileCommit(
-        blocks
-            .notingAbsences(before, network.endpoints(), effort)
-            .addTo(plain.policy(), moves, network.endpoints(), effort),
-        plain.base(),
-        plain.source(),
-        warnings);
+    warnings.addAll(placement.warnings());
+    return new FileCommit(placement.wholePolicy(), plain.base(), plain.source(), warnings);
   }
 
   /** Makes the file the tenant's whole policy, whatever that undoes. */

@@ -10,6 +10,7 @@ import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -19,6 +20,8 @@ import java.util.Set;
  */
 public final class Compiler {
   public static final int LOWEST_PRIORITY_OF_BLOCKS = Priorities.FORGED_SOURCE + 1;
+
+  private static final int FIRST_TURNING_STAGE = StagePlan.LAST_STAGE - StagePlan.STAGES_PER_PART;
 
   private Compiler() {}
 
@@ -49,17 +52,25 @@ public final class Compiler {
     return rule.priority() >= LOWEST_PRIORITY_OF_BLOCKS && rule.action().equals(Action.DROP);
   }
 
-  /** Whether the compiled rules there pass on packets that entered at another switch. */
-  public static boolean isTransit(Slice slice) {
+  /** The compiled rules there that pass on packets which entered at another switch. */
+  public static List<Rule> transitRules(Slice slice) {
     return slice.rules().stream()
-        .anyMatch(rule -> rule.priority() < Priorities.DENY_THE_REST && rule.action().sendsOn());
+        .filter(rule -> rule.priority() < Priorities.DENY_THE_REST && rule.action().sendsOn())
+        .toList();
   }
 
-  /** Whether the same network may compile without such a rule there, if it takes other paths. */
-  public static boolean isPartOfAPath(Rule rule, Fabric.Switch on) {
-    return rule.priority() < Priorities.DENY_THE_REST
-        && !rule.action().equals(Action.DROP)
-        && (rule.action().sendsOn() || on.links().containsKey(rule.match().inPort()));
+  /** The rule as it would be if an allowed packet skipped the stages of {@link TurningRules}. */
+  public static Optional<Rule> withoutTurning(Rule rule) {
+    if (!(rule.action() instanceof Action.NextStage next) || next.stage() < FIRST_TURNING_STAGE) {
+      return Optional.of(rule);
+    }
+    var last = new Action.NextStage(StagePlan.LAST_STAGE, next.setSrcGroups(), next.setDstGroups());
+    return Optional.of(new Rule(rule.priority(), rule.match(), last))
+        .filter(_ -> rule.match().stage() < FIRST_TURNING_STAGE);
+  }
+
+  public static boolean leadsToWaypoint(Rule transitRule) {
+    return transitRule.priority() == Priorities.TO_WAYPOINT;
   }
 
   private static void addRules(

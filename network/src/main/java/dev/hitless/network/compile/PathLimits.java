@@ -15,8 +15,7 @@ public record PathLimits(Set<Port> deadLinks, Choice choice, Policy routed) {
   /** Which paths are wanted. */
   public enum Choice {
     SOUND,
-    BEST,
-    PRESENT
+    BEST
   }
 
   /** Only what works and doesn't drain. A tenant that has no such path is better left as it is. */
@@ -29,16 +28,7 @@ public record PathLimits(Set<Port> deadLinks, Choice choice, Policy routed) {
     return new PathLimits(deadLinks, Choice.BEST, present);
   }
 
-  /** Stays on what is in use, however bad, for a tenant that has a block there. */
-  public PathLimits keepingPaths() {
-    return new PathLimits(deadLinks, Choice.PRESENT, routed);
-  }
-
   boolean isInUse(SwitchId id) {
     return routed.sliceOn(id).sendsTo(_ -> true) || routed.sliceOn(id).usesUnderlay();
-  }
-
-  boolean keepsPaths() {
-    return choice == Choice.PRESENT;
   }
 }

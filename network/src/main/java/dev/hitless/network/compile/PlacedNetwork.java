@@ -45,8 +45,9 @@ record PlacedNetwork(Routes routes, Optional<SwitchId> waypoint, boolean usesUnd
             hasNoChoice ? PathLimits.strict(Set.of()) : limits,
             network.usesUnderlay(),
             mayJoin);
-    return new PlacedNetwork(
-        routes, waypoint(network, fabric, routes, limits), network.usesUnderlay());
+    Optional<SwitchId> waypoint = waypoint(network, fabric, routes, limits);
+    routes.keepPresentPaths(waypoint);
+    return new PlacedNetwork(routes, waypoint, network.usesUnderlay());
   }
 
   static void requireConnected(Routes routes, Endpoint endpoint, SwitchId other) {
@@ -80,12 +81,12 @@ record PlacedNetwork(Routes routes, Optional<SwitchId> waypoint, boolean usesUnd
     Comparator<SwitchId> bestFirst =
         Comparator.<SwitchId, Boolean>comparing(
                 id -> !edges.stream().allMatch(edge -> routes.connects(edge, id)))
-            .thenComparing(id -> limits.keepsPaths() && !limits.isInUse(id))
             .thenComparingLong(
                 id -> edges.stream().filter(edge -> !routes.hasLivePath(edge, id)).count())
             .thenComparing(id -> fabric.require(id).draining())
             .thenComparing(
-                id -> !edges.stream().allMatch(edge -> routes.hasUndrainedPath(edge, id)));
+                id -> !edges.stream().allMatch(edge -> routes.hasUndrainedPath(edge, id)))
+            .thenComparing(id -> Compiler.transitRules(limits.routed().sliceOn(id)).isEmpty());
     SwitchId best = Collections.min(usable, bestFirst);
     return Optional.of(
         routes.pick(usable.stream().filter(id -> bestFirst.compare(id, best) == 0).toList()));

@@ -15,14 +15,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One tenant's shortest paths. Among equal next hops the one with the highest hash wins (rendezvous
- * hashing), so tenants spread evenly, and losing a hop moves only the paths that used it. What
- * drains counts as very long, and a link that is down as longer still.
+ * One tenant's shortest paths. Among equal next hops the present one wins, or else the one with the
+ * highest hash (rendezvous hashing), so tenants spread evenly, and losing a hop moves only the
+ * paths that used it. What drains counts as very long, and a link that is down as longer still.
  */
 final class Routes {
   /** A link, in the direction of travel. */
@@ -41,15 +42,18 @@ final class Routes {
   private final BitSet avoided = new BitSet();
   private final BitSet crossable = new BitSet();
   private final Map<SwitchId, Tree> trees = new HashMap<>();
+  private PresentPaths present = PresentPaths.NONE;
 
   /** The paths to one switch. */
   private final class Tree {
+    final SwitchId target;
     final int root;
     final long hash;
     final long[] distances = new long[graph.nodes().size()];
     final @Nullable Hop[] chosen = new Hop[distances.length];
 
     Tree(SwitchId target) {
+      this.target = target;
       root = graph.numberOf(target);
       hash = absorb(tenantHash, target + " ");
       Arrays.fill(distances, UNREACHED);
@@ -81,23 +85,26 @@ final class Routes {
       if (length == UNREACHED || next == root) {
         return length;
       }
-      boolean isToBeLeft = graph.nodes().get(next).spec().draining() && !limits.keepsPaths();
+      boolean isToBeLeft = graph.nodes().get(next).spec().draining();
       return crossable.get(next) || usesUnderlay
           ? length + distances[next] + (isToBeLeft ? DRAINING : 0)
           : UNREACHED;
     }
 
-    Hop nextHop(int from) {
+    Hop nextHop(int from, PresentPaths present) {
       if (chosen[from] instanceof Hop known) {
         return known;
       }
       LinkGraph.Node node = graph.nodes().get(from);
       long highest = Long.MIN_VALUE;
+      boolean keepsPath = false;
       for (int link = 0; link < node.peers().length; link++) {
         int peer = node.peers()[link];
         if (distances[peer] < distances[from] && distanceBy(peer, node, link) == distances[from]) {
           long rank = rank(hash, node.links().get(link).name());
-          if (chosen[from] == null || rank > highest) {
+          boolean isPresent = present.lead(node.links().get(link).hop().out(), target);
+          if (chosen[from] == null || (isPresent == keepsPath ? rank > highest : isPresent)) {
+            keepsPath = isPresent;
             highest = rank;
             chosen[from] = node.links().get(link).hop();
           }
@@ -148,7 +155,7 @@ final class Routes {
     int peer = node.peers()[index];
     if (avoided.get(peer)) {
       return UNREACHED;
-    } else if (!limits.keepsPaths() && !node.hasDrainingLink() && !besideDeadLink.get(peer)) {
+    } else if (!node.hasDrainingLink() && !besideDeadLink.get(peer)) {
       return 1;
     }
     LinkGraph.Link link = node.links().get(index);
@@ -158,8 +165,6 @@ final class Routes {
         usesUnderlay || ends.stream().anyMatch(end -> sendsFrom(limits.routed(), end));
     if ((link.draining() && !isInUse) || (isDead && limits.choice() == PathLimits.Choice.SOUND)) {
       return UNREACHED;
-    } else if (limits.keepsPaths()) {
-      return isInUse ? 1 : isDead ? DEAD : DRAINING;
     }
     return 1 + (link.draining() ? DRAINING : 0) + (!isDead ? 0 : isInUse ? DEAD : 2 * DEAD);
   }
@@ -196,12 +201,19 @@ final class Routes {
         .orElseThrow();
   }
 
+  /** Paths stay as they are while no other is better. Call it before {@link #path}. */
+  void keepPresentPaths(Optional<SwitchId> waypoint) {
+    if (!usesUnderlay) {
+      present = new PresentPaths(limits.routed(), waypoint);
+    }
+  }
+
   /** The paths to one target form a tree. Requires that the two are connected. */
   List<Hop> path(SwitchId from, SwitchId to) {
     Tree tree = treeOf(to);
     var path = new ArrayList<Hop>();
     for (SwitchId at = from; !at.equals(to); at = path.getLast().in().switchId()) {
-      path.add(tree.nextHop(graph.numberOf(at)));
+      path.add(tree.nextHop(graph.numberOf(at), present));
     }
     return path;
   }

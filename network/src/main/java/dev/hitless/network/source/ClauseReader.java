@@ -21,7 +21,6 @@ final class ClauseReader {
   private final SelectionReader selections;
   private final Replies byDefault;
   private Optional<SourceLocation> firstOfLevel6 = Optional.empty();
-  private boolean saysStateless;
 
   ClauseReader(YamlValue file, List<Network.Endpoint> endpoints) {
     selections = new SelectionReader(file, endpoints, this::onNeedOfLevel6);
@@ -59,7 +58,6 @@ final class ClauseReader {
     }
     Replies replies =
         rule.find("replies").map(ClauseReader::replies).orElse(allow ? byDefault : Replies.NONE);
-    saysStateless |= replies == Replies.STATELESS;
     boolean tracked = allow && replies == Replies.TRACKED;
     // Without state, only TCP's flags keep a reply from reaching every port.
     if (tracked && (first.protocol() == ANY || first.protocol() == Match.UDP)) {
@@ -73,16 +71,6 @@ final class ClauseReader {
                 tracked || replies == Replies.NONE ? Stream.of(each) : each.withStatelessReplies())
         .distinct()
         .toList();
-  }
-
-  /** A file of an earlier release whose replies are all TCP's keeps its rules, which are safe. */
-  boolean keepsEarlierRules(List<Clause> clauses) {
-    return byDefault == Replies.NONE
-        && firstOfLevel6.isEmpty()
-        && !saysStateless
-        && clauses.stream()
-            .filter(Clause::tracked)
-            .allMatch(each -> each.service().protocol() == Match.TCP);
   }
 
   private static Replies replies(YamlValue value) {

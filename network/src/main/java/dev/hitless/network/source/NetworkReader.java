@@ -3,7 +3,6 @@ package dev.hitless.network.source;
 import dev.hitless.network.source.Network.Clause;
 import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.network.source.Network.NamedSwitch;
-import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Prefix;
@@ -25,9 +24,19 @@ public final class NetworkReader {
    * @throws NetworkException at the first mistake
    */
   public static Network read(String file, String text) {
-    YamlValue root =
-        YamlValue.parse(file, text)
-            .withKeys("tenant", "subnets", "groups", "endpoints", "rules", "paths");
+    YamlValue root = YamlValue.parse(file, text);
+    Network network = read(root);
+    Typos.requireNone(root, network.endpoints());
+    return network;
+  }
+
+  /** The same for a file that has been applied, and so may have what earlier releases let pass. */
+  public static Network readStored(String file, String text) {
+    return read(YamlValue.parse(file, text));
+  }
+
+  private static Network read(YamlValue root) {
+    root.withKeys("tenant", "subnets", "groups", "endpoints", "rules", "paths");
     TenantId tenant = root.require("tenant", "acme").as(TenantId::new);
     List<Endpoint> endpoints = EndpointReader.read(root);
     var reader = new ClauseReader(root, endpoints);
@@ -39,54 +48,33 @@ public final class NetworkReader {
         root.find("paths")
             .filter(value -> !value.isNothing())
             .map(value -> value.withKeys("through", "throughOneOf", "avoid", "explicit"));
-    var network =
-        new Network(
-            tenant,
-            endpoints,
-            clauses,
-            switches(paths.flatMap(NetworkReader::through)),
-            switches(paths.flatMap(value -> value.find("avoid"))),
-            paths
-                .flatMap(value -> value.find("explicit"))
-                .filter(NetworkReader::isTrue)
-                .isPresent(),
-            Stream.of(
-                    reader.warnings(endpoints).stream(),
-                    routerWithoutMac(endpoints).stream(),
-                    trackedSctp(clauses).stream())
-                .flatMap(some -> some)
-                .toList(),
-            root.line(),
-            reader
-                .firstOfLevel6()
-                .or(() -> nestedOnOnePort(endpoints))
-                .or(
-                    () ->
-                        Network.secondPlacesIn(endpoints).stream().map(Endpoint::line).findFirst())
-                .or(
-                    () ->
-                        endpoints.stream()
-                            .filter(each -> each.address().isIpv6())
-                            .map(Endpoint::line)
-                            .findFirst()),
-            true,
-            true);
-    boolean isOfEarlierRelease =
-        reader.keepsEarlierRules(clauses)
-            && haveEarlierForm(root, endpoints)
-            && paths.flatMap(value -> value.find("explicit")).isEmpty();
-    return isOfEarlierRelease ? network.withoutTracking() : network;
-  }
-
-  /** A second place doesn't count: tracking that began with a move would cut idle connections. */
-  private static boolean haveEarlierForm(YamlValue root, List<Endpoint> endpoints) {
-    return endpoints.stream()
-            .noneMatch(
-                each -> each.address().isIpv6() || each.attachment().vlan() == Attachment.UNTAGGED)
-        && nestedOnOnePort(endpoints).isEmpty()
-        && root.require("endpoints", "{}").entries().values().stream()
-            .flatMap(each -> each.find("address").stream())
-            .noneMatch(YamlValue::isList);
+    return new Network(
+        tenant,
+        endpoints,
+        clauses,
+        switches(paths.flatMap(NetworkReader::through)),
+        switches(paths.flatMap(value -> value.find("avoid"))),
+        paths.flatMap(value -> value.find("explicit")).filter(NetworkReader::isTrue).isPresent(),
+        Stream.of(
+                reader.warnings(endpoints).stream(),
+                routerWithoutMac(endpoints).stream(),
+                Typos.hostWithoutLease(endpoints, new SubnetReader(root)).stream(),
+                trackedSctp(clauses).stream())
+            .flatMap(some -> some)
+            .toList(),
+        root.line(),
+        reader
+            .firstOfLevel6()
+            .or(() -> nestedOnOnePort(endpoints))
+            .or(() -> Network.secondPlacesIn(endpoints).stream().map(Endpoint::line).findFirst())
+            .or(
+                () ->
+                    endpoints.stream()
+                        .filter(each -> each.address().isIpv6())
+                        .map(Endpoint::line)
+                        .findFirst()),
+        true,
+        true);
   }
 
   /**
@@ -131,6 +119,15 @@ public final class NetworkReader {
   /** Reads only the endpoints, so it takes the files of any release. */
   public static List<Endpoint> endpointsOf(String file, String text) {
     return EndpointReader.read(YamlValue.parse(file, text));
+  }
+
+  /** Reads only the switches to go through, so it takes the files of any release. */
+  public static List<NamedSwitch> waypointsOf(String file, String text) {
+    return switches(
+        YamlValue.parse(file, text)
+            .find("paths")
+            .filter(value -> !value.isNothing())
+            .flatMap(paths -> paths.find("through").or(() -> paths.find("throughOneOf"))));
   }
 
   private static Optional<YamlValue> through(YamlValue paths) {

@@ -19,13 +19,13 @@ public final class NetworkSearch {
     return spent >= STEPS;
   }
 
-  /** It is quick, and misses only a key that is spelt with escapes. */
-  public static boolean resemblesNetwork(String source) {
-    return source.contains("endpoints");
+  /** It is quick, and misses none: a key may be spelt with escapes. */
+  public static boolean mayBeNetwork(String source) {
+    return source.contains("endpoints") || source.contains("\\");
   }
 
   public boolean isNetwork(String source) {
-    if (!resemblesNetwork(source) && !source.contains("\\")) {
+    if (!mayBeNetwork(source)) {
       return false;
     }
     var effort = new Effort(new SourceLocation(tenant, 1));

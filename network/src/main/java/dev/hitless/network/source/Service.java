@@ -72,7 +72,7 @@ public record Service(int protocol, int srcPort, int dstPort, int morePorts) {
   }
 
   /** What it stands for in that version. In IPv6, ICMP means the same messages of ICMPv6. */
-  List<Service> in(IpVersion version) {
+  public List<Service> in(IpVersion version) {
     if (version == IpVersion.V4) {
       return protocol == Match.ICMPV6 && namesHeader() ? List.of() : List.of(this);
     } else if (protocol != Match.ICMP) {

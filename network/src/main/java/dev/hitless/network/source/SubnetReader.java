@@ -1,6 +1,7 @@
 package dev.hitless.network.source;
 
 import dev.hitless.policy.Addressing;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Subnet;
 import java.util.List;
@@ -34,6 +35,12 @@ final class SubnetReader {
                 subnet.hasHost(addresses)
                     ? subnet
                     : new Subnet(subnet.prefix(), subnet.gateway(), Optional.empty()));
+  }
+
+  boolean offersDhcpIn(IpVersion version) {
+    return byFirstAddress.values().stream()
+        .map(Named::subnet)
+        .anyMatch(subnet -> subnet.prefix().version() == version && subnet.dhcp().isPresent());
   }
 
   /** Those of the subnets around and inside a prefix, as far as they lie in it. */

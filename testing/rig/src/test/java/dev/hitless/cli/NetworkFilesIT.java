@@ -204,6 +204,46 @@ class NetworkFilesIT {
   }
 
   @Test
+  void aRollbackUndoesOnlyTheLastFileThoughItsPathsMustStay() throws IOException {
+    String file = shop("avoiding", 81).concat("paths: {explicit: true}\n");
+    String closed = file.replace("[80, 443]", "443");
+    apply(file).succeeded();
+    apply(closed).succeeded();
+    String packet = "trace avoiding --from office --to web-1 --port 443";
+    String spine =
+        lab.json(packet).findValuesAsText("switch").stream()
+            .filter(id -> id.startsWith("spine"))
+            .findFirst()
+            .orElseThrow();
+    lab.run("fabric drain " + spine).succeeded();
+    try {
+      apply(closed.replace("explicit: true", "avoid: [" + spine + "]")).succeeded();
+
+      lab.run("rollback avoiding --timeout 2m").succeeded();
+
+      browse("avoiding").exitedWith(DROPPED);
+      assertThat(lab.run("get avoiding --source").succeeded()).startsWith(closed);
+    } finally {
+      lab.run("fabric undrain " + spine).succeeded();
+    }
+  }
+
+  @Test
+  void aNewFileConfirmsButNotOneThatMayBeARepeat() throws IOException {
+    String file = shop("window", 82);
+    apply(file, "--confirm-within=10m").succeeded();
+    Path next = lab.write("window.yaml", file.replace("[80, 443]", "443"));
+
+    assertThat(lab.run("apply --timeout 1s --request-id old -f " + next).code()).isNotZero();
+    assertThat(lab.json("status window").has("confirmBy")).isTrue();
+
+    String id = lab.json("apply --timeout 2m -f " + next).get("requestId").asText();
+    assertThat(lab.json("status window").has("confirmBy")).isFalse();
+    assertThat(lab.run("apply --timeout 2m -f " + next, "--request-id", id).succeeded())
+        .contains("version 2");
+  }
+
+  @Test
   void aRollbackAfterADrainUndoesTheChangeBeforeIt() throws IOException {
     String file = shop("moved", 61).concat("paths: {explicit: true}\n");
     apply(file).succeeded();
@@ -272,7 +312,10 @@ class NetworkFilesIT {
 
   @Test
   void traceFollowsWhatOpensAConnection() throws IOException {
-    apply(shop("traced", 45).replace("protocol: tcp, ports: 5432, ", "protocol: tcp, "))
+    apply(
+            shop("traced", 45)
+                .replace("replies: true", "replies: stateless")
+                .replace("protocol: tcp, ports: 5432, ", "protocol: tcp, "))
         .succeeded();
     String back = "trace traced --from db --to web-1 --port 22";
 
@@ -282,7 +325,11 @@ class NetworkFilesIT {
 
   @Test
   void repliesIncludeFragmentationNeeded() throws IOException {
-    apply(shop("mtu", 48).replace("protocol: icmp", "protocol: 47")).succeeded();
+    apply(
+            shop("mtu", 48)
+                .replace("replies: true", "replies: stateless")
+                .replace("protocol: icmp", "protocol: 47"))
+        .succeeded();
 
     for (String command : List.of("trace", "probe")) {
       String icmp = command + " mtu --from office --to web-1";

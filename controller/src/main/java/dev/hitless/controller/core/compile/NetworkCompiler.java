@@ -4,7 +4,6 @@ import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Blocker;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.network.apply.CompiledPolicies;
-import dev.hitless.network.apply.CopyMark;
 import dev.hitless.network.apply.FileCommit;
 import dev.hitless.network.apply.OverwriteException;
 import dev.hitless.network.apply.StoredFile;
@@ -27,6 +26,7 @@ import dev.hitless.wire.peer.Compile;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -36,6 +36,9 @@ public final class NetworkCompiler {
 
   /** Messages quote the file, and are stored. */
   private static final int LONGEST_MESSAGE = 1_000;
+
+  private static final String NOT_ITS_SOURCE =
+      "these rules are not what their source compiles to now, so they are stored without it, and the next network file will need --overwrite";
 
   private NetworkCompiler() {}
 
@@ -66,14 +69,14 @@ public final class NetworkCompiler {
     String name = how.getFileName().isEmpty() ? "network" : how.getFileName();
     String text = how.getAgain() ? state.file() : call.getProvenance().getSource();
     try {
-      Network network = NetworkReader.read(name, text);
+      Network network =
+          how.getAgain() ? NetworkReader.readStored(name, text) : NetworkReader.read(name, text);
       if (!network.tenant().equals(tenant.id())) {
         throw network
             .start()
             .error("the file is for tenant %s, and was sent to %s", network.tenant(), tenant.id());
       }
-      Set<Port> dead =
-          how.getDeadLinksList().stream().map(FabricSpecs::port).collect(Collectors.toSet());
+      Set<Port> dead = deadLinksOf(call);
       PathLimits limits =
           how.getAgain() ? PathLimits.strict(dead) : PathLimits.lenient(dead, state.policy());
       FileCommit commit =
@@ -99,12 +102,15 @@ public final class NetworkCompiler {
     }
   }
 
-  /** Whether it is a change in JSON whose source may be its tenant's last file. */
-  public static boolean mayRepeatFile(Call call, Policy base) {
+  private static Set<Port> deadLinksOf(Call call) {
+    return call.getDeadLinksList().stream().map(FabricSpecs::port).collect(Collectors.toSet());
+  }
+
+  /** Whether it is a change in JSON whose source may be a network file. */
+  public static boolean mayClaimFile(Call call) {
     return !call.hasCompile()
         && !call.hasRollbackTo()
-        && base.version().value() > 0
-        && NetworkSearch.resemblesNetwork(call.getProvenance().getSource());
+        && NetworkSearch.mayBeNetwork(call.getProvenance().getSource());
   }
 
   /**
@@ -112,17 +118,19 @@ public final class NetworkCompiler {
    * only if it is.
    */
   public static Provenance withTrueSource(
-      Provenance claimed, Policy result, Fabric fabric, TenantState state) {
+      Call call, Policy result, Fabric fabric, Supplier<TenantState> state) {
+    Provenance claimed = call.getProvenance();
+    String source = claimed.getSource();
     boolean isTrue;
     try {
       isTrue =
-          !CopyMark.areAlike(claimed.getSource(), state.file())
-              || CompiledPolicies.comeFrom(state.file(), result, fabric);
+          !new NetworkSearch(call.getTenant()).isNetwork(source)
+              || CompiledPolicies.comeFrom(source, result, state.get(), fabric, deadLinksOf(call));
     } catch (RuntimeException _) {
       // A bug in the compiler must not stop each owner in turn.
       isTrue = false;
     }
-    return isTrue ? claimed : claimed.toBuilder().clearSource().build();
+    return isTrue ? claimed : claimed.toBuilder().clearSource().addWarnings(NOT_ITS_SOURCE).build();
   }
 
   /** As it is committed. */

@@ -1,6 +1,7 @@
 package dev.hitless.controller.core.links;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
+import dev.hitless.controller.core.compile.NetworkCompiler;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.ledger.state.Ledger;
@@ -137,7 +138,7 @@ public final class LinkStates {
 
   /** Tells the compiler of a call's file which links are down. */
   public Call noteIn(Call call) {
-    if (!call.hasCompile()
+    if (!(call.hasCompile() || NetworkCompiler.mayClaimFile(call))
         || faults.isEmpty()
         || (faults.size() > MAX_SWITCHES_COMPILED_AROUND && !call.getCompile().getAgain())) {
       return call;
@@ -148,7 +149,6 @@ public final class LinkStates {
         .forEach(
             end ->
                 noted
-                    .getCompileBuilder()
                     .addDeadLinksBuilder()
                     .setSwitch(end.switchId().value())
                     .setPort(end.number()));

@@ -13,6 +13,8 @@ import dev.hitless.controller.core.work.JobScheduler;
 import dev.hitless.ledger.state.Blocker;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.Generations;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.WorkBudget;
@@ -185,7 +187,8 @@ final class DryRuns {
             .addAllWarnings(edits.provenance().getWarningsList());
     for (SwitchId id : edits.difference().edits().keySet()) {
       int added = edits.flowsAddedOn(id);
-      int entries = edits.result().sliceOn(id).asFlows().ruleCount();
+      Slice slice = edits.result().sliceOn(id);
+      int entries = slice.asFlows().ruleCount();
       preview.addPeaks(
           PeakUse.newBuilder()
               .setSwitch(id.value())
@@ -194,7 +197,9 @@ final class DryRuns {
               .setAdded(added)
               .setRemoved(
                   edits.basis().policy().sliceOn(id).asFlows().ruleCount() + added - entries)
-              .setEntries(entries));
+              .setEntries(entries)
+              .setAttachmentEntries(
+                  slice.attachmentFlowCount() + Generations.ipv6Twins(List.of(slice))));
     }
     return Answer.newBuilder().setPreview(preview).build();
   }

@@ -5,12 +5,14 @@ import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Blocker;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.network.apply.Blocks;
 import dev.hitless.network.apply.FileCommit;
 import dev.hitless.network.apply.TenantState;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Validation;
 import dev.hitless.policy.Version;
@@ -141,7 +143,8 @@ sealed interface ResolvedChange {
     PackedChange change = call.getChange();
     if (call.hasRollbackTo()
         || call.hasCompile()
-        || NetworkCompiler.mayRepeatFile(call, base)
+        || call.getReroutedVersion() != 0
+        || NetworkCompiler.mayClaimFile(call)
         || !budget.trySpend(
             (long) STEPS_PER_SWITCH * change.getEditsCount() + base.switches().size())) {
       return false;
@@ -151,7 +154,21 @@ sealed interface ResolvedChange {
       steps += base.sliceOn(new SwitchId(edit.getSwitch())).size();
     }
     return budget.trySpend(steps + (change.getReplace() ? base.ruleCount() : 0))
-        && budget.trySpend(STEPS_PER_WIDE_FLOW * wideFlowsOf(change, base));
+        && budget.trySpend(STEPS_PER_WIDE_FLOW * wideFlowsOf(change, base))
+        && !mayPutBlockBesideIpv6(change, base);
+  }
+
+  /** Only the archive tells whether its tenant has a network file. */
+  private static boolean mayPutBlockBesideIpv6(PackedChange change, Policy base) {
+    for (PackedEdit edit : change.getEditsList()) {
+      var on = new SwitchId(edit.getSwitch());
+      Slice slice = base.sliceOn(on);
+      if (slice.hasIpv6Rules()
+          && Blocks.mayNeedCopies(on, PackedChanges.unpack(edit.getPut()), slice)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -214,7 +231,7 @@ sealed interface ResolvedChange {
 
   /**
    * The edits, examined only if an automatic rollback makes them. Only rollbacks, networks and
-   * changes that may repeat one read the archive.
+   * changes that bring one or a block read the archive.
    */
   static ResolvedChange of(Call call, Basis basis, Tenant tenant, Archive archive) {
     return of(call, basis, tenant, archive, () -> NetworkCompiler.stateOf(tenant, archive));
@@ -246,11 +263,17 @@ sealed interface ResolvedChange {
           call.hasRollbackTo()
               ? Validation.differenceOfReturn(basis.fabric(), basis.policy(), asked)
               : Validation.difference(basis.fabric(), basis.policy(), asked);
+      if (!call.hasCompile() && !call.hasRollbackTo()) {
+        difference =
+            Blocks.completed(difference, basis.policy(), () -> !state.get().file().isEmpty());
+      }
       PackedChange packed = pack(difference, call, provenance);
       Policy result = basis.policy().after(difference, basis.next());
-      if (NetworkCompiler.mayRepeatFile(call, basis.policy())) {
-        provenance =
-            NetworkCompiler.withTrueSource(provenance, result, basis.fabric(), state.get());
+      if (call.getReroutedVersion() != 0) {
+        requireAttachmentsOf(call.getReroutedVersion(), result, tenant, archive);
+      }
+      if (NetworkCompiler.mayClaimFile(call)) {
+        provenance = NetworkCompiler.withTrueSource(call, result, basis.fabric(), state);
       }
 
       // A slice remembers its flow entries, so the deciding thread needn't make them.
@@ -279,6 +302,17 @@ sealed interface ResolvedChange {
       }
     }
     return PackedChanges.packWithinLimit(difference);
+  }
+
+  /** A rollback gives its ports their last interfaces, so it may bring no others than those. */
+  private static void requireAttachmentsOf(
+      int version, Policy result, Tenant tenant, Archive archive) {
+    if (result.differenceMadeBy(rewind(version, tenant, archive)).edits().values().stream()
+        .anyMatch(edit -> edit.put().attachmentCount() + edit.delete().attachmentCount() > 0)) {
+      throw new InvalidPolicyException(
+          "put must have exactly the attachments of version %d, which rollbackTo names. For any other change, leave rollbackTo out"
+              .formatted(version));
+    }
   }
 
   private static Change rewind(int version, Tenant tenant, Archive archive) {

@@ -20,6 +20,7 @@ import dev.hitless.controller.server.service.CertificateExpiries;
 import dev.hitless.controller.server.service.FirstAdminWatch;
 import dev.hitless.controller.server.service.LocalQueries;
 import dev.hitless.controller.server.service.OperatorApi;
+import dev.hitless.controller.server.service.OutdatedPolicyWatch;
 import dev.hitless.controller.server.service.PortStatuses;
 import dev.hitless.controller.server.service.Readiness;
 import dev.hitless.controller.server.service.RejectedAgents;
@@ -77,6 +78,7 @@ public final class ControllerServer implements AutoCloseable {
   private final CallExecutor callExecutor;
   private final ApiServer api;
   private final Thread firstAdminWatch;
+  private final Thread outdatedPolicyWatch;
   private final Thread lostRevocations;
   private final Thread auditRecovery;
   private final ScheduledExecutorService timers =
@@ -167,6 +169,10 @@ public final class ControllerServer implements AutoCloseable {
         Thread.ofVirtual()
             .name("first-admin")
             .unstarted(guarded(new FirstAdminWatch(firstAdmin, parts)::run));
+    outdatedPolicyWatch =
+        Thread.ofVirtual()
+            .name("outdated-policies")
+            .unstarted(guarded(new OutdatedPolicyWatch(parts, settings.dataDirectory())::run));
     lostRevocations =
         Thread.ofVirtual()
             .name("lost-revocations")
@@ -318,6 +324,7 @@ public final class ControllerServer implements AutoCloseable {
     coreLoop.connect(new EffectExecutor(coreLoop, workers, parts, metricsPage.meters(), logger));
     healthLoop.start(parts.log(), this::broadcast, onFatal);
     firstAdminWatch.start();
+    outdatedPolicyWatch.start();
     lostRevocations.start();
     auditRecovery.start();
     readiness.started();
@@ -392,6 +399,7 @@ public final class ControllerServer implements AutoCloseable {
     readiness.leave();
     readiness.close();
     firstAdminWatch.interrupt();
+    outdatedPolicyWatch.interrupt();
     lostRevocations.interrupt();
     auditRecovery.interrupt();
     healthLoop.close();

@@ -1,6 +1,7 @@
 package dev.hitless.controller.server.service;
 
 import dev.hitless.controller.core.Controller;
+import dev.hitless.controller.core.compile.NetworkCompiler;
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.server.access.Principal;
@@ -104,7 +105,7 @@ final class CommitHandler {
             call,
             readiness.restrictions().isEmpty() ? answer : doubtedIfHeld(coreQueries, call, answer));
     times.record(call.getWait(), Duration.ofNanos(System.nanoTime() - began));
-    return call.hasCompile()
+    return call.hasCompile() || NetworkCompiler.mayClaimFile(call)
         ? status.toBuilder()
             .addAllWarnings(NetworkRequests.warnings(coreQueries, call, status.getVersion()))
             .build()
@@ -236,6 +237,7 @@ final class CommitHandler {
               .setAdded(use.getAdded())
               .setRemoved(use.getRemoved())
               .setEntries(use.getEntries())
+              .setAttachmentEntries(use.getAttachmentEntries())
               .setCapacity(use.getCapacity()));
     }
     return plan.build();

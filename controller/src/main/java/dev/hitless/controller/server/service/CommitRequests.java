@@ -143,6 +143,7 @@ final class CommitRequests {
       describeDeletion(call, request);
     } else if (isRerouted(request)) {
       call.setChange(PackedChanges.packWithinLimit(change))
+          .setReroutedVersion(request.getRollbackTo())
           .getProvenanceBuilder()
           .setRerouted(true);
     } else if (request.hasRollbackTo()) {

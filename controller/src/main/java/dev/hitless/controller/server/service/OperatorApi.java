@@ -50,7 +50,8 @@ public final class OperatorApi {
 
   private void addTenants() {
     var commits = new CommitHandler(parts.coreQueries(), parts.times(), parts.readiness());
-    var policies = new PolicyHandler(parts.coreQueries(), new PortStatuses(parts.agents()));
+    var policies =
+        new PolicyHandler(parts.coreQueries(), new PortStatuses(parts.agents()), parts.readiness());
     var watches = new WatchHandler(parts.coreQueries(), parts.readiness()::isReady);
     endpoints.add(
         new ApiMethod<>(OperatorGrpc.getCommitMethod(), CHANGE_TENANT, commits::start, true));

@@ -12,6 +12,7 @@ import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.PolicyWriter;
 import dev.hitless.wire.api.Difference;
 import dev.hitless.wire.api.GetDiffRequest;
@@ -29,13 +30,16 @@ import dev.hitless.wire.peer.Call;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 
 /** Reads tenants' policies, present and past. */
 final class PolicyHandler {
   private final CoreQueries coreQueries;
   private final PortStatuses ports;
+  private final Readiness readiness;
 
-  PolicyHandler(CoreQueries coreQueries, PortStatuses ports) {
+  PolicyHandler(CoreQueries coreQueries, PortStatuses ports, Readiness readiness) {
+    this.readiness = readiness;
     this.ports = ports;
     this.coreQueries = coreQueries;
   }
@@ -120,11 +124,13 @@ final class PolicyHandler {
     Optional<TenantId> after =
         Optional.of(request.getPageToken()).filter(token -> !token.isEmpty()).map(TenantId::new);
     coreQueries.catchUp();
+    Set<String> outdated = request.getOutdated() ? outdatedTenants() : Set.of();
     List<TenantSummary> found =
         Paging.tenantsAfter(coreQueries, after)
             .filter(tenant -> tenant.getVersion() != 0 && !tenant.getDeleted())
             .filter(tenant -> tenant.getTenant().startsWith(request.getPrefix()))
             .filter(tenant -> caller.sees(tenant.getTenant()))
+            .filter(tenant -> !request.getOutdated() || outdated.contains(tenant.getTenant()))
             .limit(size + 1L)
             .toList();
     var list = TenantList.newBuilder();
@@ -133,6 +139,19 @@ final class PolicyHandler {
             .setNextPageToken(found.get(size - 1).getTenant())
             .build()
         : list.addAllTenants(found).build();
+  }
+
+  private Set<String> outdatedTenants() {
+    OutdatedPolicyWatch.Found found = readiness.outdatedTenants();
+    if (!Feature.OUTDATED_POLICY_ALARM.isOnAt(readiness.level())) {
+      throw ProblemException.invalid(
+          "outdated policies are looked for from format level %d on. Raise the level first"
+              .formatted(Feature.OUTDATED_POLICY_ALARM.since()));
+    } else if (!found.isComplete()) {
+      throw ProblemException.askLater(
+          "the search for outdated policies goes on, at about 10,000 tenants a minute");
+    }
+    return Set.copyOf(found.tenants());
   }
 
   TenantHistory history(GetHistoryRequest request) {

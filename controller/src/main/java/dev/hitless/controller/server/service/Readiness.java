@@ -53,6 +53,8 @@ public final class Readiness {
   private volatile List<String> restrictions = List.of();
   private volatile Optional<Hold> unprovenHold = Optional.empty();
   private volatile List<AbandonedRollback> abandonedRollbacks = List.of();
+  private volatile OutdatedPolicyWatch.Found outdatedTenants =
+      new OutdatedPolicyWatch.Found(List.of(), false);
   private final Deque<Effect.Alarm> alarms = new ArrayDeque<>();
 
   public Readiness(ControllerId self, Supplier<ClusterHealth> verdict) {
@@ -119,6 +121,14 @@ public final class Readiness {
 
   public void setAbandonedRollbacks(List<AbandonedRollback> current) {
     abandonedRollbacks = current;
+  }
+
+  void setOutdatedTenants(OutdatedPolicyWatch.Found found) {
+    outdatedTenants = found;
+  }
+
+  OutdatedPolicyWatch.Found outdatedTenants() {
+    return outdatedTenants;
   }
 
   private static Effect.Alarm alarmOf(AbandonedRollback rollback) {
@@ -197,6 +207,8 @@ public final class Readiness {
                     .symptom()
                     .filter(Symptom::isFault)
                     .ifPresent(symptom -> all.add(id + " " + symptom.description())));
+    OutdatedPolicyWatch.alarmOf(outdatedTenants.tenants().stream().filter(reader::sees).toList())
+        .ifPresent(all::add);
     Stream.concat(abandonedRollbacks.stream().map(Readiness::alarmOf), alarms.stream())
         .filter(alarm -> alarm.tenant().map(id -> reader.sees(id.value())).orElse(true))
         .forEach(alarm -> all.add(reader.view(alarm.message())));

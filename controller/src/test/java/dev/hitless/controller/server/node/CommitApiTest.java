@@ -188,7 +188,7 @@ class CommitApiTest {
     assertThat(answer.at("/plan/difference/put/rules")).hasSize(3);
     assertThat(answer.at("/plan/switches/0").toString())
         .isEqualTo(
-            "{\"switch\":\"leaf-2\",\"peak\":3,\"capacity\":5,\"added\":3,\"removed\":0,\"entries\":3}");
+            "{\"switch\":\"leaf-2\",\"peak\":3,\"capacity\":5,\"added\":3,\"removed\":0,\"entries\":3,\"attachmentEntries\":0}");
     other.get("/v1/tenants/planned").problem(404, "NOT_FOUND");
   }
 

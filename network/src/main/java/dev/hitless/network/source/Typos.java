@@ -1,0 +1,64 @@
+package dev.hitless.network.source;
+
+import dev.hitless.network.source.Network.Endpoint;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.IpVersion;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Finds what can be read and compiled, but was mistyped. Stored files may have it. */
+final class Typos {
+  private static final long GROUP_BIT = 1L << 40;
+
+  private record Host(String name, IpVersion version) {
+    static Host of(Endpoint endpoint) {
+      return new Host(endpoint.name(), endpoint.address().version());
+    }
+  }
+
+  private Typos() {}
+
+  static void requireNone(YamlValue file, List<Endpoint> endpoints) {
+    for (Endpoint each : endpoints) {
+      long mac = each.attachment().mac();
+      if (mac != Attachment.NO_MAC && (mac & GROUP_BIT) != 0) {
+        throw each.line()
+            .error(
+                "the mac of %s, %s, is a multicast address, which no machine has. Its first byte must be even",
+                each.name(), each.attachment().macText().orElseThrow());
+      }
+    }
+    file.find("subnets").filter(all -> !all.isNothing()).stream()
+        .flatMap(all -> all.entries().values().stream())
+        .flatMap(subnet -> subnet.find("dhcp").stream())
+        .filter(YamlValue::isNothing)
+        .findFirst()
+        .ifPresent(
+            empty -> {
+              throw empty
+                  .line()
+                  .error("dhcp is empty. Write true, false, or as in {dns: [10.0.0.2], mtu: 1500}");
+            });
+  }
+
+  /** It is only a warning, since such a host may have been given its address by hand. */
+  static Optional<String> hostWithoutLease(List<Endpoint> endpoints, SubnetReader subnets) {
+    List<IpVersion> leased =
+        List.of(IpVersion.values()).stream().filter(subnets::offersDhcpIn).toList();
+    Set<Host> inASubnet =
+        endpoints.stream()
+            .filter(each -> subnets.around(each.address()).isPresent())
+            .map(Host::of)
+            .collect(Collectors.toSet());
+    return endpoints.stream()
+        .filter(each -> each.address().isSingle() && leased.contains(each.address().version()))
+        .filter(each -> !inASubnet.contains(Host.of(each)))
+        .findFirst()
+        .map(
+            each ->
+                "%s: the address of %s, %s, is in none of the subnets, so it gets no lease by DHCP"
+                    .formatted(each.line(), each.name(), each.address().toShortString()));
+  }
+}
