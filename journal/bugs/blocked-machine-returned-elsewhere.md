@@ -21,5 +21,4 @@ A block that shields an endpoint on its own switch doesn't, since it stops the m
 
 **The cost.** A block that was set in advance, for a machine that is new, gets that refusal too. Each absent machine takes one entry.
 
-**What is left.** A machine that was left out before release 0.6.0 has no note. And after going back, earlier releases take a note for a block, which they never delete.
-`FileCommitTest.norDoesOneThatAnEarlierReleaseLeftOutWithNoNote` and the test after it are expected to fail.
+**What became of it.** Machines that were left out before release 0.6.0 had no note, and three more kinds of return were found. Release 0.7.0 [replaced all of the above](../decisions/blocks-belong-to-addresses.md).

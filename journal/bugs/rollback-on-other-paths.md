@@ -14,4 +14,10 @@
 
 **A second model** emptied a tenant by `rollbackTo` with `replace` and `source` but no `put`, which is now refused again. The version that such a request names is not looked up: it does what its `put` says.
 
-**What is left.** A tenant on the underlay returns to its old `throughOneOf` waypoint, though that one's links are down or drain (`FileCommitTest.soDoesOneOnTheUnderlayWhoseWaypointIsCutOff` is expected to fail). Below level 9 both bugs stay, as the ledger can't note it there. Rules without a file, and an automatic rollback, come back exactly as they were.
+**Release 0.7.0** looks that version up, and refuses other attachments than it had, since any change could otherwise get a rollback's treatment of ports (`NetworkCommitTest.aRollbackOnOtherPathsBringsTheAttachmentsOfItsVersionAndNoOthers`).
+A waypoint on the underlay with a link that is down or drains is chosen again too (`FileCommitTest.soDoesOneOnTheUnderlayWhoseWaypointIsCutOff`).
+
+**It undid two files (G2).** The command passed over a version whose new paths gave the present rules. That is right after a repeated `apply`, but a file that only avoids the dead spine gives those rules too, and the file before it was then undone as well.
+A version is now passed over only if the next has the same file and blocks (`NetworkFilesIT.aRollbackUndoesOnlyTheLastFileThoughItsPathsMustStay`). Comparing with the *present* file would have let a second `rollback` make the same mistake.
+
+Rules without a file, and an automatic rollback, come back exactly as they were.

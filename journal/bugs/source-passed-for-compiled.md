@@ -14,7 +14,14 @@
 
 **The cost.** A change whose source has the word `endpoints` goes to a worker, and takes up to four compilations if that is the last file. A plan of that file which another release has compiled differently loses its source too, and the next file then needs `--overwrite`.
 
-## What is left
+## Every source is checked
 
-A change that brings a *new* file is believed, and so is one that alters only paths. Programs send rules that they have compiled themselves, perhaps with another release, as workloads do for their first policies.
-Those can't be told from an edit, and to doubt them would refuse all their later files. `NetworkCommitTest.norIsOneThatBringsANewFile` is expected to fail.
+At first a change that brought a *new* file was believed, and so was one that altered only paths or a port of delivery. From release 0.7.0 every source that reads as the tenant's network is checked, in a first commit too.
+The rules, blocks aside, must equal those stored with the last file, if it is that file, or else what `apply` would give now, with the links that are down. The first case needs no compiler, so it recognises the policies of every release.
+
+Programs may have compiled with another release, as a workload's first policies are. So the forms of earlier levels count too, and the stages that only decide who opened a connection are left out of the comparison.
+
+A wrong guess: "the second random network came out otherwise" was no fault of exact comparison. The test put each new policy on top of the last instead of replacing it.
+
+The cost is that a plan of explicit paths which a drain or a failure has outdated loses its source, with a warning, and that a first policy with a source is compiled once on a worker.
+The tests are `NetworkCommitTest.norIsOneThatBringsANewFile` and the two after it.
