@@ -96,4 +96,4 @@ A single address therefore still stands for a cluster of one, until the agent is
 **What is left.** An agent with a single address that has never been told, because its disk is empty or it was away while the cluster grew, obeys whoever has a certificate at that address. It is in just the state of a new agent in a cluster of one.
 And a voter's revocation waits for the others only if the controller that answers has heard that voter since its own start.
 
-**The tests.** `StolenControllerTest` has an empty disk, two addresses, and one address after a second voter. The last two are obeyed without the fix. `MembershipApiTest` has the refused removal and the voter that lacks a revocation.
+**The tests.** `StolenControllerTest` has an empty disk, two addresses, and one address after a second voter. The last two fail if the policy is made to obey one controller alone. `MembershipApiTest` has the refused removal and the voter that lacks a revocation.
