@@ -40,6 +40,8 @@ So a lost revocation is found by the same comparison as a lost commit. A change 
 
 The simulation's `UnprovenStartTrial` reboots most controllers during a storm, beside a silent switch, and on old disks. Three planted bugs are in this code.
 
+On real processes, three controllers on copies of their folders went on by themselves with all agents up. With one agent dead they answered 503 until it was evicted, and probes between the other switches still arrived.
+
 ## The cost
 
 After a loss of power that takes most controllers and the switches too, one switch that doesn't come back keeps all the others empty until it is evicted. Refilling them meanwhile was turned down on paper:
