@@ -25,4 +25,6 @@ That last case needs no controller. Until its first survey the agent asks over e
 To wait for a survey in every case would have been simpler. But then a restart of Open vSwitch during an outage of the controllers would cut all its hosts off, [which was a bug](running-agent-leaves-switch-dark.md), though no guard had changed.
 The frames need no format level, since agents of 0.6.0 ignore them. The test is `UnprovenLinksTest.withNoControllerItLetsPacketsInUnlessANeighbourHasANewerGuard`.
 
+In a lab on Open vSwitch, a leaf came back after its controller had been killed. With a guard added meanwhile 0 of 5 denied datagrams passed, and with none all 5 did.
+
 A switch that hears neither a controller nor a neighbour's agent can't tell this from a restart with no new guard, and forwards as it would if it had only been cut off. If a link opens after the wait has ended, packets pass it until the neighbour has answered.

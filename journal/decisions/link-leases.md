@@ -49,6 +49,12 @@ The lease is 13 s and not 12, because the last echo may be a second old when a p
 | The underlay | After a long cut with no agent, BFD could come up a second before the lease, and draw traffic | Turned BFD packets renew the lease too | reasoned; `OpenVswitchCableTest` shows that sessions still come up |
 | Adoption | The gate must pass ticks | They are frames on a link like any other | `AdoptionIT` |
 
+## Measured
+
+In one run of a lab with three daemons on dummy ports, all agents were killed. None of 280 datagrams was lost in the next 42 s, in which the spine's daemon and then a leaf's were each paused for 10 s.
+The leaf's uplink was then given to a host. That got the last of the tenant's datagrams 12.9 s later, and none in the 7 s after that.
+`audit.kernel` lost no packet at level 10, with a restart of Open vSwitch that took 137 s.
+
 ## A cable that was put back (3-T59)
 
 A new agent closed a link whose carrier had changed unseen, unless it answered during the takeover. So a slow link that had only flapped lost a round trip of packets.
