@@ -3,6 +3,9 @@ const PATIENCE_MS = 10_000;
 
 export class SignedOut extends Error {}
 
+/** The controller has answered, and says no: the name is unknown, or the token may not read it. */
+export class Refused extends Error {}
+
 export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
 export const signIn = (token) => sessionStorage.setItem(TOKEN, token.trim());
 export const signOut = () => sessionStorage.removeItem(TOKEN);
@@ -14,6 +17,6 @@ export async function get(path, query = {}) {
   });
   const body = await response.json();
   if (response.status === 401) throw new SignedOut(body.message);
-  if (!response.ok) throw new Error(body.message);
+  if (!response.ok) throw new (response.status < 500 ? Refused : Error)(body.message);
   return body;
 }

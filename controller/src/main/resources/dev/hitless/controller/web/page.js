@@ -1,39 +1,44 @@
 import { get, hasToken, signIn, signOut, SignedOut } from "./api.js";
-import { showActivity, showCluster, showLatest } from "./cluster.js";
-import { byId, clock, selection } from "./elements.js";
+import { showActivity, showCluster, showLatest, showPins, showStatesAsUnknown } from "./cluster.js";
+import { byId, selection } from "./elements.js";
+import { load, staleness } from "./freshness.js";
 import { showLatency } from "./latency.js";
 import { showLinks, showSelectedSwitch, showSwitches } from "./switches.js";
-import { showSelectedTenant, suggestTenants } from "./tenant.js";
+import { showSelectedPolicy, showSelectedTenant, suggestTenants } from "./tenant.js";
 
 const REFRESH_MS = 2000;
 
 let switches = [];
+let alarms = [];
 
 /** Each part draws when its own answer comes, so a cluster without a majority still shows. */
 async function refresh() {
   byId("sign-in").hidden = hasToken();
   byId("sign-out").hidden = document.querySelector("main").hidden = !hasToken();
   if (!hasToken() || document.hidden) return;
-  const results = await Promise.allSettled([
-    get("cluster").then(showCluster),
-    get("activity").then((activity) => {
-      showActivity(activity);
-      showLatency(activity);
-    }),
-    get("switches").then((list) => showSwitches((switches = list.switches ?? []))),
-    get("links?down=true").then(showLinks),
-    get("watch").then(showLatest),
-    showSelectedSwitch(),
-    showSelectedTenant(),
-  ]);
-  const failure = results.find((result) => result.status === "rejected")?.reason;
-  if (failure instanceof SignedOut) {
+  const activity = get("activity");
+  const switchList = get("switches").then((list) => (switches = list.switches ?? []));
+  const parts = [
+    load("controllers", async () => (alarms = showCluster(await get("cluster"))), showStatesAsUnknown),
+    load("latency", () => activity.then(showLatency)),
+    load("pins", () => activity.then(showPins)),
+    load("in-flight", async () => showActivity(...(await Promise.all([activity, get("queue")])))),
+    load("heat-map", () => switchList.then(showSwitches)),
+    load("fullest", () => switchList),
+    load("links", () => get("links", { down: true }).then(showLinks)),
+    load("latest", () => get("watch").then(showLatest)),
+    load("switch", showSelectedSwitch),
+    load("history", showSelectedTenant),
+    load("policy", showSelectedPolicy),
+  ];
+  try {
+    await Promise.all(parts.map((part) => part.then(() => hasToken() && complain([...alarms, ...staleness()]))));
+  } catch (failure) {
+    if (!(failure instanceof SignedOut)) throw failure;
     signOut();
     complain([failure.message]);
     return refresh();
   }
-  const alarms = results[0].value ?? [];
-  complain(failure ? [...alarms, `Out of date at ${clock(Date.now())}: ${failure.message}`] : alarms);
 }
 
 function complain(lines) {

@@ -1,4 +1,4 @@
-import { get } from "./api.js";
+import { get, Refused } from "./api.js";
 import { byId, element, key, quiet, selection, show, switchLink, table, tenantLink } from "./elements.js";
 
 // Tables normally run nearly full, so the steps are finest at the top.
@@ -11,6 +11,7 @@ const LISTED = 10;
 const byName = new Intl.Collator("en", { numeric: true }).compare;
 const percent = ({ used = 0, capacity }) => (100 * used) / capacity;
 const use = (each) => `${Math.floor(percent(each))}%`;
+const isTroubled = (each) => !each.reachable || each.quarantine;
 const states = (each) =>
   [each.reachable ? "" : "unreachable", each.quarantine ? "quarantined" : "", each.draining ? "draining" : "",
     each.evicted ? "evicted" : "", each.distrusted ? "distrusted" : ""].filter(Boolean);
@@ -18,6 +19,7 @@ const states = (each) =>
 export function showSwitches(all) {
   const wanted = byId("switch-filter").value.trim();
   const switches = all.filter((each) => each.id.includes(wanted)).sort((a, b) => byName(a.id, b.id));
+  const troubled = switches.filter(isTroubled);
   byId("heat-map").className = switches.length <= FEW ? "few" : "";
   show("heat-map", switches.length === 0 ? quiet("No switches.") : [...tiers(switches)].flatMap(([name, members]) => [
     element("h3", {}, name, element("span", { class: "quiet" }, ` ${census(members)}`)),
@@ -27,7 +29,8 @@ export function showSwitches(all) {
     HEAT_FROM_PERCENT.flatMap((from, step) => [key(`heat-${step}`), `from ${from}%`]),
     key("unreachable"), "unreachable", key("quarantined"), "quarantined", key("draining"), "draining");
   show("fullest", table(["Switch", "Use", "Free", "State"], toWatch(switches).map((each) =>
-    [switchLink(each.id), use(each), each.capacity - (each.used ?? 0), element("span", { class: "bad" }, states(each).join(", "))])));
+    [switchLink(each.id), use(each), each.capacity - (each.used ?? 0), element("span", { class: "bad" }, states(each).join(", "))])),
+    troubled.length > LISTED / 2 ? element("p", { class: "bad" }, `${troubled.length} in all are unreachable or quarantined: hitless switch list`) : []);
 }
 
 /** Groups leaf-1 with leaf-2. Names that follow no such pattern make one group. */
@@ -53,21 +56,36 @@ function cell(each) {
 
 /** The unreachable and quarantined take half the list at most, so that they can't hide the full ones. */
 function toWatch(switches) {
-  const down = switches.filter((each) => !each.reachable || each.quarantine).slice(0, LISTED / 2);
+  const down = switches.filter(isTroubled).slice(0, LISTED / 2);
   const fullest = switches.toSorted((a, b) => percent(b) - percent(a));
   return [...new Set([...down, ...fullest])].slice(0, LISTED);
 }
 
+let selected = null;
+
 export async function showSelectedSwitch() {
   const id = selection().get("switch");
+  if (id !== selected) show("switch");
+  selected = id;
   if (!id) return show("switch", quiet("Select a switch to see what fills its table."));
-  const status = await get(`switches/${encodeURIComponent(id)}`);
-  const tenants = status.topTenants ?? [];
+  try {
+    const status = await get(`switches/${encodeURIComponent(id)}`);
+    if (id === selected) showSwitch(status);
+  } catch (failure) {
+    if (!(failure instanceof Refused)) throw failure;
+    if (id === selected) show("switch", quiet(failure.message));
+  }
+}
+
+function showSwitch({ id, used = 0, capacity, epoch = 0, quarantine, topTenants: tenants = [] }) {
+  const listed = tenants.reduce((sum, each) => sum + (each.ruleCount ?? 0), 0);
   show("switch",
-    element("h3", {}, `${id}: ${status.used ?? 0} of ${status.capacity} rules, epoch ${status.epoch ?? 0}`),
-    status.quarantine ? element("p", { class: "bad" }, status.quarantine.message) : [],
-    table(["Tenant", "Rules"], tenants.slice(0, TENANTS_SHOWN).map((each) => [tenantLink(each.tenant), each.ruleCount]), "Its table is empty."),
-    tenants.length > TENANTS_SHOWN ? quiet(`And ${tenants.length - TENANTS_SHOWN} more tenants.`) : []);
+    element("h3", {}, `${id}: ${used} of ${capacity} rules, epoch ${epoch}`),
+    quarantine ? element("p", { class: "bad" }, quarantine.message) : [],
+    table(["Tenant", "Rules"], tenants.slice(0, TENANTS_SHOWN).map((each) => [tenantLink(each.tenant), each.ruleCount ?? 0]),
+      used === 0 ? "Its table is empty." : "No tenant to show."),
+    tenants.length > TENANTS_SHOWN ? quiet(`And ${tenants.length - TENANTS_SHOWN} more tenants.`) : [],
+    listed < used ? quiet("Its other rules belong to old versions, or to tenants that this token may not read.") : []);
 }
 
 export function showLinks({ links = [], linkCount = 0 }) {

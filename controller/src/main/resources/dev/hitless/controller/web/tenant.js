@@ -1,10 +1,11 @@
-import { get, SignedOut } from "./api.js";
-import { byId, element, quiet, selection, show, table, tenantLink } from "./elements.js";
+import { get, Refused } from "./api.js";
+import { byId, clock, element, quiet, selection, show, table, tenantLink } from "./elements.js";
 
 const MOST_LINES = 2000;
 
 // A version never changes, so its difference is fetched once rather than on every refresh.
 let shownDifference = "";
+let selectedTenant = null;
 
 export async function suggestTenants() {
   // What is typed may be the start of no valid name. Submitting it says what is wrong.
@@ -12,35 +13,57 @@ export async function suggestTenants() {
   show("tenants", tenants.map((each) => element("option", { value: each.tenant })));
 }
 
-export async function showSelectedTenant() {
-  const tenant = selection().get("tenant");
-  if (!tenant) return showOnly("Select a tenant to see its versions, and what each changed.");
+/** Draws a part of the selected tenant. An answer that comes after another selection is dropped. */
+async function showPart(id, draw) {
+  const [tenant, version] = [selection().get("tenant"), selection().get("version")];
+  if (tenant !== selectedTenant) {
+    selectedTenant = tenant;
+    shownDifference = "";
+    ["history", "diff", "tenant-state", "policy"].forEach((part) => show(part));
+  }
+  if (!tenant) return show("history", quiet("Select a tenant to see its versions, and what each changed."));
+  const isCurrent = () => tenant === selection().get("tenant") && version === selection().get("version");
   try {
-    const path = `tenants/${encodeURIComponent(tenant)}`;
-    const { versions = [] } = await get(`${path}/history`);
-    show("history", table(["Version", "Time", "By", "Size", "Why"], versions.map((each) => [
+    await draw(tenant, (path, query) => get(`tenants/${encodeURIComponent(tenant)}${path}`, query), isCurrent);
+  } catch (failure) {
+    if (!(failure instanceof Refused)) throw failure;
+    if (isCurrent()) show(id, quiet(failure.message));
+  }
+}
+
+export const showSelectedTenant = () => showPart("diff", async (tenant, read, isCurrent) => {
+  const { versions = [], nextPageToken } = await read("/history");
+  if (!isCurrent()) return;
+  show("history",
+    nextPageToken ? quiet(`These are the latest ${versions.length}. For more: hitless history ${tenant}`) : [],
+    table(["Version", "Time", "By", "Size", "Why"], versions.map((each) => [
       tenantLink(tenant, each.version, each.version),
       new Date(each.time).toLocaleString([], { hourCycle: "h23" }),
       each.author ?? "",
       `+${each.putCount ?? 0} −${each.deleteCount ?? 0}`,
       each.comment ?? "",
     ])));
-    const toVersion = selection().get("version") ?? versions[0].version;
-    if (shownDifference !== `${tenant} ${toVersion}`) {
-      showDifference(tenant, await get(`${path}/diff`, { toVersion }));
-      shownDifference = `${tenant} ${toVersion}`;
-    }
-  } catch (failure) {
-    if (failure instanceof SignedOut) throw failure;
-    showOnly(failure.message);
+  const toVersion = selection().get("version") ?? versions[0]?.version;
+  if (toVersion && shownDifference !== `${tenant} ${toVersion}`) {
+    shownDifference = "";
+    const difference = await read("/diff", { toVersion });
+    if (!isCurrent()) return;
+    showDifference(tenant, difference);
+    shownDifference = `${tenant} ${toVersion}`;
   }
-}
+});
 
-function showOnly(message) {
-  shownDifference = "";
-  show("history", quiet(message));
-  show("diff");
-}
+export const showSelectedPolicy = () => showPart("policy", async (tenant, read, isCurrent) => {
+  const { version, inForceVersion = 0, confirmBy, deleted, source } = await read("", { pageSize: 1 });
+  if (!isCurrent()) return;
+  show("tenant-state",
+    inForceVersion >= version
+      ? element("span", { class: "good" }, `Version ${version} is in force.`)
+      : element("span", { class: "warn" }, `Version ${version} is committed, but not in force at every edge.`),
+    deleted ? " It deletes the tenant." : [],
+    confirmBy ? element("span", { class: "warn" }, ` It will be rolled back at ${clock(confirmBy)} unless it is confirmed.`) : []);
+  show("policy", source ? element("pre", {}, source) : quiet(`It has no network file. For its rules: hitless get ${tenant}`));
+});
 
 function showDifference(tenant, { fromVersion = 0, toVersion, put, delete: deleted }) {
   const [before, after] = [entries(deleted), entries(put)];

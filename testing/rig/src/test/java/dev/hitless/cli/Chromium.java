@@ -1,6 +1,7 @@
 package dev.hitless.cli;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 
 /** A headless browser with a fresh profile. */
@@ -9,6 +10,17 @@ final class Chromium {
 
   /** The page once its scripts have run for a few seconds. Leaves a screenshot in target/. */
   static String render(String address, String screenshotName, Path scratch) {
+    ProcessBuilder command =
+        command(
+            scratch.resolve(UUID.randomUUID().toString()),
+            "--virtual-time-budget=3000",
+            "--screenshot=" + Path.of("target", screenshotName + ".png").toAbsolutePath(),
+            "--dump-dom",
+            address);
+    return Finished.run(command, scratch).succeeded();
+  }
+
+  static ProcessBuilder command(Path profile, String... more) {
     var command =
         new ProcessBuilder(
             "chromium",
@@ -19,12 +31,9 @@ final class Chromium {
             "--disable-background-networking",
             "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
             "--ignore-certificate-errors",
-            "--user-data-dir=" + scratch.resolve(UUID.randomUUID().toString()),
-            "--window-size=1300,1350",
-            "--virtual-time-budget=3000",
-            "--screenshot=" + Path.of("target", screenshotName + ".png").toAbsolutePath(),
-            "--dump-dom",
-            address);
-    return Finished.run(command, scratch).succeeded();
+            "--user-data-dir=" + profile,
+            "--window-size=1300,1350");
+    command.command().addAll(List.of(more));
+    return command;
   }
 }

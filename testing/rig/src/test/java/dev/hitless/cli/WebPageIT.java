@@ -11,9 +11,12 @@ import dev.hitless.cli.output.Json;
 import dev.hitless.wire.api.Activity;
 import dev.hitless.wire.api.ClusterStatus;
 import dev.hitless.wire.api.Difference;
+import dev.hitless.wire.api.LinkList;
 import dev.hitless.wire.api.Problem;
+import dev.hitless.wire.api.QueuePage;
 import dev.hitless.wire.api.SwitchList;
 import dev.hitless.wire.api.TenantHistory;
+import dev.hitless.wire.api.TenantPolicy;
 import dev.hitless.wire.api.WatchBatch;
 import java.io.IOException;
 import java.io.InputStream;
@@ -36,6 +39,9 @@ class WebPageIT {
           "/v1/cluster", cluster(),
           "/v1/activity", activity(),
           "/v1/switches", switches(),
+          "/v1/links", LinkList.getDefaultInstance(),
+          "/v1/queue", QueuePage.getDefaultInstance(),
+          "/v1/tenants/shop", TenantPolicy.newBuilder().setVersion(6).setInForceVersion(5),
           "/v1/watch", WatchBatch.newBuilder().addAllCommits(history().getVersionsList()),
           "/v1/tenants/shop/history", history(),
           "/v1/tenants/shop/diff", difference());
@@ -60,8 +66,10 @@ class WebPageIT {
     assertThat(Pattern.compile("<a [^>]*class=\"heat-").matcher(page).results()).hasSize(2400);
     assertThat(page)
         .contains("epoch 12 · leader c2", "title=\"shard 31: c2\"", "ledger is behind")
-        .contains("class=\"heat-5\" title=\"leaf-7: 19900 of 20000, 99%\"", "4 unreachable")
+        .contains("class=\"heat-5\" title=\"leaf-7: 19900 of 20000, 99%\"", "7 unreachable")
         .contains("<b>7</b>preparing", "<b>31</b>old versions", "<td>collect</td>", "3 to 5")
+        .contains("Version 6 is committed, but not in force", "7 in all are unreachable")
+        .doesNotContain("Out of date", "Not answered")
         .contains("<line class=\"handover\"", "<path class=\"slowest\" d=\"M")
         .contains("~ leaf-1 rule 100 any → output=50 (was output=49)")
         .contains("rule 7 dstPortRange=(first=1 last=9)", "rule 7 dstPortRange=(first=2 last=9)")
@@ -131,7 +139,7 @@ class WebPageIT {
     for (int i = 0; i < 2400; i++) {
       list.addSwitchesBuilder()
           .setId((i < 1920 ? "leaf-" : i < 2240 ? "agg-" : "core-") + i)
-          .setReachable(i % 500 != 3 || i > 1920)
+          .setReachable(i % 300 != 3 || i > 1920)
           .setDraining(i == 2300)
           .setCapacity(20_000)
           .setUsed(i == 7 ? 19_900 : (int) Math.min(19_800, random.nextGaussian(16_600, 900)));

@@ -74,12 +74,15 @@ final class WatchHandler {
 
   WatchBatch watch(Principal caller, WatchRequest request) {
     Look look = CoreQueries.await(current.next(), LOOK_TIMEOUT);
-    long latest = look.through;
-    boolean fresh = request.getCursor().isEmpty();
-    OptionalLong start =
-        fresh
-            ? OptionalLong.of(Math.max(0, latest - FIRST_BATCH))
-            : cursor(request.getCursor(), look);
+    if (request.getCursor().isEmpty()) {
+      List<RecentCommits.Made> newestFirst =
+          look.commits.reversed().stream()
+              .filter(each -> isFor(caller, request, each))
+              .limit(FIRST_BATCH)
+              .toList();
+      return describe(newestFirst.reversed()).setCursor(look.through + look.history).build();
+    }
+    OptionalLong start = cursor(request.getCursor(), look);
     if (start.isEmpty()) {
       return look.afterLoss();
     }
@@ -94,17 +97,13 @@ final class WatchHandler {
       cursor += commits.size();
       List<RecentCommits.Made> visible =
           commits.stream().filter(each -> isFor(caller, request, each)).toList();
-      if (fresh
-          || missedSome
+      if (missedSome
           || !visible.isEmpty()
           || System.nanoTime() - deadline >= 0
           || !ready.getAsBoolean()) {
         WatchBatch.Builder batch = describe(visible);
         boolean trimmed = batch.getCommitsCount() < visible.size();
-        return batch
-            .setMissedSome((missedSome || trimmed) && !fresh)
-            .setCursor(cursor + look.history)
-            .build();
+        return batch.setMissedSome(missedSome || trimmed).setCursor(cursor + look.history).build();
       }
       String history = look.history;
       look = lookAfterPause();
