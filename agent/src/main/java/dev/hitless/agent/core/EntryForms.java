@@ -96,22 +96,12 @@ final class EntryForms {
     return isRaised && hasMarks;
   }
 
-  /**
-   * For the slice with that stamp, which takes the place of the one that is held.
-   *
-   * @param mayBeMisread whether a switch from before the raise may have a later row. To a blank
-   *     switch, a series from before the raise looks like a new one
-   */
-  EntryForm after(InstalledSlice held, Stamp stamp, boolean mayBeMisread) {
+  /** The form in which this switch's slices are written. */
+  EntryForm latest() {
     if (!isCurrent()) {
       return EntryForm.EARLIER;
     }
-    boolean beginsSeries =
-        stamp.version().equals(stamp.series()) && !stamp.equals(held.live().stamp());
-    boolean named =
-        held instanceof InstalledSlice.Intact intact && intact.placement().form().namesOpeners();
-    EntryForm latest = passesFragments() ? EntryForm.PASSING_FRAGMENTS : EntryForm.NAMING_OPENERS;
-    return (beginsSeries && !mayBeMisread) || named ? latest : EntryForm.CURRENT;
+    return passesFragments() ? EntryForm.PASSING_FRAGMENTS : EntryForm.NAMING_OPENERS;
   }
 
   /** Those of the earlier form come and go with the zones. */

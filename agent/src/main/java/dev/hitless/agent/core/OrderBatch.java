@@ -229,10 +229,7 @@ final class OrderBatch {
     PlacedSlice placement =
         held.placeHidingOldEntries(desired.get(), settings.key())
             .inZone(zone.getAsInt())
-            .inForm(
-                driftRepair
-                    .forms()
-                    .after(held, desired.get().stamp(), write.getHasSilentLeftovers()));
+            .inForm(driftRepair.forms().latest());
     InstalledSlice next = InstalledSlice.of(placement);
     Optional<Report.Builder> refusal =
         admit(tenant, next, settings.capacity())

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Changes how slices are written, and neither what they allow nor their digests. It brings them
- * into the current {@link EntryForm} after a raise, takes them out of another bridge's zones, and
+ * into the latest {@link EntryForm}, takes them out of another bridge's zones, and
  * keeps a tenant's IP fragments from the tracker while its zone is banned. See
  * journal/decisions/fragment-floods.md.
  */
@@ -110,7 +110,7 @@ final class SliceRewrites {
     if (tables.zones().isForeign(now.zone())) {
       next = next.inZone(tables.zones().findFor(tenant, now.zone()).orElse(now.zone()));
     }
-    return converts && now.form() == EntryForm.EARLIER ? next.inForm(EntryForm.CURRENT) : next;
+    return converts ? next.inForm(driftRepair.forms().latest()) : next;
   }
 
   private void rewrite(TenantNumber tenant, InstalledSlice held, PlacedSlice next) {

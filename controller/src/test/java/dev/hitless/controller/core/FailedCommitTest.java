@@ -203,20 +203,6 @@ class FailedCommitTest extends ThreeSwitches {
   }
 
   @Test
-  void writesSayWhileASilentSwitchMayHoldAFailedCommit() {
-    assertCommits(SPARE, 1);
-    failOn(SPARE);
-
-    assertCommits(WEST, 1);
-    assertThat(bench.agent(WEST).writes.getLast().getHasSilentLeftovers()).isTrue();
-
-    bench.connect(SPARE);
-    assertSettles();
-    assertCommits(WEST, 2);
-    assertThat(bench.agent(WEST).writes.getLast().getHasSilentLeftovers()).isFalse();
-  }
-
-  @Test
   void aSwitchThatIsStillSilentAtTheEndOfASeriesIsNamedAndCanBeEvictedAgain() {
     approachTheEndOfASeries();
     failOn(CORE);

@@ -8,12 +8,10 @@ public enum EntryForm {
   /** That of a switch that can't mark connections, and of tables from format level 6. */
   EARLIER,
 
+  /** Earlier releases left it on some edges. It is read, and then converted. */
   CURRENT,
 
-  /**
-   * Its packets may also carry the {@link OpenerBit}. A switch that has not heard of the raise
-   * misreads those if it has a row for their series, so this form begins with a new series.
-   */
+  /** Its packets may also carry the {@link OpenerBit}. */
   NAMING_OPENERS,
 
   /** Its banned fragments are judged without the tracker, by {@link FragmentFlows}. */

@@ -27,6 +27,9 @@ import dev.hitless.policy.Addressing;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.Groups;
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Stamp;
+import dev.hitless.policy.Version;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Prefix;
@@ -199,7 +202,7 @@ class ConnectionOpenersTest {
   }
 
   @Test
-  void tablesFromLevel6KeepTheirConnectionsAndNameNoOpenerInTheirSeries() throws Exception {
+  void tablesFromLevel6KeepTheirConnectionsAndBeginToNameOpeners() throws Exception {
     Slice slice = allowing(1, 2).with(allowing(1, 9));
     edge.commit(slice);
     edge.stopAgent();
@@ -214,19 +217,17 @@ class ConnectionOpenersTest {
     edge.replaceAgent();
 
     assertThat(edge.carried(2, 1, segment(2, 1, ACK))).hasSize(1);
-    assertThat(namesItsOpener(datagram(1, 9))).isFalse();
-    edge.commit(slice);
-    edge.replaceAgent();
     assertThat(namesItsOpener(datagram(1, 9))).isTrue();
     assertThat(edge.site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
   }
 
+  /** So it is after a move off a dead switch, and in a refill. */
   @Test
-  void aRefillNamesNoOpenerWhileASilentSwitchMayMisreadIt() throws IOException {
-    edge.commitBesideASilentLeftover(allowing(1, 9));
-    assertThat(namesItsOpener(datagram(1, 9))).isFalse();
+  void aNewEdgeNamesOpenersInTheMiddleOfASeries() throws IOException {
+    LiveSlice live = settled(3, allowing(1, 9));
+    edge.hold(
+        new LiveSlice(live.rows(), live.openEnded(), new Stamp(new Version(3), new Version(2))));
 
-    edge.commit(allowing(1, 9));
     assertThat(namesItsOpener(datagram(1, 9))).isTrue();
   }
 

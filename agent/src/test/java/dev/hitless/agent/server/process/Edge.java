@@ -123,12 +123,6 @@ final class Edge implements AutoCloseable {
     carryOut(write(1, TENANT, live));
   }
 
-  void commitBesideASilentLeftover(Slice slice) {
-    Order.Builder order = write(1, TENANT, settled(++version, slice));
-    order.getWriteBuilder().setHasSilentLeftovers(true);
-    carryOut(order);
-  }
-
   private void carryOut(Order.Builder write) {
     Report answer = peer.ask(write).join();
     assertThat(answer.hasWritten()).as("%s", answer).isTrue();

@@ -50,7 +50,6 @@ final class SliceWriter {
   private static final class Round {
     int unanswered;
     boolean waited;
-    boolean hasSilentLeftovers;
   }
 
   private final LedgerReplica replica;
@@ -228,7 +227,7 @@ final class SliceWriter {
     return pin != null && !pin.isWidened();
   }
 
-  private Write writeFor(SliceProgress sliceProgress, Round round) {
+  private Write writeFor(SliceProgress sliceProgress) {
     var held = new ArrayList<Slice>();
     if (!sliceProgress.needsWhole()) {
       // Every live version was prepared before it was committed, so a healthy switch has them all.
@@ -239,15 +238,10 @@ final class SliceWriter {
         SliceWrites.describe(tenant.number(), next, held, sliceProgress.key)
             .setCommitted(SliceWrites.nameOf(tenant.stamp()))
             .setRollsBack(ConfirmTimer.isRollingBack(tenant))
-            .setHasSilentLeftovers(round.hasSilentLeftovers)
             .setOverwritesHistory(mayHoldLostHistory(sliceProgress.id))
             .setBackground(sliceProgress.isSuspect() && !tenant.isUnfinished());
     replica.ledger().portsBeside(tenant, sliceProgress.id).ifPresent(write::setKnownPorts);
     return write.build();
-  }
-
-  private boolean hasSilentLeftovers() {
-    return !tenant.leftovers().stream().allMatch(sessions::isUp);
   }
 
   /**
@@ -262,10 +256,7 @@ final class SliceWriter {
   }
 
   private void send(SliceProgress sliceProgress, Round round) {
-    if (round.unanswered == 0) {
-      round.hasSilentLeftovers = hasSilentLeftovers();
-    }
-    Write write = writeFor(sliceProgress, round);
+    Write write = writeFor(sliceProgress);
     if (sliceProgress.needsWhole()) {
       LiveSlice.Size size = sliceProgress.desired().size();
       out.count(CoreCounters.Name.ENTRIES_SENT_WHOLE, size.rules() + size.attachments());
