@@ -53,7 +53,8 @@ class Matches(Case):
     def test_the_audit_knows_every_field(self) -> None:
         message = _PROTO.read_text().partition("message MatchSpec {")[2].partition("\n}")[0]
         names = [re.sub(r"_(.)", lambda part: part[1].upper(), name) for name in re.findall(r"(\w+) = \d+", message)]
-        self.assertCountEqual(names, [*_FIELDS, "srcGroup", "dstGroup", "reply", "related", "ipVersion"])
+        tracked = ["reply", "related", "connectionProto", "connectionPort", "connectionPortRange"]
+        self.assertCountEqual(names, [*_FIELDS, "srcGroup", "dstGroup", *tracked, "ipVersion"])
 
     def test_a_rule_is_for_one_version_of_ip(self) -> None:
         six: _Json = {"src": "2001:db8::1", "dst": "2001:db8::2"}

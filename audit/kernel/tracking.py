@@ -12,6 +12,7 @@ from .plan import Json
 TENANT, LEAF = "tracked", plan.LEAVES[0]
 CLIENT, SERVER, SPARE = plan.TRACKED_PORTS
 INWARDS, OUTWARDS = "{from: client, to: server}", "{from: server, to: client}"
+TO_NAMED_PORTS = "{from: client, to: server, protocol: tcp, ports: 22-24}"
 FLOWS, FLIPS = 300, 20
 
 
@@ -76,7 +77,7 @@ class Tracking:
         return worked and not self._guest.call("tracked.carries", 0, False)
 
     def _try_known_bug(self) -> None:
-        self._apply([INWARDS])
+        self._apply([TO_NAMED_PORTS])
         self._guest.call("tracked.connects", 24)
         self._guest.call("tracked.demand_openings")
         self._guest.call("tracked.lose_connections")

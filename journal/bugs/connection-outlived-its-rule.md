@@ -27,13 +27,36 @@
 The third fix turns one kind of connection wrongly: from a port below 32,768 to one above, under open rules in both directions, if it has no mark. It then goes with its server's rule. We took that for rarer and milder than the leak.
 Files compile to these guesses only from level 7, since no connection has a mark below it. At first they also [turned replies that no rule allowed as requests](guess-cut-an-old-connection.md).
 
-## What is left
+## What the guesses left
 
-After a loss, a client on port 20 that sends to port 50,051 under an open rule is the same packets under the same rules as a server on port 20 whose client has lost its rule. No switch can pass the one and cut the other.
+After a loss, a client on port 20 that sends to port 50,051 under an open rule is the same packets under the same rules as a server on port 20 whose client has lost its rule. No switch can pass the one and cut the other. Each refinement above chose one of the two by the ports, and left a leak. The plainest: a connection to port 22 was cut with its rule, the client's switch restarted, the server repeated a segment under its own outward rule, and the client's segments reached port 22 again.
 
-- Where both ports are on one side of 32,768 and no rule names one, and for UDP, whoever speaks first counts as the client.
-- If the rule went before the client had sent again, its segments pass as replies for as long as its server may send to it.
-- UDP between fixed ports whose remaining rule is open is cut, until it has been silent for a minute.
-- In a file with more groups than one run holds, some open rules' replies turn nothing.
+## No more guesses
 
-Three cases of `GuessedConnectionsTest`, and `ConnectionOpenersTest.aConnectionThatWasPickedUpFromItsServerIsCutWithItsRuleToo`, are expected to fail.
+From level 10 an edge remembers a TCP connection only on a fact: it saw an allowed SYN, the entering edge says so by the `OpenerBit`, or a rule vouches for the sender. A rule vouches by `reopen` beside `"reply": false`, which a file compiles to only where the rule names the server's port. Any other segment passes or not by the rules, and is only looked up, so that a connection which the edge has stays alive. The guesses of `TurningRules` about TCP are deleted.
+
+| option | outcome |
+|---|---|
+| Learn only from a SYN or the bit | It ends the leak, but cuts every connection when tracking begins, and when one switch has both ends and restarts |
+| **Also from a rule that names the server's port** | Chosen. The operator has stated who the server is |
+| Also from a high port to a low one, always or during moves | Not built. It keeps most connections of open rules, and keeps the leak for a server on a high port. A leak ranks above a loss |
+| Let the agent see for itself that a rule names a port | Not built. It would cover old policies, but a wide range is stored as narrow blocks, and the built-in switch of 0.6.0 has no bit left to note it |
+| A second bit on links, by which the server's edge teaches the client's | Not built. It would save a connection whose edges forget it one after the other, but the stamp has no bit left |
+
+A client may pick the very port that a rule names, so a segment from a port below 32,768 to one above vouches for nothing.
+
+**Where it meets the rest.**
+
+| it assumed | now |
+|---|---|
+| An upgrade keeps connections | The raise changes only fixtures, and what was guessed before stays in the tracker (`connectionsFromLevel9GoOnAfterTheRaise`) |
+| Every edge that knows an opener says so | It didn't [beside a dead switch](connection-the-wrong-way-round.md#beside-a-dead-switch), and does now |
+| `reopen` needs `"reply": true` | The relaxed form is refused below level 10, and files compile without it there. They also lack the deleted guesses, so between the upgrade and the raise an open rule corrects no wrong guess |
+| A drain compiles a file to the same rules | It keeps the form that the policy has |
+| A moved machine's connections go on | A server's do. A client's new edge doesn't learn those of an open rule, which go on by the server's edge alone |
+
+**The cost** is the known issue 4-T1: an open rule's connection is cut once neither edge knows it (`anOpenRulesConnectionGoesOnThoughNoEdgeKnowsIt` is expected to fail). A policy that was compiled earlier vouches for nothing until its file is applied again.
+
+**UDP** has no opening. A datagram that a rule allows and that its receiver's edge doesn't know is a request, and gets replies, whatever came before it.
+
+**The tests** are `GuessedConnectionsTest` and `ConnectionOpenersTest`. Those that asserted a guess now assert the same under a rule that names the port.

@@ -17,3 +17,9 @@
 **The test.** `ConnectionOpenersTest.anOpenersPacketTurnsTheConnectionWhereItIsDelivered` and `onlyAKnownOpenersPacketsSaySoOnALink`.
 
 **The cost.** Two entries of table 0 for each link. For a tenant from before the raise, the fix begins with its next commit.
+
+## Beside a dead switch
+
+An edge began to set the bit only with a new series, and not while any leftover of its tenant was silent, since that switch might have missed the raise to level 7. A switch that a machine had been moved off because it was dead stayed such a leftover. So the machine's new edge never named an opener, 40 of 40 allowed requests got no reply, and its banned fragments had the old form too.
+
+No switch below level 9 runs now. So the flag and the wait for a series are deleted: every edge writes the latest form, and converts what it finds in an older one (`aNewEdgeNamesOpenersInTheMiddleOfASeries`).

@@ -6,7 +6,7 @@
 
 **The cause.** A rule sees only that an error is `related`, and the error's own header. So `GroupRules.passErrors` goes by the two sides, and not by the service.
 
-**It is open.** We built a prototype in which rules have two more fields, for the connection's own protocol and port, and a file's errors are judged in the order of its rules.
+**The first attempt.** We built a prototype in which rules have two more fields, for the connection's own protocol and port, and a file's errors are judged in the order of its rules.
 On Open vSwitch with Linux hosts it let 0 of 5 errors pass after a rule's removal or a deny, where all 5 do now, and errors about an allowed exchange still passed. A file of 27 entries took 37.
 
 **It failed in an upgrade.** Beside the built-in switch of 0.5.0, which goes on running, the tenant's next file after the raise was refused: "unsupported match field". The switches of earlier releases have no register left to carry the two values.
@@ -14,4 +14,22 @@ So it needs a second form of these entries for such switches, and `trace`, `adop
 
 Judging the error as the reply that it stands for isn't possible, since no action writes the IP protocol. Noting the version in the connection's mark would lose the errors that cross a flip.
 
-**The test.** `ConnectionTrackingTest.anErrorAboutAConnectionThatIsNowDeniedIsDropped` is expected to fail.
+## The fix
+
+From level 10 rules have `connectionProto` and `connectionPort`, and `ErrorRules` gives each step of a file a rule for the errors of its connections, in the file's order. They lie above the steps themselves, so that a denial of ICMP stops no error of an allowed connection. A rule for ICMP's replies no longer matches errors, which had let `protocol: icmp` pass those of any connection.
+
+For the built-in switch of 0.6.0 we weighed three ways:
+
+| option | outcome |
+|---|---|
+| Refuse the raise beside it | An upgrade of a lab would have to restart its switches, and lose packets |
+| A second form of a slice's entries | Takeovers, handovers and drift would all have to know it |
+| **A stand-in on the wire** | Chosen. `ConnectionStandIn` stores the two values in an Ethernet source that no stamp has. The entry reads back as it was meant, and matches nothing, so that switch drops those errors until it is restarted |
+
+`trace` takes the connection from its options. `adopt` compares a file with the old flows in the form of level 9, since no header says what an error quotes. The lab's workloads with groups hold the rules that the controller must compile, and so can't be judged across the raise.
+
+**The tests** are in `IcmpErrorsTest`, on Open vSwitch.
+
+## What is left
+
+The rule looks at the error's own addresses, and not at the connection's. Any router behind a gateway may send an error, so a rule that names a prefix takes errors from every source. While one such rule allows a protocol and port, errors pass about the machine's connections with that protocol and port to other addresses. `aRuleForAnotherAddressBehindTheGatewayLetsNoErrorPass` is expected to fail. The cure is to find the groups by the connection's addresses, which doubles the entries for groups, and needs prefixes in a wide condition.

@@ -1,5 +1,7 @@
 package dev.hitless.network;
 
+import static dev.hitless.network.trace.Packet.State.RELATED;
+import static dev.hitless.network.trace.Packet.State.RELATED_REPLY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -97,11 +99,11 @@ class FilterHolesTest {
   void anyRouterBehindTheGatewayMayReportAnErrorAboutAConnection() {
     Policy policy = Clos.compile(TRACKED.replace("to: internet", "to: 198.51.100.7"), Clos.WHOLE);
 
-    assertThat(arrives(policy, "leaf-3", 10, icmp(OUTSIDER, WEB, 11, 0).as(Packet.State.RELATED)))
+    assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 443, WEB, 40_000).as(RELATED_REPLY)))
         .isTrue();
-    assertThat(arrives(policy, "leaf-1", 10, icmp(WEB, 0xc6336407, 3, 4).as(Packet.State.RELATED)))
+    assertThat(arrives(policy, "leaf-1", 10, tcp(WEB, 40_000, 0xc6336407, 443).as(RELATED)))
         .isTrue();
-    assertThat(arrives(policy, "leaf-3", 10, icmp(OUTSIDER, DB, 3, 4).as(Packet.State.RELATED)))
+    assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 443, DB, 40_000).as(RELATED_REPLY)))
         .isFalse();
   }
 

@@ -46,12 +46,12 @@ class TurningTest {
   }
 
   @Test
-  void tcpInMidStreamIsNotTurnedWhereThePeerIsJudged() {
-    assertThat(turns(BESIDE, "", Match.TCP, false)).containsOnly(false);
-    assertThat(turns(BESIDE, "", Match.TCP, false, 5432)).containsOnly(false);
-    assertThat(turns(BESIDE, "", Match.TCP, true)).containsOnly(true);
-    assertThat(turns(MOVING, "", Match.TCP, true)).containsOnly(true);
-    assertThat(turns(ELSEWHERE, "", Match.TCP, false)).containsOnly(true);
+  void anOpenRuleTurnsTcpOnlyForASyn() {
+    for (String place : List.of(BESIDE, ELSEWHERE, MOVING)) {
+      assertThat(turns(place, "", Match.TCP, false)).containsOnly(false);
+      assertThat(turns(place, "", Match.TCP, false, 5432)).containsOnly(false);
+      assertThat(turns(place, "", Match.TCP, true)).containsOnly(true);
+    }
   }
 
   @Test

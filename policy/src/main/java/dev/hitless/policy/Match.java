@@ -240,8 +240,13 @@ public record Match(
 
   /** The stage that it names, or {@link #ANY}. */
   public int stage() {
+    return valueOf(MatchField.STAGE);
+  }
+
+  /** The first value that its wide condition on that field admits, or {@link #ANY}. */
+  public int valueOf(MatchField field) {
     for (Condition each : wide) {
-      if (each.field() == MatchField.STAGE) {
+      if (each.field() == field) {
         return (int) each.first();
       }
     }

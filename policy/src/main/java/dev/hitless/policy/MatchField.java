@@ -31,7 +31,11 @@ public enum MatchField {
   REPLY("reply", 6, Form.TRUTH, 0, 1),
   RELATED("related", 6, Form.TRUTH, 0, 1),
   /** A match that doesn't name it asks for 4. */
-  IP_VERSION("ipVersion", 6, Form.NUMBER, 4, 6);
+  IP_VERSION("ipVersion", 6, Form.NUMBER, 4, 6),
+  /** Of the connection that an ICMP error is about. */
+  CONNECTION_PROTO("connectionProto", 10, Form.NUMBER, 0, 255),
+  /** The port to which that connection was opened. */
+  CONNECTION_PORT("connectionPort", 10, Form.NUMBER_OR_RANGE, 0, 65_535);
 
   public static final List<MatchField> ALL = List.of(values());
 

@@ -216,11 +216,7 @@ public final class Validation {
     for (Rule rule : edit.put().rules()) {
       checkLink(on, rule);
       checkCopy(on, rule);
-      if (rule.action() instanceof Action.NextStage next
-          && next.reopens()
-          && !rule.match().wide().contains(Condition.of(MatchField.REPLY, 1))) {
-        throw invalid(on, rule, "can reopen only what it matches with \"reply\": true");
-      }
+      checkConnection(on, rule);
       checkTarget(fabric, on, rule);
     }
     checkDraining(fabric, on, edit, policy, id -> sliceBefore(difference, policy, id));
@@ -237,6 +233,22 @@ public final class Validation {
   }
 
   /** No copy is copied again on its switch. */
+  private static void checkConnection(Fabric.Switch on, Rule rule) {
+    Match match = rule.match();
+    if (rule.action() instanceof Action.NextStage next
+        && next.reopens()
+        && match.valueOf(MatchField.REPLY) == Match.ANY) {
+      throw invalid(on, rule, "can reopen only if it matches \"reply\"");
+    }
+    int protocol = match.valueOf(MatchField.CONNECTION_PROTO);
+    if (protocol != Match.ANY && match.valueOf(MatchField.RELATED) != 1) {
+      throw invalid(on, rule, "needs \"related\": true for connectionProto");
+    }
+    if (match.valueOf(MatchField.CONNECTION_PORT) != Match.ANY && !Match.hasPorts(protocol)) {
+      throw invalid(on, rule, "needs connectionProto 6, 17 or 132 for connectionPort");
+    }
+  }
+
   private static void checkCopy(Fabric.Switch on, Rule rule) {
     if (rule.action() instanceof Action.Output to
         && to.copies()

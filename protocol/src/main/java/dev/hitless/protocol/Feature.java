@@ -34,7 +34,13 @@ public enum Feature {
   INTERFACE_ORIGINS(FormatLevel.SEVENTH_RELEASE),
 
   /** Every port notes its tenants, and serves no other whose attachment comes back. */
-  NOTED_PORT_TENANTS(FormatLevel.SEVENTH_RELEASE);
+  NOTED_PORT_TENANTS(FormatLevel.SEVENTH_RELEASE),
+
+  /**
+   * An edge remembers a TCP connection only if it knows who opened it, and a network file's rules
+   * judge an ICMP error by the connection that it quotes.
+   */
+  ONLY_KNOWN_OPENERS(FormatLevel.SEVENTH_RELEASE);
 
   private final int since;
 

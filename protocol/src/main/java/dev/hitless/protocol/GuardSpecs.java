@@ -41,7 +41,9 @@ public final class GuardSpecs {
           MatchField.SRC_GROUP,
           MatchField.DST_GROUP,
           MatchField.REPLY,
-          MatchField.RELATED);
+          MatchField.RELATED,
+          MatchField.CONNECTION_PROTO,
+          MatchField.CONNECTION_PORT);
 
   private GuardSpecs() {}
 

@@ -71,8 +71,18 @@ public final class PolicyReader {
     return level >= MatchSpecs.LEVEL_OF_ALL
         ? Optional.empty()
         : items.getRulesList().stream()
-            .flatMap(rule -> MatchSpecs.fieldAbove(level, rule.getMatch()).stream())
+            .flatMap(rule -> fieldAbove(level, rule).stream())
             .findFirst();
+  }
+
+  private static Optional<String> fieldAbove(int level, RuleSpec rule) {
+    boolean vouches =
+        rule.getAction().getReopen() && rule.getMatch().hasReply() && !rule.getMatch().getReply();
+    return vouches && !Feature.ONLY_KNOWN_OPENERS.isOnAt(level)
+        ? Optional.of(
+            "reopen beside \"reply\": false needs format level "
+                + Feature.ONLY_KNOWN_OPENERS.since())
+        : MatchSpecs.fieldAbove(level, rule.getMatch());
   }
 
   private static int size(Items items) {

@@ -299,7 +299,7 @@ final class DriftRepair {
     vouches = true;
     capacity = newer.capacity();
     level = newer.level();
-    Runnable keepForm = forms.onSurvey();
+    Runnable keepForm = forms.onSurvey(level);
     boolean isAsFound = older == null && !CablingChecks.isBlank(keptFixtures);
     List<Flow> found = isAsFound ? fixtures() : List.of();
     settings = newer;

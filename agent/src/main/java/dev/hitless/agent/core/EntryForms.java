@@ -8,11 +8,10 @@ import dev.hitless.agent.core.pipeline.Ipv6Fixtures;
 import dev.hitless.agent.core.pipeline.MacLearningFlows;
 import dev.hitless.agent.core.pipeline.OpenerBit;
 import dev.hitless.agent.core.pipeline.TrackerFixtures;
-import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.Zones;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowAction.CommitCopy.Turning;
-import dev.hitless.policy.Stamp;
+import dev.hitless.protocol.Feature;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,12 +24,12 @@ final class EntryForms {
   private boolean ignoresSctpPorts;
   private Turning fromLink = Turning.AT_ONCE;
 
-  /** This and the next two are false only for old tables, and until the first survey. */
+  /** This and the next are false only for old tables, and until the first survey. */
   private boolean isRaised;
 
   private boolean isRaisedForFragments;
 
-  private boolean guessesByPorts;
+  private boolean guesses = true;
   private boolean isInUserSpace;
 
   /** The last agent's bans stay until the store has been looked at. */
@@ -50,15 +49,15 @@ final class EntryForms {
   }
 
   /** Returns what undoes it, should the switch refuse the fixtures. */
-  Runnable onSurvey() {
+  Runnable onSurvey(int level) {
     boolean before = isRaised;
     isRaised = true;
     boolean beforeForFragments = isRaisedForFragments;
     isRaisedForFragments = true;
-    boolean guessedByPorts = guessesByPorts;
-    guessesByPorts = true;
+    boolean guessed = guesses;
+    guesses = !Feature.ONLY_KNOWN_OPENERS.isOnAt(level);
     return () -> {
-      guessesByPorts = guessedByPorts;
+      guesses = guessed;
       isRaised = before;
       isRaisedForFragments = beforeForFragments;
     };
@@ -71,7 +70,7 @@ final class EntryForms {
             || fixtures.stream().anyMatch(OpenerBit::isReading);
     isRaisedForFragments |=
         FragmentFlows.fixtures(List.of(), Ipv6Fixtures.NONE).stream().anyMatch(fixtures::contains);
-    guessesByPorts |= TrackerFixtures.PICKING_UP_BY_PORTS.stream().anyMatch(fixtures::contains);
+    guesses &= !fixtures.contains(TrackerFixtures.VOUCHED_FOR);
     banned = new LinkedHashSet<>(FragmentFlows.bannedBy(fixtures));
   }
 
@@ -107,8 +106,11 @@ final class EntryForms {
   /** Those of the earlier form come and go with the zones. */
   List<Flow> trackerFixtures(Ipv6Fixtures ipv6) {
     if (isCurrent()) {
-      List<Flow> current = TrackerFixtures.current(ignoresSctpPorts, fromLink);
-      return ipv6.withTwins(guessesByPorts ? TrackerFixtures.guessingByPorts(current) : current);
+      var flows = new ArrayList<>(TrackerFixtures.current(ignoresSctpPorts, fromLink, guesses));
+      boolean isOpenVswitch = isInUserSpace || fromLink == Turning.AFTER_LOOKUP;
+      flows.addAll(
+          guesses ? TrackerFixtures.guessing() : TrackerFixtures.refusingToGuess(isOpenVswitch));
+      return ipv6.withTwins(flows);
     }
     return zones.anyInUse() ? ipv6.withTwins(TrackerFixtures.earlier(ignoresSctpPorts)) : List.of();
   }

@@ -18,9 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Changes how slices are written, and neither what they allow nor their digests. It brings them
- * into the latest {@link EntryForm}, takes them out of another bridge's zones, and
- * keeps a tenant's IP fragments from the tracker while its zone is banned. See
- * journal/decisions/fragment-floods.md.
+ * into the latest {@link EntryForm}, takes them out of another bridge's zones, and keeps a tenant's
+ * IP fragments from the tracker while its zone is banned. See journal/decisions/fragment-floods.md.
  */
 final class SliceRewrites {
   private final Outbox outbox;

@@ -88,7 +88,7 @@ final class TenantImport {
 
   private Source read(Path file) {
     Network network = NetworkReader.read(file.toString(), TextFiles.read(file));
-    Change compiled = Compiler.compile(network, old.fabric(), Policy.NONE);
+    Change compiled = Compiler.compile(network.belowLevel10(), old.fabric(), Policy.NONE);
     return new Source(file, network.tenant().value(), Policy.NONE.after(compiled, new Version(1)));
   }
 

@@ -56,16 +56,15 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
   @Option(names = "--reply", description = "It answers a connection that the other side opened.")
   private boolean reply;
 
-  @Option(names = "--related", description = "It is an ICMP error about a connection.")
+  @Option(
+      names = "--related",
+      description = "It is an ICMP error about the connection that the other options describe.")
   private boolean related;
 
   @Override
   public Integer call() {
     TenantPolicy stored = session().policy(options.tenant(), version, false);
-    Sending sending =
-        options
-            .resolve(session(), stored)
-            .as(related ? Packet.State.RELATED : reply ? Packet.State.REPLY : Packet.State.NONE);
+    Sending sending = options.resolve(session(), stored).as(Packet.State.of(reply, related));
     Fabric fabric = session().fabric();
     Policy policy = PolicyReader.whole(ClusterSession.itemsOf(stored));
     PacketPath journey =

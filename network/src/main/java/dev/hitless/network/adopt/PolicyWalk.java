@@ -126,6 +126,9 @@ final class PolicyWalk {
       case IP_PROTO -> inRange(asked, HeaderField.IP_PROTO, header);
       case SRC_PORT, ICMP_TYPE -> inRange(asked, HeaderField.SRC_PORT, header);
       case DST_PORT, ICMP_CODE -> inRange(asked, HeaderField.DST_PORT, header);
+      // No header says what an error quotes, so the walk takes it to be about an allowed
+      // connection.
+      case CONNECTION_PROTO, CONNECTION_PORT -> allIf(true);
       case LATER_FRAGMENT -> inRange(asked, HeaderField.LATER_FRAGMENT, header);
       case OPENS_CONNECTION -> sets.of(BranchRules.OPENING);
       case DSCP ->

@@ -8,8 +8,11 @@ import dev.hitless.network.source.NetworkReader;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Entry;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,11 +25,24 @@ public final class CompiledPolicies {
   private static final List<UnaryOperator<Network>> FORMS =
       List.of(
           UnaryOperator.identity(),
-          Network::belowLevel7,
+          Network::belowLevel10,
           Network::withoutTracking,
           Network::belowLevel6);
 
   private CompiledPolicies() {}
+
+  /** The network as it compiles at the format level at which that tracking policy was compiled. */
+  static Network inFormOf(Policy policy, Network network) {
+    boolean isOfLevel10 =
+        policy.switches().stream()
+            .flatMap(id -> policy.sliceOn(id).rulesAboutConnections())
+            .map(Rule::match)
+            .anyMatch(
+                match ->
+                    match.valueOf(MatchField.RELATED) == 1
+                        && match.valueOf(MatchField.REPLY) != Match.ANY);
+    return isOfLevel10 ? network : network.belowLevel10();
+  }
 
   /**
    * Whether the policy, apart from its blocks, is exactly what the tenant's last file was compiled

@@ -64,7 +64,10 @@ public final class Drains {
     try {
       // A file that an earlier release compiled may now get tracked replies, or address checks.
       Network read = NetworkReader.readStored("the last file", then.file());
-      Network network = CompiledPolicies.tracks(policy) ? read : read.withoutTracking();
+      Network network =
+          CompiledPolicies.tracks(policy)
+              ? CompiledPolicies.inFormOf(policy, read)
+              : read.withoutTracking();
       var unhurried = new TenantState(policy, then.file(), then.compiled(), false);
       return Optional.of(FileCommit.of(then.file(), network, fabric, limits, unhurried).policy())
           .filter(whole -> changesOnlyRules(policy.differenceMadeBy(whole)));

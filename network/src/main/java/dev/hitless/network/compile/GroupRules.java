@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -39,6 +40,10 @@ final class GroupRules {
   private final Regions regions;
   private final TurningRules turning;
   private final Entries policy;
+
+  /** Empty below format level 10. */
+  private final Optional<ErrorRules> errorRules;
+
   private final Effort effort;
   private final List<Endpoint> senders;
   private final Map<Integer, List<Endpoint>> byPort;
@@ -71,6 +76,7 @@ final class GroupRules {
       parts.removeLast();
     }
     turning = new TurningRules(plan, parts, senders, policy);
+    errorRules = plan.isLevel10 ? Optional.of(new ErrorRules(parts)) : Optional.empty();
   }
 
   static void add(
@@ -153,12 +159,15 @@ final class GroupRules {
     // Steps in a row with one outcome share a priority, and no two outcomes ever do.
     int priority = Priorities.CLAUSES;
     Step below = null;
+    var priorities = new ArrayList<Integer>();
     for (Step step : part.steps().reversed()) {
       int rise = Math.floorMod(step.outcome().ordinal() - priority, Outcome.values().length);
       priority += below == null ? rise : step.endsLike(below) ? 0 : Math.max(1, rise);
       judge(part, step, priority);
+      priorities.add(priority);
       below = step;
     }
+    judgeErrors(part, priorities.reversed());
     if (part.kind() == Kind.STATELESS_REPLIES) {
       var opening =
           List.of(
@@ -250,14 +259,21 @@ final class GroupRules {
   private void judge(Part part, Step step, int priority) {
     Clause clause = step.clause();
     Action action = actionOf(part, step);
-    Match sides = at(clausesStageOf(part), part.sidesOf(clause, regions.version()));
-    if (clause.tracked()) {
-      passErrors(part, clause, sides, clause.allow() ? turning.afterError(part, step) : action);
-    }
-    if (part.kind() == Kind.TRACKED_REPLIES) {
-      sides = sides.and(List.of(Condition.of(MatchField.REPLY, 1)));
+    Match sides = sidesOf(part, clause);
+    if (clause.tracked() && errorRules.isEmpty()) {
+      put(
+          Priorities.RELATED,
+          reporters(part, clause).and(List.of(Condition.of(MatchField.RELATED, 1))),
+          clause.allow() ? turning.afterError(part, step) : action);
     }
     Service service = clause.service();
+    if (part.kind() == Kind.TRACKED_REPLIES) {
+      sides = sides.and(List.of(Condition.of(MatchField.REPLY, 1)));
+      if (errorRules.isPresent() && service.isIcmp()) {
+        // An error is ICMP too, whatever its connection is.
+        sides = sides.and(List.of(Condition.of(MatchField.RELATED, 0)));
+      }
+    }
     put(priority, sides.and(service.conditions()), action);
     boolean isIpv6 = regions.version() == IpVersion.V6;
     boolean missesLater = isIpv6 ? service.protocol() != ANY : service.namesHeader();
@@ -270,19 +286,43 @@ final class GroupRules {
     }
   }
 
+  /**
+   * They keep their steps' order. Where there is room they outrank all steps, so that no denial of
+   * ICMP stops the errors of an allowed connection.
+   */
+  private void judgeErrors(Part part, List<Integer> priorities) {
+    if (errorRules.isEmpty() || part.kind() == Kind.STATELESS_REPLIES) {
+      return;
+    }
+    int half = (Priorities.RELATED - Priorities.CLAUSES) / 2;
+    int rise = priorities.getFirst() < Priorities.CLAUSES + half ? half : 0;
+    for (int index = 0; index < priorities.size(); index++) {
+      Step step = part.steps().get(index);
+      Match sides =
+          step.clause().allow() ? reporters(part, step.clause()) : sidesOf(part, step.clause());
+      int priority = priorities.get(index) + rise;
+      errorRules
+          .get()
+          .of(step)
+          .ifPresent(errors -> put(priority, sides.and(errors), actionOf(part, step)));
+    }
+  }
+
   /** Behind a gateway, the router that reports an error need not be among the named addresses. */
-  private void passErrors(Part part, Clause clause, Match sides, Action action) {
-    Match errors =
-        clause.from().included().prefixes().isEmpty()
-                && clause.from().excepted().prefixes().isEmpty()
-            ? sides
-            : at(
-                clausesStageOf(part),
-                Match.of(
-                    List.of(
-                        part.targets()
-                            .conditionFor(clause.to(), MatchField.DST_GROUP, MatchField.IP_DST))));
-    put(Priorities.RELATED, errors.and(List.of(Condition.of(MatchField.RELATED, 1))), action);
+  private Match reporters(Part part, Clause clause) {
+    return clause.from().included().prefixes().isEmpty()
+            && clause.from().excepted().prefixes().isEmpty()
+        ? sidesOf(part, clause)
+        : at(
+            clausesStageOf(part),
+            Match.of(
+                List.of(
+                    part.targets()
+                        .conditionFor(clause.to(), MatchField.DST_GROUP, MatchField.IP_DST))));
+  }
+
+  private Match sidesOf(Part part, Clause clause) {
+    return at(clausesStageOf(part), part.sidesOf(clause, regions.version()));
   }
 
   /** The regions of the endpoints that its senders may reach. */

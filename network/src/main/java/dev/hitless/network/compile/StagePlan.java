@@ -86,18 +86,17 @@ final class StagePlan {
   private final Effort effort;
   private final List<Part> parts = new ArrayList<>();
 
-  /** Without the mark, a guess would also turn connections that the switch saw open. */
-  final boolean mayGuessByPorts;
+  final boolean isLevel10;
 
-  private StagePlan(Regions regions, boolean mayGuessByPorts, Effort effort) {
-    this.mayGuessByPorts = mayGuessByPorts;
+  private StagePlan(Regions regions, boolean isLevel10, Effort effort) {
+    this.isLevel10 = isLevel10;
     this.regions = regions;
     this.effort = effort;
   }
 
   /** Empty if there are too few stages for a file that can do without. */
   static Optional<StagePlan> of(Network network, IpVersion version, Effort effort) {
-    var plan = new StagePlan(new Regions(network, version, effort), network.marksOpeners(), effort);
+    var plan = new StagePlan(new Regions(network, version, effort), network.isLevel10(), effort);
     plan.add(trackedReplies(network.clauses()), Kind.TRACKED_REPLIES);
     plan.add(requests(network.clauses()), Kind.REQUESTS);
     plan.add(replies(network.clauses()), Kind.STATELESS_REPLIES);

@@ -14,27 +14,26 @@ import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The stages of one switch in which an allowed packet may turn its connection round. The tracker
- * has one the wrong way if it first met it by a reply, as after its client has moved.
+ * The stages of one switch in which an allowed packet shows that its sender opened its connection.
+ * The tracker may lack that connection, or have an exchange of UDP the wrong way round.
  *
- * <p>A server's packet looks the same once its client's rule is gone, and turning that would make
- * replies of the client's. So a rule that names its server's port is believed, and an {@link
- * Step#isOpen open} one only as far as the packet's own ports bear it out. See
+ * <p>A server's packet looks like a client's once its client's rule is gone, and believing it would
+ * make replies of the client's. So a rule that names its server's port is believed, and an {@link
+ * Step#isOpen open} one, for TCP, only about a SYN. See
  * journal/bugs/connection-outlived-its-rule.md.
  */
 final class TurningRules {
   private static final Match MISTAKEN =
       Match.of(List.of(Condition.of(MatchField.REPLY, 1), Condition.of(MatchField.RELATED, 0)));
-  private static final Match TCP = mistaken(Match.TCP);
   private static final Match TCP_REQUEST =
-      TCP.and(List.of(ofClient(MatchField.SRC_PORT), ofServer(MatchField.DST_PORT)));
+      Match.of(
+          List.of(Condition.of(MatchField.IP_PROTO, Match.TCP), Condition.of(MatchField.REPLY, 0)));
   private static final List<Condition> PORTS_OF_A_REPLY =
       List.of(ofServer(MatchField.SRC_PORT), ofClient(MatchField.DST_PORT));
   private static final Action TURN = new NextStage(StagePlan.LAST_STAGE, KEEP, KEEP, true);
@@ -54,14 +53,14 @@ final class TurningRules {
   private final int stageOfOpenRequests;
 
   private final boolean hasOpenReplies;
-  private final boolean guessesByPorts;
+  private final boolean mayVouch;
 
   /** The part that judges the replies of open rules again, as requests. */
   private final Optional<Part> doubting;
 
   TurningRules(StagePlan plan, List<Part> parts, List<Endpoint> senders, Entries policy) {
     regions = plan.regions();
-    guessesByPorts = plan.mayGuessByPorts;
+    mayVouch = plan.isLevel10;
     this.senders = senders;
     this.policy = policy;
     senders.stream()
@@ -81,7 +80,7 @@ final class TurningRules {
     doubting =
         asking.stream()
             .findFirst()
-            .filter(first -> first.steps().stream().anyMatch(this::mayTurnAnOpenReply))
+            .filter(first -> first.steps().stream().anyMatch(this::overrulesTracker))
             .filter(first -> parts.stream().anyMatch(part -> hasOpenRepliesFor(part, first)));
   }
 
@@ -122,8 +121,7 @@ final class TurningRules {
     var open = new BitSet();
     requests.stream().filter(Step::isOpen).forEach(step -> open.or(regions.of(step.clause().to())));
     if (open.isEmpty() || stageOfOpenRequests != stageOfRequests) {
-      put(Priorities.UNDECIDED, stageOfRequests, MISTAKEN, TURN);
-      put(Priorities.UNDECIDED - 1, stageOfRequests, Match.ALL, PASS);
+      addNamedRequests();
     }
     if (!open.isEmpty()) {
       addOpenRequests(regions.holdersOf(open));
@@ -131,105 +129,68 @@ final class TurningRules {
   }
 
   /**
-   * Where the ports tell nothing, they turn TCP whose other end is judged on another switch, which
-   * never hears of a guess, and whatever is for a machine that moves here.
+   * They teach a switch the TCP connections that it didn't see open. A segment from a low port to a
+   * high one teaches nothing, since a client may have picked the port that a rule names.
+   */
+  private void addNamedRequests() {
+    put(Priorities.UNDECIDED, stageOfRequests, MISTAKEN, TURN);
+    put(Priorities.UNDECIDED - 1, stageOfRequests, Match.ALL, PASS);
+    requests.stream()
+        .filter(Step::namesServer)
+        .map(step -> step.clause().service())
+        .filter(service -> mayVouch && service.protocol() == Match.TCP)
+        .flatMap(TurningRules::portsOfRequests)
+        .distinct()
+        .forEach(
+            ports -> put(Priorities.UNDECIDED + 1, stageOfRequests, TCP_REQUEST.and(ports), TURN));
+  }
+
+  private static Stream<List<Condition>> portsOfRequests(Service service) {
+    var low = List.of(ofServer(MatchField.DST_PORT));
+    var high = List.of(ofClient(MatchField.SRC_PORT), ofClient(MatchField.DST_PORT));
+    return service.sharesPortsWithClients() ? Stream.of(low, high) : Stream.of(low);
+  }
+
+  /**
+   * A SYN turns its connection. So does a datagram for a machine that moves here, unless it goes
+   * from a server's port to a client's.
    */
   private void addOpenRequests(BitSet targets) {
     int stage = stageOfOpenRequests;
     put(Priorities.DESTINATION_GROUPS - 2, stage, Match.ALL, PASS);
-    put(Priorities.DESTINATION_GROUPS - 1, stage, TCP, TURN);
-    boolean awaitsTarget = moving.intersects(targets);
-    boolean hasTarget =
-        senders.stream().map(Endpoint::name).distinct().count() > 1
-            && targets.stream().mapToObj(regions::holderOf).anyMatch(this::isHere);
-    if (awaitsTarget || hasTarget) {
-      Match opening = TCP.and(List.of(Condition.of(MatchField.OPENS_CONNECTION, 1)));
-      put(Priorities.UNDECIDED + 1, stage, opening, TURN);
-    }
-    if (awaitsTarget) {
-      for (int protocol : List.of(Match.TCP, Match.UDP, Match.SCTP)) {
-        put(Priorities.UNDECIDED, stage, mistaken(protocol).and(PORTS_OF_A_REPLY), PASS);
-      }
-      movingHere()
-          .filter(address -> targets.get(regions.of(address)))
-          .forEach(
-              address -> put(Priorities.UNDECIDED - 1, stage, boundFor(address, MISTAKEN), TURN));
-    }
-    if (!hasTarget) {
+    Match opening = mistaken(Match.TCP).and(List.of(Condition.of(MatchField.OPENS_CONNECTION, 1)));
+    put(Priorities.UNDECIDED + 1, stage, opening, TURN);
+    if (!moving.intersects(targets)) {
       return;
     }
-    if (guessesByPorts) {
-      put(Priorities.UNDECIDED, stage, TCP_REQUEST, TURN);
+    put(Priorities.UNDECIDED, stage, mistaken(Match.TCP), PASS);
+    for (int protocol : List.of(Match.UDP, Match.SCTP)) {
+      put(Priorities.UNDECIDED, stage, mistaken(protocol).and(PORTS_OF_A_REPLY), PASS);
     }
-    var table = new PrefixTable<Action>();
-    targets.stream()
-        .mapToObj(regions::holderOf)
-        .forEach(target -> table.put(target.address(), isHere(target) ? PASS : TURN));
-    table
-        .joinHalves(whole -> !regions.isAnEndpoints(whole))
-        .forEachNeeded(
-            action -> action,
-            TURN,
-            (to, action) ->
-                put(Priorities.DESTINATION_GROUPS + to.length(), stage, boundFor(to, TCP), action));
+    movingHere()
+        .filter(address -> targets.get(regions.of(address)))
+        .forEach(
+            address -> put(Priorities.UNDECIDED - 1, stage, boundFor(address, MISTAKEN), TURN));
   }
 
-  /**
-   * Such a reply passes either way. It turns if the first rule that covers it names its port, or is
-   * open and borne out by the ports. To turn one that no rule allows would cut its connection.
-   */
+  /** Such a reply passes either way. It turns if the first rule that covers it names its port. */
   private void addOpenReplies(Part part) {
-    put(Priorities.UNDECIDED, stageOfOpenReplies(), Match.ALL, PASS);
     int priority = Priorities.UNDECIDED;
     Action below = PASS;
-    var guesses = new ArrayList<Match>();
     for (Step step : part.steps().reversed()) {
-      Match sides = part.sidesOf(step.clause(), regions.version());
-      if (!step.isOpen() && !guesses.isEmpty()) {
-        addGuesses(guesses, ++priority);
-        below = TURN;
-      }
-      requestsOf(step).ifPresent(ports -> guesses.add(sides.and(ports)));
       Action action = overrulesTracker(step) ? TURN : PASS;
       if (action.equals(PASS) && (step.namesServer() || priority == Priorities.UNDECIDED)) {
         continue;
       }
       priority += action.equals(below) ? 0 : 1;
       below = action;
-      Match covered = sides.and(step.clause().service().conditions());
+      Match covered =
+          part.sidesOf(step.clause(), regions.version()).and(step.clause().service().conditions());
       if (action.equals(TURN) && mayHaveBeenPicked(step)) {
         covered = covered.and(List.of(ofClient(MatchField.SRC_PORT)));
       }
       put(priority, stageOfOpenReplies(), covered.and(MISTAKEN.wide()), action);
     }
-    addGuesses(guesses, priority + 1);
-  }
-
-  /** Those of open steps in a row share a priority. */
-  private void addGuesses(List<Match> guesses, int priority) {
-    guesses.forEach(guess -> put(priority, stageOfOpenReplies(), guess, TURN));
-    guesses.clear();
-  }
-
-  private boolean mayTurnAnOpenReply(Step step) {
-    return overrulesTracker(step) || requestsOf(step).isPresent();
-  }
-
-  /** The part of {@link #TCP_REQUEST} that an open step allows. */
-  private Optional<List<Condition>> requestsOf(Step step) {
-    Service service = step.clause().service();
-    if (!guessesByPorts
-        || !step.isOpen()
-        || (service.protocol() != Match.ANY && service.protocol() != Match.TCP)
-        || service.dstPort() >= Match.FIRST_PORT_OF_CLIENTS) {
-      return Optional.empty();
-    }
-    Condition ports = ofServer(MatchField.DST_PORT);
-    if (service.dstPort() != Match.ANY) {
-      long last = Math.min(ports.last(), service.dstPort() + service.morePorts());
-      ports = new Condition(MatchField.DST_PORT, service.dstPort(), last);
-    }
-    return Optional.of(TCP.and(List.of(ofClient(MatchField.SRC_PORT), ports)).conditions());
   }
 
   /**
@@ -238,8 +199,7 @@ final class TurningRules {
   private boolean overrulesTracker(Step step) {
     int protocol = step.clause().service().protocol();
     return step.namesServer()
-        && ((protocol == Match.TCP && (guessesByPorts || !mayHaveBeenPicked(step)))
-            || (protocol == Match.UDP && hasMovingClient(step)));
+        && (protocol == Match.TCP || (protocol == Match.UDP && hasMovingClient(step)));
   }
 
   /** Whether a server's reply may fit the step, since its client has picked that port. */

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * @param needOfStages where a rule first has a group, a prefix, a range, an ICMP type or a port of
  *     SCTP, or where addresses nest on one port
  * @param isLevel6 whether it may compile to what needs that format level
- * @param marksOpeners whether switches note who opened a connection, as they do from level 7
+ * @param isLevel10 likewise
  */
 public record Network(
     TenantId tenant,
@@ -34,7 +34,7 @@ public record Network(
     SourceLocation start,
     Optional<SourceLocation> needOfStages,
     boolean isLevel6,
-    boolean marksOpeners) {
+    boolean isLevel10) {
   /** Whether its paths are left to the underlay, which can't avoid a switch for one tenant. */
   public boolean usesUnderlay() {
     return isLevel6 && avoid.isEmpty() && !asksForExplicitPaths;
@@ -78,7 +78,8 @@ public record Network(
         false);
   }
 
-  public Network belowLevel7() {
+  /** Its rules then vouch for no opener, and judge ICMP errors by their two sides alone. */
+  public Network belowLevel10() {
     return new Network(
         tenant,
         endpoints,
@@ -115,7 +116,7 @@ public record Network(
         start,
         needOfStages,
         isLevel6,
-        marksOpeners);
+        isLevel10);
   }
 
   /** The versions of IP that its endpoints use. */
@@ -136,7 +137,7 @@ public record Network(
         start,
         needOfStages,
         isLevel6,
-        marksOpeners);
+        isLevel10);
   }
 
   /** Addresses behind an attachment. Where endpoints' addresses nest, the longest prefix wins. */

@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 
 /**
  * A kind of traffic. A field that is {@link Match#ANY} stands for every value.
@@ -47,6 +48,8 @@ public record Service(int protocol, int srcPort, int dstPort, int morePorts) {
   /** Echoes and time stamps. */
   private static final Map<Integer, Integer> ICMP_REPLIES = Map.of(8, 0, 13, 14, 128, 129);
 
+  private static final Set<Integer> ECHOES = Set.of(0, 8, 128, 129);
+
   public Service(int protocol, int srcPort, int dstPort) {
     this(protocol, srcPort, dstPort, 0);
   }
@@ -63,8 +66,13 @@ public record Service(int protocol, int srcPort, int dstPort, int morePorts) {
   }
 
   /** Of either version. */
-  boolean isIcmp() {
+  public boolean isIcmp() {
     return protocol == Match.ICMP || protocol == Match.ICMPV6;
+  }
+
+  /** Whether it has the echoes of that protocol, or their replies. */
+  public boolean coversEchoes(int icmp) {
+    return protocol == icmp && (srcPort == ANY || ECHOES.contains(srcPort));
   }
 
   public boolean asksForSmallerPackets() {

@@ -86,26 +86,22 @@ public final class DecidingLine {
     Predicate<Clause> goesBack =
         each -> each.to().has(from, packet.ipSrc()) && each.from().has(to, packet.ipDst());
     Stream<Clause> requests = network.clauses().stream().filter(each -> !each.allowsReplies());
-    return switch (packet.state()) {
-      case NONE -> Optional.empty();
-      case REPLY ->
-          requests
-              .filter(goesBack)
-              .filter(
-                  each ->
-                      each.reversed(true).filter(back -> back.service().covers(kind)).isPresent())
-              .findFirst()
-              .filter(Clause::tracked);
-      case RELATED ->
-          requests
-              .filter(Clause::tracked)
-              .filter(
-                  goesBack.or(
-                      each ->
-                          each.from().has(from, packet.ipSrc())
-                              && each.to().has(to, packet.ipDst())))
-              .findFirst();
-    };
+    if (packet.state() == Packet.State.NONE) {
+      return Optional.empty();
+    }
+    // An error's own type says nothing of the echo that it is about.
+    boolean isAboutEcho = packet.state().isRelated() && packet.isIcmp();
+    Predicate<Service> covers =
+        service -> service.covers(kind) || (isAboutEcho && service.coversEchoes(kind.protocol()));
+    Predicate<Clause> decides =
+        packet.state().isReply()
+            ? goesBack.and(
+                each -> each.reversed(true).map(Clause::service).filter(covers).isPresent())
+            : each ->
+                each.from().has(from, packet.ipSrc())
+                    && each.to().has(to, packet.ipDst())
+                    && covers.test(each.service());
+    return requests.filter(decides).findFirst().filter(Clause::tracked);
   }
 
   private static Finding denied(String format, Object... arguments) {

@@ -27,7 +27,25 @@ public record Packet(
   public enum State {
     NONE,
     REPLY,
-    RELATED
+    /** An ICMP error from the side that opened the connection that the other fields describe. */
+    RELATED,
+    /** One from the other side, so they describe a reply. */
+    RELATED_REPLY;
+
+    public static State of(boolean isReply, boolean isRelated) {
+      if (isRelated) {
+        return isReply ? RELATED_REPLY : RELATED;
+      }
+      return isReply ? REPLY : NONE;
+    }
+
+    boolean isReply() {
+      return this == REPLY || this == RELATED_REPLY;
+    }
+
+    boolean isRelated() {
+      return this == RELATED || this == RELATED_REPLY;
+    }
   }
 
   /** How much of its datagram a packet carries. */
@@ -118,17 +136,26 @@ public record Packet(
       case IP_SRC -> asked.prefix().contains(ipSrc) ? asked.first() : Match.ANY;
       case IP_DST -> asked.prefix().contains(ipDst) ? asked.first() : Match.ANY;
       case IP_PROTO ->
-          ipSrc.isIpv6() && part == Part.LATER_FRAGMENT ? Match.IPV6_FRAGMENT : ipProto;
+          state.isRelated()
+              ? version().icmp()
+              : ipSrc.isIpv6() && part == Part.LATER_FRAGMENT ? Match.IPV6_FRAGMENT : ipProto;
       case SRC_PORT -> srcPort;
       case DST_PORT -> dstPort;
       case DSCP -> dscp;
-      case REPLY -> state == State.REPLY ? 1 : 0;
-      case RELATED -> state == State.RELATED ? 1 : 0;
+      case REPLY -> state.isReply() ? 1 : 0;
+      case RELATED -> state.isRelated() ? 1 : 0;
+      case CONNECTION_PROTO -> ipProto;
+      case CONNECTION_PORT -> state.isReply() ? srcPort : dstPort;
       case LATER_FRAGMENT -> part == Part.LATER_FRAGMENT ? Match.LATER : Match.NOT_LATER;
       case OPENS_CONNECTION -> syn ? 1 : 0;
-      case ICMP_TYPE -> part == Part.SHORT_FIRST_FRAGMENT ? 0 : srcPort;
-      case ICMP_CODE -> part == Part.SHORT_FIRST_FRAGMENT ? 0 : dstPort;
+      case ICMP_TYPE -> icmpField(srcPort);
+      case ICMP_CODE -> icmpField(dstPort);
     };
+  }
+
+  /** An error about another protocol is of no type that a rule could name. */
+  private int icmpField(int value) {
+    return !isIcmp() ? Match.ANY : part == Part.SHORT_FIRST_FRAGMENT ? 0 : value;
   }
 
   /** A switch can't tell ports that are missing from two ports of zero. */

@@ -2,6 +2,7 @@ package dev.hitless.openflow.connection;
 
 import static dev.hitless.openflow.wire.Messages.FACTORY;
 
+import dev.hitless.openflow.flow.ConnectionStandIn;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.FlowAction;
 import dev.hitless.openflow.flow.FlowFilter;
@@ -65,6 +66,8 @@ public final class SwitchClient implements AutoCloseable {
   private final Channel channel;
   private volatile boolean offersIpv6;
   private volatile boolean offersMarks;
+  private volatile boolean offersConnections;
+  private volatile boolean lacksConnections;
   private final Exchanges exchanges;
 
   private SwitchClient(Channel channel, Exchanges exchanges) {
@@ -127,17 +130,23 @@ public final class SwitchClient implements AutoCloseable {
    * not the one before it failed. Any other request may overtake a bundle that has not completed.
    */
   public CompletableFuture<Void> commit(List<FlowMod> mods) {
-    return start(new BundleExchange(mods));
+    return start(new BundleExchange(inItsTerms(mods)));
   }
 
   /** Applies one change outside any bundle. */
   public CompletableFuture<Void> send(FlowMod mod) {
-    return confirm((out, xid) -> FlowModCodec.write(out, xid, mod));
+    return sendEach(List.of(mod));
   }
 
   /** Applies them in turn, outside any bundle. A refusal of one says nothing of the others. */
   public CompletableFuture<Void> sendEach(List<FlowMod> mods) {
-    return confirm((out, xid) -> mods.forEach(mod -> FlowModCodec.write(out, xid, mod)));
+    return confirm(
+        (out, xid) -> inItsTerms(mods).forEach(mod -> FlowModCodec.write(out, xid, mod)));
+  }
+
+  /** Like its other fields, these are known once its tables' limits have been asked for. */
+  private List<FlowMod> inItsTerms(List<FlowMod> mods) {
+    return lacksConnections ? mods.stream().map(ConnectionStandIn::written).toList() : mods;
   }
 
   public CompletableFuture<Void> deleteForeign(ForeignFlow flow) {
@@ -336,8 +345,11 @@ public final class SwitchClient implements AutoCloseable {
                   offersIpv6 || TableFeaturesCodec.offers(part.duplicate(), Field.IPV6_SRC);
               offersMarks =
                   offersMarks || TableFeaturesCodec.offers(part.duplicate(), Field.CT_MARK);
+              offersConnections =
+                  offersConnections || TableFeaturesCodec.offers(part.duplicate(), Field.CT_PROTO);
               limits.putAll(TableFeaturesCodec.readLimits(part));
             })
+        .thenRun(() -> lacksConnections = !offersConnections)
         .thenApply(_ -> limits);
   }
 

@@ -55,6 +55,9 @@ public enum Field {
   CT_STATE(5, 32, 8, 105, Layer.ANY),
   /** Likewise, the low bits of the connection's mark. */
   CT_MARK(5, 44, 4, 107, Layer.ANY),
+  /** Likewise, the protocol of the connection, and the port to which it was opened. */
+  CT_PROTO(18, 16, 8, 119, Layer.ANY),
+  CT_DST_PORT(18, 0, 16, 125, Layer.ANY),
   /**
    * On the wire, each of these halves is one field with the half after it. IPv6's rows come last.
    */
@@ -166,6 +169,7 @@ public enum Field {
         && this != ETH_TYPE
         && this != IP_DSCP
         && this != IP_PROTO
+        && this != CT_PROTO
         && this != ARP_OP
         && layer != Layer.ICMP;
   }

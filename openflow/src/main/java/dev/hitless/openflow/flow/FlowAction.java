@@ -313,7 +313,9 @@ public sealed interface FlowAction {
       NEVER,
       AT_ONCE,
       /** The kernel turns only the connection of a packet that it has looked up before. */
-      AFTER_LOOKUP
+      AFTER_LOOKUP,
+      /** Nothing is committed. A connection that the tracker has already is kept up to date. */
+      ONLY_LOOKUP
     }
 
     @Override

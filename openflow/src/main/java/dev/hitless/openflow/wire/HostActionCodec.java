@@ -126,10 +126,12 @@ final class HostActionCodec {
     cloning(
         out,
         () -> {
-          if (commit.turning() == Turning.AFTER_LOOKUP) {
+          if (commit.turning() == Turning.AFTER_LOOKUP || commit.turning() == Turning.ONLY_LOOKUP) {
             conntrack(out, 0, 0, NXM_REG12, NO_TABLE, false);
           }
-          conntrack(out, flags, 0, NXM_REG12, NO_TABLE, commit.marks());
+          if (commit.turning() != Turning.ONLY_LOOKUP) {
+            conntrack(out, flags, 0, NXM_REG12, NO_TABLE, commit.marks());
+          }
         });
   }
 
@@ -269,6 +271,9 @@ final class HostActionCodec {
   private static FlowAction guessCommit(ByteBuf conntrack) {
     int flags = conntrack.getShort(ZONE_AT - 6);
     if (conntrack.getInt(ZONE_AT - 4) == NXM_REG12) {
+      if (flags == 0 && conntrack.readableBytes() <= CONNTRACK_BYTES) {
+        return new FlowAction.CommitCopy(Turning.ONLY_LOOKUP, false);
+      }
       int commitAt = flags == 0 ? CONNTRACK_BYTES : 0;
       return new FlowAction.CommitCopy(
           flags == 0

@@ -1,6 +1,7 @@
 package dev.hitless.openflow.wire;
 
 import dev.hitless.openflow.flow.Bits;
+import dev.hitless.openflow.flow.ConnectionStandIn;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.FlowMatch;
 import dev.hitless.openflow.flow.OpenFlowError;
@@ -152,7 +153,7 @@ final class MatchCodec {
         masks = masks.with(field.lowHalf(), lowMask);
       }
     }
-    return new FlowMatch(values, masks);
+    return ConnectionStandIn.read(new FlowMatch(values, masks));
   }
 
   static int header(Field field, int ipProto, boolean masked) {
@@ -193,6 +194,8 @@ final class MatchCodec {
             || field == Field.IP_FRAG
             || field == Field.CT_STATE
             || field == Field.CT_MARK
+            || field == Field.CT_PROTO
+            || field == Field.CT_DST_PORT
         ? NICIRA_CLASS
         : BASIC_CLASS;
   }

@@ -46,7 +46,11 @@ public final class RuleFlows {
               MatchField.ICMP_TYPE,
               Field.ICMP_TYPE,
               MatchField.ICMP_CODE,
-              Field.ICMP_CODE));
+              Field.ICMP_CODE,
+              MatchField.CONNECTION_PROTO,
+              Field.CT_PROTO,
+              MatchField.CONNECTION_PORT,
+              Field.CT_DST_PORT));
 
   /** These are bits of the tracker's state. */
   private static final Map<MatchField, Integer> STATE_BITS =

@@ -24,8 +24,10 @@ import java.util.stream.Stream;
 /**
  * The entries of no tenant that work the connection tracker for the {@link TrackerFlows}.
  *
- * <p>A TCP connection is marked when an allowed SYN has shown who opened it, and only another SYN
- * turns it round then. One that was picked up in mid-stream is a guess, and is not marked.
+ * <p>A TCP connection is marked when its opener is known: by an allowed SYN, by the word of the
+ * edge where it enters, or by a rule that reopens it. Only another SYN turns it round then. At
+ * format level 9 an edge also guesses at others, which it doesn't mark. See
+ * journal/bugs/connection-outlived-its-rule.md.
  */
 public final class TrackerFixtures {
   // Above all that route or output.
@@ -64,34 +66,55 @@ public final class TrackerFixtures {
   private static final FlowMatch SENT_ON =
       IP.with(TrackerFlags.FIELD, ENTERED, LOOKED_UP | ENTERED);
 
-  private static final Flow PICKING_UP =
+  /** Only a switch that makes no guesses has this one. */
+  public static final Flow VOUCHED_FOR =
       entry(
-          LEAVING + 2,
-          tcp(inState(SENT_ON, CT_NEW, 0)),
-          new CommitCopy(Turning.NEVER, false),
+          LEAVING + 4,
+          tcp(inState(IP, 0, CT_REPLY))
+              .with(TrackerFlags.FIELD, ENTERED | OPENER, LOOKED_UP | ENTERED | OPENER),
           TrackerFlags.clearing(ENTERED),
           AGAIN);
 
-  /** They pass over a segment from a server's port to a client's, and so await the client's. */
-  public static final List<Flow> PICKING_UP_BY_PORTS =
-      List.of(pickingUp(true, true), pickingUp(true, false), pickingUp(false, false));
-
   private TrackerFixtures() {}
 
-  /** Those of {@link #current}, with {@link #PICKING_UP_BY_PORTS}. */
-  public static List<Flow> guessingByPorts(List<Flow> current) {
-    return Stream.concat(
-            current.stream().filter(flow -> !flow.equals(PICKING_UP)), PICKING_UP_BY_PORTS.stream())
-        .toList();
+  /**
+   * Beside {@link #current} at level 9. They pass over a segment from a server's port to a
+   * client's, and so await the client's.
+   */
+  public static List<Flow> guessing() {
+    return List.of(pickingUp(true, true), pickingUp(true, false), pickingUp(false, false));
   }
 
   private static Flow pickingUp(boolean fromClientsPort, boolean toClientsPort) {
     int bit = Match.FIRST_PORT_OF_CLIENTS;
-    return PICKING_UP.withMatch(
-        PICKING_UP
-            .match()
+    return entry(
+        LEAVING + 2,
+        tcp(inState(SENT_ON, CT_NEW, 0))
             .with(Field.SRC_PORT, fromClientsPort ? bit : 0, bit)
-            .with(Field.DST_PORT, toClientsPort ? bit : 0, bit));
+            .with(Field.DST_PORT, toClientsPort ? bit : 0, bit),
+        new CommitCopy(Turning.NEVER, false),
+        TrackerFlags.clearing(ENTERED),
+        AGAIN);
+  }
+
+  /**
+   * Beside {@link #current} from level 10 on.
+   *
+   * @param followsStates whether the tracker must see both directions of a connection to keep it
+   */
+  public static List<Flow> refusingToGuess(boolean followsStates) {
+    FlowMatch reopened =
+        IP.with(Field.REG2, TrackerFlows.TO_REOPEN).with(TrackerFlags.FIELD, ENTERED, ENTERED);
+    Flow unknown = entry(COMMITTING + 1, tcp(IP.with(Field.REG2, TrackerFlows.TO_COMMIT)));
+    return List.of(
+        VOUCHED_FOR,
+        entry(
+            COMMITTING + 3,
+            tcp(inState(reopened, 0, CT_REPLY)).with(Field.CT_MARK, 0),
+            new CommitCopy(Turning.AT_ONCE, true)),
+        followsStates
+            ? unknown.withActions(List.of(new CommitCopy(Turning.ONLY_LOOKUP, false)))
+            : unknown);
   }
 
   /**
@@ -129,14 +152,15 @@ public final class TrackerFixtures {
    * They serve all forms, and stay though no entry needs them, since a cached flow may.
    *
    * @param fromLink how the tracker turns a connection round for a packet that it hasn't seen
+   * @param guesses whether they go with {@link #guessing}
    */
-  public static List<Flow> current(boolean ignoresSctpPorts, Turning fromLink) {
+  public static List<Flow> current(boolean ignoresSctpPorts, Turning fromLink, boolean guesses) {
     return Stream.of(
             earlier(IP.with(TrackerFlows.ZONE, 0), ignoresSctpPorts, ENTERING + 1),
             entering(),
             leaving(),
             reopening(),
-            delivering(fromLink),
+            delivering(fromLink, guesses ? COMMITTING : COMMITTING + 1),
             OpenerBit.WRITING)
         .flatMap(List::stream)
         .toList();
@@ -189,7 +213,6 @@ public final class TrackerFixtures {
     return List.of(
         entry(LEAVING + 3, opening(fresh), new CommitCopy(Turning.NEVER, true), known, done, AGAIN),
         entry(LEAVING + 2, tcp(onward).with(Field.CT_MARK, 1), known, done, AGAIN),
-        PICKING_UP,
         entry(LEAVING + 1, tcp(SENT_ON), guessed, done, AGAIN),
         entry(LEAVING, fresh, commit, known, done, AGAIN),
         entry(LEAVING, onward, known, done, AGAIN));
@@ -205,13 +228,14 @@ public final class TrackerFixtures {
         entry(COMMITTING, copy));
   }
 
-  private static List<Flow> delivering(Turning fromLink) {
+  /** All but the last lie above that priority. */
+  private static List<Flow> delivering(Turning fromLink, int above) {
     FlowMatch copy = IP.with(Field.REG2, TrackerFlows.TO_COMMIT);
     FlowMatch told = copy.with(TrackerFlags.FIELD, OPENER, OPENER | ENTERED);
     return List.of(
-        entry(COMMITTING + 3, tcp(told), new CommitCopy(fromLink, true)),
-        entry(COMMITTING + 2, told, new CommitCopy(fromLink, false)),
-        entry(COMMITTING + 1, opening(copy), new CommitCopy(Turning.NEVER, true)),
+        entry(above + 3, tcp(told), new CommitCopy(fromLink, true)),
+        entry(above + 2, told, new CommitCopy(fromLink, false)),
+        entry(above + 1, opening(copy), new CommitCopy(Turning.NEVER, true)),
         entry(COMMITTING, copy, new CommitCopy(Turning.NEVER, false)));
   }
 

@@ -75,7 +75,7 @@ class Ipv6FramesFuzzTest {
     addSwitch(
         SliceFlows.of(tenant, placed.inForm(EntryForm.NAMING_OPENERS)),
         addressing,
-        TrackerFixtures.current(false, Turning.AT_ONCE));
+        TrackerFixtures.current(false, Turning.AT_ONCE, true));
   }
 
   private void addSwitch(List<Flow> own, Addressing addressing, List<Flow> tracker) {

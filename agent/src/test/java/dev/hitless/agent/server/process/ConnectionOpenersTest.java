@@ -28,13 +28,13 @@ import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.Groups;
 import dev.hitless.policy.LiveSlice;
-import dev.hitless.policy.Stamp;
-import dev.hitless.policy.Version;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
+import dev.hitless.policy.Stamp;
+import dev.hitless.policy.Version;
 import dev.hitless.wire.api.PortStatus;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -57,6 +57,12 @@ class ConnectionOpenersTest {
   private static final Condition REPLY = Condition.of(MatchField.REPLY, 1);
   private static final int REQUESTS = 1;
   private static final int ALLOWED = Action.NextStage.HIGHEST;
+  private static final Slice VOUCHING =
+      Slice.of(
+          new Rule(
+              115,
+              when(MatchField.STAGE, REQUESTS, Condition.of(MatchField.REPLY, 0)),
+              on(ALLOWED, true)));
 
   private final Edge edge;
 
@@ -83,14 +89,31 @@ class ConnectionOpenersTest {
   }
 
   @Test
-  void aConnectionThatWasPickedUpInMidStreamCanStillBeTurned() throws IOException {
+  void aRuleThatReopensTeachesAConnectionInMidStream() throws IOException {
     edge.commit(allowing(2, 1));
     assertThat(edge.carried(2, 1, segment(2, 1, ACK))).hasSize(1);
 
-    edge.commit(allowing(1, 2));
+    edge.commit(allowing(1, 2).with(VOUCHING));
 
     assertThat(edge.carried(1, 2, segment(1, 2, ACK))).hasSize(1);
     assertThat(edge.carried(2, 1, segment(2, 1, ACK))).hasSize(1);
+  }
+
+  @Test
+  void suchARuleTellsTheOtherEdge() throws IOException {
+    edge.commit(allowing(1, 9).with(VOUCHING));
+
+    assertThat(namesItsOpener(segment(1, 9, ACK))).isTrue();
+  }
+
+  /** It may be a server's, whose client has lost its rule. */
+  @Test
+  void aSegmentFromALinkTeachesNothingUnlessItNamesItsOpener() throws IOException {
+    edge.commit(allowing(9, 2));
+
+    assertThat(edge.carried(LINK, 2, overTheLink(segment(9, 2, ACK), false))).hasSize(1);
+
+    assertThat(edge.carried(2, LINK, segment(2, 9, ACK))).isEmpty();
   }
 
   @Test
@@ -101,19 +124,16 @@ class ConnectionOpenersTest {
     assertThat(edge.carried(2, 1, segment(2, 1, ACK))).hasSize(1);
     edge.commit(allowing(2, 1));
 
-    List<Bits> arrived = edge.carried(1, 2, segment(1, 2, ACK));
-
-    KnownBug.shows("3-N2", "the client's", () -> assertThat(arrived).as("the client's").isEmpty());
+    assertThat(edge.carried(1, 2, segment(1, 2, ACK))).isEmpty();
   }
 
-  /** The client's switch has lost it too, and so doesn't say who opened it. */
   @Test
   void aServersSwitchLearnsAConnectionFromTheClientThoughTheServerSpokeFirst() throws Exception {
     byte[] reply = Edge.segmentOf(2, 443, 9, 45_000, ACK);
     edge.hold(live(1, allowing(2, 9)));
     edge.replaceAgent();
     assertThat(edge.carried(2, LINK, reply)).hasSize(1);
-    edge.send(LINK, overTheLink(Edge.segmentOf(9, 45_000, 2, 443, ACK), false));
+    edge.send(LINK, overTheLink(Edge.segmentOf(9, 45_000, 2, 443, ACK), true));
 
     edge.hold(live(2, allowing(2, 9), allowing(9, 2)));
 
@@ -267,7 +287,7 @@ class ConnectionOpenersTest {
     edge.commit(allowing(9, 2));
     edge.ovs.vsctl("set", "Open_vSwitch", ".", "external_ids:read=all");
     edge.ovs.appctl("time/stop");
-    edge.send(LINK, overTheLink(segment(9, 2, ACK), false));
+    edge.send(LINK, overTheLink(segment(9, 2, ACK), true));
     edge.ovs.appctl("time/warp", seconds + "000");
     return edge.carried(2, LINK, segment(2, 9, ACK));
   }

@@ -90,22 +90,6 @@ class ConnectionTrackingTest {
     assertThat(serverSends(8, errorAbout(8, request))).isFalse();
   }
 
-  /** No rule can tell which connection an error is about, so a network file's are like these. */
-  @Test
-  void anErrorAboutAConnectionThatIsNowDeniedIsDropped() throws IOException {
-    byte[] request = request(7, 1000);
-    Match service =
-        Match.of(
-            List.of(
-                Condition.of(MatchField.IP_PROTO, Match.UDP),
-                Condition.of(MatchField.DST_PORT, SERVICE)));
-    commit(7, true, new Rule(9, service, Action.DROP));
-
-    boolean passed = serverSends(7, errorAbout(7, request));
-
-    KnownBug.shows("3-T24", "the error", () -> assertThat(passed).as("the error").isFalse());
-  }
-
   @Test
   void aTagKeepsItsPriority() throws IOException {
     byte[] frame = new Probe(1, 0, 7, address(1), address(2), Match.UDP, 1000, SERVICE).toFrame();

@@ -8,18 +8,27 @@ import static dev.hitless.agent.Examples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.hitless.agent.Examples;
 import dev.hitless.agent.server.process.FakeController.Peer;
+import dev.hitless.network.compile.Compiler;
+import dev.hitless.network.source.NetworkReader;
 import dev.hitless.openflow.flow.Bits;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.openflow.ovs.PrivateOvs;
 import dev.hitless.policy.Action;
+import dev.hitless.policy.Change;
 import dev.hitless.policy.Condition;
+import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
+import dev.hitless.policy.Policy;
 import dev.hitless.policy.Slice;
+import dev.hitless.policy.Validation;
+import dev.hitless.policy.Version;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.api.PortStatus;
@@ -56,6 +65,10 @@ final class Edge implements AutoCloseable {
   private int version;
 
   Edge(Path folder) throws Exception {
+    this(folder, FormatLevel.SUPPORTED);
+  }
+
+  Edge(Path folder, int level) throws Exception {
     this.folder = folder;
     site = new Site(folder);
     ovs = site.own(PrivateOvs.start(folder));
@@ -63,7 +76,18 @@ final class Edge implements AutoCloseable {
       plug(port);
     }
     agent = site.startAgent(ovs.openflow());
-    peer = site.surveyed(1, 100);
+    peer = site.nextHello();
+    surveyAt(level);
+  }
+
+  void raise() {
+    surveyAt(FormatLevel.SUPPORTED);
+  }
+
+  private void surveyAt(int level) {
+    Order.Builder survey = Examples.survey(1, 100);
+    survey.getSurveyBuilder().setLevel(level);
+    assertThat(peer.ask(survey).join().hasSurveyed()).isTrue();
   }
 
   void plug(int port) throws IOException {
@@ -203,6 +227,28 @@ final class Edge implements AutoCloseable {
     tcp.putChar((char) (0x5000 | flags)).putChar((char) 1_000);
     long pseudoHeader = (long) address(from) + address(to) + Match.TCP + tcp.capacity();
     return packet(from, to, Match.TCP, 0, tcp.putChar(16, checksum(tcp.clear(), pseudoHeader)));
+  }
+
+  /** From that host, to the sender of the frame. */
+  static byte[] errorAbout(byte[] frame, int from, int to) {
+    var icmp = ByteBuffer.allocate(36).putLong(0x0304L << 48).put(frame, IP_AT, 28);
+    return packet(from, to, Match.ICMP, 0, icmp.putChar(2, checksum(icmp.clear(), 0)));
+  }
+
+  static byte[] echo(int from, int to) {
+    var icmp = ByteBuffer.allocate(8).putLong(0x0800_0000_0007_0001L);
+    return packet(from, to, Match.ICMP, 0, icmp.putChar(2, checksum(icmp.clear(), 0)));
+  }
+
+  /** The rules that a network file has for this switch. */
+  void apply(String file) {
+    var builder = new Fabric.Builder();
+    builder.add(Site.ID, 100, false);
+    Fabric fabric = builder.build();
+    Change change = Compiler.compile(NetworkReader.read("net.yaml", file), fabric, Policy.NONE);
+    Policy policy =
+        Policy.NONE.after(Validation.check(fabric, Policy.NONE, change), new Version(1));
+    commit(policy.sliceOn(Site.ID).asFlows());
   }
 
   /** One of a datagram's two. */

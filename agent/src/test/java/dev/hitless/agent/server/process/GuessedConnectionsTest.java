@@ -5,13 +5,7 @@ import static dev.hitless.agent.server.process.Edge.SYN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.knownbug.KnownBug;
-import dev.hitless.network.compile.Compiler;
-import dev.hitless.network.source.NetworkReader;
-import dev.hitless.policy.Change;
-import dev.hitless.policy.Fabric;
-import dev.hitless.policy.Policy;
-import dev.hitless.policy.Validation;
-import dev.hitless.policy.Version;
+import dev.hitless.protocol.FormatLevel;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -25,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A network file's rules on a real tracker, which first meets a connection by its server. */
 @Timeout(300)
 class GuessedConnectionsTest {
-  private static final String FILE =
+  static final String FILE =
       """
       tenant: acme
       endpoints:
@@ -36,7 +30,7 @@ class GuessedConnectionsTest {
   private static final String INWARDS = "{allow: {from: client, to: server}}";
   private static final String OUTWARDS = "{allow: {from: server, to: client}}";
 
-  private final Edge edge;
+  private Edge edge;
   private int clientPort = 45_000;
   private int serverPort = 5_432;
 
@@ -50,11 +44,13 @@ class GuessedConnectionsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"5432, 5432", "5432, 1-65535", "50051, 50051"})
-  void itIsCutWithItsOwnRule(int port, String allowed) throws IOException {
+  @ValueSource(ints = {5432, 50_051})
+  void aRuleThatNamesItsPortLetsItGoOnAndCutsIt(int port) throws IOException {
     serverPort = port;
-    apply(inwardsTo(allowed), OUTWARDS);
+    apply(inwardsTo(port), OUTWARDS);
     pickUp();
+    apply(inwardsTo(port));
+    assertThat(goesOn()).as("without its server's rule").isTrue();
 
     apply(OUTWARDS);
 
@@ -62,95 +58,87 @@ class GuessedConnectionsTest {
     assertThat(clientSends(ACK)).isFalse();
   }
 
-  @Test
-  void itOutlastsItsServersRule() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"45000, 5432", "2000, 5432", "45000, 50051", "20000, 50051"})
+  void itIsCutWithAnOpenRuleWhateverItsPorts(int client, int server) throws IOException {
+    clientPort = client;
+    serverPort = server;
     apply(INWARDS, OUTWARDS);
     pickUp();
 
-    apply(INWARDS);
+    apply(OUTWARDS);
 
+    assertThat(clientSends(ACK)).as("the first").isFalse();
     assertThat(serverSends(ACK)).isTrue();
+    assertThat(clientSends(ACK)).as("the next").isFalse();
   }
 
   @Test
-  void itsClientRevivesItIfItWasSilentUntilThatRuleHadGone() throws IOException {
-    apply(INWARDS, OUTWARDS);
+  void itsClientRevivesItIfItWasSilentUntilItsServersRuleHadGone() throws IOException {
+    apply(inwardsTo(serverPort), OUTWARDS);
     serverSends(ACK);
 
-    apply(INWARDS);
+    apply(inwardsTo(serverPort));
 
     assertThat(clientSends(ACK)).isTrue();
     assertThat(serverSends(ACK)).isTrue();
   }
 
   @Test
-  void itIsCutAgainIfItsRuleHadGoneBefore() throws IOException {
+  void itStaysCutIfItsRuleHadGoneBefore() throws IOException {
     apply(OUTWARDS);
     serverSends(ACK);
-    boolean first = clientSends(ACK);
+
+    assertThat(clientSends(ACK)).as("the first").isFalse();
+    assertThat(serverSends(ACK)).isTrue();
+    assertThat(clientSends(ACK)).as("the next").isFalse();
+  }
+
+  @Test
+  void aServersSegmentToAPortThatARuleHappensToNameTeachesNothing() throws IOException {
+    apply(OUTWARDS.replace("}}", ", protocol: tcp, ports: 45000}}"));
 
     assertThat(serverSends(ACK)).isTrue();
-    boolean next = clientSends(ACK);
-    KnownBug.shows("3-N2", "the next", () -> assertThat(next).as("the next").isFalse());
-    KnownBug.shows("3-N2", "the first", () -> assertThat(first).as("the first").isFalse());
+    assertThat(clientSends(ACK)).isFalse();
   }
 
   @Test
-  void itIsCutThoughItsPortsTellNothing() throws IOException {
-    clientPort = 2_000;
-    apply(INWARDS, OUTWARDS);
-    pickUp();
-    apply(OUTWARDS);
-
-    boolean passed = clientSends(ACK);
-
-    KnownBug.shows("3-N2", "the client's", () -> assertThat(passed).as("the client's").isFalse());
-  }
-
-  @Test
-  void misleadingPortsOutweighNeitherAnOpeningNorARuleThatNamesOne() throws IOException {
+  void anOpeningOutweighsMisleadingPorts() throws IOException {
     clientPort = 20;
     serverPort = 50_051;
-    apply(INWARDS);
+    apply(INWARDS, OUTWARDS);
     clientSends(SYN);
     assertThat(serverSends(SYN | ACK)).isTrue();
     assertThat(goesOn()).isTrue();
 
-    apply(inwardsTo("50051"), INWARDS);
-    edge.ovs.appctl("dpctl/flush-conntrack");
-    assertThat(goesOn()).isTrue();
-
     apply(INWARDS);
-    assertThat(goesOn()).as("with neither").isTrue();
+
+    assertThat(goesOn()).isTrue();
   }
 
-  /** A connection from before level 7 has no mark either. */
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "{allow: {from: server, to: client, protocol: udp}}",
-        "{allow: {from: server, to: client, protocol: tcp, ports: 21000-65535}}",
-        "{deny: {from: server, to: client, protocol: tcp, ports: 20000}}, " + OUTWARDS
-      })
-  void portsTurnNoReplyThatIsNotAllowedAsARequest(String others) throws IOException {
-    clientPort = 20_000;
-    serverPort = 50_051;
-    apply(INWARDS, others);
+  /** So it is when both its ends have moved, its client first, or their switches have restarted. */
+  @Test
+  void anOpenRulesConnectionGoesOnThoughNoEdgeKnowsIt() throws IOException {
+    apply(INWARDS);
+    assertThat(clientSends(ACK)).isTrue();
 
-    assertThat(goesOn()).isTrue();
+    boolean passed = serverSends(ACK);
+
+    KnownBug.shows("4-T1", "the reply", () -> assertThat(passed).as("the reply").isTrue());
   }
 
   @Test
-  void misleadingPortsTieNoConnectionToItsServersRule() throws IOException {
-    clientPort = 20_000;
-    serverPort = 50_051;
-    apply(INWARDS, OUTWARDS);
-    assertThat(goesOn()).isTrue();
+  void connectionsFromLevel9GoOnAfterTheRaise(@TempDir Path folder) throws Exception {
+    edge.close();
+    edge = new Edge(folder, FormatLevel.LOWEST);
     apply(INWARDS);
+    assertThat(goesOn()).as("a guess").isTrue();
 
-    boolean passed = goesOn();
+    edge.raise();
 
-    KnownBug.shows("3-N2", "afterwards", () -> assertThat(passed).as("afterwards").isTrue());
+    assertThat(goesOn()).isTrue();
+    clientPort++;
+    assertThat(goesOn()).as("no more guesses").isFalse();
   }
 
   private boolean goesOn() throws IOException {
@@ -170,18 +158,11 @@ class GuessedConnectionsTest {
     return !edge.carried(2, 1, Edge.segmentOf(2, serverPort, 1, clientPort, flags)).isEmpty();
   }
 
-  private static String inwardsTo(String ports) {
-    return INWARDS.replace("}}", ", protocol: tcp, ports: " + ports + "}}");
+  private static String inwardsTo(int port) {
+    return INWARDS.replace("}}", ", protocol: tcp, ports: " + port + "}}");
   }
 
   private void apply(String... rules) {
-    var builder = new Fabric.Builder();
-    builder.add(Site.ID, 100, false);
-    Fabric fabric = builder.build();
-    String text = FILE.formatted(Site.ID, String.join(", ", rules));
-    Change change = Compiler.compile(NetworkReader.read("net.yaml", text), fabric, Policy.NONE);
-    Policy policy =
-        Policy.NONE.after(Validation.check(fabric, Policy.NONE, change), new Version(1));
-    edge.commit(policy.sliceOn(Site.ID).asFlows());
+    edge.apply(FILE.formatted(Site.ID, String.join(", ", rules)));
   }
 }

@@ -19,6 +19,7 @@ import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
@@ -58,7 +59,8 @@ public final class NetworkCompiler {
     }
   }
 
-  public static FileCommit compile(Call call, Fabric fabric, Tenant tenant, TenantState state) {
+  public static FileCommit compile(
+      Call call, Fabric fabric, int level, Tenant tenant, TenantState state) {
     Compile how = call.getCompile();
 
     if (how.getAgain() && state.file().isEmpty()) {
@@ -71,6 +73,9 @@ public final class NetworkCompiler {
     try {
       Network network =
           how.getAgain() ? NetworkReader.readStored(name, text) : NetworkReader.read(name, text);
+      if (!Feature.ONLY_KNOWN_OPENERS.isOnAt(level)) {
+        network = network.belowLevel10();
+      }
       if (!network.tenant().equals(tenant.id())) {
         throw network
             .start()

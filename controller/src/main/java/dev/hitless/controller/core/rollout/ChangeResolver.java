@@ -76,7 +76,10 @@ final class ChangeResolver {
     }
     var basis =
         new ResolvedChange.Basis(
-            base, replica.ledger().versionAfter(base.version()), replica.ledger().fabric());
+            base,
+            replica.ledger().versionAfter(base.version()),
+            replica.ledger().fabric(),
+            replica.ledger().ownership().level());
     Archive archive = replica.ledger().archive();
     if (draft != null && draft.holdsFor(basis)) {
       draft = draft instanceof ResolvedChange.Edits edits ? edits.on(basis) : draft;

@@ -53,7 +53,7 @@ sealed interface ResolvedChange {
    *
    * @param next the version that it would make
    */
-  record Basis(Policy policy, Version next, Fabric fabric) {}
+  record Basis(Policy policy, Version next, Fabric fabric, int level) {}
 
   Basis basis();
 
@@ -61,6 +61,7 @@ sealed interface ResolvedChange {
   default boolean holdsFor(Basis now) {
     return basis().policy() == now.policy()
         && basis().next().equals(now.next())
+        && basis().level() == now.level()
         && (basis().fabric() == now.fabric()
             || (this instanceof Edits edits
                 && Validation.isAlike(basis().fabric(), now.fabric(), edits.difference())));
@@ -189,7 +190,8 @@ sealed interface ResolvedChange {
               : isAffordable(call, last.result(), budget)))) {
         break;
       }
-      var next = new Basis(last.result(), last.result().version().plus(1), basis.fabric());
+      var next =
+          new Basis(last.result(), last.result().version().plus(1), basis.fabric(), basis.level());
       var afterFile =
           new TenantState(
               last.result(),
@@ -243,7 +245,8 @@ sealed interface ResolvedChange {
       Provenance provenance = call.getProvenance();
       Change asked;
       if (call.hasCompile()) {
-        FileCommit file = NetworkCompiler.compile(call, basis.fabric(), tenant, state.get());
+        FileCommit file =
+            NetworkCompiler.compile(call, basis.fabric(), basis.level(), tenant, state.get());
         asked = file.policy();
         provenance =
             provenance.toBuilder().setSource(file.source()).addAllWarnings(file.warnings()).build();

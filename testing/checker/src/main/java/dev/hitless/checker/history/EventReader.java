@@ -160,7 +160,16 @@ final class EventReader implements Closeable {
 
   private Details details() throws IOException {
     return flag()
-        ? new Details(number(), number(), flag(), number(), number(), stage(), number(), number())
+        ? new Details(
+            number(),
+            number(),
+            flag(),
+            number(),
+            number(),
+            stage(),
+            number(),
+            number(),
+            new Details.Quoted(number(), number(), number()))
         : Details.NONE;
   }
 

@@ -198,7 +198,8 @@ final class EventWriter implements Closeable {
     if (!details.equals(Details.NONE)) {
       numbers(details.lastSrcPort(), details.lastDstPort()).flag(details.opensConnection());
       numbers(details.icmpType(), details.icmpCode()).stage(details.stage());
-      numbers(details.reply(), details.related());
+      numbers(details.reply(), details.related(), details.quoted().protocol());
+      numbers(details.quoted().firstPort(), details.quoted().lastPort());
     }
   }
 

@@ -16,16 +16,26 @@ public record Details(
     int icmpCode,
     Stage stage,
     int reply,
-    int related) {
+    int related,
+    Quoted quoted) {
   public static final Details NONE =
-      new Details(ANY, ANY, false, ANY, ANY, Stage.UNNAMED, ANY, ANY);
+      new Details(ANY, ANY, false, ANY, ANY, Stage.UNNAMED, ANY, ANY, Quoted.ANY_CONNECTION);
+
+  /** The connection that an ICMP error is about. One port is a range that ends where it begins. */
+  public record Quoted(int protocol, int firstPort, int lastPort) {
+    static final Quoted ANY_CONNECTION = new Quoted(ANY, ANY, ANY);
+
+    public Quoted {
+      lastPort = Math.max(firstPort, lastPort);
+    }
+  }
 
   boolean namesIcmp() {
     return icmpType != ANY || icmpCode != ANY;
   }
 
   boolean namesTransportHeader() {
-    return hasRange() || opensConnection || namesIcmp();
+    return lastSrcPort != ANY || lastDstPort != ANY || opensConnection || namesIcmp();
   }
 
   boolean namesConnection() {
@@ -33,11 +43,24 @@ public record Details(
   }
 
   boolean hasRange() {
-    return lastSrcPort != ANY || lastDstPort != ANY;
+    return lastSrcPort != ANY || lastDstPort != ANY || quoted.firstPort != quoted.lastPort;
   }
 
   Details endingAt(int srcPort, int dstPort) {
     return new Details(
-        srcPort, dstPort, opensConnection, icmpType, icmpCode, stage, reply, related);
+        srcPort, dstPort, opensConnection, icmpType, icmpCode, stage, reply, related, quoted);
+  }
+
+  Details quoting(int firstPort, int lastPort) {
+    return new Details(
+        lastSrcPort,
+        lastDstPort,
+        opensConnection,
+        icmpType,
+        icmpCode,
+        stage,
+        reply,
+        related,
+        new Quoted(quoted.protocol, firstPort, lastPort));
   }
 }

@@ -59,7 +59,7 @@ public final class Json {
       Action action = withActions ? action(node.path("action")) : Action.DROP;
       if (withActions
           && truth(node.path("action"), "reopen") == 1
-          && !(action.goesOn() && truth(node.path("match"), "reply") == 1)) {
+          && !(action.goesOn() && truth(node.path("match"), "reply") != Match.ANY)) {
         throw new IllegalArgumentException(node + " can't reopen");
       }
       entries.add(
@@ -171,7 +171,11 @@ public final class Json {
         number(match, "icmpCode"),
         new Stage(number(match, "stage"), group(match, "srcGroup"), group(match, "dstGroup")),
         truth(match, "reply"),
-        truth(match, "related"));
+        truth(match, "related"),
+        new Details.Quoted(
+            number(match, "connectionProto"),
+            firstPort(match, "connectionPort"),
+            number(match.path("connectionPortRange"), "last")));
   }
 
   private static Set<Integer> groups(JsonNode action, String field) {

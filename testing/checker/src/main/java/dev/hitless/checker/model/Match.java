@@ -102,6 +102,8 @@ public record Match(
         && agree(details.stage().number(), other.details.stage().number())
         && agree(details.reply(), other.details.reply())
         && agree(details.related(), other.details.related())
+        && agree(details.quoted().protocol(), other.details.quoted().protocol())
+        && quotedPorts().meets(other.quotedPorts())
         && agree(ipProto, other.ipProto)
         && srcPorts().meets(other.srcPorts())
         && dstPorts().meets(other.dstPorts())
@@ -152,6 +154,10 @@ public record Match(
     return Ports.of(srcPort, details.lastSrcPort());
   }
 
+  private Ports quotedPorts() {
+    return Ports.of(details.quoted().firstPort(), details.quoted().lastPort());
+  }
+
   private Ports dstPorts() {
     return Ports.of(dstPort, details.lastDstPort());
   }
@@ -161,17 +167,21 @@ public record Match(
     var flows = new ArrayList<Match>();
     for (Ports from : srcPorts().blocks()) {
       for (Ports to : dstPorts().blocks()) {
-        flows.add(
-            new Match(
-                inPort,
-                ipSrc,
-                ipDst,
-                ipProto,
-                from.firstOrAny(),
-                to.firstOrAny(),
-                dscp,
-                laterFragment,
-                details.endingAt(from.lastOrAny(), to.lastOrAny())));
+        for (Ports quoted : quotedPorts().blocks()) {
+          flows.add(
+              new Match(
+                  inPort,
+                  ipSrc,
+                  ipDst,
+                  ipProto,
+                  from.firstOrAny(),
+                  to.firstOrAny(),
+                  dscp,
+                  laterFragment,
+                  details
+                      .endingAt(from.lastOrAny(), to.lastOrAny())
+                      .quoting(quoted.firstOrAny(), quoted.lastOrAny())));
+        }
       }
     }
     return flows;
@@ -210,6 +220,7 @@ public record Match(
     show(fields, "stage", details.stage(), Stage.UNNAMED);
     show(fields, "reply", details.reply(), ANY);
     show(fields, "related", details.related(), ANY);
+    show(fields, "connection", details.quoted(), Details.Quoted.ANY_CONNECTION);
     show(fields, "inPort", inPort, ANY);
     show(fields, "ipSrc", ipSrc, Prefix.ANY);
     show(fields, "ipDst", ipDst, Prefix.ANY);

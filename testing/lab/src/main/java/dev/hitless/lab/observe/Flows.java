@@ -140,7 +140,11 @@ public final class Flows {
                     groups(SRC_GROUPS, flow.match()::value),
                     groups(DST_GROUPS, flow.match()::value)),
                 stateBit(flow, Field.CT_REPLY),
-                stateBit(flow, Field.CT_RELATED)));
+                stateBit(flow, Field.CT_RELATED),
+                new Details.Quoted(
+                    number(flow, Field.CT_PROTO),
+                    number(flow, Field.CT_DST_PORT),
+                    lastOf(flow, Field.CT_DST_PORT))));
     return new Rule(switchId, flow.priority(), match, action(flow, labelled));
   }
 

@@ -158,7 +158,7 @@ final class Judges {
         IPV6.withTwins(
             RouteEntries.of(routesOf(on), new TreeSet<>(on.links().keySet()), Set.of(), Set.of())));
     boolean tracks = slice.generations().stream().anyMatch(Slice::tracksConnections);
-    flows.addAll(IPV6.withTwins(TrackerFixtures.current(false, Turning.AT_ONCE)));
+    flows.addAll(IPV6.withTwins(TrackerFixtures.current(false, Turning.AT_ONCE, true)));
     flows.add(MacLearningFlows.ENDING_COPIES);
     flows.addAll(
         SliceFlows.of(

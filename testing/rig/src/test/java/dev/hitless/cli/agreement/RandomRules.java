@@ -70,6 +70,11 @@ final class RandomRules {
   private static Match match(Draw draw) {
     Match match = Match.ALL.in(draw.withIpv6() && draw.oneIn(2) ? IpVersion.V6 : IpVersion.V4);
     for (MatchField field : MatchField.ALL) {
+      if ((field == MatchField.CONNECTION_PROTO && match.valueOf(MatchField.RELATED) != 1)
+          || (field == MatchField.CONNECTION_PORT
+              && !Match.hasPorts(match.valueOf(MatchField.CONNECTION_PROTO)))) {
+        continue;
+      }
       try {
         match =
             draw.oneIn(field == MatchField.STAGE || field == MatchField.IP_PROTO ? 2 : 4)
@@ -88,9 +93,10 @@ final class RandomRules {
       case IP_SRC, IP_DST ->
           Condition.of(
               field, draw.of(draw.prefixes().stream().filter(version.any()::contains).toList()));
-      case IP_PROTO ->
+      case IP_PROTO, CONNECTION_PROTO ->
           Condition.of(field, draw.oneIn(7) ? version.icmp() : draw.of(Draw.PROTOCOLS));
-      case SRC_PORT, DST_PORT -> new Condition(field, draw.of(Draw.PORTS), draw.of(Draw.PORTS));
+      case SRC_PORT, DST_PORT, CONNECTION_PORT ->
+          new Condition(field, draw.of(Draw.PORTS), draw.of(Draw.PORTS));
       case ICMP_TYPE ->
           Condition.of(
               field, draw.of(version == IpVersion.V4 ? Draw.ICMP_TYPES : List.of(0, 2, 129)));

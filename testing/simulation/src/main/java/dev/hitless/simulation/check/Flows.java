@@ -198,6 +198,8 @@ public final class Flows {
           case OPENS_CONNECTION -> Field.TCP_OPENING;
           case ICMP_TYPE -> Field.ICMP_TYPE;
           case ICMP_CODE -> Field.ICMP_CODE;
+          case CONNECTION_PROTO -> Field.CT_PROTO;
+          case CONNECTION_PORT -> Field.CT_DST_PORT;
         };
     if (named.form() == MatchField.Form.BIT && !flow.match().masks().rare().isZero()) {
       return groups(field, flow.match()::value).mapToObj(group -> Condition.of(named, group));

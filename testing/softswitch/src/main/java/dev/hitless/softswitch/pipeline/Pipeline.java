@@ -186,11 +186,21 @@ public final class Pipeline {
     trackedZone = zone;
     packet.set(Field.CT_STATE, tables.connections().stateOf(zone, frame));
     packet.set(Field.CT_MARK, tables.connections().isMarked(zone, frame) ? 1 : 0);
+    tables
+        .connections()
+        .quotedIn(zone, frame)
+        .ifPresent(
+            quoted -> {
+              packet.set(Field.CT_PROTO, quoted.ipProto());
+              packet.set(Field.CT_DST_PORT, Math.max(0, quoted.dstPort()));
+            });
   }
 
   private void commit(FlowAction.CommitCopy commit) {
     byte[] frame = packet.copyOfFrame();
-    if (commit.turning() == FlowAction.CommitCopy.Turning.NEVER) {
+    if (commit.turning() == FlowAction.CommitCopy.Turning.ONLY_LOOKUP) {
+      return;
+    } else if (commit.turning() == FlowAction.CommitCopy.Turning.NEVER) {
       tables.connections().commit(namedZone(), frame);
     } else {
       tables.connections().reopen(namedZone(), frame);

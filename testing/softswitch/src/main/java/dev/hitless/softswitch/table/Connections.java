@@ -62,8 +62,16 @@ public final class Connections {
 
   /** The frame's connection, in the direction in which it was opened. */
   private Optional<ConnectionKey> find(int zone, byte[] frame) {
-    return ConnectionKey.of(frame)
-        .map(key -> in(zone).containsKey(key) ? key : key.reversed())
+    return ConnectionKey.of(frame).flatMap(key -> asOpened(zone, key));
+  }
+
+  /** Likewise the one that an ICMP error is about. */
+  public Optional<ConnectionKey> quotedIn(int zone, byte[] frame) {
+    return ConnectionKey.quotedIn(frame).flatMap(key -> asOpened(zone, key));
+  }
+
+  private Optional<ConnectionKey> asOpened(int zone, ConnectionKey key) {
+    return Optional.of(in(zone).containsKey(key) ? key : key.reversed())
         .filter(in(zone)::containsKey);
   }
 
