@@ -38,6 +38,7 @@ public record Dhcpv6Message(int type, int transaction, SequencedMap<Integer, byt
   public static final int STATUS = 13;
   public static final int RAPID_COMMIT = 14;
   public static final int DNS_SERVERS = 23;
+  public static final int REFRESH_SECONDS = 32;
 
   /** An association has an id and two times before its own options. */
   public static final int ASSOCIATION_BYTES = 12;

@@ -52,7 +52,9 @@ record Dhcpv6Server(Ipv6Address lease, List<Prefix> dns) {
               new byte[] {0, otherAddressIn(asked).isEmpty() ? SUCCESS : NOT_ON_LINK});
       case Dhcpv6Message.RELEASE, Dhcpv6Message.DECLINE ->
           options.put(Dhcpv6Message.STATUS, new byte[] {0, SUCCESS});
-      case Dhcpv6Message.INFORMATION_REQUEST -> {}
+      case Dhcpv6Message.INFORMATION_REQUEST ->
+          // A host without a lease would otherwise keep its DNS servers for a day.
+          options.put(Dhcpv6Message.REFRESH_SECONDS, Ints.toByteArray(DhcpServer.RENEWAL_SECONDS));
       default -> {
         return Optional.empty();
       }

@@ -20,8 +20,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * Gives the hosts of IPv6 subnets with DHCP their routes, by router advertisements, and their
@@ -33,7 +31,16 @@ public final class Ipv6Router {
   private static final int ROUTE_SECONDS = 0xffff;
 
   private static final long ALL_NODES_MAC = 0x3333_0000_0001L;
-  private static final int MAX_ADVERTISEMENT_BYTES = 256 + 32 * OwnAddresses.MAX_PER_HOST;
+  private static final int MAX_ADVERTISEMENT_BYTES = 256 + 32 * Withdrawals.MAX_PER_HOST;
+
+  /**
+   * Short, since a new agent knows no prefix that was lost long before it. A host still uses an
+   * address that is no longer preferred, if it has no other.
+   */
+  private static final int PREFERRED_SECONDS = Withdrawals.REPEATED_SECONDS;
+
+  /** No option takes an MTU back, so a host that had one is given Ethernet's. */
+  private static final int USUAL_MTU = 1_500;
 
   // The flags of an advertisement, and those of a prefix.
   private static final int USE_DHCP = 0xc0;
@@ -46,13 +53,13 @@ public final class Ipv6Router {
   private static final int DNS_SERVERS = 25 << 8 | 1;
 
   private final InstalledTables tables;
-  private final OwnAddresses ownAddresses = new OwnAddresses();
-  private Set<Attachment> renumbered = Set.of();
+  private final Withdrawals withdrawals;
   private long nowMs;
   private long nextAdvertisementsMs;
 
   public Ipv6Router(InstalledTables tables) {
     this.tables = tables;
+    withdrawals = new Withdrawals(tables);
   }
 
   /** The frame to send back, if that one, from an edge port, asks for a router or for DHCPv6. */
@@ -88,64 +95,68 @@ public final class Ipv6Router {
 
   /**
    * The advertisements that are due. A new agent's are due at once, and then every ten minutes. So
-   * is one for a host that has lost an address of its own making.
+   * is one for a host that has lost something that it was told.
    */
   public List<PortFrame> after(long elapsedMs) {
     nowMs += elapsedMs;
-    boolean allAreDue = nowMs >= nextAdvertisementsMs;
-    if (allAreDue) {
+    List<Attachment> due = withdrawals.update(nowMs);
+    if (nowMs >= nextAdvertisementsMs) {
       nextAdvertisementsMs = nowMs + DhcpServer.RENEWAL_SECONDS * 1_000L;
-      ownAddresses.forgetLapsed(nowMs);
-    } else if (ownAddresses.isEmpty()) {
-      return List.of();
+      due = withdrawals.attachments();
     }
-    List<Attachment> served = tables.admittingIpv6().filter(Ipv6Router::hasLease).toList();
-    Set<Attachment> told = renumbered;
-    renumbered =
-        served.stream()
-            .filter(at -> !ownAddresses.lostBy(at).isEmpty())
-            .collect(Collectors.toSet());
-    return served.stream()
-        .filter(at -> allAreDue || (renumbered.contains(at) && !told.contains(at)))
-        .map(at -> new PortFrame(at.port(), advertise(at)))
-        .toList();
+    return due.stream().map(at -> new PortFrame(at.port(), advertise(at))).toList();
   }
 
-  /** With a default route, a host has one neighbour to ask for, however many it talks to. */
+  /** An attachment without a lease gets only withdrawals. */
   private byte[] advertise(Attachment at) {
-    ownAddresses.onAdvertised(at, nowMs);
-    Subnet subnet = at.addressing().subnet(IpVersion.V6).orElseThrow();
-    Prefix lease = leaseOf(at);
-    boolean isDefault = subnet.gateway().filter(gateway -> !gateway.equals(lease)).isPresent();
-    Optional<Prefix> own = OwnAddresses.of(at);
-    boolean isAutonomous = own.isPresent();
+    List<Announcement> present = Announcement.of(at);
+    boolean usesDhcp = hasLease(at) && !present.contains(new Announcement.OwnAddress(leaseOf(at)));
+    boolean isRouted = present.contains(new Announcement.DefaultRoute());
     ByteBuffer out = ByteBuffer.allocate(MAX_ADVERTISEMENT_BYTES);
     out.putInt(NeighbourDiscovery.ROUTER_ADVERTISEMENT << 24);
-    out.putInt(
-            (own.equals(Optional.of(lease)) ? 0 : USE_DHCP) << 16 | (isDefault ? ROUTE_SECONDS : 0))
-        .putLong(0);
+    out.putInt((usesDhcp ? USE_DHCP : 0) << 16 | (isRouted ? ROUTE_SECONDS : 0)).putLong(0);
     out.putLong(
         NeighbourDiscovery.option(NeighbourDiscovery.SOURCE_MAC, PipelineLayout.GATEWAY_ADDRESS));
-    out.putInt(
-        PREFIX << 16
-            | subnet.prefix().length() << 8
-            | (isDefault ? 0 : ON_LINK)
-            | (isAutonomous ? AUTONOMOUS : 0));
-    out.putInt(DhcpServer.LEASE_SECONDS).putInt(OwnAddresses.PREFERRED_SECONDS).putInt(0);
-    out.put(Ipv6Matches.addressOf(subnet.prefix()).toBytes());
-    for (Prefix lost : ownAddresses.lostBy(at)) {
-      out.putInt(PREFIX << 16 | Long.SIZE << 8 | AUTONOMOUS).putLong(0).putInt(0);
-      out.putLong(lost.high()).putLong(0);
+    if (hasLease(at)) {
+      boolean isAutonomous = present.stream().anyMatch(Announcement.OwnAddress.class::isInstance);
+      putPrefix(
+          out,
+          at.addressing().subnet(IpVersion.V6).orElseThrow().prefix(),
+          (isRouted ? 0 : ON_LINK) | (isAutonomous ? AUTONOMOUS : 0),
+          DhcpServer.LEASE_SECONDS);
+      dhcpOf(at).mtu().ifPresent(mtu -> putMtu(out, mtu));
+      putDns(out, dhcpOf(at).dns(), DhcpServer.LEASE_SECONDS);
     }
-    dhcpOf(at).mtu().ifPresent(mtu -> out.putInt(MTU << 16).putInt(mtu));
-    List<Prefix> dns = dhcpOf(at).dns();
-    if (!dns.isEmpty()) {
-      out.putInt(DNS_SERVERS + 2 * dns.size() << 16).putInt(DhcpServer.LEASE_SECONDS);
-      dns.forEach(server -> out.put(Ipv6Matches.addressOf(server).toBytes()));
+    for (Announcement lost : withdrawals.of(at)) {
+      switch (lost) {
+        case Announcement.DefaultRoute _ -> {} // The router's lifetime is 0.
+        case Announcement.OnLink(Prefix subnet) -> putPrefix(out, subnet, ON_LINK, 0);
+        case Announcement.OwnAddress(Prefix address) ->
+            putPrefix(out, address.withLength(Long.SIZE), AUTONOMOUS, 0);
+        case Announcement.DnsServer(Prefix address) -> putDns(out, List.of(address), 0);
+        case Announcement.Mtu _ -> putMtu(out, USUAL_MTU);
+      }
     }
     return envelope(
             at, at.mac() == Attachment.NO_MAC ? ALL_NODES_MAC : at.mac(), Ipv6Address.ALL_NODES)
         .aroundIcmp(Arrays.copyOf(out.array(), out.position()));
+  }
+
+  private static void putPrefix(ByteBuffer out, Prefix prefix, int flags, int seconds) {
+    out.putInt(PREFIX << 16 | prefix.length() << 8 | flags);
+    out.putInt(seconds).putInt(Math.min(seconds, PREFERRED_SECONDS)).putInt(0);
+    out.put(Ipv6Matches.addressOf(prefix).toBytes());
+  }
+
+  private static void putMtu(ByteBuffer out, int mtu) {
+    out.putInt(MTU << 16).putInt(mtu);
+  }
+
+  private static void putDns(ByteBuffer out, List<Prefix> servers, int seconds) {
+    if (!servers.isEmpty()) {
+      out.putInt(DNS_SERVERS + 2 * servers.size() << 16).putInt(seconds);
+      servers.forEach(server -> out.put(Ipv6Matches.addressOf(server).toBytes()));
+    }
   }
 
   private static Ipv6Envelope envelope(Attachment at, long mac, Ipv6Address to) {

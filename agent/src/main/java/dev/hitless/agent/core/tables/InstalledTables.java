@@ -165,11 +165,15 @@ public final class InstalledTables {
         .flatMap(slice -> slice.attachmentAt(place.port(), place.vlan()).stream());
   }
 
-  /** The attachments with IPv6 addresses, as the versions that are stamped there have them. */
-  public Stream<Attachment> admittingIpv6() {
+  /** The attachments with IPv6 addresses, of each live version up to the one that is stamped. */
+  public Stream<Attachment> stampedIpv6() {
     return holdings.values().stream()
         .map(InstalledSlice::live)
-        .map(live -> live.seenBy(live.stamp()))
+        .flatMap(
+            live ->
+                live.rows().stream()
+                    .filter(row -> !live.stamp().version().isBefore(row.version()))
+                    .map(LiveSlice.Row::slice))
         .filter(Slice::hasIpv6Addresses)
         .flatMap(slice -> slice.attachments().stream())
         .filter(each -> each.addressing().hasIpv6());
