@@ -135,6 +135,13 @@ groups:
         annotations:
           summary: "A port works, but is {{ $labels.state }}. See: hitless cluster status"
           runbook: docs/runbook.md#hitlessportchanged
+      - alert: HitlessTrackerFull
+        expr: max(hitless_full_trackers) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A tenant has as many connections as a switch tracks, and further ones fail. See: hitless cluster status"
+          runbook: docs/runbook.md#hitlesstrackerfull
       - alert: HitlessDiskNearlyFull
         expr: hitless_disk_free_bytes < 2^30 or predict_linear(hitless_disk_free_bytes[6h], 86400) < 0
         for: 15m

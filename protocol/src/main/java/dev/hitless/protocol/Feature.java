@@ -36,6 +36,9 @@ public enum Feature {
   /** Every port notes its tenants, and serves no other whose attachment comes back. */
   NOTED_PORT_TENANTS(FormatLevel.SEVENTH_RELEASE),
 
+  /** Agents tell the controllers which tenants have as many connections as a switch tracks. */
+  FULL_TRACKER_REPORTS(FormatLevel.SEVENTH_RELEASE),
+
   /**
    * An edge remembers a TCP connection only if it knows who opened it, and a network file's rules
    * judge an ICMP error by the connection that it quotes.

@@ -44,6 +44,7 @@ public final class Agent {
   private final SliceRewrites rewrites;
   private final Takeover takeover;
   private final Handover handover;
+  private final FullTrackerReports fullTrackerReports = new FullTrackerReports(streams);
   private final boolean hasServedBefore;
   private @Nullable Fence fence;
   private boolean keptForwarding;
@@ -173,6 +174,7 @@ public final class Agent {
         cablingChecks.onCheck();
         cablingChecks.leases().onCheck(switchWasHeard);
         driftRepair.macs().onCheck();
+        driftRepair.settings().ifPresent(fullTrackerReports::tell);
         if (!identification.isReplaced()) {
           driftRepair.hold().onCheck(!streams.where(_ -> true).isEmpty());
         }
@@ -217,6 +219,7 @@ public final class Agent {
       case Event.InterfacesChanged _ -> driftRepair.ports().onInterfacesChanged();
       case Event.BridgeJudged judged -> bridge.judge(judged.flaws());
       case Event.FragmentsBanned banned -> rewrites.banFragments(banned.bans());
+      case Event.TrackersFull full -> fullTrackerReports.onFull(full.tenants());
       case Event.ZonesTaken taken -> rewrites.leave(taken.zones());
       case Event.PortsShut _ -> portsShut = true;
       case Event.HasPredecessor _ -> handover.expectPredecessor();

@@ -12,6 +12,7 @@ import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
+import dev.hitless.policy.TenantNumber;
 import dev.hitless.wire.agent.BridgeFlaw;
 import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.agent.Order;
@@ -58,6 +59,9 @@ public sealed interface Event {
 
   /** The bridge's settings now have these flaws, or none any more. */
   record BridgeJudged(List<BridgeFlaw> flaws) implements Event {}
+
+  /** The tracker takes no more connections of these tenants. It replaces the one before. */
+  record TrackersFull(Set<TenantNumber> tenants) implements Event {}
 
   /** Other bridges of the same tracker have these zones, which the agent has asked for. */
   record ZonesTaken(Set<Integer> zones) implements Event {}

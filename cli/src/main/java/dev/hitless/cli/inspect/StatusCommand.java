@@ -67,6 +67,12 @@ public final class StatusCommand extends OperatorCommand implements Runnable {
       table.row("Rolls back", Phrases.time(policy.getConfirmBy()) + ", unless confirmed");
     }
     policy.getTroubledPortsList().forEach(port -> table.row("Port", port.getMessage()));
+    policy
+        .getFullTrackersList()
+        .forEach(
+            id ->
+                table.row(
+                    "Tracker", "full on " + id + ", so further connections there get no replies"));
     return table.toString();
   }
 

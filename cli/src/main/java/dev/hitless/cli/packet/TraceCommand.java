@@ -102,8 +102,23 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
     if (delivered) {
       Handshake.whyNoConnection(fabric, policy, sending.vlan(), sending.packet(), journey)
           .ifPresent(err()::println);
+      warnOfFullTrackers(journey, stored);
     }
     return exit;
+  }
+
+  /** The packet itself still arrives. */
+  private void warnOfFullTrackers(PacketPath journey, TenantPolicy stored) {
+    Stream.of(journey.stops().getFirst(), journey.stops().getLast())
+        .map(stop -> stop.in().switchId().value())
+        .distinct()
+        .filter(id -> version == null && stored.getFullTrackersList().contains(id))
+        .forEach(
+            id ->
+                err()
+                    .printf(
+                        "The connection tracker of %s is full for %s, so a new connection may get no replies.%n",
+                        id, stored.getTenant()));
   }
 
   /** A file of an earlier release may no longer be read. */

@@ -146,6 +146,11 @@ public final class PrivateOvs implements AutoCloseable {
     return run(folder, words);
   }
 
+  /** For the Open vSwitch that runs in that folder. */
+  public static String appctl(Path folder, String... arguments) throws IOException {
+    return run(folder, command("ovs-appctl", "--target=ovs-vswitchd", arguments));
+  }
+
   public String appctl(String... arguments) throws IOException {
     return run(folder, command("ovs-appctl", "--target=" + controlSocket(), arguments));
   }

@@ -3,12 +3,14 @@ package dev.hitless.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.hitless.openflow.frame.Probe;
 import dev.hitless.openflow.ovs.PrivateOvs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,6 +75,30 @@ class PortsIT {
     }
   }
 
+  @Test
+  void aFullTrackerIsShown() throws IOException {
+    try (var lab = new TestLab(scratch, "lab")) {
+      startWithShop(lab);
+      Path tracked =
+          Files.writeString(
+              scratch.resolve("tracked.yaml"),
+              NETWORK.replace("any}", "any, replies: true}") + "groups: []\n");
+      run("apply --timeout 2m -f " + tracked).succeeded();
+      String zone =
+          PrivateOvs.appctl(folderOf(lab), "dpctl/ct-get-limits")
+              .replaceAll("(?s).*(zone=\\d+).*", "$1");
+      PrivateOvs.appctl(folderOf(lab), "dpctl/ct-set-limits", zone + ",limit=1");
+      byte[] datagram = new Probe(1, 0, 10, 0x0a000001, 0x0a000002, 17, 1, 2).toFrame();
+      PrivateOvs.appctl(
+          folderOf(lab), "netdev-dummy/receive", "till", HexFormat.of().formatHex(datagram));
+
+      awaitShown("status", "the connection tracker of s1 is full for shop");
+      assertThat(run("status shop").succeeded()).contains("full on s1");
+      assertThat(run(TRACE).err()).contains("tracker of s1 is full");
+      assertThat(metrics(lab)).contains("hitless_full_trackers 1");
+    }
+  }
+
   private void startWithShop(TestLab lab) throws IOException {
     Files.writeString(
         Files.createDirectory(scratch.resolve("w")).resolve("fabric.json"),
@@ -115,7 +141,11 @@ class PortsIT {
   }
 
   private static void vsctl(TestLab lab, String words) throws IOException {
+    PrivateOvs.vsctl(folderOf(lab), words.split(" "));
+  }
+
+  private static Path folderOf(TestLab lab) throws IOException {
     Path socket = Path.of(lab.file().switches().getFirst().openflow().substring("unix:".length()));
-    PrivateOvs.vsctl(socket.toRealPath().resolveSibling(""), words.split(" "));
+    return socket.toRealPath().resolveSibling("");
   }
 }

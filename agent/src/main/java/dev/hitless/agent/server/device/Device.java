@@ -24,6 +24,7 @@ import dev.hitless.openflow.flow.RoleState;
 import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.policy.DatapathId;
+import dev.hitless.policy.TenantNumber;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.List;
@@ -165,6 +166,10 @@ public final class Device implements AutoCloseable {
   public Event.HasTracker tracker() {
     return new Event.HasTracker(
         client.offersMarks(), !vendor.tracksSctpPorts(), vendor.isInKernel());
+  }
+
+  public Map<TenantNumber, Long> connectionCounts() {
+    return vendor.connectionCounts();
   }
 
   public DatapathId datapath() {

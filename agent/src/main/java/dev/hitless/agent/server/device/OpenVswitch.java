@@ -1,5 +1,6 @@
 package dev.hitless.agent.server.device;
 
+import dev.hitless.policy.TenantNumber;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.tables.Zones;
@@ -39,6 +40,7 @@ final class OpenVswitch implements Vendor {
   private final AtomicBoolean hasWidenedStore = new AtomicBoolean();
   private final ZoneClaims claims;
   private final FragmentStore fragments;
+  private final ConnectionCounts connectionCounts;
   private final BridgeKeeper keeper;
   private final BridgeWatch watch;
   private final BfdSessions bfd;
@@ -64,6 +66,7 @@ final class OpenVswitch implements Vendor {
     this.restartEnded = restartEnded;
     this.zoneLimits = zoneLimits;
     fragments = new FragmentStore(id, zoneLimits.controlSocket(), zoneLimits.datapath());
+    connectionCounts = new ConnectionCounts(id, zoneLimits);
     claims = new ZoneClaims(bridge);
     master = new MasterNote(bridge);
     this.keeper = keeper;
@@ -146,6 +149,7 @@ final class OpenVswitch implements Vendor {
     }
     keeper.setListener(listener);
     fragments.setListener(listener);
+    connectionCounts.setListener(listener);
     claims.setListener(listener);
   }
 
@@ -198,12 +202,18 @@ final class OpenVswitch implements Vendor {
 
   @Override
   public CompletableFuture<Void> claim(List<Zones.Use> zones) {
-    return CompletableFuture.runAsync(() -> claims.add(zones), Thread::startVirtualThread);
+    return CompletableFuture.runAsync(() -> claims.add(zones), Thread::startVirtualThread).thenRun(() -> connectionCounts.add(zones));
   }
 
   @Override
   public CompletableFuture<Void> keepOnly(List<Zones.Use> zones) {
+    connectionCounts.keepOnly(zones);
     return CompletableFuture.runAsync(() -> claims.keepOnly(zones), Thread::startVirtualThread);
+  }
+
+  @Override
+  public Map<TenantNumber, Long> connectionCounts() {
+    return connectionCounts.byTenant();
   }
 
   @Override
@@ -297,6 +307,7 @@ final class OpenVswitch implements Vendor {
     watch.close();
     master.close();
     fragments.close();
+    connectionCounts.close();
     revalidators.close();
   }
 }

@@ -5,7 +5,9 @@ import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.tables.Zones;
 import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.policy.DatapathId;
+import dev.hitless.policy.TenantNumber;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -45,6 +47,11 @@ interface Vendor extends AutoCloseable {
   /** Bounds the connections that are tracked in each of those zones. */
   default CompletableFuture<Void> limitConnections(List<Integer> zones) {
     return CompletableFuture.completedFuture(null);
+  }
+
+  /** Empty for a switch that makes room by forgetting its oldest connections. */
+  default Map<TenantNumber, Long> connectionCounts() {
+    return Map.of();
   }
 
   /** Whether Linux forwards for it, which can write no neighbour advertisement. */

@@ -15,7 +15,7 @@ record ZoneLimits(Path controlSocket, String datapath) {
   private static final int MAX_CONNECTIONS = 32_768;
 
   /** The kernel takes them in one message of bounded size. */
-  private static final int ZONES_PER_CALL = 1_000;
+  static final int ZONES_PER_CALL = 1_000;
 
   /** The least that Open vSwitch allows. Its default is 1,200 bytes. */
   private static final String SHORTEST_FRAGMENT = "400";

@@ -11,6 +11,7 @@ public record Sample(Metric metric, String label, long value) {
     SERVING("", "1 while the agent is its switch's master"),
     RULES("", "Entries in the rule table"),
     LINK_UP("port", "1 unless the link is down, silent or closed"),
+    TRACKED_CONNECTIONS("tenant_number", "Connections in the tenant's zone, of 32768 at most"),
     WRITES_TOTAL("", "Slices written"),
     FENCED_TOTAL("", "Times that orders were rejected for an old epoch"),
     REPAIRED_ENTRIES_TOTAL("", "Flow entries that had drifted, and were put right"),

@@ -50,6 +50,12 @@ public final class SessionMeters {
       int port = link.getPort();
       samples.add(new Sample(Metric.LINK_UP, String.valueOf(port), down.contains(port) ? 0 : 1));
     }
+    device
+        .connectionCounts()
+        .forEach(
+            (tenant, count) ->
+                samples.add(
+                    new Sample(Metric.TRACKED_CONNECTIONS, String.valueOf(tenant.value()), count)));
     if (drops.isDone()) {
       drops = device.drops();
     }

@@ -164,6 +164,18 @@ class ConnectionTrackingTest {
   }
 
   @Test
+  void theControllersHearWhileAZoneIsFull() throws IOException {
+    ovs.appctl("dpctl/ct-set-limits", "zone=32775,limit=1");
+    request(7, 1000);
+    request(8, 1000);
+    await().atMost(Site.PATIENCE).until(() -> peer.fullTrackers.equals(List.of(7)));
+
+    ovs.appctl("dpctl/ct-set-limits", "zone=32775,limit=100");
+
+    await().atMost(Site.PATIENCE).until(() -> peer.fullTrackers.isEmpty());
+  }
+
+  @Test
   void aFullZoneCostsOnlyItsOwnTenantsNewConnections() throws IOException {
     ovs.appctl("time/stop");
     for (int batch = 0; batch < 32_768; batch += 64) {

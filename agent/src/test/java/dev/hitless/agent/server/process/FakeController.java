@@ -105,6 +105,7 @@ final class FakeController extends AgentStreamGrpc.AgentStreamImplBase implement
     final CompletableFuture<Long> kept = new CompletableFuture<>();
     volatile List<Receipt> receipts = List.of();
     volatile List<PortStatus> edgePorts = List.of();
+    volatile List<Integer> fullTrackers = List.of();
     volatile boolean silent;
     volatile Orders signOfLife = Orders.getDefaultInstance();
     volatile Hello hello = Hello.getDefaultInstance();
@@ -158,6 +159,8 @@ final class FakeController extends AgentStreamGrpc.AgentStreamImplBase implement
           send(Orders.newBuilder().addOrders(Order.newBuilder().setAdmit(admit)).build());
         } else if (report.hasEdgePorts()) {
           edgePorts = report.getEdgePorts().getPortsList();
+        } else if (report.hasFullTrackers()) {
+          fullTrackers = report.getFullTrackers().getTenantsList();
         } else if (report.hasDrifted()) {
           drifted.complete(null);
         } else if (!report.hasCabling()) {

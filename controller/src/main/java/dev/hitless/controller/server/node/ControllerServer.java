@@ -18,6 +18,7 @@ import dev.hitless.controller.server.service.AuditReplication;
 import dev.hitless.controller.server.service.BackupFolder;
 import dev.hitless.controller.server.service.CertificateExpiries;
 import dev.hitless.controller.server.service.FirstAdminWatch;
+import dev.hitless.controller.server.service.FullTrackers;
 import dev.hitless.controller.server.service.LocalQueries;
 import dev.hitless.controller.server.service.OperatorApi;
 import dev.hitless.controller.server.service.OutdatedPolicyWatch;
@@ -146,6 +147,10 @@ public final class ControllerServer implements AutoCloseable {
         "Agents whose switch is not the one they name",
         rejectedAgents::alarmingCount);
     new PortStatuses(agents).addMeters(metricsPage.meters());
+    metricsPage.gauge(
+        "full.trackers",
+        "Tenants that can open no more connections, once for each switch in reach",
+        new FullTrackers(agents)::count);
     metricsPage.gauge(
         "backup.fetched.timestamp.seconds",
         "When a backup last left this controller, and was verified",

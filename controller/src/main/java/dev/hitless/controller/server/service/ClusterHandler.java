@@ -69,6 +69,11 @@ final class ClusterHandler {
             .addAllAlarms(parts.log().alarms())
             .addAllAlarms(new CertificateExpiries(parts).alarms())
             .addAllAlarms(new PortStatuses(parts.agents()).alarms(reader))
+            .addAllAlarms(
+                new FullTrackers(parts.agents())
+                    .alarms(
+                        reader,
+                        tenant -> parts.coreQueries().peek(core -> core.ledger().nameOf(tenant))))
             .addAllAlarms(parts.localQueries().rejectedAgents().alarms())
             .addAllAlarms(parts.coreQueries().peek(Controller::linkAlarms));
     parts

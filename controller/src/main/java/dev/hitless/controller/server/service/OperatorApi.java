@@ -51,7 +51,11 @@ public final class OperatorApi {
   private void addTenants() {
     var commits = new CommitHandler(parts.coreQueries(), parts.times(), parts.readiness());
     var policies =
-        new PolicyHandler(parts.coreQueries(), new PortStatuses(parts.agents()), parts.readiness());
+        new PolicyHandler(
+            parts.coreQueries(),
+            new PortStatuses(parts.agents()),
+            new FullTrackers(parts.agents()),
+            parts.readiness());
     var watches = new WatchHandler(parts.coreQueries(), parts.readiness()::isReady);
     endpoints.add(
         new ApiMethod<>(OperatorGrpc.getCommitMethod(), CHANGE_TENANT, commits::start, true));

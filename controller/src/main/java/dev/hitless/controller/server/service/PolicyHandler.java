@@ -36,9 +36,12 @@ import java.util.Set;
 final class PolicyHandler {
   private final CoreQueries coreQueries;
   private final PortStatuses ports;
+  private final FullTrackers fullTrackers;
   private final Readiness readiness;
 
-  PolicyHandler(CoreQueries coreQueries, PortStatuses ports, Readiness readiness) {
+  PolicyHandler(
+      CoreQueries coreQueries, PortStatuses ports, FullTrackers fullTrackers, Readiness readiness) {
+    this.fullTrackers = fullTrackers;
     this.readiness = readiness;
     this.ports = ports;
     this.coreQueries = coreQueries;
@@ -75,6 +78,7 @@ final class PolicyHandler {
     }
     if (!request.getPolicyOnly()) {
       answer.addAllTroubledPorts(ports.troubling(policy));
+      answer.addAllFullTrackers(fullTrackers.switchesOf(tenant.number()));
     }
     if (first == 0) {
       view.sourceOf(policy.version()).ifPresent(answer::setSource);

@@ -5,6 +5,7 @@ import com.google.protobuf.BytesValue;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.core.event.StreamId;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.OrderPieces;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.PackedSerials;
@@ -80,6 +81,7 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
   private volatile Optional<Boolean> isLone = Optional.empty();
   private volatile Map<String, String> relays = Map.of();
   private volatile List<PortStatus> edgePorts = List.of();
+  private volatile List<TenantNumber> fullTrackers = List.of();
   private volatile ByteString remembered = ByteString.EMPTY;
   private volatile long signDueNanos =
       System.nanoTime() + ThreadLocalRandom.current().nextLong(MIN_SIGN_GAP_NANOS);
@@ -156,6 +158,11 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
   /** As the agent has last described them. They are shown, and decide nothing. */
   public List<PortStatus> edgePorts() {
     return edgePorts;
+  }
+
+  /** Likewise, the tenants of which its switch tracks no further connections. */
+  public List<TenantNumber> fullTrackers() {
+    return fullTrackers;
   }
 
   /** The revoked certificates that the agent knows and a held ledger lacked, packed. */
@@ -265,6 +272,10 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
       }
       if (report.hasEdgePorts()) {
         edgePorts = RawReports.edgePorts(report);
+        continue;
+      }
+      if (report.hasFullTrackers()) {
+        fullTrackers = RawReports.fullTrackers(report);
         continue;
       }
       if (!isNews(report, sinceAnswer)) {

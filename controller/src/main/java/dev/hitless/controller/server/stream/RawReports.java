@@ -5,6 +5,7 @@ import com.google.protobuf.BytesValue;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
+import dev.hitless.policy.TenantNumber;
 import dev.hitless.wire.agent.AgentStreamGrpc;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Report;
@@ -38,6 +39,7 @@ final class RawReports {
   private static final int MAX_DETAIL_LENGTH = 1_000;
 
   private static final int MAX_EDGE_PORTS = 8_192;
+  private static final int MAX_FULL_TRACKERS = 1_024;
   private static final int MAX_PORT_BYTES = 1_024;
 
   private RawReports() {}
@@ -47,6 +49,14 @@ final class RawReports {
     return report.getEdgePorts().getPortsList().stream()
         .filter(port -> port.getSerializedSize() <= MAX_PORT_BYTES)
         .limit(MAX_EDGE_PORTS)
+        .toList();
+  }
+
+  static List<TenantNumber> fullTrackers(Report report) {
+    return report.getFullTrackers().getTenantsList().stream()
+        .filter(number -> number > 0)
+        .limit(MAX_FULL_TRACKERS)
+        .map(TenantNumber::new)
         .toList();
   }
 
