@@ -12,4 +12,16 @@
 
 **The test.** `ConnectionOpenersTest.aSecondPlacePassesRepliesToWhatItSawOnlyOneSideOf`.
 
-**The cost.** It holds for every bridge of the datapath. A segment with a connection's addresses and ports is a reply whatever its sequence number, and such a reset can end the entry, and with it the [mark](connection-outlived-its-rule.md).
+**The cost.** A segment with a connection's addresses and ports is a reply whatever its sequence number, and such a reset can end the entry, and with it the [mark](connection-outlived-its-rule.md).
+
+## Other programs' bridges
+
+At first the agent turned the check off whoever else used the datapath, and so weakened another program's firewall. Open vSwitch has no such setting for one zone.
+
+| option | why not, or why |
+|---|---|
+| Refuse to track beside any other bridge | Nearly every machine with DPDK has one for its uplink, which tracks nothing |
+| Turn it off only during a move | A moved connection needs it off for as long as it lasts |
+| **Leave it on while another bridge has a flow with `ct`, unless that bridge consents** | Chosen. Only a real conflict costs anything, and the log names it |
+
+`SequenceCheck` looks every 30 s, so a program that begins to track later is without the check for that long. The test is `ConnectionOpenersTest.anotherProgramsBridgeKeepsItsCheckOfSequenceNumbersUnlessItConsents`.

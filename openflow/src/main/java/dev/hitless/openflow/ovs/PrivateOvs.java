@@ -141,7 +141,16 @@ public final class PrivateOvs implements AutoCloseable {
 
   /** Runs {@code ovs-ofctl} on the bridge. */
   public String ofctl(String name, String... arguments) throws IOException {
-    var words = new ArrayList<>(List.of("ovs-ofctl", "-OOpenFlow14", name, openflow().toString()));
+    return ofctlAt(openflow().toString(), name, arguments);
+  }
+
+  /** For another bridge than its first. */
+  public String ofctlOn(String bridge, String name, String... arguments) throws IOException {
+    return ofctlAt(openflow().toString().replace("br0.mgmt", bridge + ".mgmt"), name, arguments);
+  }
+
+  private String ofctlAt(String socket, String name, String... arguments) throws IOException {
+    var words = new ArrayList<>(List.of("ovs-ofctl", "-OOpenFlow14", name, socket));
     words.addAll(List.of(arguments));
     return run(folder, words);
   }

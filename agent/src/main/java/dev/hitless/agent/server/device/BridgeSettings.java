@@ -107,6 +107,10 @@ record BridgeSettings(
         restartOf(bridge));
   }
 
+  static boolean hasBeenServed(Row bridge) {
+    return bridge.map("external_ids").containsKey(SERVED_AS);
+  }
+
   boolean isInKernel() {
     return datapath.equals(KERNEL);
   }

@@ -1,6 +1,5 @@
 package dev.hitless.agent.server.device;
 
-import dev.hitless.policy.TenantNumber;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.tables.Zones;
@@ -8,6 +7,7 @@ import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantNumber;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -40,6 +40,7 @@ final class OpenVswitch implements Vendor {
   private final AtomicBoolean hasWidenedStore = new AtomicBoolean();
   private final ZoneClaims claims;
   private final FragmentStore fragments;
+  private final SequenceCheck sequenceCheck;
   private final ConnectionCounts connectionCounts;
   private final BridgeKeeper keeper;
   private final BridgeWatch watch;
@@ -67,6 +68,7 @@ final class OpenVswitch implements Vendor {
     this.zoneLimits = zoneLimits;
     fragments = new FragmentStore(id, zoneLimits.controlSocket(), zoneLimits.datapath());
     connectionCounts = new ConnectionCounts(id, zoneLimits);
+    sequenceCheck = new SequenceCheck(bridge, zoneLimits.controlSocket());
     claims = new ZoneClaims(bridge);
     master = new MasterNote(bridge);
     this.keeper = keeper;
@@ -202,7 +204,8 @@ final class OpenVswitch implements Vendor {
 
   @Override
   public CompletableFuture<Void> claim(List<Zones.Use> zones) {
-    return CompletableFuture.runAsync(() -> claims.add(zones), Thread::startVirtualThread).thenRun(() -> connectionCounts.add(zones));
+    return CompletableFuture.runAsync(() -> claims.add(zones), Thread::startVirtualThread)
+        .thenRun(() -> connectionCounts.add(zones));
   }
 
   @Override
@@ -222,7 +225,11 @@ final class OpenVswitch implements Vendor {
       fragments.watch();
     }
     CompletableFuture<Void> limited = zoneLimits.set(zones);
-    return zones.isEmpty() || !isInKernel() ? limited : limited.thenRun(this::widenKernelStore);
+    return zones.isEmpty()
+        ? limited
+        : limited.thenRunAsync(
+            isInKernel() ? this::widenKernelStore : sequenceCheck::watch,
+            Thread::startVirtualThread);
   }
 
   private void widenKernelStore() {
@@ -307,6 +314,7 @@ final class OpenVswitch implements Vendor {
     watch.close();
     master.close();
     fragments.close();
+    sequenceCheck.close();
     connectionCounts.close();
     revalidators.close();
   }

@@ -40,10 +40,6 @@ record ZoneLimits(Path controlSocket, String datapath) {
         control.send("dpctl/ipf-set-min-frag", datapath, version, SHORTEST_FRAGMENT);
         var _ = control.receive("dpctl/ipf-set-min-frag");
       }
-      // A moving machine's second switch sees one direction, and can't follow TCP's windows. The
-      // kernel refuses this too.
-      control.send("dpctl/ct-disable-tcp-seq-chk", datapath);
-      var _ = control.receive("dpctl/ct-disable-tcp-seq-chk");
     } catch (IOException e) {
       throw new CompletionException(e);
     }

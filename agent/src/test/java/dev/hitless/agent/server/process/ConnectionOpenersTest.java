@@ -272,6 +272,25 @@ class ConnectionOpenersTest {
   }
 
   @Test
+  void anotherProgramsBridgeKeepsItsCheckOfSequenceNumbersUnlessItConsents() throws Exception {
+    edge.ovs.vsctl("add-br", "br1", "--", "set", "bridge", "br1", "datapath_type=dummy");
+    edge.commit(allowing(1, 2));
+    assertThat(sequenceCheck()).as("while it tracks nothing").contains("disabled");
+
+    edge.ovs.ofctlOn("br1", "add-flow", "ip,actions=ct(commit)");
+    edge.replaceAgent();
+    assertThat(sequenceCheck()).contains("enabled");
+
+    edge.ovs.vsctl("set", "bridge", "br1", "external_ids:hitless-may-skip-tcp-sequence-check=true");
+    edge.replaceAgent();
+    assertThat(sequenceCheck()).contains("disabled");
+  }
+
+  private String sequenceCheck() throws IOException {
+    return edge.ovs.appctl("dpctl/ct-get-tcp-seq-chk");
+  }
+
+  @Test
   void aSecondPlaceRemembersARequestForOverAMinute() throws IOException {
     assertThat(repliesAfter(100)).hasSize(1);
   }
