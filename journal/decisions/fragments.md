@@ -40,3 +40,11 @@ rule table, so the workloads' counts are as they were.
 `DifferentialTest` gives both kinds of switch the same fragments in every mode. `FragmentsTest` compares verdict and path under random
 network files. The audit's contract sends frames of its own, and all five of its tests of fragments failed on `5f346d6`. Two thirds of the
 simulation's packets are fragments, and two planted bugs concern them.
+
+## Later fragments of a denied datagram
+
+They reach a host that has another port of the same protocol open to their sender. We looked for a way to stop them, and built none.
+
+- Two datagrams of one sender, one to an allowed port and one to a denied one, can have later fragments that are equal in every bit, and those may come first. A switch that holds no fragment must treat both alike, so it passes both or breaks the allowed datagram. That covers every untracked tenant, the built-in switch, and a [banned](fragment-floods.md) sender.
+- Open vSwitch's user-space tracker does hold them, and a rule could ask for the port of the reassembled datagram. That takes two more entries for each port, one for a new connection and one for a known one, and a second form for every case above.
+- It would deny the sender nothing. It may send the very same bytes as part of a datagram to the open port, and the host hands no program a datagram whose first fragment was dropped.
