@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.network.apply.CompiledPolicies;
 import dev.hitless.network.apply.TenantState;
 import dev.hitless.network.compile.Compiler;
+import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
@@ -59,6 +60,15 @@ class RepliesTest {
       assertThat(CompiledPolicies.comeFrom(OF_0_2_0, stateless, tenant, Clos.WHOLE, Set.of()))
           .isTrue();
     }
+  }
+
+  @Test
+  void soIsWhatLetsTheErrorsOfAnyConnectionPass() {
+    Network earlier = NetworkReader.read("net.yaml", OF_0_2_0).belowLevel10();
+    Policy policy =
+        Policy.NONE.after(Compiler.compile(earlier, Clos.WHOLE, Policy.NONE), new Version(1));
+
+    assertThat(CompiledPolicies.areOutdated(stored(OF_0_2_0, policy), Clos.WHOLE)).isTrue();
   }
 
   @ParameterizedTest

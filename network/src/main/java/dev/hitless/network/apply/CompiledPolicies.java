@@ -33,15 +33,18 @@ public final class CompiledPolicies {
 
   /** The network as it compiles at the format level at which that tracking policy was compiled. */
   static Network inFormOf(Policy policy, Network network) {
-    boolean isOfLevel10 =
-        policy.switches().stream()
-            .flatMap(id -> policy.sliceOn(id).rulesAboutConnections())
-            .map(Rule::match)
-            .anyMatch(
-                match ->
-                    match.valueOf(MatchField.RELATED) == 1
-                        && match.valueOf(MatchField.REPLY) != Match.ANY);
-    return isOfLevel10 ? network : network.belowLevel10();
+    return passesErrorsBySides(policy) ? network.belowLevel10() : network;
+  }
+
+  /** So do all tracked files that were compiled below format level 10. */
+  private static boolean passesErrorsBySides(Policy policy) {
+    return policy.switches().stream()
+        .flatMap(id -> policy.sliceOn(id).rulesAboutConnections())
+        .map(Rule::match)
+        .anyMatch(
+            match ->
+                match.valueOf(MatchField.RELATED) == 1
+                    && match.valueOf(MatchField.REPLY) == Match.ANY);
   }
 
   /**
@@ -73,7 +76,8 @@ public final class CompiledPolicies {
 
   /**
    * Whether an earlier release has left the tenant with rules that let more through than its file
-   * and its blocks say: replies that are not tracked, or IPv6 past a block.
+   * and its blocks say: replies that are not tracked, the ICMP errors of any connection, or IPv6
+   * past a block.
    */
   public static boolean areOutdated(TenantState tenant, Fabric fabric) {
     Policy policy = tenant.policy();
@@ -82,7 +86,7 @@ public final class CompiledPolicies {
     } else if (Blocks.of(policy).leaveIpv6Open()) {
       return true;
     } else if (tracks(tenant.compiled())) {
-      return false;
+      return passesErrorsBySides(tenant.compiled());
     }
     try {
       Network network = NetworkReader.readStored("the last file", tenant.file());
