@@ -22,7 +22,7 @@ public final class Engine {
   }
 
   private final PriorityQueue<Step> steps = new PriorityQueue<>();
-  private final Coverage coverage = new Coverage();
+  private final Coverage coverage;
   private final Dice dice;
   private final Dice workloadDice;
   private final Dice faultDice;
@@ -32,6 +32,11 @@ public final class Engine {
   private long scheduled;
 
   public Engine(long seed, Timeline timeline) {
+    this(seed, timeline, new Coverage());
+  }
+
+  public Engine(long seed, Timeline timeline, Coverage coverage) {
+    this.coverage = coverage;
     this.dice = new Dice(seed);
     workloadDice = new Dice(dice.anyLong());
     faultDice = new Dice(dice.anyLong());

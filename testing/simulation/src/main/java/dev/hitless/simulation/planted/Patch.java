@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One planted bug, as replacements in the sources. White space is ignored, so that a patch outlives
@@ -62,9 +63,11 @@ public record Patch(String name, String text, List<Replacement> replacements) {
         .orElseThrow(() -> new IllegalArgumentException(name + " needs a line of " + word));
   }
 
-  /** The trial that every seed is to end with, for a bug that no other can show. */
-  Optional<String> finale() {
-    return find("finale");
+  /** The options that narrow each seed to the trial, and the finale, that can show the bug. */
+  List<String> options() {
+    return Stream.of("trial", "finale")
+        .flatMap(word -> find(word).map(kind -> "--" + word + "=" + kind).stream())
+        .toList();
   }
 
   private Optional<String> find(String word) {

@@ -1,24 +1,24 @@
 package dev.hitless.simulation.planted;
 
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
-
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -29,18 +29,13 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ParentCommand;
 import picocli.CommandLine.Spec;
 
-/** Runs the simulation on each planted bug, several at once. */
+/** Runs the simulation on each planted bug, a thread for each. Spare threads join in. */
 @Command(
     name = "planted",
     mixinStandardHelpOptions = true,
     description =
         "Plants each bug of testing/simulation/planted. Exits 0 only if every one is caught.")
 public final class PlantedCommand implements Callable<Integer> {
-  /** Most bugs are caught by one of the first seeds, so more threads would run seeds in vain. */
-  private static final int THREADS_PER_BUG = 2;
-
-  private record Trial(boolean caught, String line) {}
-
   @Spec private CommandSpec spec;
 
   @ParentCommand private Object simulate;
@@ -57,32 +52,68 @@ public final class PlantedCommand implements Callable<Integer> {
       description = "Run this many seeds on each bug, and say how many of them catch it.")
   private int measure;
 
-  @Parameters(
-      paramLabel = "NAME",
-      description = "Only the bugs whose names contain this.",
-      arity = "0..1")
-  private String filter = "";
+  @Parameters(paramLabel = "NAME", description = "Only the bugs whose names contain one of these.")
+  private List<String> filters = List.of("");
+
+  private final Queue<Path> unplanted = new ConcurrentLinkedQueue<>();
+  private final Map<Hunt, String> namesByOpenHunt = new ConcurrentHashMap<>();
+  private final AtomicInteger caught = new AtomicInteger();
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    PrintWriter out = spec.commandLine().getOut();
-    List<Path> files = new ArrayList<>(patchFiles());
-    // The rarest first, or the last of them would run while every other thread is idle.
-    files.sort(Comparator.comparingInt(PlantedCommand::seedsAllowedBy).reversed());
-    int atOnce = Math.clamp(threads / THREADS_PER_BUG, 1, files.size());
-    int missed = 0;
-    try (ExecutorService pool = Executors.newFixedThreadPool(atOnce)) {
-      List<Future<Trial>> trials =
-          files.stream().map(file -> pool.submit(() -> tryOut(file, threads / atOnce))).toList();
-      for (Future<Trial> trial : trials) {
-        missed += trial.get().caught() ? 0 : 1;
-        out.println(trial.get().line());
-        out.flush();
+    List<Path> files = patchFiles();
+    // The rarest first, so that the last to end is a short one.
+    files.stream()
+        .sorted(Comparator.comparingInt(PlantedCommand::seedsAllowedBy).reversed())
+        .forEach(unplanted::add);
+    var planting = new CountDownLatch(files.size());
+    try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+      Callable<Boolean> worker = () -> work(planting);
+      for (Future<Boolean> each : pool.invokeAll(Collections.nCopies(threads, worker))) {
+        each.get();
       }
     }
-    out.println(missed == 0 ? "Every planted bug was caught." : missed + " not caught.");
-    out.flush();
+    int missed = files.size() - caught.get();
+    say(missed == 0 ? "Every planted bug was caught." : missed + " not caught.");
     return missed == 0 ? 0 : 1;
+  }
+
+  /** Most bugs are caught by one of the first seeds, so a hunt gets help only when none waits. */
+  private boolean work(CountDownLatch planting)
+      throws IOException, ReflectiveOperationException, InterruptedException {
+    for (Path file; (file = unplanted.poll()) != null; ) {
+      Optional<Hunt> own;
+      try {
+        own = plant(file);
+      } finally {
+        planting.countDown();
+      }
+      own.ifPresent(this::pursue);
+    }
+    planting.await();
+    for (Optional<Hunt> open; (open = leastHelped()).isPresent(); ) {
+      pursue(open.get());
+    }
+    return true;
+  }
+
+  private Optional<Hunt> leastHelped() {
+    return namesByOpenHunt.keySet().stream()
+        .filter(Hunt::needsSeeds)
+        .min(Comparator.comparingInt(Hunt::threads));
+  }
+
+  private void pursue(Hunt hunt) {
+    hunt.join();
+    if (hunt.isOver() && namesByOpenHunt.remove(hunt) instanceof String name) {
+      caught.addAndGet(hunt.isCaught() ? 1 : 0);
+      say("%-44s %s".formatted(name, hunt.verdict()));
+    }
+  }
+
+  private synchronized void say(String line) {
+    spec.commandLine().getOut().println(line);
+    spec.commandLine().getOut().flush();
   }
 
   private static int seedsAllowedBy(Path file) {
@@ -97,7 +128,10 @@ public final class PlantedCommand implements Callable<Integer> {
     Path folder = root.resolve("testing/simulation/planted");
     try (Stream<Path> files = Files.isDirectory(folder) ? Files.list(folder) : Stream.empty()) {
       List<Path> chosen =
-          files.filter(file -> file.getFileName().toString().contains(filter)).sorted().toList();
+          files
+              .filter(file -> filters.stream().anyMatch(file.getFileName().toString()::contains))
+              .sorted()
+              .toList();
       if (chosen.isEmpty()) {
         throw new ParameterException(
             spec.commandLine(), folder + " has no such bug. Name the repository with --sources");
@@ -106,38 +140,27 @@ public final class PlantedCommand implements Callable<Integer> {
     }
   }
 
-  private Trial tryOut(Path file, int ownThreads) throws IOException, ReflectiveOperationException {
+  private Optional<Hunt> plant(Path file) throws IOException, ReflectiveOperationException {
     try {
-      return simulate(Patch.read(file), ownThreads);
-    } catch (IllegalArgumentException unusable) {
-      return new Trial(false, file.getFileName() + " CAN'T BE PLANTED: " + unusable.getMessage());
+      Patch patch = Patch.read(file);
+      var hunt =
+          new Hunt(simulationWith(patch), measure > 0 ? measure : patch.seeds(), measure > 0);
+      namesByOpenHunt.put(hunt, patch.name());
+      return Optional.of(hunt);
+    } catch (IllegalArgumentException | ParameterException unusable) {
+      say(file.getFileName() + " CAN'T BE PLANTED: " + unusable.getMessage());
+      return Optional.empty();
     }
   }
 
-  private Trial simulate(Patch patch, int ownThreads)
+  /** The patched copy of the parent command shares only the JDK's types with this one. */
+  @SuppressWarnings("unchecked")
+  private LongFunction<Optional<String>> simulationWith(Patch patch)
       throws IOException, ReflectiveOperationException {
     Class<?> patched =
         new PatchedCode(patch.applyIn(root)).loadClass(simulate.getClass().getName());
-    var arguments = new ArrayList<String>();
-    arguments.add("--threads=" + ownThreads);
-    arguments.add("--seeds=" + (measure > 0 ? measure : patch.seeds()));
-    arguments.add("--most-failures=" + Math.max(1, measure));
-    patch.finale().ifPresent(kind -> arguments.add("--finale=" + kind));
-    var report = new StringWriter();
-    new CommandLine(patched.getConstructor().newInstance())
-        .setOut(new PrintWriter(report))
-        .execute(arguments.toArray(String[]::new));
-    List<String> catches =
-        report.toString().lines().filter(line -> line.matches("Seed \\d+ broke .*")).toList();
-    Optional<String> first = catches.stream().findFirst().map(line -> line.split(":", 2)[0]);
-    String measured = measure > 0 ? "; of %d seeds, %s".formatted(measure, byCheck(catches)) : "";
-    return new Trial(
-        first.isPresent(),
-        "%-44s %s%s".formatted(patch.name(), first.orElse("NOT CAUGHT"), measured));
-  }
-
-  private static Map<String, Long> byCheck(List<String> catches) {
-    return catches.stream()
-        .collect(groupingBy(line -> line.split("[ :]", 5)[3], TreeMap::new, counting()));
+    return (LongFunction<Optional<String>>)
+        CommandLine.populateCommand(
+            patched.getConstructor().newInstance(), patch.options().toArray(String[]::new));
   }
 }

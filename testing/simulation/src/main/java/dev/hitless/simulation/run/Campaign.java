@@ -6,7 +6,6 @@ import dev.hitless.simulation.run.Simulation.Outcome;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -17,27 +16,27 @@ import java.util.stream.Stream;
  * Runs consecutive seeds in parallel. Seeds start in order, so the lowest one that fails is always
  * found, however the threads are scheduled.
  */
-public final class Campaign {
+final class Campaign {
   private final List<Outcome> failures = new ArrayList<>();
   private final Coverage coverage = Simulation.expectedPaths();
   private final AtomicLong started = new AtomicLong();
   private final long firstSeed;
   private final long seeds;
-  private final Optional<Finale.Kind> finale;
+  private final Selection selection;
   private final int mostFailures;
   private long finished;
 
-  private Campaign(long firstSeed, long seeds, Optional<Finale.Kind> finale, int mostFailures) {
+  private Campaign(long firstSeed, long seeds, Selection selection, int mostFailures) {
     this.firstSeed = firstSeed;
     this.seeds = seeds;
-    this.finale = finale;
+    this.selection = selection;
     this.mostFailures = mostFailures;
   }
 
   /** Starts no more seeds once that many have failed. */
   static Campaign run(
-      long firstSeed, long seeds, Optional<Finale.Kind> finale, int threads, int mostFailures) {
-    var campaign = new Campaign(firstSeed, seeds, finale, mostFailures);
+      long firstSeed, long seeds, Selection selection, int threads, int mostFailures) {
+    var campaign = new Campaign(firstSeed, seeds, selection, mostFailures);
     List<? extends Future<?>> workers;
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
       workers = Stream.generate(() -> pool.submit(campaign::work)).limit(threads).toList();
@@ -52,7 +51,7 @@ public final class Campaign {
 
   private void work() {
     for (long next; goesOn() && (next = started.getAndIncrement()) < seeds; ) {
-      add(Simulation.run(firstSeed + next, finale, Timeline.discarded()));
+      add(Simulation.run(firstSeed + next, selection, Timeline.discarded()));
     }
   }
 
@@ -63,21 +62,21 @@ public final class Campaign {
   private synchronized void add(Outcome outcome) {
     finished++;
     coverage.addAll(outcome.coverage());
-    if (outcome.violation().isPresent()) {
+    if (outcome.failure().isPresent()) {
       failures.add(outcome);
     }
   }
 
-  public synchronized long seedsRun() {
+  synchronized long seedsRun() {
     return finished;
   }
 
   /** Lowest seed first. */
-  public synchronized List<Outcome> failures() {
+  synchronized List<Outcome> failures() {
     return failures.stream().sorted(Comparator.comparingLong(Outcome::seed)).toList();
   }
 
-  public synchronized Coverage coverage() {
+  synchronized Coverage coverage() {
     return coverage;
   }
 }

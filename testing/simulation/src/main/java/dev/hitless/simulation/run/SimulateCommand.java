@@ -1,7 +1,6 @@
 package dev.hitless.simulation.run;
 
 import dev.hitless.simulation.engine.Timeline;
-import dev.hitless.simulation.engine.Violation;
 import dev.hitless.simulation.planted.PlantedCommand;
 import dev.hitless.simulation.run.Simulation.Outcome;
 import java.io.PrintWriter;
@@ -10,6 +9,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.LongFunction;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -25,7 +25,7 @@ import picocli.CommandLine.Spec;
     showDefaultValues = true,
     subcommands = PlantedCommand.class,
     description = "Run the real cores under simulated faults. Exits 0 only if every check held.")
-public final class SimulateCommand implements Callable<Integer> {
+public final class SimulateCommand implements Callable<Integer>, LongFunction<Optional<String>> {
   private static final int LARGE_RUN = 1_000;
 
   private static final int LINES_BEFORE_FAILURE = 60;
@@ -51,8 +51,15 @@ public final class SimulateCommand implements Callable<Integer> {
       names = "--finale",
       paramLabel = "KIND",
       showDefaultValue = Visibility.NEVER,
-      description = "End every seed with this trial: ${COMPLETION-CANDIDATES}.")
+      description = "End every storm with this trial: ${COMPLETION-CANDIDATES}.")
   private Optional<Finale.Kind> finale = Optional.empty();
+
+  @Option(
+      names = "--trial",
+      paramLabel = "KIND",
+      showDefaultValue = Visibility.NEVER,
+      description = "Run only this part of each seed: ${COMPLETION-CANDIDATES}.")
+  private Optional<Trial> trial = Optional.empty();
 
   @Option(names = "--threads", paramLabel = "N", description = "How many seeds run at once.")
   private int threads = Runtime.getRuntime().availableProcessors();
@@ -90,9 +97,19 @@ public final class SimulateCommand implements Callable<Integer> {
     return passed ? 0 : 1;
   }
 
+  /** Runs one seed, and says which check it broke in which trial. Planted bugs are tried by it. */
+  @Override
+  public Optional<String> apply(long seed) {
+    return Simulation.run(seed, selection(), Timeline.discarded()).failure().map(Object::toString);
+  }
+
+  private Selection selection() {
+    return new Selection(trial, finale);
+  }
+
   private boolean runAll(PrintWriter out) {
     Instant start = Instant.now();
-    Campaign campaign = Campaign.run(firstSeed, seeds, finale, threads, mostFailures);
+    Campaign campaign = Campaign.run(firstSeed, seeds, selection(), threads, mostFailures);
     List<Outcome> failures = campaign.failures();
     if (counters) {
       campaign.coverage().counts().forEach((path, count) -> out.printf("%,14d  %s%n", count, path));
@@ -104,35 +121,36 @@ public final class SimulateCommand implements Callable<Integer> {
           .forEach(each -> out.println(verdict(each).lines().findFirst().orElseThrow()));
       out.printf(
           "%d of %d seeds failed. For a whole timeline: hitless simulate --timeline --first-seed %d%s%n",
-          failures.size(),
-          campaign.seedsRun(),
-          failures.getFirst().seed(),
-          finale.map(kind -> " --finale " + kind).orElse(""));
+          failures.size(), campaign.seedsRun(), failures.getFirst().seed(), selection().options());
       return false;
     }
     out.printf(
         "Seeds %d to %d passed every check, in %d s.%n",
         firstSeed, firstSeed + seeds - 1, Duration.between(start, Instant.now()).toSeconds());
     List<String> missed =
-        seeds < allPathsFrom || finale.isPresent() ? List.of() : campaign.coverage().neverReached();
+        seeds < allPathsFrom || !selection().isEverything()
+            ? List.of()
+            : campaign.coverage().neverReached();
     missed.forEach(path -> out.println("But no seed reached " + path + ", so it was not tested."));
     return missed.isEmpty();
   }
 
   private boolean tell(PrintWriter out, long seed, int lastLines) {
     Timeline story = Timeline.kept();
-    Outcome outcome = Simulation.run(seed, finale, story);
+    Outcome outcome = Simulation.run(seed, selection(), story);
     List<String> lines = story.lines();
     lines.subList(Math.max(0, lines.size() - lastLines), lines.size()).forEach(out::println);
     out.println(verdict(outcome));
-    return outcome.violation().isEmpty();
+    return outcome.failure().isEmpty();
   }
 
   private static String verdict(Outcome outcome) {
-    Violation violation = outcome.violation().orElse(null);
-    return violation == null
-        ? "Seed " + outcome.seed() + " passed every check."
-        : "Seed %d broke %s: %s"
-            .formatted(outcome.seed(), violation.check(), violation.getMessage());
+    return outcome
+        .failure()
+        .map(
+            each ->
+                "Seed %d broke %s: %s"
+                    .formatted(outcome.seed(), each, each.violation().getMessage()))
+        .orElse("Seed " + outcome.seed() + " passed every check.");
   }
 }

@@ -34,6 +34,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
 
 /**
  * One seed: a cluster starts, commits and faults rain on it, they stop, and all must settle. The
@@ -41,18 +42,17 @@ import java.util.Optional;
  */
 public final class Simulation {
   /** How a seed's run ended. */
-  public record Outcome(long seed, Optional<Violation> violation, Coverage coverage) {}
+  record Outcome(long seed, Optional<Failure> failure, Coverage coverage) {}
+
+  record Failure(Trial trial, Violation violation) {
+    @Override
+    public String toString() {
+      return violation.check() + " in " + trial;
+    }
+  }
 
   /** They are cheap, and the faults that they look for are rare. */
   private static final int GATE_TRIALS = 5;
-
-  private static final int QUEUE_TRIAL_EVERY = 5;
-
-  private static final int HANDOVER_TRIAL_EVERY = 10;
-
-  private static final int UNDERLAY_TRIAL_EVERY = 5;
-  private static final int GUARD_TRIAL_EVERY = 10;
-  private static final int UNPROVEN_START_TRIAL_EVERY = 10;
 
   /** Of so many seeds, one begins at the lowest level, and the storm raises it. */
   private static final int RAISE_EVERY = 2;
@@ -76,57 +76,53 @@ public final class Simulation {
     administrator = new Administrator(cluster, referee, operators);
   }
 
-  static Outcome run(long seed, Optional<Finale.Kind> finale, Timeline timeline) {
-    var engine = new Engine(seed, timeline);
-    Violation found = null;
-    try {
-
-      new Simulation(engine, levelOfTurn(seed)).play(finale);
-      for (int trial = 0; trial < GATE_TRIALS; trial++) {
-        var gateEngine = new Engine(seed * GATE_TRIALS + trial, timeline);
-        new GateTrial(gateEngine).play();
-        engine.coverage().addAll(gateEngine.coverage());
+  static Outcome run(long seed, Selection selection, Timeline timeline) {
+    var coverage = new Coverage();
+    for (Trial trial : selection.trialsOf(seed).toList()) {
+      Violation found;
+      try {
+        playTrial(trial, seed, selection.finale(), timeline, coverage);
+        continue;
+      } catch (Violation violation) {
+        found = violation;
+      } catch (RuntimeException crash) {
+        var trace = new StringWriter();
+        crash.printStackTrace(new PrintWriter(trace));
+        found = new Violation(Check.CORE_KEEPS_RUNNING, trace.toString());
       }
-      var sidesEngine = new Engine(seed, timeline);
-      new GateTrial(sidesEngine).playChangesOfSides();
-      engine.coverage().addAll(sidesEngine.coverage());
-      new GateTrial(new Engine(seed, timeline)).playRestartsInPlace();
-      new InterfaceTrial(new Engine(seed, timeline)).play();
-      new ConnectionTrial(new Engine(seed, timeline)).play();
-      new MacTrial(new Engine(seed, timeline)).play();
-      new Ipv6Trial(new Engine(seed, timeline)).play();
-      if (seed % UNDERLAY_TRIAL_EVERY == 1) {
-        var underlayEngine = new Engine(-seed, timeline);
-        new Simulation(underlayEngine, levelOfTurn(seed / UNDERLAY_TRIAL_EVERY)).playOverUnderlay();
-        engine.coverage().addAll(underlayEngine.coverage());
-      }
-      if (seed % HANDOVER_TRIAL_EVERY == 2) {
-        var handoverEngine = new Engine(~seed, timeline);
-        new Simulation(handoverEngine, levelOfTurn(seed / HANDOVER_TRIAL_EVERY))
-            .playWithHandovers();
-        engine.coverage().addAll(handoverEngine.coverage());
-      }
-      if (seed % GUARD_TRIAL_EVERY == 2) {
-        new Simulation(new Engine(-seed, timeline), FormatLevel.SUPPORTED)
-            .playWithGuards((int) (seed / GUARD_TRIAL_EVERY % 3));
-      }
-      if (seed % UNPROVEN_START_TRIAL_EVERY == 4) {
-        new Simulation(new Engine(-seed, timeline), FormatLevel.SUPPORTED).playWithUnprovenStarts();
-      }
-
-      if (seed % QUEUE_TRIAL_EVERY == 0) {
-        var queueEngine = new Engine(seed, timeline);
-        new QueueTrial(queueEngine).play();
-        engine.coverage().addAll(queueEngine.coverage());
-      }
-    } catch (Violation violation) {
-      found = violation;
-    } catch (RuntimeException crash) {
-      var trace = new StringWriter();
-      crash.printStackTrace(new PrintWriter(trace));
-      found = new Violation(Check.CORE_KEEPS_RUNNING, trace.toString());
+      return new Outcome(seed, Optional.of(new Failure(trial, found)), coverage);
     }
-    return new Outcome(seed, Optional.ofNullable(found), engine.coverage());
+    return new Outcome(seed, Optional.empty(), coverage);
+  }
+
+  private static void playTrial(
+      Trial trial, long seed, Optional<Finale.Kind> finale, Timeline timeline, Coverage coverage) {
+    LongFunction<Engine> counted = own -> new Engine(own, timeline, coverage);
+    // What a scripted trial reaches must not hide that the storms no longer reach it.
+    LongFunction<Engine> scripted = own -> new Engine(own, timeline);
+    long turn = trial.turnOf(seed);
+    switch (trial) {
+      case STORM -> new Simulation(counted.apply(seed), levelOfTurn(turn)).play(finale);
+      case GATE -> {
+        for (int each = 0; each < GATE_TRIALS; each++) {
+          new GateTrial(counted.apply(seed * GATE_TRIALS + each)).play();
+        }
+        new GateTrial(counted.apply(seed)).playChangesOfSides();
+        new GateTrial(scripted.apply(seed)).playRestartsInPlace();
+      }
+      case INTERFACES -> new InterfaceTrial(scripted.apply(seed)).play();
+      case CONNECTIONS -> new ConnectionTrial(scripted.apply(seed)).play();
+      case MACS -> new MacTrial(scripted.apply(seed)).play();
+      case IPV6 -> new Ipv6Trial(scripted.apply(seed)).play();
+      case UNDERLAY -> new Simulation(counted.apply(-seed), levelOfTurn(turn)).playOverUnderlay();
+      case HANDOVERS -> new Simulation(counted.apply(~seed), levelOfTurn(turn)).playWithHandovers();
+      case GUARDS ->
+          new Simulation(scripted.apply(-seed), FormatLevel.SUPPORTED)
+              .playWithGuards((int) (turn % 3));
+      case UNPROVEN_STARTS ->
+          new Simulation(scripted.apply(-seed), FormatLevel.SUPPORTED).playWithUnprovenStarts();
+      case QUEUE -> new QueueTrial(counted.apply(seed)).play();
+    }
   }
 
   private static int levelOfTurn(long turn) {
