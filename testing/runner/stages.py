@@ -21,9 +21,10 @@ DIVIDED = {"OpenVswitchTest": 2, "EarlierDataIT": 2}
 
 # These tests keep every core busy that they are told of. Each planted bug has classes of its own,
 # and is mostly caught before the optimizing compiler has paid for itself.
+# The quick compiler alone gets 48 MiB for its code, which a few bugs fill.
 SIMULATIONS = {
     "everyCheckHoldsAndEveryRarePathIsReached": [],
-    "everyPlantedBugIsCaught": ["-XX:TieredStopAtLevel=1"],
+    "everyPlantedBugIsCaught": ["-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=1g"],
 }
 SIMULATION_CORES = 12
 
