@@ -15,9 +15,12 @@ import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.Resume;
 import dev.hitless.wire.ledger.Setting;
 import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Most controllers start without a proof that their disks are current. */
 class UnprovenStartTest extends ThreeSwitches {
@@ -53,6 +56,20 @@ class UnprovenStartTest extends ThreeSwitches {
     assertThat(accept().hasDone()).isTrue();
     bench.runUntil(() -> !quarantines().isHeld());
     assertThat(commitOn(EAST).getCommitted().getVersion()).isGreaterThan(lost);
+  }
+
+  /** The API turns such a call away too, but it may have let it in before it knew of the hold. */
+  @ParameterizedTest
+  @EnumSource(names = {"LOOKUP", "STATUS"})
+  void aReadIsNotAnsweredFromDisksThatMayBeOld(Call.Kind kind) {
+    MemoryStore old = bench.copyLedger();
+    Call.Builder lost = call(new Change.Builder().put(WEST, rule(2)), Stage.IN_FORCE);
+    assertThat(bench.await(submit(lost)).getCommitted().getVersion()).isEqualTo(2);
+
+    startFrom(old, EAST);
+
+    assertThat(bench.await(submit(lost.setKind(kind).clearChange())).getUndecided().getMessage())
+        .contains("the cluster is held");
   }
 
   @Test

@@ -125,6 +125,10 @@ public final class Rollouts {
   }
 
   private void read(TenantId id, ReplyAddress caller, Call call) {
+    if (replica.ledger().quarantines().isUnproven()) {
+      // The disks may be old, which the controller that let the call in may not have known yet.
+      return;
+    }
     if (call.getKind() == Call.Kind.VALIDATE) {
       dryRuns.take(caller, withTimeLeft(caller, call));
     } else if (replica.owns(id)) {
