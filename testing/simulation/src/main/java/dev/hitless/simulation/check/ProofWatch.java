@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A link carries packets only once it has answered. Its closed end excuses a dropped packet only
@@ -47,8 +48,11 @@ final class ProofWatch {
     answered.add(end);
   }
 
-  boolean hasAnswered(Port end) {
-    return answeredSinceLastLoss.contains(end);
+  Set<Integer> answeredPortsOf(SwitchId on) {
+    return answeredSinceLastLoss.stream()
+        .filter(end -> end.switchId().equals(on))
+        .map(Port::number)
+        .collect(Collectors.toSet());
   }
 
   void carrierChanged(Port end, boolean hasCarrier) {

@@ -10,10 +10,10 @@ import java.util.Map;
 
 /**
  * Dates the confirmations that a wait for the flow cache sets free. They were decided before it
- * began, and if it overtook an earlier wait, some of them before that one began.
+ * began, and long before if the agent was paused, or if it overtook an earlier wait.
  */
 final class HeldAnswers {
-  private final Map<Long, Long> overtakenByBeginning = new HashMap<>();
+  private final Map<Long, Long> earliestByBeginning = new HashMap<>();
   private final Map<Order, Long> receivedMicros = new IdentityHashMap<>();
   private final Map<Integer, Long> changedMicrosByTenant = new HashMap<>();
 
@@ -66,8 +66,9 @@ final class HeldAnswers {
     flows.forEach(flow -> changedMicrosByTenant.put((int) flow.cookie(), nowMicros));
   }
 
-  void onOvertaking(long beganMicros, long overtakenBeganMicros) {
-    overtakenByBeginning.put(beganMicros, overtakenBeganMicros);
+  /** The switch had its say in the first thing that the wait held at {@code earliestMicros}. */
+  void onWaitEnded(long beganMicros, long earliestMicros) {
+    earliestByBeginning.merge(beganMicros, earliestMicros, Math::min);
   }
 
   /** Never before the order came, nor before a write's tenant last changed on the switch. */
@@ -80,12 +81,12 @@ final class HeldAnswers {
       // Its flip is the last that the tables saw of its tenant, however late the wait began.
       return Math.min(flipped, latestMicros);
     }
-    Long overtaken = overtakenByBeginning.get(latestMicros);
-    if (received == null || overtaken == null) {
+    Long earliest = earliestByBeginning.get(latestMicros);
+    if (received == null || earliest == null) {
       return latestMicros;
     }
     long changed =
         order.hasWrite() ? changedMicrosByTenant.getOrDefault(order.getWrite().getTenant(), 0L) : 0;
-    return Math.clamp(Math.max(received, own == null ? changed : own), overtaken, latestMicros);
+    return Math.clamp(Math.max(received, own == null ? changed : own), earliest, latestMicros);
   }
 }

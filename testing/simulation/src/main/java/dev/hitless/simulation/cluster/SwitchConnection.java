@@ -185,16 +185,19 @@ final class SwitchConnection {
     }
   }
 
-  /** The answers that it sets free were decided before it began. */
-  void awaitFlowCache(long number) {
+  /**
+   * The answers that it sets free were decided before it began.
+   *
+   * @param decidedMicros when the switch had its say in what the agent is acting on
+   */
+  void awaitFlowCache(long number, long decidedMicros) {
     long beganMicros = engine.nowMicros();
-    openWaits.put(number, beganMicros);
+    openWaits.put(number, decidedMicros);
     Runnable tell =
         () -> {
-          openWaits.headMap(number).values().stream()
+          openWaits.headMap(number, true).values().stream()
               .findFirst()
-              .ifPresent(
-                  overtaken -> switchNode.heldAnswers().onOvertaking(beganMicros, overtaken));
+              .ifPresent(earliest -> switchNode.heldAnswers().onWaitEnded(beganMicros, earliest));
           openWaits.headMap(number, true).clear();
           agent.deliver(new Event.FlowCacheRevised(number, true), beganMicros);
         };

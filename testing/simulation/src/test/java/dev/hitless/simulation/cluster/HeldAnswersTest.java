@@ -66,7 +66,7 @@ class HeldAnswersTest {
   private long dateAfterTheNextOwnersFlip() {
     answers.onOrder(flip(2, 3), NEXT_EPOCH);
     answers.onAdded(stamp(3), 50);
-    answers.onOvertaking(LAST_WAIT, FIRST_WAIT);
+    answers.onWaitEnded(LAST_WAIT, FIRST_WAIT);
     return answers.decidedMicros(old, LAST_WAIT);
   }
 
