@@ -141,7 +141,9 @@ rules:
         assertThat(levelOf(client)).isEqualTo(FormatLevel.LOWEST);
         commit(client, route(10, 4));
         // Without --overwrite, this needs the stored rules to be recognised as that file's.
-        Files.writeString(network, Files.readString(network).replace("5432", "5433"));
+        // The switches are still the earlier release's, and may be unable to track connections.
+        String next = Files.readString(network).replace("5432", "5433");
+        Files.writeString(network, tracks ? next : next.replace("true", "stateless"));
         eventually("apply -f " + network);
         eventually("cluster raise-level");
         commit(client, rollBack(10, 2));
