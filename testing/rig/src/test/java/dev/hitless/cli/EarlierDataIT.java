@@ -133,10 +133,13 @@ rules:
         assertThat(levelOf(client)).isEqualTo(release.level);
         eventually("cluster raise-level --to " + FormatLevel.LOWEST);
         if (crashes) {
+          // The raise gives versions from below level 6 their tags.
+          List<Message> raised = everything(client);
+          assertThat(raised).hasSameSizeAs(inFolders);
           // The log that is replayed now has records from both sides of the raise.
           current.site().supervisor().kill(current.controllers().names().toArray(String[]::new));
           startControllers(current);
-          assertThat(everything(client)).isEqualTo(inFolders);
+          assertThat(everything(client)).isEqualTo(raised);
         }
         assertThat(levelOf(client)).isEqualTo(FormatLevel.LOWEST);
         commit(client, route(10, 4));
