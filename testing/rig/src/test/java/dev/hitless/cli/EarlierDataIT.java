@@ -144,10 +144,9 @@ rules:
         assertThat(levelOf(client)).isEqualTo(FormatLevel.LOWEST);
         commit(client, route(10, 4));
         // Without --overwrite, this needs the stored rules to be recognised as that file's.
-        // The switches are still the earlier release's, and may be unable to track connections.
-        String next = Files.readString(network).replace("5432", "5433");
-        Files.writeString(network, tracks ? next : next.replace("true", "stateless"));
-        eventually("apply -f " + network);
+        Files.writeString(network, Files.readString(network).replace("5432", "5433"));
+        // The built-in switches still run their release, and before 0.3.0 they had no underlay.
+        eventually((tracks ? "apply -f " : "plan -f ") + network);
         eventually("cluster raise-level");
         commit(client, rollBack(10, 2));
         assertThat(policyOf(client, "t10").getRulesList())
