@@ -14,8 +14,17 @@
 
 **The cost.** One more walk for each pair of hosts and each router.
 
+## Any host may route
+
+Where the flows don't check sources, they are the same whether a host forwards or not. So that is now reported as `unknown` (`HiddenWays`), but only where it would change a verdict: the flows drop a packet on its direct way, and pass both legs of a detour.
+A flat network with no filter, one that filters by IP addresses, and one that checks sources get no finding. The two legs may use different hosts, since a router can have two ports.
+A walk for each source, router and target would be 8 million for 200 hosts, so the second legs are joined for each target, and the first leg leaves the Ethernet address open. That is at most three more walks for each pair, and was not timed.
+
+The same search finds a firewall that the rules would bypass: both ways work, and the third host's prefix contains the receiver. Hosts of one subnet are left out, since they ask for each other's addresses.
+A tenant gets one example of each, since a finding for each flow would bury the others.
+
+The tests are `AdoptionTest.soIsWhatGetsThereThroughARouterWithOnlyItsOwnAddress` and the two after it.
+
 ## What is left
 
-A router whose endpoint has only its own address is not tried. **The flows can't show it.** Where they don't check sources, they are the same whether a host forwards or not,
-and `move` is right for the one and wrong for the other. Nor do they show which Ethernet address a host chooses, so hosts that may talk directly are taken to do so.
-`AdoptionTest.soIsWhatGetsThereThroughARouterWithOnlyItsOwnAddress` is expected to fail.
+A host with only its own address is not taken for a firewall between hosts that may talk directly, nor for a gateway to addresses that the file doesn't name. Every flat network of three hosts would get both findings, and operators would learn to accept `unknown` unread.

@@ -30,5 +30,12 @@ Nor may a place that only the old flows name, all of whose frames they get, unle
 
 **The cost.** The undo reads the old flows. A flood is taken to use every link, whatever spanning tree the bridges run. In a large fabric that can be too much work, and the switch then stays complete.
 
-**What is left.** No dump says what `NORMAL` or the old controller will do, nor which ports there are that no flow names. To hold every switch that has such a flow would refuse the undo in most fabrics, where nothing leaks.
-`AdoptionTest.soIsWhatTheBridgeForwardsByItself` is expected to fail.
+**What no dump shows.** At first `NORMAL`, the old controller and other actions that can't be followed counted as harmless, so as not to refuse the undo in most fabrics. That took unknown for no. They now hold the switch until `--accept unknown`, unless no other tenant has an attachment (`AdoptionTest.whatTheDumpDoesNotShowMayLeak`).
+To keep such findings rare, a flow that matches a field which we don't read is followed as if it might match, and so are both of two flows with one priority. A flood round a loop of links first came out as unknown, since it ran into the limit of hops. Copies now end where they have been before.
+
+**Every port and VLAN.** The check began only at places that a flow names, and so missed `dl_vlan=11 actions=…` and a trunk that passes any tag. It now begins at every port of the bridge, with the VLAN left open, which takes two walks for a port (`AdoptionTest.framesAreFollowedFromPortsAndVlansThatNoFlowNames`).
+
+## `back` freed another tenant's place
+
+With an operator's token, `back` learns by a dry run whether a place that its tenant has left is another's. It took every refusal but a conflict for "vacant", though a drain or a quota is reported before the conflict. Now only a dry run that succeeds frees the place.
+The test is the end of `AdoptionIT.goingBackFreesAFormerEdgeUnlessAnotherTenantHasItsPlace`.

@@ -95,7 +95,7 @@ They come from earlier entries of this journal, and from models that tested 0.3.
 | A file whose dry run ends as unknown may be invalid, and its folder is applied | mended: [3-T84](../bugs/unchecked-file-in-a-folder.md) |
 | A change in JSON whose `source` is the last file counts as compiled | reproduced on real processes, and mended: [3-T87](../bugs/source-passed-for-compiled.md). Open for a new file |
 | A tenant's first file is not checked against its blocks | shown in a test, and mended: [3-T89](../bugs/first-file-around-a-block.md) |
-| An adoption ignores the old bridge's fragment mode | shown by a trace on Open vSwitch, and open as [3-T70](../bugs/adoption-misread-first-fragments.md#what-is-left) |
+| An adoption ignores the old bridge's fragment mode | shown by a trace on Open vSwitch, and open as [3-T70](../bugs/adoption-misread-first-fragments.md#fragments-that-pass-a-denied-port) |
 | A file whose dry run ends in a conflict may be invalid too, and its folder is applied | mended, [3-T34](../bugs/invalid-file-behind-a-conflict.md), and for one that is too large, [3-T73](../bugs/invalid-file-behind-a-full-table.md) |
 | A tenant whose first commit is aborted stays charged to its token | mended, [3-T37](../bugs/refused-tenant-kept-its-place.md) |
 | `plan --exit-code` gives 3 and not 8 for a change in JSON beside the file | only read: it does, since applying would be refused. The manual now says so |

@@ -56,7 +56,7 @@ public final class AdoptCommand extends OperatorCommand {
         names = "--accept",
         paramLabel = "KIND",
         split = ",",
-        description = "Go on despite such findings: different, unknown or uncarried.")
+        description = "Go on despite such findings: different, unknown, uncarried or fragments.")
     private List<Finding.Kind> kinds = new ArrayList<>();
 
     Set<Finding.Kind> and(Finding.Kind... harmless) {
@@ -191,7 +191,10 @@ public final class AdoptCommand extends OperatorCommand {
   private TenantReport compared(String tenant, OldFabric old, Set<Finding.Kind> accepted) {
     Policy policy =
         PolicyReader.whole(ClusterSession.itemsOf(session().policy(tenant, null, true)));
-    return TenantReport.judged(tenant, "can move", Comparison.of(old, policy), accepted);
+    List<Finding> findings =
+        Stream.concat(Comparison.of(old, policy).stream(), Comparison.ofIpv6(policy).stream())
+            .toList();
+    return TenantReport.judged(tenant, "can move", findings, accepted);
   }
 
   @Command(description = "Compare, and then send a tenant's unicast IPv4 to hitless.")
@@ -263,10 +266,8 @@ public final class AdoptCommand extends OperatorCommand {
           boolean undo) {
     shell.required();
     if (undo) {
-      boolean isChecked = !accepted.and().contains(Finding.Kind.DIFFERENT);
       var places =
-          new CompletedPlaces(
-              this, isChecked ? new OldFabric(session().fabric(), shell::dump) : null);
+          new CompletedPlaces(this, new OldFabric(session().fabric(), shell::dump), accepted.and());
       return tellAll(
           allSwitches(), id -> places.undoCompletion(shell, id), "steering tenant by tenant");
     }

@@ -8,33 +8,40 @@ import dev.hitless.network.adopt.Finding;
 import dev.hitless.network.adopt.LeakCheck;
 import dev.hitless.network.adopt.OldFabric;
 import dev.hitless.network.adopt.TooManyCasesException;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * All tenants' attachments. A switch that is complete steers whole ports, and knows none that has
  * been made since.
  */
 final class CompletedPlaces {
+  private static final String NOBODY = "";
+
   private final Map<SwitchId, Map<Place, Steered>> bySwitch = new ConcurrentHashMap<>();
+  private final Map<Port, Map<Integer, String>> tenantsByPort = new ConcurrentHashMap<>();
+  private final Set<String> attachedTenants = ConcurrentHashMap.newKeySet();
+  private final OldFabric old;
+  private final Set<Finding.Kind> accepted;
 
-  private final @Nullable OldFabric old;
-
-  /** The old flows are checked for leaks, unless they are null. */
-  CompletedPlaces(OperatorCommand command, @Nullable OldFabric old) {
+  /** Whoever accepts {@code different} accepts every leak, so the old flows are not read then. */
+  CompletedPlaces(OperatorCommand command, OldFabric old, Set<Finding.Kind> accepted) {
     this.old = old;
-
+    this.accepted = accepted;
     List<String> tenants = TenantNames.startingWith(command.session(), "");
     new Batches(command.err(), "tenants read", tenants.size())
         .map(tenants, tenant -> add(tenant, AdoptionStatus.policyOf(command, tenant)));
@@ -44,72 +51,91 @@ final class CompletedPlaces {
     var steered = new Steered(tenant, Stage.COMPLETED);
     for (SwitchId edge : policy.edges()) {
       Map<Place, Steered> places = bySwitch.computeIfAbsent(edge, _ -> new ConcurrentHashMap<>());
-      policy.sliceOn(edge).attachments().forEach(each -> places.put(Place.of(each), steered));
+      for (Attachment each : policy.sliceOn(edge).attachments()) {
+        places.put(Place.of(each), steered);
+        tenantsByPort
+            .computeIfAbsent(new Port(edge, each.port()), _ -> new ConcurrentHashMap<>())
+            .put(each.vlan(), tenant);
+        attachedTenants.add(tenant);
+      }
     }
     return tenant;
   }
 
-  /**
-   * A place that its tenant has left is nobody's, and may by now be another tenant's machine. So is
-   * one that only the old flows know, unless a single tenant has its port.
-   */
-  private Optional<String> leakFrom(OldFabric old, SwitchId id, Steering now) {
-    var tenants = new LinkedHashMap<Place, String>();
-    var ofPorts = new HashMap<Integer, String>();
-    now.places().keySet().forEach(place -> tenants.put(place, ""));
-    bySwitch
-        .getOrDefault(id, Map.of())
-        .forEach(
-            (place, own) -> {
-              tenants.put(place, own.tenant());
-              ofPorts.merge(
-                  place.port(), own.tenant(), (one, other) -> one.equals(other) ? one : "");
-            });
-    Set<Place> steered = Set.copyOf(tenants.keySet());
-    Optional<String> leak;
-    try {
-      LeakCheck.forEachNamedPlace(
-          old,
-          id,
-          (port, vlan) ->
-              tenants.putIfAbsent(new Place(port, vlan), ofPorts.getOrDefault(port, "")));
-      leak =
-          tenants.entrySet().stream()
-              .filter(
-                  each ->
-                      steered.contains(each.getKey())
-                          || now.mayHavePort().test(each.getKey().port()))
-              .flatMap(
-                  each ->
-                      leaksFrom(
-                          old, id, each.getKey(), steered.contains(each.getKey()), each.getValue())
-                          .stream())
-              .findFirst()
-              .map(Finding::toString);
-    } catch (SwitchShell.SwitchFailure | TooManyCasesException | InvalidPolicyException e) {
-      leak = Optional.of("the old flows can't be checked for leaks: " + e.getMessage());
+  private Optional<String> leakFrom(SwitchId id, Steering now) {
+    if (accepted.contains(Finding.Kind.DIFFERENT)) {
+      return Optional.empty();
     }
-    return leak.map(
-        why ->
-            "%s stays complete. Mend the old flows, or add --accept different. %s"
-                .formatted(id, why));
+    return leaksFrom(id, now).stream()
+        .filter(finding -> !accepted.contains(finding.kind()))
+        .min(Comparator.comparing(Finding::kind))
+        .map(
+            finding ->
+                "%s stays complete. Mend the old flows, or add --accept %s. %s"
+                    .formatted(id, finding.kind().word(), finding));
   }
 
-  private List<Finding> leaksFrom(
-      OldFabric old, SwitchId id, Place place, boolean isSteered, String tenant) {
-    return LeakCheck.of(
-        old,
-        new Port(id, place.port()),
-        place.vlan(),
-        isSteered,
-        at ->
-            bySwitch.getOrDefault(at, Map.of()).keySet().stream()
-                .map(Place::port)
-                .collect(Collectors.toSet()),
-        (to, vlan) ->
-            bySwitch.getOrDefault(to.switchId(), Map.of()).get(new Place(to.number(), vlan))
-                    instanceof Steered other
-                && !other.tenant().equals(tenant));
+  /**
+   * A place that its tenant has left is nobody's, and may by now be another tenant's machine. So is
+   * every place that is not steered, unless a single tenant has its port.
+   */
+  private List<Finding> leaksFrom(SwitchId id, Steering now) {
+    var ownersByPort = new TreeMap<Integer, Map<Integer, String>>();
+    now.ports().orElse(List.of()).forEach(port -> ownersByPort.put(port, new TreeMap<>()));
+    BiConsumer<Place, String> own =
+        (place, tenant) ->
+            ownersByPort
+                .computeIfAbsent(place.port(), _ -> new TreeMap<>())
+                .put(place.vlan(), tenant);
+    now.places().keySet().forEach(place -> own.accept(place, NOBODY));
+    placesOn(id).forEach((place, steered) -> own.accept(place, steered.tenant()));
+    ownersByPort.keySet().removeAll(old.fabric().require(id).links().keySet());
+
+    var findings = new ArrayList<Finding>();
+    if (now.ports().isEmpty()) {
+      findings.add(unchecked(id, "its hitless-steer is too old to list the ports"));
+    }
+    ownersByPort.forEach(
+        (number, owners) -> {
+          var port = new Port(id, number);
+          owners.forEach(
+              (vlan, owner) ->
+                  findings.addAll(check(id, owner, each -> each.fromSteered(port, vlan))));
+          List<String> tenants =
+              owners.values().stream().filter(each -> !each.equals(NOBODY)).distinct().toList();
+          String owner = tenants.size() == 1 ? tenants.getFirst() : NOBODY;
+          findings.addAll(check(id, owner, each -> each.fromTheRest(port, owners.keySet())));
+        });
+    return findings;
+  }
+
+  private List<Finding> check(
+      SwitchId id, String owner, Function<LeakCheck, List<Finding>> question) {
+    if (attachedTenants.stream().allMatch(owner::equals)) {
+      return List.of();
+    }
+    try {
+      return question.apply(
+          new LeakCheck(
+              old,
+              at -> placesOn(at).keySet().stream().map(Place::port).collect(Collectors.toSet()),
+              port ->
+                  Maps.filterValues(
+                          tenantsByPort.getOrDefault(port, Map.of()),
+                          tenant -> !tenant.equals(owner))
+                      .keySet()));
+    } catch (TooManyCasesException | InvalidPolicyException e) {
+      return List.of(unchecked(id, String.valueOf(e.getMessage())));
+    }
+  }
+
+  private static Finding unchecked(SwitchId id, String why) {
+    return new Finding(
+        Finding.Kind.UNKNOWN, id.value(), "the old flows can't be checked for leaks: " + why, "");
+  }
+
+  private Map<Place, Steered> placesOn(SwitchId id) {
+    return bySwitch.getOrDefault(id, Map.of());
   }
 
   /** Says what went wrong, if anything did. The switch then stays complete. */
@@ -119,9 +145,9 @@ final class CompletedPlaces {
       // Where it was undone before, tenants may have been given back since.
       Map<Place, Steered> places =
           now.isComplete()
-              ? bySwitch.getOrDefault(id, Map.of())
+              ? placesOn(id)
               : Maps.filterValues(now.places(), each -> each.stage() == Stage.COMPLETED);
-      return (now.isComplete() && old != null ? leakFrom(old, id, now) : Optional.<String>empty())
+      return (now.isComplete() ? leakFrom(id, now) : Optional.<String>empty())
           .or(() -> shell.tell(id, Steering.request(places, Stage.COMPLETED)))
           .or(() -> shell.tell(id, "complete false"));
     } catch (SwitchShell.SwitchFailure e) {

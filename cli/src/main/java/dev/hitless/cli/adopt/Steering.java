@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
-import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -19,7 +18,7 @@ import java.util.regex.Pattern;
  *
  * @param wrongFlows how many steering flows are missing, altered or left over
  * @param neighbours as of its preparation; empty if it is not prepared, or was by 0.3.0
- * @param mayHavePort true of all, if its script is of a release that doesn't say
+ * @param ports those of the old bridge; empty if its script is of a release that doesn't say
  */
 record Steering(
     boolean isPrepared,
@@ -27,11 +26,12 @@ record Steering(
     int wrongFlows,
     Map<Place, Steered> places,
     Optional<List<SwitchId>> neighbours,
-    IntPredicate mayHavePort) {
+    Optional<List<Integer>> ports) {
   private static final Pattern PLACE =
       Pattern.compile(
           "(?m)^at-(\\d{1,5})-(\\d{1,4}) ([a-z0-9-]+)\\.(moved|finished|completed|returning|moved-again)$");
   private static final Pattern NEIGHBOURS = Pattern.compile("(?m)^neighbours (\\.[a-z0-9.-]*)$");
+  private static final Pattern NUMBER = Pattern.compile("\\d{1,5}");
   private static final Pattern WRONG = Pattern.compile("(?m)^wrong (\\d{1,9})$");
 
   record Place(int port, int vlan) {
@@ -73,7 +73,13 @@ record Steering(
                         .splitToStream(line.group(1))
                         .map(SwitchId::new)
                         .toList()),
-        port -> ports.isEmpty() || ports.get().contains("." + port + "."));
+        ports.map(
+            line ->
+                NUMBER
+                    .matcher(line)
+                    .results()
+                    .map(port -> Integer.valueOf(port.group()))
+                    .toList()));
   }
 
   static String request(Map<Place, Steered> changes) {

@@ -17,6 +17,7 @@ import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.PolicyReader;
@@ -181,14 +182,7 @@ final class TenantMover {
     if (fault.isPresent()) {
       return TenantReport.failed(tenant, "hitless can't carry it yet: " + fault.get());
     }
-    List<Finding> findings =
-        changesNothing(policy)
-            ? List.of()
-            : Stream.concat(
-                    Comparison.of(old, policy).stream(),
-                    isToHitless ? Stream.empty() : lackedByOldFlows(old, policy))
-                .filter(each -> goal == Stage.FINISHED || each.kind() != Finding.Kind.UNCARRIED)
-                .toList();
+    List<Finding> findings = changesNothing(policy) ? List.of() : findingsOf(old, policy);
     TenantReport report = TenantReport.judged(tenant, "", findings, accepted);
     if (report.isDone()) {
       // A flow that can't be followed may track connections too.
@@ -212,6 +206,19 @@ final class TenantMover {
     return report;
   }
 
+  /** Only those that bear on this step. Going back gives fragments the ways that they had. */
+  private List<Finding> findingsOf(OldFabric old, Policy policy) {
+    boolean isFinishing = goal == Stage.FINISHED;
+    Stream<Finding> others =
+        isToHitless()
+            ? Comparison.ofIpv6(policy).filter(_ -> isFinishing).stream()
+            : lackedByOldFlows(old, policy);
+    return Stream.concat(Comparison.of(old, policy).stream(), others)
+        .filter(each -> isFinishing || each.kind() != Finding.Kind.UNCARRIED)
+        .filter(each -> isToHitless() || each.kind() != Finding.Kind.FRAGMENTS)
+        .toList();
+  }
+
   /** What the old flows lack for the other packets that hitless has been carrying. */
   private Stream<Finding> lackedByOldFlows(OldFabric old, Policy policy) {
     return Stream.concat(
@@ -219,7 +226,8 @@ final class TenantMover {
             ? ArpCheck.of(old, policy).stream()
             : Stream.empty(),
         stagesOf(policy).anyMatch(Stage.COMPLETED::equals)
-            ? ArpCheck.ofIpv6(old, policy).stream()
+            ? Stream.concat(
+                ArpCheck.ofIpv6(old, policy).stream(), Comparison.ofIpv6(policy).stream())
             : Stream.empty());
   }
 
@@ -262,11 +270,14 @@ final class TenantMover {
   /** Another tenant may have got a place since it was steered, and would be cut off. */
   private boolean isVacant(SwitchId at, Place place, String tenant) {
     return !attached.computeIfAbsent(at, this::attachedOn).contains(place)
-        && !isRefusedAsTaken(at, place, tenant);
+        && couldBeAttached(at, place, tenant);
   }
 
-  /** An operator's token sees no other tenants, but its dry run meets their attachments. */
-  private boolean isRefusedAsTaken(SwitchId at, Place place, String tenant) {
+  /**
+   * An operator's token sees no other tenants, but its dry run meets their attachments. A refusal
+   * for anything else, such as a drain or a quota, may hide one.
+   */
+  private boolean couldBeAttached(SwitchId at, Place place, String tenant) {
     var attaching =
         new Change.Builder().put(at, new Attachment(place.port(), place.vlan(), Attachment.NO_MAC));
     var dryRun =
@@ -276,11 +287,19 @@ final class TenantMover {
             .setPut(PolicyWriter.difference(attaching.build(false)).getPut());
     try {
       command.session().call(OperatorGrpc.getCommitMethod(), dryRun.build());
-      return false;
+      return true;
     } catch (CompletionException e) {
       CommandFailure failure =
           CommandFailure.from(e).filter(known -> known.exit() == Exit.REFUSED).orElseThrow(() -> e);
-      return failure.problem().getReason() == Problem.Reason.CONFLICT;
+      if (failure.problem().getReason() != Problem.Reason.CONFLICT) {
+        command
+            .err()
+            .println(
+                Phrases.escaped(
+                    "warning: %s stays steered, since it may be another tenant's by now. A dry run there got: %s"
+                        .formatted(new Port(at, place.port()), failure.getMessage())));
+      }
+      return false;
     }
   }
 

@@ -12,7 +12,6 @@ import dev.hitless.network.adopt.Finding;
 import dev.hitless.network.adopt.TooManyCasesException;
 import dev.hitless.policy.InvalidPolicyException;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -30,7 +29,7 @@ record TenantReport(String tenant, boolean isDone, String state, List<Finding> f
             .map(Finding::kind)
             .filter(kind -> !accepted.contains(kind))
             .distinct()
-            .map(kind -> kind.name().toLowerCase(Locale.ROOT))
+            .map(Finding.Kind::word)
             .collect(joining(","));
     return new TenantReport(
         tenant,

@@ -67,7 +67,9 @@ class ImportAgreementTest {
                 Policy.NONE.after(attached.build(true), new Version(1)));
         assertThat(imported.findings())
             .as(dump)
-            .allMatch(each -> each.kind() == Finding.Kind.UNCARRIED);
+            .allMatch(
+                each ->
+                    each.kind() == Finding.Kind.UNCARRIED || each.kind() == Finding.Kind.FRAGMENTS);
         Policy policy =
             Policy.NONE.after(
                 Validation.check(FABRIC, Policy.NONE, imported.policy()), new Version(1));

@@ -2,9 +2,11 @@ package dev.hitless.network.adopt;
 
 import dev.hitless.network.adopt.OldVerdicts.Walk;
 import dev.hitless.network.adopt.OldWalk.Branch;
+import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Policy;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 
@@ -14,12 +16,14 @@ public final class Comparison {
   private final OldVerdicts old;
   private final PolicyWalk rules;
   private final Findings findings;
+  private final HiddenWays hiddenWays;
 
   Comparison(PacketSets sets, OldVerdicts old, PolicyWalk rules, Findings findings) {
     this.sets = sets;
     this.old = old;
     this.rules = rules;
     this.findings = findings;
+    hiddenWays = new HiddenWays(sets, old, findings);
   }
 
   /**
@@ -39,6 +43,20 @@ public final class Comparison {
     return findings.all();
   }
 
+  /** IPv6 is not compared, so a tenant that has any gets one finding that says so. */
+  public static Optional<Finding> ofIpv6(Policy policy) {
+    return HostAddress.allOf(policy, IpVersion.V6).stream()
+        .findFirst()
+        .map(
+            host ->
+                new Finding(
+                    Finding.Kind.UNKNOWN,
+                    host.port().toString(),
+                    "%s is an IPv6 address, and IPv6 is not compared. Check that the rules allow what the old flows do, and no more"
+                        .formatted(host.prefix().toShortString()),
+                    ""));
+  }
+
   /** Passes over the branches that the caller has reported. */
   void judge(OldVerdicts.Sent sent, Predicate<Branch> isReported) {
     for (Walk walk : sent.toHosts().values()) {
@@ -52,6 +70,7 @@ public final class Comparison {
       compare(
           walk, branch -> branch.fate().equals(Fate.DROPPED) ? PacketSets.NONE : branch.packets());
     }
+    sent.toHosts().forEach(hiddenWays::find);
     for (Branch branch : sent.other().branches()) {
       if (!branch.fate().equals(Fate.DROPPED)) {
         findings.add(

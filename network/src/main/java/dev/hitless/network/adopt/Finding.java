@@ -16,16 +16,19 @@ public record Finding(Kind kind, String place, String message, String flow) {
     /** The dump doesn't show what becomes of some packets. */
     UNKNOWN,
     /** The flows carry broadcast, multicast or other protocols than IPv4 and ARP. */
-    UNCARRIED
+    UNCARRIED,
+    /** The flows drop a whole datagram for its ports, and pass it in fragments. No rule does. */
+    FRAGMENTS;
+
+    /** As {@code --accept} takes it. */
+    public String word() {
+      return name().toLowerCase(Locale.ROOT);
+    }
   }
 
   @Override
   public String toString() {
     return "%s: %s: %s%s"
-        .formatted(
-            kind.name().toLowerCase(Locale.ROOT),
-            place,
-            message,
-            flow.isEmpty() ? "" : "\n    " + flow);
+        .formatted(kind.word(), place, message, flow.isEmpty() ? "" : "\n    " + flow);
   }
 }

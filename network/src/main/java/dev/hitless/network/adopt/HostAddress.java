@@ -44,12 +44,29 @@ record HostAddress(Port port, Attachment attachment, Prefix prefix) {
   }
 
   static Header frameAt(Port port, int vlan) {
-    return Header.UNKNOWN
-        .arrivingAt(port.number())
-        .with(
-            HeaderField.TTL.is(USUAL_TTL),
-            HeaderField.VLAN_TCI.is(
-                vlan == Attachment.UNTAGGED ? 0 : HeaderField.VLAN_PRESENT | vlan));
+    return entering(
+        port,
+        HeaderField.VLAN_TCI.is(vlan == Attachment.UNTAGGED ? 0 : HeaderField.VLAN_PRESENT | vlan));
+  }
+
+  /** Leaves its VLAN open. */
+  static Header taggedFrameAt(Port port) {
+    long allButTheId = HeaderField.VLAN_TCI.fullMask() & ~HeaderField.VLAN_ID;
+    return entering(
+        port, new FieldBits(HeaderField.VLAN_TCI, HeaderField.VLAN_PRESENT, allButTheId));
+  }
+
+  private static Header entering(Port port, FieldBits tag) {
+    return Header.UNKNOWN.arrivingAt(port.number()).with(HeaderField.TTL.is(USUAL_TTL), tag);
+  }
+
+  /** Whether it is known to send straight to that host, and not to a router. */
+  boolean hasInItsSubnet(HostAddress other) {
+    return attachment
+        .addressing()
+        .subnet(prefix.version())
+        .filter(subnet -> subnet.prefix().contains(other.prefix))
+        .isPresent();
   }
 
   boolean sharesAttachmentWith(HostAddress other) {

@@ -47,6 +47,7 @@ final class OldVerdicts {
   private final int toHostsByAddress;
   private final int toHostsByMac;
   private final Map<Fate, OptionalInt> wanted = new HashMap<>();
+  private final Map<HostAddress, Integer> ownSources = new HashMap<>();
   private final Map<HostAddress, Integer> innerDestinations = new HashMap<>();
 
   OldVerdicts(OldFabric old, PacketSets sets, List<HostAddress> hosts) {
@@ -65,6 +66,10 @@ final class OldVerdicts {
     toHostsByAddress = anyOf(hosts.stream().map(host -> host.as(HeaderField.IP_DST)));
     // A set must leave out the bits that its walk's header fixes.
     toHostsByMac = anyOf(macs().map(Header.UNKNOWN.with(UNICAST)::unknownPartOf));
+  }
+
+  List<HostAddress> hosts() {
+    return hosts;
   }
 
   private Stream<FieldBits> macs() {
@@ -112,6 +117,20 @@ final class OldVerdicts {
                 .reduce(sets::or));
   }
 
+  /** The packets whose source is at that host's attachment, and at no other. */
+  int sourcesOnlyAt(HostAddress host) {
+    return ownSources.computeIfAbsent(
+        host,
+        _ ->
+            hosts.stream()
+                .filter(host::sharesAttachmentWith)
+                .map(
+                    each ->
+                        sets.minus(
+                            sets.of(each.as(HeaderField.IP_SRC)), inside(each, HeaderField.IP_SRC)))
+                .reduce(PacketSets.NONE, sets::or));
+  }
+
   private Walk walkTo(
       HostAddress source, HostAddress target, Header packet, int packets, List<Long> routers) {
     LongFunction<Walk> byWayOf =
@@ -154,7 +173,7 @@ final class OldVerdicts {
         .toList();
   }
 
-  private int arriving(Walk walk, HostAddress target) {
+  int arriving(Walk walk, HostAddress target) {
     return walk.branches().stream()
         .filter(branch -> target.receives(branch.fate()))
         .map(Branch::packets)

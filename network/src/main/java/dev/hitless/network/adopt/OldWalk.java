@@ -5,9 +5,11 @@ import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -25,11 +27,17 @@ final class OldWalk {
    * The packets that take one way. Of a walk's branches, the first whose flows all match a packet
    * is that packet's. Later ones have it too only where a switch has a choice.
    *
+   * @param header what the flows have made of theirs
    * @param file the dump of the switch where the way ends
    * @param decider the flow that sealed their fate; null after a miss
    */
   record Branch(
-      int packets, Fate fate, String file, @Nullable OldFlow decider, @Nullable Hit last) {
+      int packets,
+      Header header,
+      Fate fate,
+      String file,
+      @Nullable OldFlow decider,
+      @Nullable Hit last) {
     /** In the order in which they were met. */
     List<Hit> hits() {
       var hits = new ArrayList<Hit>();
@@ -92,6 +100,7 @@ final class OldWalk {
   private final PacketSets sets;
   private final List<Branch> branches = new ArrayList<>();
   private final Set<Arrival> arrivals = new HashSet<>();
+  private final Queue<Position> arrivedCopies = new ArrayDeque<>();
   private int work;
 
   /** The edge ports that count in a flood. Null if a walk ends where a flow makes copies. */
@@ -109,7 +118,10 @@ final class OldWalk {
     return new OldWalk(old, sets, null).from(entry, header, packets);
   }
 
-  /** The same, with a branch for each copy. Of a flood's, only links and those ports get one. */
+  /**
+   * The same, with a branch for each copy, and for each flow that may apply. Of a flood's copies,
+   * only links and those ports get one.
+   */
   static List<Branch> ofAllCopies(
       OldFabric old,
       PacketSets sets,
@@ -122,6 +134,9 @@ final class OldWalk {
 
   private List<Branch> from(SwitchId entry, Header header, int packets) {
     lookUp(new Position(entry, old.dumpOf(entry), header, packets), 0, null);
+    while (!arrivedCopies.isEmpty()) {
+      lookUp(arrivedCopies.remove(), 0, null);
+    }
     return branches;
   }
 
@@ -143,21 +158,24 @@ final class OldWalk {
         continue;
       }
       int taken = sets.and(matching, left);
-      if (taken != matching) {
+      if (taken != matching && edgePorts == null) {
         reportRivals(from, flow, matching, samePriority);
       }
       if (!flow.unreadField().isEmpty()) {
         // It may match none of them, so later flows get them too.
-        giveUp(
-            from.hitting(flow, matching),
-            flow,
-            "matches " + flow.unreadField() + ", which no rule does");
+        Position hit = from.hitting(flow, matching);
+        if (edgePorts == null) {
+          giveUp(hit, flow, "matches " + flow.unreadField() + ", which no rule does");
+        } else {
+          run(hit, new Todo(flow, flow.actions(), 0, then));
+        }
         continue;
       }
       samePriority.add(flow);
-      if (taken != PacketSets.NONE) {
+      int followed = edgePorts == null ? taken : matching;
+      if (followed != PacketSets.NONE) {
         left = sets.minus(left, taken);
-        run(from.hitting(flow, taken), new Todo(flow, flow.actions(), 0, then));
+        run(from.hitting(flow, followed), new Todo(flow, flow.actions(), 0, then));
       }
     }
     if (left != PacketSets.NONE) {
@@ -326,10 +344,15 @@ final class OldWalk {
         new Arrival(peer.switchId(), header, from.packets, sent.setDscp(), from.hops))) {
       var next = new Position(peer.switchId(), old.dumpOf(peer.switchId()), header, from.packets);
       next.setDscp = sent.setDscp();
-      next.hops = from.hops + 1;
-      next.steps = from.steps;
       next.last = from.last;
-      lookUp(next, 0, null);
+      if (edgePorts == null) {
+        next.hops = from.hops + 1;
+        next.steps = from.steps;
+        lookUp(next, 0, null);
+      } else {
+        // Copies count no hops, so a flood round a loop ends where it has been before.
+        arrivedCopies.add(next);
+      }
     }
   }
 
@@ -345,7 +368,8 @@ final class OldWalk {
   }
 
   private void end(Position here, Fate fate, @Nullable OldFlow decider) {
-    branches.add(new Branch(here.packets, fate, here.dump.file(), decider, here.last));
+    Header header = here.sent == null ? here.header : here.sent.header();
+    branches.add(new Branch(here.packets, header, fate, here.dump.file(), decider, here.last));
   }
 
   private void spend(int amount) {

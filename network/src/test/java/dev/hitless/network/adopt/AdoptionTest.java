@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
 import com.code_intelligence.jazzer.junit.FuzzTest;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.network.compile.Compiler;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.policy.Change;
@@ -67,24 +66,52 @@ class AdoptionTest {
         "group:2,output:2"
       })
   void oldFlowsThatTakeArpRepliesToAnotherTenantAreFoundEvenIfTheyFlood(String actions) {
-    assertThat(leaksTo(new Port(A, 2), actions)).isNotEmpty();
-    assertThat(leaksTo(new Port(A, 2), "mod_vlan_vid:11," + actions)).isEmpty();
+    assertThat(leaksTo(new Port(A, 2), actions)).anyMatch(AdoptionTest::isDifferent);
+    assertThat(leaksTo(new Port(A, 2), "mod_vlan_vid:11," + actions))
+        .noneMatch(AdoptionTest::isDifferent)
+        .hasSize(actions.contains("CONTROLLER") ? 1 : 0);
   }
 
   @Test
   void aFloodIsFollowedOverLinksThatFormALoop() {
-    assertThat(leaksTo(new Port(B, 2), "FLOOD")).isNotEmpty();
+    assertThat(leaksTo(new Port(B, 2), "FLOOD")).anyMatch(AdoptionTest::isDifferent);
     assertThat(leaksTo(new Port(B, 4), "FLOOD")).isEmpty();
   }
 
-  @Test
-  void soIsWhatTheBridgeForwardsByItself() {
-    List<Finding> learnt = leaksTo(new Port(A, 2), "NORMAL");
-
-    KnownBug.shows("3-T77", "not to be empty", () -> assertThat(learnt).isNotEmpty());
+  @ParameterizedTest
+  @ValueSource(strings = {"NORMAL", "CONTROLLER:65535", "ct(table=1)", "group:7"})
+  void whatTheDumpDoesNotShowMayLeak(String actions) {
+    assertThat(leaksTo(new Port(A, 2), actions))
+        .singleElement()
+        .asString()
+        .startsWith("unknown")
+        .contains("may reach another tenant");
   }
 
-  /** The other tenant has VLAN 10 there. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          actions=output:2                                    | 20 | true
+          actions=output:2                                    | 10 | false
+          dl_vlan=11 actions=output:2                         | 20 | false
+          dl_vlan=11 actions=mod_vlan_vid:10,output:2         | 10 | true
+          dl_vlan=11 actions=mod_vlan_vid:10,output:2         | 11 | false
+          vlan_tci=0/0x1fff actions=mod_vlan_vid:10,output:2  | 20 | true
+          arp,arp_sha=52:54:00:00:00:01 actions=output:2      | 20 | true
+          arp,arp_sha=52:54:00:00:00:01 actions=output:3      | 20 | false
+          """)
+  void framesAreFollowedFromPortsAndVlansThatNoFlowNames(String flow, int steered, boolean leaks) {
+    assertThat(leakCheck(new Port(A, 2), flow).fromTheRest(new Port(A, 7), Set.of(steered)))
+        .hasSize(leaks ? 1 : 0)
+        .allMatch(AdoptionTest::isDifferent);
+  }
+
+  private static boolean isDifferent(Finding finding) {
+    return finding.kind() == Finding.Kind.DIFFERENT;
+  }
+
   private static List<Finding> leaksTo(Port other, String actions) {
     String flows =
         """
@@ -92,14 +119,13 @@ class AdoptionTest {
         group_id=2,type=select,bucket=actions=output:3
         arp actions=%s"""
             .formatted(actions);
+    return leakCheck(other, flows).fromSteered(new Port(A, 1), 10);
+  }
+
+  /** The other tenant has VLAN 10 there. */
+  private static LeakCheck leakCheck(Port other, String flows) {
     var old = new OldFabric(FABRIC, id -> FlowDump.read(id + ".flows", flows));
-    return LeakCheck.of(
-        old,
-        new Port(A, 1),
-        10,
-        true,
-        _ -> Set.of(1, 2, 3),
-        (to, vlan) -> to.equals(other) && vlan == 10);
+    return new LeakCheck(old, _ -> Set.of(1, 2, 3), to -> to.equals(other) ? Set.of(10) : Set.of());
   }
 
   @Test
@@ -201,13 +227,53 @@ class AdoptionTest {
         in_port=3,udp,dl_dst=52:54:00:00:00:02 actions=output:49""";
     List<Finding> findings = ImportedTenant.of(old(ON_A + routed), hosts).findings();
 
-    KnownBug.shows(
-        "3-T69",
-        "the way through the router",
-        () ->
-            assertThat(findings)
-                .as("the way through the router")
-                .anyMatch(each -> each.message().matches(".*by 10.0.0.1 .* to 10.0.0.2.*a:3.*")));
+    assertThat(findings)
+        .filteredOn(each -> each.kind() == Finding.Kind.UNKNOWN)
+        .singleElement()
+        .matches(each -> each.message().matches(".*by 10.0.0.1 .* to 10.0.0.2.*a:3.*"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          10.0.0.3  |                                   | false |
+          10.0.0.3  | tcp,nw_src=10.0.0.1,tp_dst=22     | false |
+          10.0.0.3  | in_port=1,tcp,dl_dst=52:54:00:00:00:02,tp_dst=22 | false | If that host forwards it
+          10.0.0.3  | in_port=1,tcp,dl_dst=52:54:00:00:00:02,tp_dst=22 | true  |
+          0.0.0.0/0 |                                   | false | past that router and its firewall
+          """)
+  void aFlatNetworkHasAFindingOnlyIfAHostThatRoutesWouldMatter(
+      String third, @Nullable String denied, boolean checksSources, @Nullable String why) {
+    String flows =
+        (denied == null ? "" : "priority=9," + denied + " actions=drop\n")
+            + (checksSources ? "priority=8,in_port=3,ip,nw_src=10.0.0.0/31 actions=drop\n" : "");
+
+    assertThat(unknownOfThreeHosts(third, flows, ""))
+        .hasSize(why == null ? 0 : 1)
+        .allSatisfy(each -> assertThat(each.message()).contains(why));
+  }
+
+  @Test
+  void hostsOfOneSubnetBypassNoFirewall() {
+    assertThat(unknownOfThreeHosts("0.0.0.0/0", "", "subnets: {main: {prefix: 10.0.0.0/24}}"))
+        .isEmpty();
+  }
+
+  /** Below those flows, their switch forwards by the Ethernet address. */
+  private static List<Finding> unknownOfThreeHosts(String third, String flows, String subnets) {
+    var file = new StringBuilder("tenant: shop\nendpoints:\n");
+    var dump = new StringBuilder(flows);
+    for (int n = 1; n <= 3; n++) {
+      file.append(
+          "  h%1$d: {switch: a, port: %1$d, mac: '52:54:00:00:00:0%1$d', addresses: [%2$s]}\n"
+              .formatted(n, n == 3 ? third : "10.0.0." + n));
+      dump.append("priority=1,dl_dst=52:54:00:00:00:0%1$d actions=output:%1$d\n".formatted(n));
+    }
+    return ImportedTenant.of(old(dump.toString()), compiled(file + subnets)).findings().stream()
+        .filter(each -> each.kind() == Finding.Kind.UNKNOWN)
+        .toList();
   }
 
   /** In the default fragment mode, the ports of a first fragment read as 0. */
@@ -215,15 +281,24 @@ class AdoptionTest {
   void fragmentsThatPassADeniedPortAreFound() {
     String denied =
         "table=1,priority=7,udp,tp_dst=53 actions=drop\ntable=1,priority=6,udp actions=49";
-    List<Finding> findings = importOf(ON_A + denied).findings();
 
-    KnownBug.shows(
-        "3-T70",
-        "the first fragments",
-        () ->
-            assertThat(findings)
-                .as("the first fragments")
-                .anyMatch(each -> each.kind() == Finding.Kind.DIFFERENT));
+    assertThat(importOf(ON_A + denied).findings())
+        .filteredOn(each -> each.kind() != Finding.Kind.UNCARRIED)
+        .singleElement()
+        .asString()
+        .startsWith("fragments: a:5: UDP from port 1 to port 53");
+    assertThat(importOf(ON_A + denied.replace("udp", "tcp")).findings())
+        .noneMatch(each -> each.kind() == Finding.Kind.FRAGMENTS);
+    assertThat(importOf(ON_A + denied + "\ntable=1,ip,nw_frag=later actions=drop").findings())
+        .noneMatch(each -> each.kind() == Finding.Kind.FRAGMENTS);
+  }
+
+  @Test
+  void aTenantWithIpv6IsToldThatItIsNotCompared() {
+    Policy policy = compiled(ENDPOINTS.replace("[10.0.0.1]", "[10.0.0.1, \"fd00::1\"]"));
+
+    assertThat(Comparison.ofIpv6(compiled(ENDPOINTS))).isEmpty();
+    assertThat(Comparison.ofIpv6(policy).map(Finding::kind)).contains(Finding.Kind.UNKNOWN);
   }
 
   @Test

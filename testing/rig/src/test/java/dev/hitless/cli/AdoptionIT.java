@@ -155,7 +155,7 @@ class AdoptionIT {
             + hosts.stream().mapToLong(host -> count(host, "OutMsgs", "OutSegs")).sum());
 
     steeringComesBackAfterAWipeAndARestart();
-    adopt("complete", "--undo").succeeded();
+    adopt("complete", "--undo", "--accept=unknown").succeeded();
     assertThat(adopt("back", "shop").exitedWith(3)).contains("no flow matches");
     aDeletedTenantIsShownAndGoesBack();
     agents.destroyForcibly();
@@ -194,7 +194,7 @@ class AdoptionIT {
     adopt("complete").succeeded();
     apply("lab.yaml", endpoints("lab", 2) + "rules: [allow: {from: any, to: any}]");
     noUndoJoinsTwoTenantsByTheOldFlows();
-    adopt("complete", "--undo").succeeded();
+    adopt("complete", "--undo", "--accept=unknown").succeeded();
     assertThat(adopt("status").succeeded()).contains("lab: finished", "shop: finished");
     assertThat(trace("in_port=2,ipv6")).contains("bridge(\"hitless\")");
 
@@ -221,14 +221,16 @@ class AdoptionIT {
         endpoints("shop", 1).replaceAll("address: (10.0.1.(\\d))", "addresses: [$1, \"fd00::$2\"]");
     apply("shop.yaml", shop + "rules: [allow: {from: any, to: any, replies: false}]");
     assertThat(advertisementsPass()).isFalse();
-    adopt("finish", "shop", "--accept=different,uncarried").succeeded();
+    assertThat(adopt("finish", "shop", "--accept=different,uncarried").exitedWith(3))
+        .contains("IPv6 is not compared");
+    adopt("finish", "shop", "--accept=different,unknown,uncarried").succeeded();
     adopt("complete").succeeded();
     assertThat(advertisementsPass()).isTrue();
     // Ping confirms the entry at its own host, so only the other's expires.
     hosts.get(1).start("ipv6", "ping -i 0.1 fd00::1");
     awaitIpv6Neighbour(GATEWAY);
 
-    adopt("complete", "--undo").succeeded();
+    adopt("complete", "--undo", "--accept=unknown").succeeded();
     assertThat(trace("in_port=1,arp,arp_op=2,dl_dst=" + GATEWAY)).contains("bridge(\"hitless\")");
 
     assertThat(advertisementsPass()).isTrue();
@@ -260,6 +262,13 @@ class AdoptionIT {
     Finished made = hitless("token", "create", "ana", "--role=operator", "--tenant=lab", "-o=json");
     Path secret = scratch.resolve("ana.token");
     Files.writeString(secret, JsonFiles.MAPPER.readTree(made.out()).get("secret").asText());
+    hitlessWith(secret, "adopt", "back", "lab", "--accept=different,unknown", "--via=" + via)
+        .succeeded();
+
+    assertThat(adopt("status").succeeded()).contains("next: moved");
+
+    // The dry run is now refused for the drain, before it meets the other tenant's attachment.
+    hitless("fabric", "drain", "leaf-2").succeeded();
     hitlessWith(secret, "adopt", "back", "lab", "--accept=different,unknown", "--via=" + via)
         .succeeded();
 
@@ -330,9 +339,12 @@ class AdoptionIT {
 
   private void noUndoJoinsTwoTenantsByTheOldFlows() throws IOException {
     fabric.ofctl("leaf-1", "add-flow br0 priority=200,in_port=2,arp,actions=output:1");
-    assertThat(adopt("complete", "--undo").exitedWith(6))
+    assertThat(adopt("complete", "--undo", "--accept=unknown").exitedWith(6))
         .contains("leaf-1 stays complete", "from leaf-1:2", "delivered at leaf-1:1");
     assertThat(trace("in_port=2,arp,arp_op=2")).contains("bridge(\"hitless\")");
+    fabric.ofctl("leaf-1", "--strict mod-flows br0 priority=200,in_port=2,arp,actions=normal");
+    assertThat(adopt("complete", "--undo").exitedWith(6))
+        .contains("leaf-1 stays complete", "--accept unknown");
     fabric.ofctl("leaf-1", "--strict del-flows br0 priority=200,in_port=2,arp");
 
     String neverSteered = "priority=200,in_port=2,dl_vlan=77,ip";
