@@ -212,8 +212,23 @@ public final class Simulation {
         () -> engine.nowMicros() < endMicros && cluster.isStormy(),
         () -> cluster.sites().forEach(SwitchNode::startAgent));
     storm();
-    new Settling(cluster, referee, operators).awaitAfterTheStorm();
+    var settling = new Settling(cluster, referee, operators);
+    settling.awaitAfterTheStorm();
+    administrator.putWholeFabric();
+    settling.await("after every switch was put back in the fabric");
+    commitDuringHandovers();
+    settling.await("after commits had met handovers");
     cluster.controllers().forEach(ControllerNode::crash);
+  }
+
+  /** Each old agent still writes after it has given its successor a copy of the tables. */
+  private void commitDuringHandovers() {
+    for (int round = 0; round < 3; round++) {
+      cluster.sites().forEach(SwitchNode::startAgent);
+      engine.runFor(SECOND / 100);
+      referee.histories().forEach(operators::submitSmall);
+      engine.runFor(SECOND);
+    }
   }
 
   private void playWithGuards(int ending) {
