@@ -35,6 +35,7 @@ import java.io.StringWriter;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /**
  * One seed: a cluster starts, commits and faults rain on it, they stop, and all must settle. The
@@ -66,9 +67,13 @@ public final class Simulation {
   private final Operators operators;
 
   private Simulation(Engine engine, int foundingLevel) {
+    this(engine, foundingLevel, Scenario.draw(engine.dice()));
+  }
+
+  private Simulation(Engine engine, int foundingLevel, Scenario scenario) {
     this.engine = engine;
     this.foundingLevel = foundingLevel;
-    scenario = Scenario.draw(engine.dice());
+    this.scenario = scenario;
     referee = new Referee(engine, scenario);
     cluster = new Cluster(engine, scenario, referee);
     cluster.log().foundAt(foundingLevel);
@@ -115,6 +120,7 @@ public final class Simulation {
       case MACS -> new MacTrial(scripted.apply(seed)).play();
       case IPV6 -> new Ipv6Trial(scripted.apply(seed)).play();
       case UNDERLAY -> new Simulation(counted.apply(-seed), levelOfTurn(turn)).playOverUnderlay();
+      case ROUTES -> inCalm(scripted.apply(-seed)).playWithRoutes();
       case HANDOVERS -> new Simulation(counted.apply(~seed), levelOfTurn(turn)).playWithHandovers();
       case GUARDS ->
           new Simulation(scripted.apply(-seed), FormatLevel.SUPPORTED)
@@ -123,6 +129,19 @@ public final class Simulation {
           new Simulation(scripted.apply(-seed), FormatLevel.SUPPORTED).playWithUnprovenStarts();
       case QUEUE -> new QueueTrial(counted.apply(seed)).play();
     }
+  }
+
+  /**
+   * A fabric with switches in between, where commits always look for the edges that they affect.
+   */
+  private static Simulation inCalm(Engine engine) {
+    Scenario scenario =
+        Stream.generate(() -> Scenario.draw(engine.dice()))
+            .filter(each -> each.isCalm() && each.switchIds().size() >= 5)
+            .filter(each -> each.coreSettings().fewEdges() == 0)
+            .findFirst()
+            .orElseThrow();
+    return new Simulation(engine, FormatLevel.SUPPORTED, scenario);
   }
 
   private static int levelOfTurn(long turn) {
@@ -199,6 +218,18 @@ public final class Simulation {
     cluster.controllers().forEach(ControllerNode::crash);
   }
 
+  private void playWithRoutes() {
+    engine.note("routes trial", scenario::toString);
+    var settling = new Settling(cluster, referee, operators);
+    cluster.start();
+    administrator.putWholeFabric();
+    var finale =
+        new Finale(
+            cluster, referee, operators, administrator, settling, referee.restores().backUp());
+    new UnderlayTrial(cluster, referee, operators, administrator, settling).playRareSteps(finale);
+    cluster.controllers().forEach(ControllerNode::crash);
+  }
+
   /** The same storm, while agents are replaced all the time and hand their tables over. */
   private void playWithHandovers() {
     engine.note("handover trial", scenario::toString);
@@ -223,10 +254,12 @@ public final class Simulation {
 
   /** Each old agent still writes after it has given its successor a copy of the tables. */
   private void commitDuringHandovers() {
-    for (int round = 0; round < 3; round++) {
+    for (int round = 0; round < 4; round++) {
       cluster.sites().forEach(SwitchNode::startAgent);
-      engine.runFor(SECOND / 100);
-      referee.histories().forEach(operators::submitSmall);
+      for (int commit = 0; commit < 6; commit++) {
+        engine.runFor(SECOND / 10);
+        operators.submitEverywhere(referee.histories().getFirst(), 1 + commit, 10_000);
+      }
       engine.runFor(SECOND);
     }
   }

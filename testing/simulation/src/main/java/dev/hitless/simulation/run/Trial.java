@@ -13,6 +13,8 @@ enum Trial {
   MACS,
   IPV6,
   UNDERLAY(5, 1),
+  /** The rarest steps of the last one, with no storm before them and none left out. */
+  ROUTES(5, 3),
   HANDOVERS(10, 2),
   GUARDS(10, 2),
   UNPROVEN_STARTS(10, 4),

@@ -36,6 +36,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** Holds the underlay to its promises while nothing is broken that would excuse it. */
@@ -48,8 +49,23 @@ record UnderlayTrial(
   /** A link that has failed often is held back for 64 s. */
   private static final long LONGEST_HOLD_MICROS = 70 * SECOND;
 
-  /** The first commit that needs the underlay is not committed before its route works. */
   void playFirstUse() {
+    playFirstUse(() -> dice().between(0, 8) * MILLISECOND);
+  }
+
+  void playRareSteps(Finale finale) {
+    for (int race = 0; race < 5; race++) {
+      playFirstUse(() -> dice().between(0, 2_000));
+    }
+    awaitAllPaths();
+    drainLinksWhoseEndsHearFirst();
+    new CarriedVersions(finale, cluster).changeOnlyTheTarget();
+    new CarriedVersions(finale, cluster).stallUntilRoutedAround();
+    flapALink();
+  }
+
+  /** The first commit that needs the underlay is not committed before its route works. */
+  private void playFirstUse(LongSupplier headStartMicros) {
     settling.await("before the underlay's trial");
     List<SwitchId> ends = dice().shuffled(cluster.scenario().switchIds());
     SwitchId from = ends.getFirst();
@@ -68,14 +84,15 @@ record UnderlayTrial(
     require(walks().walk(from, to).isPresent(), "a rule was committed before its route worked");
     operators.submit(tenant, Amendment.replacingWith(List.of()), Stage.COLLECTED);
     settling.await("after the first use of the underlay");
-    raceForTheLastPath(tenant, new Item(from, rule), to);
+    raceForTheLastPath(tenant, new Item(from, rule), to, headStartMicros);
   }
 
   /** Of a commit and an edit that takes its only path, at most one is made. */
-  private void raceForTheLastPath(TenantHistory tenant, Item rule, SwitchId to) {
+  private void raceForTheLastPath(
+      TenantHistory tenant, Item rule, SwitchId to, LongSupplier headStartMicros) {
     Conversation commit =
         operators.submit(tenant, Amendment.putting(List.of(rule)), Stage.COMMITTED);
-    engine().runFor(dice().between(0, 8) * MILLISECOND);
+    engine().runFor(headStartMicros.getAsLong());
     administrator.unlink(to);
     engine().runUntil(() -> commit.answer().isPresent(), SECOND);
     // An edit may wait 2 s for old versions.
