@@ -1,5 +1,6 @@
 package dev.hitless.simulation.run;
 
+import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 import static dev.hitless.simulation.engine.Engine.SECOND;
 
 import dev.hitless.controller.core.event.CoreCounters;
@@ -256,8 +257,9 @@ public final class Simulation {
   private void commitDuringHandovers() {
     for (int round = 0; round < 4; round++) {
       cluster.sites().forEach(SwitchNode::startAgent);
-      for (int commit = 0; commit < 6; commit++) {
-        engine.runFor(SECOND / 10);
+      for (int commit = 0; commit < 7; commit++) {
+        // Most handovers take a few milliseconds, and some half a second.
+        engine.runFor((2 * MILLISECOND) << commit);
         operators.submitEverywhere(referee.histories().getFirst(), 1 + commit, 10_000);
       }
       engine.runFor(SECOND);
