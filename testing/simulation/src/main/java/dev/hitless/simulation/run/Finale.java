@@ -268,7 +268,12 @@ record Finale(
   /** Room that one tenant has just given up is waited for by the next, who gets it. */
   private void fillAndPassOn(SwitchNode switchNode, TenantHistory tenant) {
     Amendment filling = Operators.filling(switchNode.id(), fill(switchNode, tenant));
-    answerTo(operators.submit(tenant, Amendment.deleting(filling.put()), Stage.COMMITTED));
+    Conversation emptying =
+        operators.submit(tenant, Amendment.deleting(filling.put()), Stage.COMMITTED);
+    // Not until all has settled, when the room would be free already.
+    for (int ms = 0; ms < 10_000 && emptying.answer().isEmpty(); ms++) {
+      cluster.engine().runFor(Engine.MILLISECOND);
+    }
     TenantHistory next = cluster.engine().dice().oneOf(referee.histories());
     Answer answer = answerTo(operators.submit(next, filling, Stage.COLLECTED));
     Check.RIGHT_VERDICT.require(
