@@ -206,7 +206,16 @@ public final class InterfaceTrial {
   private void settle() {
     agent.settle();
     // An interface that another port has been bound to is no longer meant by its former one.
-    hadMoved.values().removeIf(meant::containsValue);
+    hadMoved
+        .values()
+        .removeIf(name -> meant.containsValue(name) && bridge.interfaces.containsValue(name));
+    // Of one that is missing, the agent may have seen only the name, which could be another's.
+    hadMoved.forEach(
+        (port, name) -> {
+          if (meant.containsValue(name)) {
+            mayBeForgotten.add(port);
+          }
+        });
     excused = false;
     inService.clear();
     noteService();
