@@ -70,3 +70,25 @@ None was a fault of the product. With only the simulation's classes replaced, ea
 
 The last two rows do lengthen the limit, for those cases alone and only after the storm. The earlier limit asked for what the product must not do: to cut a grace period short, or to refuse a commit before its deadline.
 A short queue must still be answered in 30 s. We did not put the fabric back before the limit begins, which would also have passed 90509476, since nothing would then show that a split fabric comes to rest.
+
+### A second reading
+
+A second model read those changes.
+
+- `DriftWatch` believed whichever survey was delivered last, also one that the agent fences or ignores, and its excuse was for good. That was looser than the judge before. Only the newest by epoch and revision counts now, which `DriftWatchTest` shows.
+- `HeldAnswers` is as strict for the fence, since no write is dated before its order came or before its tenant's last change. `DriftWatch` uses the same date, so it doesn't blame an answer for a foreign write between the flip and the wait.
+- The time to settle is longer in the two cases above, and so is not as strict there. The rule that a backlog must keep moving applies only from the 30th second on.
+
+## After the dice were separated
+
+Seeds 1 to 3,000 and 4,000 from 71000001 on had six failures. One was [a bug](read-from-old-disks.md). With only the judges' classes replaced, the other five pass on the builds on which they failed.
+
+| seed | check | the judge's mistake | the new judge, and why it is as strict |
+|---|---|---|---|
+| 476 | `FOREIGN_WRITE_MENDED` | A rebooted switch routed around a link. Saved flows put back the route over it, and the link then came into use. This is 88409601 again | That route counts as mended only when its agent afterwards reports no fault of the avoided links, the judge has seen them answer, and the stray chooses exactly the route's own ports. A missing route, or one over other ports, is judged as before |
+| 532 | `FOREIGN_WRITE_MENDED` | Saved flows put back a link's entry that says that the switch is placed. Another link then answered, which places the whole switch | Any link's answer counts, where only that link's did. The stray must still be exactly the entry of a placed switch |
+| 71001559 | `OLD_EPOCH_REJECTED` | An agent was paused just after its switch had taken a write. It began its wait for the flow cache 800 ms later, and the answer was dated by that | A wait reaches back to when the switch had its say in the event that began it. A switch with no cache has always been dated so. No answer is dated before its order came |
+| 71001784 | `FOREIGN_WRITE_MENDED` | Saved flows took a whole slice from a switch that had been turned away as not in the fabric. Its agent leaves such a switch empty on purpose | Excused only between such a refusal and the next survey, and only if no entry of that tenant is left |
+| 71001785 | `NO_COMMITTED_FLOW_REMOVED` | In `InterfaceTrial` an operator bound a port to the name of an interface that was missing. The trial took that interface to be no longer meant by its former port. The agent can't know that from a name, and keeps that port in doubt | The trial allows both outcomes there, as for 88413542, since it doesn't know whether the agent saw the interface first. That is looser in this one case. No packet may reach another interface, as before |
+
+For 476 we first asked that the link's first answer come after the route was written. It had come before: the agent had used the link, and then doubted it for 5 ms.
