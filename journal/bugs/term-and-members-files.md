@@ -25,3 +25,8 @@ a hard link to the earlier file is renamed into its place, which needs no room, 
 
 **What this doesn't cover.** A crash between Ratis's rename of an empty draft and ours leaves a folder that is refused, and must be emptied. Neither file has a checksum, so an altered byte that still parses is believed,
 until the next leader writes the list again. The same heals a list that went stale under 0.6.0, since an upgrade changes the leader.
+
+## A snapshot without its members
+
+`FaultsUnderLoadTest` found one more of this kind. If preparing for a received snapshot failed, as when the list of members couldn't be stored or the member was stopping, the failure was reported, but Ratis still put the snapshot in place.
+The next start then had a snapshot and no members, and was rightly refused. The preparation now throws, so Ratis installs nothing (`TermAndMembersFilesTest.aSnapshotIsNotInstalledWithoutItsListOfMembers`).

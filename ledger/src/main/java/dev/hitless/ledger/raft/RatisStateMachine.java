@@ -86,6 +86,10 @@ final class RatisStateMachine extends BaseStateMachine {
   @Override
   public void pause() {
     fatalErrorHandler.guard("receiving a snapshot", receiver::beforeInstalling);
+    if (fatalErrorHandler.isStopped()) {
+      // Or Ratis would go on, and leave a snapshot whose members were never stored.
+      throw new IllegalStateException("this member is stopping");
+    }
     state = LifeCycle.State.PAUSED;
   }
 

@@ -53,6 +53,28 @@ class TermAndMembersFilesTest {
   }
 
   @Test
+  void aSnapshotIsNotInstalledWithoutItsListOfMembers() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c")) {
+      cluster.tuning = Cluster.FORGETFUL;
+      Path folder = logFolderOf(cluster.startAll().node("c"));
+      cluster.crash("c");
+      cluster.node("a").commit("before");
+      Cluster.outrunTheLog(cluster.nodes());
+      cluster.emptyDisk("c");
+      cluster.isolate("c");
+      Node receiver = cluster.start("c");
+      Path obstacle = obstruct(folder.resolve("members"), "open");
+
+      cluster.heal();
+
+      assertThat(receiver.awaitFailure()).contains(MESSAGE);
+      cluster.crash("c");
+      Files.delete(obstacle);
+      assertThat(cluster.start("c").read()).contains("before");
+    }
+  }
+
+  @Test
   void aCandidateThatCannotStoreItsOwnVoteStops() throws Exception {
     try (var cluster = new Cluster(root, "a")) {
       cluster.isNew = false;
