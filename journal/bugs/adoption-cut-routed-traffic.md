@@ -18,7 +18,7 @@
 
 Where the flows don't check sources, they are the same whether a host forwards or not. So that is now reported as `unknown` (`HiddenWays`), but only where it would change a verdict: the flows drop a packet on its direct way, and pass both legs of a detour.
 A flat network with no filter, one that filters by IP addresses, and one that checks sources get no finding. The two legs may use different hosts, since a router can have two ports.
-A walk for each source, router and target would be 8 million for 200 hosts, so the second legs are joined for each target, and the first leg leaves the Ethernet address open. That is at most three more walks for each pair, and was not timed.
+A walk for each source, router and target would be 8 million for 200 hosts, so the second legs are joined for each target, and the first leg leaves the Ethernet address open. That is at most three more walks for each pair. In one run on a busy machine, importing 40 hosts with about 400 allowed ports took 15.0 s of CPU instead of 13.1 s where the flows name sources, and 0.63 s instead of 0.56 s where they name ports. Neither had a finding. With 120 hosts, the first was not done in 150 s, before or after.
 
 The same search finds a firewall that the rules would bypass: both ways work, and the third host's prefix contains the receiver. Hosts of one subnet are left out, since they ask for each other's addresses.
 A tenant gets one example of each, since a finding for each flow would bury the others.
