@@ -20,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +29,18 @@ import org.jspecify.annotations.Nullable;
 record FinalAnswers(Cluster cluster, Recorder recorder, List<Submission> submissions) {
   private static final int LOOKUPS_AT_ONCE = 128;
 
-  /** The checker reads each change from the workload's own text, not from what we made of it. */
-  void recordChanges(JsonLines commitFile) {
+  /**
+   * The checker reads each change from the workload's own text, not from what we made of it.
+   *
+   * @param expected gives what a line must come to in this cluster
+   */
+  void recordChanges(JsonLines commitFile, UnaryOperator<String> expected) {
     Iterator<Submission> inOrder = submissions.iterator();
     try (Stream<JsonLines.Line> lines = commitFile.lines()) {
       lines
-          .gather(Gatherers.mapConcurrent(Parallel.CORES, line -> Json.change(line.text())))
+          .gather(
+              Gatherers.mapConcurrent(
+                  Parallel.CORES, line -> Json.change(expected.apply(line.text()))))
           .forEachOrdered(
               change -> {
                 Submission one = inOrder.next();

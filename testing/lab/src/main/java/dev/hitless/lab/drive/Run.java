@@ -30,9 +30,12 @@ import dev.hitless.lab.report.Measurements;
 import dev.hitless.lab.report.Report;
 import dev.hitless.lab.report.RequestTiming;
 import dev.hitless.lab.report.Spread;
+import dev.hitless.lab.workload.ExpectedChanges;
 import dev.hitless.lab.workload.Fault;
 import dev.hitless.lab.workload.Traffic;
+import dev.hitless.lab.workload.Workload;
 import dev.hitless.openflow.frame.WallClock;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.api.ClusterStatus;
 import dev.hitless.wire.api.CommitStatus;
 import java.nio.file.Path;
@@ -44,6 +47,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Drives one workload through a lab that is up, and writes down all that happens. */
@@ -136,7 +140,7 @@ public final class Run {
       var span = new Span(startWallNanos, WallClock.nanos());
       Coverage coverage = observer.tap().coverage();
       noting(() -> moves = movesSince(before));
-      Witnesses witnesses = completeHistory(commits.submissions());
+      Witnesses witnesses = completeHistory(commits.submissions(), before.getLevel());
       troubles.addAll(setup.supervisor().crashes());
       return new Measurements(
           span,
@@ -245,11 +249,16 @@ public final class Run {
     }
   }
 
-  private Witnesses completeHistory(List<Submission> submissions) {
+  private Witnesses completeHistory(List<Submission> submissions, int firstLevel) {
+    Workload workload = setup.traffic().workload();
+    UnaryOperator<String> expected =
+        firstLevel == FormatLevel.SUPPORTED
+            ? new ExpectedChanges(workload)::of
+            : UnaryOperator.identity();
     var answers = new FinalAnswers(cluster, recorder, submissions);
     noting(answers::recordVersions);
     Parallel.run(
-        () -> answers.recordChanges(setup.traffic().workload().commitFile()),
+        () -> answers.recordChanges(workload.commitFile(), expected),
         () -> forgotten = answers.recordOutcomes(setup.remembered()),
         () -> noting(() -> FinalTables.record(setup.lab().switches(), recorder)));
     excuses().events(recorder::name).forEach(recorder::record);
