@@ -74,6 +74,34 @@ class GuessedConnectionsTest {
   }
 
   @Test
+  void aWideRangeCutsItToo() throws IOException {
+    apply(INWARDS.replace("}}", ", protocol: tcp, ports: 1-65535}}"), OUTWARDS);
+    pickUp();
+
+    apply(OUTWARDS);
+
+    assertThat(serverSends(ACK)).isTrue();
+    assertThat(clientSends(ACK)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{allow: {from: server, to: client, protocol: udp}}",
+        "{allow: {from: server, to: client, protocol: tcp, ports: 21000-65535}}",
+        "{deny: {from: server, to: client, protocol: tcp, ports: 20000}}, " + OUTWARDS
+      })
+  void portsTurnNoReplyThatIsNotAllowedAsARequest(String others) throws IOException {
+    clientPort = 20_000;
+    serverPort = 50_051;
+    apply(INWARDS, others);
+
+    assertThat(clientSends(SYN)).isTrue();
+    assertThat(serverSends(SYN | ACK)).isTrue();
+    assertThat(goesOn()).isTrue();
+  }
+
+  @Test
   void itsClientRevivesItIfItWasSilentUntilItsServersRuleHadGone() throws IOException {
     apply(inwardsTo(serverPort), OUTWARDS);
     serverSends(ACK);
