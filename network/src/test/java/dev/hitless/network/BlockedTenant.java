@@ -44,9 +44,16 @@ final class BlockedTenant {
   }
 
   List<String> apply(String text) {
+    return apply(text, PathLimits.lenient(Set.of(), state.policy()));
+  }
+
+  void recompile() {
+    apply(state.file(), PathLimits.strict(Set.of()));
+  }
+
+  private List<String> apply(String text, PathLimits limits) {
     var network = NetworkReader.read("net.yaml", text);
-    FileCommit commit =
-        FileCommit.of(text, network, fabric, PathLimits.lenient(Set.of(), state.policy()), state);
+    FileCommit commit = FileCommit.of(text, network, fabric, limits, state);
     Policy next = after(Validation.check(fabric, state.policy(), commit.policy()));
     state = new TenantState(next, commit.source(), next, false);
     endpoints = network.endpoints();

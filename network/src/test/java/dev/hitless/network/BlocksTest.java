@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BlocksTest {
   private static final String ALL = "0.0.0.0/0";
   private static final String ALLOW = "{allow: {from: any, to: any}}";
+  private static final String ONE_WAY = "{allow: {from: a, to: c, protocol: udp}}";
   private static final String A = "a leaf-0 1 10.0.0.1";
   private static final String A_ELSEWHERE = "a leaf-5 1 10.0.0.1";
   private static final String B = "b leaf-0 2 10.0.0.2";
@@ -210,6 +211,81 @@ class BlocksTest {
     assertThat(tenant.delivers("10.0.0.2", "10.0.0.3")).isTrue();
   }
 
+  private String blockTheCoreOfAnExplicitPath() {
+    route("explicit: true", ONE_WAY);
+    String core =
+        tenant.state.policy().switches().stream()
+            .map(SwitchId::value)
+            .filter(id -> id.startsWith("core"))
+            .findFirst()
+            .orElseThrow();
+    tenant.block(core, Match.ALL);
+    assertBlocked("10.0.0.1", "10.0.0.3");
+    return core;
+  }
+
+  private void assertBlocked(String source, String target) {
+    Packet packet = BlockedTenant.datagram(source, target, 53);
+    assertThat(tenant.wouldDeliverWithoutBlocks(packet)).as("without blocks").isTrue();
+    assertThat(tenant.delivers(packet)).isFalse();
+  }
+
+  @Test
+  void aDrainDoesNotMoveTrafficAroundABlock() {
+    String core = blockTheCoreOfAnExplicitPath();
+    tenant.fabric = Clos.draining(Set.of(core));
+
+    tenant.recompile();
+
+    assertThat(tenant.state.policy().switches()).doesNotContain(new SwitchId(core));
+    assertBlocked("10.0.0.1", "10.0.0.3");
+  }
+
+  @Test
+  void norDoesAMoveToTheUnderlay() {
+    blockTheCoreOfAnExplicitPath();
+
+    route("", ONE_WAY);
+
+    assertBlocked("10.0.0.1", "10.0.0.3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"explicit: true", "explicit: false"})
+  void norDoesAPathThatIsCutShortBeforeItsWaypoint(String paths) {
+    List<String> endpoints = List.of(A, "c agg-0 20 10.0.0.3");
+    tenant.apply(BlockedTenant.file(paths + ", through: core-0", ONE_WAY, endpoints));
+    tenant.block("core-0", Match.ALL);
+
+    tenant.apply(BlockedTenant.file(paths, ONE_WAY, endpoints));
+
+    assertBlocked("10.0.0.1", "10.0.0.3");
+  }
+
+  @Test
+  void aBlockStillCoversItsPrefixOnceAMachineHasTakenACopyAlong() {
+    apply(A, C);
+    tenant.block("leaf-0", match(-1, "10.0.0.0/31", ALL));
+    apply(A_ELSEWHERE, C);
+
+    apply(A_ELSEWHERE, C, "d leaf-7 4 10.0.0.0");
+
+    assertBlocked("10.0.0.0", "10.0.0.3");
+  }
+
+  @Test
+  void aBlockOfAnotherPortOrOneThatShieldsANeighbourSparesAMachineThatReturns() {
+    apply(A, B, C);
+    tenant.block("leaf-0", match(2, ALL, ALL));
+    tenant.block("leaf-0", match(-1, ALL, "10.0.0.2"));
+    apply(B, C);
+
+    apply(A_ELSEWHERE, B, C);
+
+    assertThat(tenant.delivers("10.0.0.1", "10.0.0.3")).isTrue();
+    assertBlocked("10.0.0.1", "10.0.0.2");
+  }
+
   @Test
   void aBlockLeavesADrainingSwitchWithItsTenant() {
     apply(A, C, D);
@@ -256,6 +332,19 @@ class BlocksTest {
     assertThat(CompiledPolicies.areOutdated(tenant.state, tenant.fabric)).isFalse();
     assertThat(tenant.delivers(icmpv6(128))).isFalse();
     assertThat(tenant.delivers(icmpv6(129))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {B, D})
+  void aBlockWhoseIpv6MachineHasMovedAwayIsNotOutdated(String other) {
+    String six = C + " 2001:db8::3";
+    apply(A + " 2001:db8::1", six, other);
+    tenant.block("leaf-0", match(1, ALL, ALL));
+
+    apply(A_ELSEWHERE + " 2001:db8::1", six, other);
+
+    assertBlocked("2001:db8::1", "2001:db8::3");
+    assertThat(CompiledPolicies.areOutdated(tenant.state, tenant.fabric)).isFalse();
   }
 
   private static Packet icmpv6(int type) {

@@ -2,6 +2,7 @@ package dev.hitless.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.network.apply.CompiledPolicies;
 import dev.hitless.network.compile.Compiler;
 import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.trace.Packet;
@@ -132,6 +133,9 @@ class RandomFilesOverBlocksTest {
         applyAFile();
         return;
       }
+      assertThat(CompiledPolicies.areOutdated(tenant.state, tenant.fabric))
+          .as("outdated after %s", story)
+          .isFalse();
       Policy once = tenant.state.policy();
       tenant.apply(file);
       assertThat(once.differenceTo(tenant.state.policy()).edits()).as("%s", story).isEmpty();

@@ -91,12 +91,13 @@ public final class Blocks {
 
   /** Whether IPv6 passes one of them, as it does one that release 0.6.0 took. */
   boolean leaveIpv6Open() {
+    // A switch whose only rules of IPv6 are blocks and their notes passes none.
+    Policy rest = rest();
     return all().stream()
         .anyMatch(
-            block -> {
-              Slice slice = policy.sliceOn(block.on());
-              return !copiesForIpv6(block, slice).allMatch(slice::contains);
-            });
+            block ->
+                !copiesForIpv6(block, rest.sliceOn(block.on()))
+                    .allMatch(policy.sliceOn(block.on())::contains));
   }
 
   /** Whether putting those entries into that slice adds a block that may need a copy for IPv6. */
