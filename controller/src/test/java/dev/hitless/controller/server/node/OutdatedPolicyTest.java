@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.hitless.controller.server.warmup.InProcessCluster;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.network.compile.Compiler;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.policy.Change;
@@ -59,6 +60,14 @@ class OutdatedPolicyTest {
 
       await().atMost(TestCluster.PATIENCE).until(() -> Files.exists(note));
       assertThat(alarms(admin)).doesNotContain("bank");
+
+      admin.commit("bank", "{'rollbackTo': 1, 'timeoutMs': 60000}").ok();
+
+      List<String> listed = admin.get("/v1/tenants?outdated=true").ok().findValuesAsText("tenant");
+      KnownBug.shows(
+          "4-P1",
+          "after the rollback",
+          () -> assertThat(listed).as("after the rollback").contains("bank"));
     }
   }
 
