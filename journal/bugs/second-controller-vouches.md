@@ -94,6 +94,9 @@ A controller that is loading its ledger vouches by the other voters' lists, and 
 A single address therefore still stands for a cluster of one, until the agent is first told of a second voter. It notes that on its disk for good.
 
 **What is left.** An agent with a single address that has never been told, because its disk is empty or it was away while the cluster grew, obeys whoever has a certificate at that address. It is in just the state of a new agent in a cluster of one.
-And a voter's revocation waits for the others only if the controller that answers has heard that voter since its own start.
+A certificate that its controller has replaced is no longer known as a voter's, so its revocation waits for a majority only.
+
+**A hole in the first fix.** The revocation waited for the other voters only if the controller that answered had heard the holder since its own start. A stolen machine is usually off, so one restart was enough for a 200 while a voter lacked it.
+A voter that has not been heard now counts as the holder. With two such voters, an agent's revocation gets that 503 too. The certificates in `acquaintances` would avoid that, but they miss a renewal.
 
 **The tests.** `StolenControllerTest` has an empty disk, two addresses, and one address after a second voter. The last two fail if the policy is made to obey one controller alone. `MembershipApiTest` has the refused removal and the voter that lacks a revocation.

@@ -139,6 +139,11 @@ final class PeerAuthorizer {
     return certificates.getOrDefault(name, Set.of()).contains(serial);
   }
 
+  /** False if that member has answered no roll call since this one started. */
+  boolean knowsCertificatesOf(String name) {
+    return certificates.containsKey(name);
+  }
+
   /**
    * Whether the process at that member's address has this certificate. One that was replaced is
    * therefore of no use, even if its revocation has been lost. A no asks the member again.

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,22 +45,29 @@ final class RevocationPoll {
         .thenApply(revoked -> revoked.map(this::withOwn));
   }
 
-  /** Leaves out the certificate's holder, and is empty if no voter holds it. */
+  /**
+   * Leaves out the certificate's holder, and is empty if no voter holds it. Where none is known to,
+   * a voter that has not been heard may be the holder.
+   */
   CompletableFuture<List<String>> votersThatMayAccept(SerialNumber serial, List<String> voters) {
     String self = memberStatusPoll.own().getName();
-    List<String> others =
-        voters.stream()
-            .filter(name -> !memberStatusPoll.peerAuthorizer.hasStated(name, serial))
-            .toList();
-    if (others.size() == voters.size()) {
+    PeerAuthorizer peerAuthorizer = memberStatusPoll.peerAuthorizer;
+    Optional<String> holder =
+        Stream.concat(
+                voters.stream().filter(name -> peerAuthorizer.hasStated(name, serial)),
+                voters.stream()
+                    .filter(
+                        name -> !name.equals(self) && !peerAuthorizer.knowsCertificatesOf(name)))
+            .findFirst();
+    if (holder.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
     return memberStatusPoll
         .askVotersForRevocations()
         .thenApplyAsync(
             answers ->
-                others.stream()
-                    .filter(name -> !name.equals(self))
+                voters.stream()
+                    .filter(name -> !name.equals(self) && !name.equals(holder.get()))
                     .filter(
                         name ->
                             !answers

@@ -41,6 +41,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipApiTest {
   @TempDir Path folder;
@@ -124,13 +126,19 @@ class MembershipApiTest {
   }
 
   /** That voter could start, hear only the thief, and vouch for it. */
-  @Test
-  void aControllersRevocationIsNotAnsweredWhileAnotherVoterLacksIt() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aControllersRevocationIsNotAnsweredWhileAnotherVoterLacksIt(boolean holderWasNeverHeard)
+      throws Exception {
     try (var cluster = new TestCluster(folder, "c1", "c2", "c3", "c4", "c5")) {
       Rest api = cluster.api(0);
       SerialNumber fourth = SerialNumber.read(cluster.certificates().resolve("c4.pem"));
       String revocation = "{'id': '%s'}".formatted(fourth);
       cluster.node(4).close();
+      if (holderWasNeverHeard) {
+        cluster.node(3).close();
+        cluster.restart(0);
+      }
 
       await()
           .atMost(TestCluster.PATIENCE)
