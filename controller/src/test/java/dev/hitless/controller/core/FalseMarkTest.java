@@ -125,6 +125,18 @@ class FalseMarkTest {
     assertThat(isHeld()).isTrue();
   }
 
+  /** As on empty disks, or on those of another cluster. The other switches have rebooted. */
+  @Test
+  void atLevel9ThreeSwitchesOfAnotherClusterHoldALedgerThatNoSwitchAgreesWith() {
+    bench = new Bench(FormatLevel.SIXTH_RELEASE, fabricOf(TWENTY), CoreSettings.DEFAULT, 0, 0, 0);
+    bench.startFrom(bench.copyLedger());
+    TWENTY.stream().skip(3).forEach(bench::connect);
+    THREE.forEach(id -> tell(Lie.CLUSTER, id));
+    bench.run(5_000);
+
+    assertThat(isHeld()).isTrue();
+  }
+
   /** The other switches have rebooted, and would be filled from the wrong ledger. */
   @Test
   void switchesOfAnotherClusterDoNotVouchForDisksThatHaveNoProof() {

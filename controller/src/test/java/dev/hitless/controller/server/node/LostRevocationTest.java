@@ -11,6 +11,7 @@ import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchIdentity;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.Receipts;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
@@ -52,9 +53,7 @@ class LostRevocationTest {
   void makeTokensAndABackup() throws Exception {
     settings = InProcessCluster.in(folder, List.of("c1")).getFirst();
     try (var cluster = new TestCluster(List.of(settings), _ -> {})) {
-      admin = cluster.api(0);
-      leaver = admin.as(cluster.issueToken("leaver", "ADMIN"));
-      stayer = admin.as(cluster.issueToken("stayer", "VIEWER"));
+      makeTokens(cluster);
       String made = admin.send("POST", "/v1/backups", "{}").ok().get("directory").asText();
       backup = Files.move(Path.of(made), folder.resolve("backup"));
     }
@@ -412,7 +411,29 @@ class LostRevocationTest {
   }
 
   @Test
-  void soItDoesThoughManyLaterRevocationsWereLostToo() throws Exception {
+  void atLevel9TokensWaitForThatAgentThoughNoHoldBegins() throws Exception {
+    Files.move(settings.dataDirectory(), folder.resolve("newest-level"));
+    try (var cluster =
+        new TestCluster(
+            List.of(settings), node -> TestCluster.foundAt(FormatLevel.SIXTH_RELEASE, node))) {
+      makeTokens(cluster);
+    }
+    loseTheRevocationsOfTheLeaverAndF1();
+    try (var node = start()) {
+      assertThat(leaver.sendOnce("GET", "/v1/tokens", "").status()).isEqualTo(503);
+
+      try (var _ = keeper(node)) {
+        leaver.get("/v1/tokens").problem(401, "UNAUTHENTICATED");
+        assertThat(admin.get(REVOKED).ok().findValuesAsText("serial"))
+            .containsExactly(SerialNumber.parse("f1").toString());
+        stayer.get("/v1/tenants").ok();
+        assertThat(admin.get("/v1/cluster").ok().has("hold")).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void oneAgentBringsThemBackThoughManyLaterRevocationsWereLostToo() throws Exception {
     loseTheRevocationsOfTheLeaverAndF1();
 
     try (var node = start()) {
@@ -469,6 +490,12 @@ class LostRevocationTest {
         awaitTheLeaversRevocation();
       }
     }
+  }
+
+  private void makeTokens(TestCluster cluster) {
+    admin = cluster.api(0);
+    leaver = admin.as(cluster.issueToken("leaver", "ADMIN"));
+    stayer = admin.as(cluster.issueToken("stayer", "VIEWER"));
   }
 
   private void awaitTheLeaversRevocation() {

@@ -6,14 +6,8 @@ import static org.awaitility.Awaitility.await;
 import dev.hitless.controller.server.service.RestoreHandler;
 import dev.hitless.controller.server.warmup.InProcessCluster;
 import dev.hitless.ledger.state.Ledger;
-import dev.hitless.policy.DigestKey;
-import dev.hitless.protocol.DigestKeys;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Mark;
-import dev.hitless.wire.ledger.Founding;
-import dev.hitless.wire.ledger.LedgerRecord;
-import dev.hitless.wire.ledger.Member;
-import dev.hitless.wire.ledger.OwnershipRecord;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,7 +30,8 @@ class RestoredLevelTest {
   private void backUpRaiseAndGoBack(int from, int to) throws Exception {
     settings = InProcessCluster.in(folder, List.of("c1")).getFirst();
     Path backup;
-    try (var cluster = new TestCluster(List.of(settings), node -> foundAt(from, node))) {
+    try (var cluster =
+        new TestCluster(List.of(settings), node -> TestCluster.foundAt(from, node))) {
       admin = cluster.api(0);
       String made = admin.send("POST", "/v1/backups", "{}").ok().get("directory").asText();
       backup = Files.move(Path.of(made), folder.resolve("backup"));
@@ -121,19 +116,6 @@ class RestoredLevelTest {
 
   private Rest.Reply raiseTo(int level) {
     return admin.send("POST", "/v1/cluster/raise-level", "{'to': " + level + "}");
-  }
-
-  private static void foundAt(int level, ControllerServer node) {
-    var map =
-        OwnershipRecord.newBuilder()
-            .setEpoch(1)
-            .setFounding(
-                Founding.newBuilder()
-                    .setClusterId(1)
-                    .setDigestKey(DigestKeys.write(new DigestKey(1, 2))))
-            .addMembers(Member.newBuilder().setName("c1").setLevel(level))
-            .addOwners("c1");
-    node.parts.log().append(LedgerRecord.newBuilder().setOwnership(map).build().toByteArray());
   }
 
   /** Returns once the switch is in quarantine for it, and its agent has gone again. */

@@ -8,10 +8,16 @@ import dev.hitless.controller.server.warmup.InProcessCluster;
 import dev.hitless.controller.server.warmup.WarmUpAgent;
 import dev.hitless.ledger.raft.FoundingState;
 import dev.hitless.ledger.raft.LogFailure;
+import dev.hitless.policy.DigestKey;
+import dev.hitless.protocol.DigestKeys;
 import dev.hitless.trust.AdminToken;
 import dev.hitless.trust.Authority;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
+import dev.hitless.wire.ledger.Founding;
+import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.ledger.Member;
+import dev.hitless.wire.ledger.OwnershipRecord;
 import io.grpc.Channel;
 import io.grpc.ClientInterceptors;
 import io.grpc.ManagedChannel;
@@ -84,6 +90,20 @@ final class TestCluster implements AutoCloseable {
   /** Returns once a member has a ledger. It leaves no line in the audit trail. */
   static void found(ControllerServer node) {
     await().atMost(PATIENCE).until(() -> node.parts.log().found() == FoundingState.LEDGER_EXISTS);
+  }
+
+  /** Has the lone controller c1 begin at that format level. It must not have joined yet. */
+  static void foundAt(int level, ControllerServer node) {
+    var map =
+        OwnershipRecord.newBuilder()
+            .setEpoch(1)
+            .setFounding(
+                Founding.newBuilder()
+                    .setClusterId(1)
+                    .setDigestKey(DigestKeys.write(new DigestKey(1, 2))))
+            .addMembers(Member.newBuilder().setName("c1").setLevel(level))
+            .addOwners("c1");
+    node.parts.log().append(LedgerRecord.newBuilder().setOwnership(map).build().toByteArray());
   }
 
   /** A loaded machine can make a stream fall silent, after which a real agent dials again too. */

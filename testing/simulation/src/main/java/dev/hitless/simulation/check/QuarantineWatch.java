@@ -5,6 +5,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.RarePath;
+import dev.hitless.wire.ledger.Hold;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Quarantine;
 import java.util.HashSet;
@@ -36,8 +37,14 @@ final class QuarantineWatch {
           () -> found.getSwitch() + " was to be quarantined because " + found.getEvidence());
       engine.reach(RarePath.SWITCH_QUARANTINED);
     }
-    boolean held = ledger.quarantines().isHeld();
-    if (held && !wasHeld && !record.hasUnprovenStart()) {
+    // The hold of an unproven start must not hide another that begins during it.
+    boolean held =
+        ledger
+            .quarantines()
+            .hold()
+            .filter(each -> each.getCause() != Hold.Cause.UNPROVEN_START)
+            .isPresent();
+    if (held && !wasHeld) {
       Check.ONE_AGENT_STOPS_NO_OTHER.require(
           ledger.quarantines().current().size() > 1,
           () -> "the cluster is held for " + ledger.quarantines().current().keySet());
