@@ -2,6 +2,7 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.TenantId;
@@ -22,12 +23,7 @@ class ReleasedLevelTest extends ThreeSwitches {
 
   @Test
   void noSwitchIsReleasedUntilTheLevelIsRaisedAgain() {
-    MemoryStore old = bench.copyLedger();
-    raiseLevel();
-    Change change = new Change.Builder().put(CORE, rule(1)).build(false);
-    bench.await(submit(Bench.commitOf(new TenantId("bank"), "lost", change, Stage.IN_FORCE)));
-    bench.level = level();
-    bench.startFrom(old);
+    loseTheRaiseAndACommit();
     List.of(WEST, CORE, EAST).forEach(bench::connect);
     bench.run(5_000);
     assertThat(bench.ledger().quarantines().current()).containsKey(CORE);
@@ -37,6 +33,28 @@ class ReleasedLevelTest extends ThreeSwitches {
 
     raiseLevel();
     assertThat(release().hasDone()).isTrue();
+  }
+
+  @Test
+  void oneSwitchThatHasSeenALostCommitHoldsTheCluster() {
+    loseTheRaiseAndACommit();
+    bench.recordUnprovenStart();
+    bench.connect(CORE);
+    bench.run(5_000);
+    assertThat(bench.ledger().quarantines().current()).containsOnlyKeys(CORE);
+
+    boolean isHeld = bench.ledger().quarantines().isHeld();
+
+    KnownBug.shows("4-L2", "held", () -> assertThat(isHeld).as("held").isTrue());
+  }
+
+  private void loseTheRaiseAndACommit() {
+    MemoryStore old = bench.copyLedger();
+    raiseLevel();
+    Change change = new Change.Builder().put(CORE, rule(1)).build(false);
+    bench.await(submit(Bench.commitOf(new TenantId("bank"), "lost", change, Stage.IN_FORCE)));
+    bench.level = level();
+    bench.startFrom(old);
   }
 
   private void raiseLevel() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.hitless.controller.server.warmup.WarmUpAgent;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.trust.Authority;
 import dev.hitless.trust.Identity;
 import dev.hitless.wire.agent.Echoed;
@@ -30,10 +31,7 @@ class SwitchStatusTest {
   void anAgentThatHasLostItsEpochIsUnreachableUntilItIsSurveyed(@TempDir Path folder)
       throws Exception {
     try (var cluster = new TestCluster(folder, "c1")) {
-      Authority.in(cluster.certificates()).issueAgents(List.of("dead"));
-      Channel channel =
-          ClientInterceptors.intercept(
-              cluster.dial(cluster.listening(0).agents(), Identity.agent("dead")), new Echoing());
+      Channel channel = dial(cluster);
       awaitReachable(cluster, channel);
 
       echo = Echoed.newBuilder().setUnsurveyed(true).build();
@@ -42,6 +40,26 @@ class SwitchStatusTest {
       echo = Echoed.newBuilder().setUnsurveyed(true).setEpoch(1_000).build();
       awaitReachable(cluster, channel);
     }
+  }
+
+  @Test
+  void norDoesItsEpochFallDuringAHold(@TempDir Path folder) throws Exception {
+    try (var cluster = new TestCluster(folder, "c1")) {
+      Channel channel = dial(cluster);
+      cluster.api(0).send("POST", "/v1/cluster/hold", "{}").ok();
+      awaitReachable(cluster, channel);
+
+      echo = Echoed.newBuilder().setUnsurveyed(true).build();
+      boolean isShown = isReachable(cluster);
+
+      KnownBug.mayShow("4-L1", "epoch 0", () -> assertThat(isShown).as("epoch 0").isFalse());
+    }
+  }
+
+  private Channel dial(TestCluster cluster) throws Exception {
+    Authority.in(cluster.certificates()).issueAgents(List.of("dead"));
+    return ClientInterceptors.intercept(
+        cluster.dial(cluster.listening(0).agents(), Identity.agent("dead")), new Echoing());
   }
 
   /** A stand-in sends no signs of life, so its stream ends now and then. */
