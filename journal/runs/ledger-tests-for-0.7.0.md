@@ -33,7 +33,19 @@ The fence doesn't suffer, since a held cluster writes nothing. `SwitchStatusTest
 
 ## The runs
 
-RUNS
+The first is the outside checker. The others had real controllers in network namespaces of their own, each with its own `/dev/shm`, and two built-in switches. Five clients committed and read at random controllers throughout, and their record was checked against promise 1 and the tenants' histories. Each was run once.
+
+| run | what it did | result |
+|---|---|---|
+| Outside checker, seed 701 | 72 faults in 150 s: kills, losses of power, old and empty disks of controllers and agents, cuts, reboots and evictions. It judged 830 commits, 2,490 reads, 602 calls with a revoked token and 90,671 probes | **Failed** with `switch-epoch-fell` (4-L1) and `alarm`. Each alarm was the hold of an unproven start after a loss of power, which that checker doesn't know. Nothing was lost or mixed. Most commits had no outcome, since faults overlapped |
+| Three controllers | Founding, a restart of all, two old disks beside a running third, a reboot with a silent switch and a confirm window, a restart in the hold, an eviction, old disks whose only witness was silent, newer disks, a forced start, a removal and a restore | Passed, with 134 commits and 461 reads |
+| One, two, and one again | A restart, a reboot, an old disk, an empty disk that was forced, an addition, one of two rebooted and then emptied, and a removal | Passed, with 339 commits and 995 reads |
+| Beside 0.6.0 | A reboot, empty disks and a forced start of mixed controllers at level 9, a token with ports, the raise, a replay, and disks from before the raise | **Failed** in the last step (4-L2). The steps before it passed |
+| Five controllers | Three old disks with the other two behind, one newer disk beside four of the wrong start, the revocation of a voter that was off, and its removal | Those steps passed. The run met its time limit, so **its record was not judged** |
+| Three controllers | A token's revocation, then old disks on all, and a restore | The token never worked again, and the hold stayed |
+
+Two steps did nothing, since the scripts gave `--timeout` to commands that lack it. One was the revocation with two of five voters down, so only `MembershipApiTest` has shown that hole and its fix.
+Not tried: Open vSwitch, failures to store a term or the members, and agents or clients that meet a thief.
 
 ## The changed tests
 
