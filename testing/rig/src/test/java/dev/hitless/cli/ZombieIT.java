@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -224,7 +225,8 @@ class ZombieIT implements Routes {
       tables.commit(List.of(FlowMod.deleteStrict(MarkEntry.of(Mark.getDefaultInstance())))).join();
     }
     wire(fromZombie, FORGETFUL).mend();
-    processes.agents().revive(ids);
+    // So that only rule 8 protects it, and not the want of a second controller's word.
+    startLike(agentOf(3), agentOf(4), UnaryOperator.identity(), "--lone-controller");
     until(
         "it waits to be admitted",
         () ->
@@ -232,11 +234,15 @@ class ZombieIT implements Routes {
                 && !lab.witnessOf(agentOf(4)).isEmpty());
   }
 
-  /** An agent with several addresses stops obeying one that no other controller vouches for. */
+  /** Without that option, an agent stops obeying a controller that no other vouches for. */
   private void letTheZombieAloneSpeakTo(String switchId, String process, String successor) {
     Pid old = lab.site.supervisor().get(process);
     List<String> all = detourFrom(switchId).orElseThrow();
-    startLike(process, successor, word -> word.replace(String.join(",", all), all.getFirst()));
+    startLike(
+        process,
+        successor,
+        word -> word.replace(String.join(",", all), all.getFirst()),
+        "--lone-controller");
     until("the old agent exits", () -> !old.isAlive());
     commit(becoming("settling", 31, List.of(switchId)));
     commit(becoming("settling", 32, List.of()));
@@ -248,8 +254,11 @@ class ZombieIT implements Routes {
     startLike(process, name, UnaryOperator.identity());
   }
 
-  private void startLike(String process, String name, UnaryOperator<String> edit) {
-    var command = lab.site.supervisor().commandOf(process).stream().map(edit);
+  private void startLike(
+      String process, String name, UnaryOperator<String> edit, String... options) {
+    var command =
+        Stream.concat(
+            lab.site.supervisor().commandOf(process).stream().map(edit), Stream.of(options));
     lab.site.supervisor().start(name, command.map(word -> word.replace(process, name)).toList());
   }
 
