@@ -61,6 +61,19 @@ public final class Policy {
     return held instanceof Attachment || entry.equals(held);
   }
 
+  /**
+   * Whether the version needs the flow that a switch reports as this entry. An attachment has a
+   * flow for each of its sources, or one for all if it names none.
+   */
+  public boolean needsFlow(Entry flow, int inVersion) {
+    if (flow instanceof Attachment ingress && at(flow, inVersion) instanceof Attachment held) {
+      return ingress.sources().isEmpty()
+          ? held.sources().isEmpty()
+          : held.sources().containsAll(ingress.sources());
+    }
+    return has(flow, inVersion);
+  }
+
   /** The entry with that one's identity. */
   @Nullable Entry at(Entry entry, int inVersion) {
     Timeline timeline = timelines.get(entry.identity());

@@ -51,7 +51,7 @@ final class CommittedRulesStay {
     gained.forEach(
         (entry, count) -> {
           boolean loaded =
-              boot == 0 && tenant.policy().has(entry, tenant.lineage().loadedVersion());
+              boot == 0 && tenant.policy().needsFlow(entry, tenant.lineage().loadedVersion());
           int before = copies.getOrDefault(new Held(entry, boot), loaded ? 1 : 0);
           int after = Math.max(0, before + count);
           copies.put(new Held(entry, boot), after);
@@ -69,7 +69,7 @@ final class CommittedRulesStay {
             : tenant.lineage().inForceBefore(nanos);
     int newest = Math.max(oldest, tenant.lineage().newestPossibleAt(latestNanos));
     if (IntStream.rangeClosed(oldest, newest)
-            .allMatch(version -> tenant.policy().has(entry, version))
+            .allMatch(version -> tenant.policy().needsFlow(entry, version))
         && !tenant.wasCorrupted(entry.switchId()::equals, nanos, latestNanos)) {
       verdict.add(
           Breach.COMMITTED_RULE_REMOVED,
