@@ -17,10 +17,11 @@ public enum Role {
   }
 
   public static Role of(String processName) {
-    return Stream.of(values())
-        .filter(role -> processName.startsWith(role.prefix))
-        .findAny()
-        .orElseThrow();
+    return Stream.of(values()).filter(role -> role.names(processName)).findAny().orElseThrow();
+  }
+
+  boolean names(String processName) {
+    return processName.startsWith(prefix);
   }
 
   public String processName(int number) {
