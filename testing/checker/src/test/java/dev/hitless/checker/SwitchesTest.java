@@ -9,13 +9,17 @@ import static dev.hitless.checker.Scene.nanos;
 import dev.hitless.checker.history.Event;
 import dev.hitless.checker.history.Event.Outage.Kind;
 import dev.hitless.checker.model.Entry;
+import dev.hitless.checker.model.Prefix;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
 class SwitchesTest {
   private static final String REMOVED = "committedRuleRemoved: committed rules stay";
   private static final String LEFTOVER = "leftoverRules: settled tables";
+  private static final Prefix FIRST_SOURCE = Prefix.parse("10.0.0.1/32");
+  private static final Prefix SECOND_SOURCE = Prefix.parse("10.0.0.2/32");
 
   private static Event bundle(long atMs, List<Entry> removed, List<Entry> added) {
     String switchId = (removed.isEmpty() ? added : removed).getFirst().switchId();
@@ -52,6 +56,36 @@ class SwitchesTest {
     var scene = new Scene().record(addition(10, NORTH)).record(removal(20, NORTH));
     scene.isClean();
     scene.record(removal(30, NORTH)).finds(REMOVED);
+  }
+
+  @Test
+  void aSourceMayGoOnceACommitHasDroppedItAlsoAfterAReboot() {
+    withTwoSources()
+        .outage(Kind.REBOOTED, "west", 0, 300, 400)
+        .record(bundle(350, List.of(), List.of(from(FIRST_SOURCE), from(SECOND_SOURCE))))
+        .commit(3, 500, 600, Scene.put("acme", from(FIRST_SOURCE)))
+        .record(removal(550, from(SECOND_SOURCE)))
+        .isClean();
+  }
+
+  @Test
+  void aSourceThatACommitAddedMustStay() {
+    withTwoSources().isClean();
+    withTwoSources().record(removal(300, from(SECOND_SOURCE))).finds(REMOVED);
+    withTwoSources()
+        .commit(3, 500, 600, Scene.put("acme", from(FIRST_SOURCE)))
+        .record(removal(550, from(FIRST_SOURCE)))
+        .finds(REMOVED);
+  }
+
+  private static Scene withTwoSources() {
+    return new Scene()
+        .commit(2, 100, 200, Scene.put("acme", from(FIRST_SOURCE, SECOND_SOURCE)))
+        .record(bundle(150, List.of(IN), List.of(from(FIRST_SOURCE), from(SECOND_SOURCE))));
+  }
+
+  private static Entry from(Prefix... sources) {
+    return IN.withSources(Set.of(sources));
   }
 
   @Test

@@ -24,8 +24,8 @@ final class JvmOptions {
   private static final String KEEP_OPTION = "--keep-history-ms=";
 
   /**
-   * With so many switches, the controllers and agents can fill the machine. The lab and the switches
-   * then go first, or the probes' ends would be heard too late for a verdict.
+   * With so many switches, the controllers and agents can fill the machine. The lab and the
+   * switches then go first, or the probes' ends would be heard too late for a verdict.
    */
   private static final int CROWDED_FROM_SWITCHES = 1_000;
 
