@@ -34,3 +34,30 @@ when every faulty switch comes back at once. The dropped probes that we read wer
 A commit beside a dark edge is in force only when that edge returns at the end of the run, which is why its answer takes minutes.
 
 At full size nearly every wide tenant has a faulty switch: only 4 to 9 of about 600 wide commits had none.
+
+## Why the lab went blind
+
+The machine is full at the end of a run, with 100 to 200 runnable threads. Linux's autogroups share the processors among sessions, and each process of a lab has its own.
+An upgrade of the agents leaves about fifty more, so the lab is one of some sixty equals. We timed each question for the time on its way to a switches' process and back,
+in a run of 140 s with the code that became 0.7.0. After the last commit the way there took up to 0.9 s, and the way back grew to 2.6 s, where we stopped the run. The lab used only 2 to 3 cores meanwhile,
+and its threads waited for each other's locks on the history. Memory was not the cause: the lab's heap was at 7% with no stall, and no switches' process had a full collection.
+
+In a lab of 1,000 switches or more, the controllers and agents now run at a lower priority than the lab and the switches. No limit and no excuse has changed.
+One full run of seed 70101 with `6bacc579` then **had a verdict, and failed**. In the half minute after the last commit, neither way took more than 39 ms.
+
+| | before | with the priorities |
+|---|---|---|
+| Wrongly refused | 849 | 861 |
+| Dropped probes | 3,793 | 1,011 of 9.7 million |
+| `outOfOrder` | 18 | 13 |
+| Commits that need no faulty switch: p50; p99, in ms | 207; 8,958 | 929; 22,262 |
+| Loading | 182 s | 222 s |
+
+**Times from before and after this change can't be compared.** The controllers and agents now get only what the switches and the lab leave, and the two runs were on different hosts.
+
+We read four of the dropped probes. All have a trace, and met a leaf that had no entries for their tenant, about 10 to 15 s after the faulty switches came back. That looks like a refill
+that took longer than the 5 s for which it is excused, on a starved machine. We did not check those leaves against the list of faults.
+
+The ten findings of `outOfOrder` that were kept are all of the check "edge order", and none is about the order of commits. We read four, of two tenants. One tenant's were at `leaf-352`, whose probe "needs version 3"
+was sent a second before that leaf was still turning away other tenants' probes. Our explanation is that an empty leaf admits nothing, which looks like a version in which the machine has left,
+and that the refill then brings the version before it. If so, these are late refills too, and no edge went back. **That is not proved**, since the history was not kept.
