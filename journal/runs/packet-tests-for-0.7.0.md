@@ -49,6 +49,10 @@ Meanwhile 392 commits went through and none was refused. All 12,290 packets that
 | The cable is put back | They arrived again after 9.3 s. That may be the dummy port's wait before it dials again, which was not traced |
 | An interface is replaced by one of the same name and number while its agent is dead | None of 198 reached it after the agent's return, a deletion and a rollback, or a recompilation. It was served once it was bound by hand |
 
+## The bugs' own reproductions
+
+Ten scripts that had shown this release's bugs in blocks, rollbacks, confirmations, tracking and ports no longer show them. The four that run on either kind of switch ran on both. The other six also ran without their triggers.
+
 ## Harder random files
 
 A variant of `RandomFilesOverBlocksTest` added one-way and tracked rules, machines on a switch of the second tier, recompilations around drains, and blocks that come and go. In 1,500 seeds no blocked packet passed.
