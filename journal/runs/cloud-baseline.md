@@ -55,7 +55,7 @@ One full run of seed 70101 with `6bacc579` then **had a verdict, and failed**. I
 
 **Times from before and after this change can't be compared.** The controllers and agents now get only what the switches and the lab leave, and the two runs were on different hosts.
 
-We read four of the dropped probes. All have a trace, and met a leaf that had no entries for their tenant, about 10 to 15 s after the faulty switches came back. That looks like a refill
+We read four of the dropped probes. All have a trace, and met a leaf that had no entries for their tenant, at about 285 to 290 s. A dozen rebooted leaves came back at 280 s. That looks like a refill
 that took longer than the 5 s for which it is excused, on a starved machine. We did not check those leaves against the list of faults.
 
 The ten findings of `outOfOrder` that were kept are all of the check "edge order", and none is about the order of commits. We read four, of two tenants. One tenant's were at `leaf-352`, whose probe "needs version 3"
