@@ -15,5 +15,20 @@ Where the underlay is in use, the drain rightly names that leaf, but took the fi
 
 **The tests** are `FileCommitTest.noNewTenantHasTheUnderlayCrossWhatDrains` and the two after it.
 
-**What is left.** So a tenant that exists may grow there. And a `towards` rule that comes from no file is taken whatever drains. A refusal of those was not tried: it takes a search of the fabric in each commit's validation, and the simulation's trials of the underlay commit across drains on purpose.
-`DrainViewTest.whatDrainsTakesNoNewTenantByATowardsRule` is expected to fail.
+**What was left.** So a tenant that exists may grow there. And a `towards` rule that comes from no file is taken whatever drains. A refusal of those was not tried: it takes a search of the fabric in each commit's validation, and the simulation's trials of the underlay commit across drains on purpose.
+
+## Every `towards` rule is checked
+
+**The fix.** `Validation` refuses a `towards` rule between two switches that only draining ways join, unless the tenant was already in the pieces of the fabric at both ends. Files and plain changes pass the same check.
+The feared search in each commit is not needed: `UndrainedPieces` is worked out once for each fabric, and a rule's target then costs two look-ups. It decides only whether a record is proposed, so it needs no format level.
+
+**Moving off, or growing in.** The two differ only in which side the new end is on. An end in the largest piece is always allowed, and an end in any other piece needs the tenant to be there already. If two pieces tie for the largest, neither counts.
+
+**Turned down,** by reasoning. Refusing every new crossing would break the manual's promise that hosts can move off one by one. Never calling a last way safe would make `drain --wait` hang on the last spine of an empty fabric.
+
+**Where it meets other features.** An automatic rollback is examined against the fabric with nothing draining, so it is not affected. A rollback by hand is refused if it returns to such a place, as it is on explicit paths. A way that is only down counts as a way.
+
+**The tests** are `DrainingWaysTest`, `FileCommitTest.norDoesANewEndpointOfOneThatExists` and `DrainViewTest.whatDrainsTakesNoNewTenantByATowardsRule`.
+
+**What is left.** A tenant that is already behind the way may begin to cross it. By the code, the drain names that tenant's leaf wherever the underlay has routes over the way, so it is called safe only while there are none.
+`DrainViewTest.norOneThatIsBehindItAndHasNotCrossedIt` is expected to fail.

@@ -396,6 +396,16 @@ class FileCommitTest {
   }
 
   @Test
+  void norDoesANewEndpointOfOneThatExists() {
+    String text = FILE.replace("explicit: true", "explicit: false");
+    applyToTheUnderlay(text);
+    fabric = Clos.draining(Set.of("leaf-5:49", "leaf-5:50"));
+
+    assertThatThrownBy(() -> applyToTheUnderlay(adding("leaf-5", "10.0.0.4", text)))
+        .hasMessageContainingAll("every such way is draining", "another switch than leaf-5");
+  }
+
+  @Test
   void oneThatIsWhollyBehindItMayMoveItsHostsOffOneByOne() {
     String text = FILE.replace("explicit: true", "explicit: false");
     applyToTheUnderlay(text.replace("leaf-9, port: 1", "leaf-0, port: 3"));

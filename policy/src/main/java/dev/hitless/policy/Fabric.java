@@ -42,6 +42,9 @@ public final class Fabric {
   /** For each switch, the first that links lead to from there. Absent until it is asked for. */
   private volatile @Nullable Map<SwitchId, SwitchId> pieces;
 
+  /** Absent until it is asked for. */
+  private volatile @Nullable UndrainedPieces undrainedPieces;
+
   private Fabric(Map<SwitchId, Switch> switches, SwitchLabels labels) {
     this.labels = labels;
     this.switches = switches;
@@ -84,6 +87,15 @@ public final class Fabric {
       pieces = known;
     }
     return Objects.equals(known.get(one), known.get(other));
+  }
+
+  UndrainedPieces undrainedPieces() {
+    UndrainedPieces known = undrainedPieces;
+    if (known == null) {
+      known = new UndrainedPieces(this);
+      undrainedPieces = known;
+    }
+    return known;
   }
 
   /** Empty until the fabric has an underlay. */

@@ -63,6 +63,21 @@ class DrainViewTest extends TwoSpines {
     Answer answer =
         bench.await(submit(Bench.commitOf(new TenantId("bank"), "new", change, Stage.COMMITTED)));
 
+    assertThat(answer.getRefused().getMessage()).contains("every such way is draining");
+  }
+
+  @Test
+  void norOneThatIsBehindItAndHasNotCrossedIt() {
+    var bank = new TenantId("bank");
+    Change apart =
+        new Change.Builder().put(WEST, towards(CORE)).put(EAST, towards(CORE)).build(false);
+    assertCommitted(bench.await(submit(Bench.commitOf(bank, "apart", apart, Stage.COMMITTED))));
+    putFabric(
+        linked().put(CORE, 100, true, DatapathId.NONE).put(SPINE, 100, true, DatapathId.NONE));
+    Change joined = new Change.Builder().put(WEST, towards(EAST)).build(false);
+
+    Answer answer = bench.await(submit(Bench.commitOf(bank, "joined", joined, Stage.COMMITTED)));
+
     KnownBug.shows("3-T99", "taken", () -> assertThat(answer.hasCommitted()).as("taken").isFalse());
   }
 
