@@ -23,6 +23,8 @@ The sources are `ledger.md`, `security.md`, `fault-model.md` and the changelog.
 In those seconds 200 answers lacked an acknowledged commit, and two commits were answered `COMMITTED` that were gone once the newer disks were back. Copies that are made just before an upgrade are likely old disks.
 It is not fixed. A controller could propose a hold, which 0.6.0 can replay, as soon as one sealed mark names a level that the ledger lacks. That would leave the time before the first such switch is heard, and to close it this release would have to wait at level 9 too, without a record. `ReleasedLevelTest` has the test that is expected to fail.
 
+The first half was built afterwards (`QuarantineRecorder.showsLostRaise`), and tried only in that class, not on real processes. The wait for silent switches is still open.
+
 **A switch's `epoch` falls during a hold (4-L1).** The outside checker reported `switch-epoch-fell` six times, each in the hold after a loss of power, and for an agent whose disk was old or empty. Outside a hold such an agent counts as unreachable until its survey (U6).
 0.6.0 showed it as it is during a hold too, but had no hold after a plain reboot. It is not fixed. Nothing tells such an agent from one that has only restarted, so the same rule would call every switch unreachable after a loss of power, just when an operator must see which are missing.
 The fence doesn't suffer, since a held cluster writes nothing. `SwitchStatusTest` has the test that is expected to fail.

@@ -43,6 +43,15 @@ class ReleasedLevelTest extends ThreeSwitches {
     bench.run(5_000);
     assertThat(bench.ledger().quarantines().current()).containsOnlyKeys(CORE);
 
+    assertThat(bench.ledger().quarantines().isHeld()).isTrue();
+  }
+
+  @Test
+  void aSilentSwitchThatMayHaveSeenOneHoldsItToo() {
+    loseTheRaiseAndACommit();
+    bench.recordUnprovenStart();
+    bench.run(5_000);
+
     boolean isHeld = bench.ledger().quarantines().isHeld();
 
     KnownBug.shows("4-L2", "held", () -> assertThat(isHeld).as("held").isTrue());

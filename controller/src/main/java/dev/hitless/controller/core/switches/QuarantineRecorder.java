@@ -1,7 +1,6 @@
 package dev.hitless.controller.core.switches;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
-import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Quarantines;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.Feature;
@@ -110,7 +109,17 @@ public final class QuarantineRecorder {
   }
 
   private boolean wouldHold() {
-    return quarantines().wouldHold(unrecorded.values(), agreeingCount(), replica.ledger().fabric());
+    return showsLostRaise()
+        || quarantines().wouldHold(unrecorded.values(), agreeingCount(), replica.ledger().fabric());
+  }
+
+  /**
+   * Disks from before a raise of the level have lost the rule by which one sealed mark is enough
+   * for a hold. The ledger can't apply that rule at their level, so the hold is proposed.
+   */
+  private boolean showsLostRaise() {
+    return unrecorded.values().stream()
+        .anyMatch(found -> replica.ledger().lostLevelOf(found.getMark()).isPresent());
   }
 
   /**
@@ -161,14 +170,15 @@ public final class QuarantineRecorder {
         && (agentsHaveGathered
             || held
             || !unrecorded.values().stream().allMatch(Quarantine::getUnsealed))) {
-      Ledger ledger = replica.ledger();
-      var record =
-          AdminRecord.newBuilder()
-              .setReadRevision(ledger.adminRevision())
-              .setQuarantine(
-                  QuarantineSwitches.newBuilder()
-                      .addAllSwitches(unrecorded.values())
-                      .setAgreeing(agreeingCount()));
+      var record = AdminRecord.newBuilder().setReadRevision(replica.ledger().adminRevision());
+      if (!quarantines().isHeld() && showsLostRaise()) {
+        record.setHold(Hold.Cause.SWITCHES_AHEAD);
+      } else {
+        record.setQuarantine(
+            QuarantineSwitches.newBuilder()
+                .addAllSwitches(unrecorded.values())
+                .setAgreeing(agreeingCount()));
+      }
       proposal = replica.propose(LedgerRecord.newBuilder().setAdmin(record), _ -> proposal = null);
     }
   }
