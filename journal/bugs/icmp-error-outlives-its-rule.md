@@ -30,6 +30,15 @@ For the built-in switch of 0.6.0 we weighed three ways:
 
 **The tests** are in `IcmpErrorsTest`, on Open vSwitch.
 
+## The first form emptied the flow cache
+
+**Found by** `audit.kernel`: the neighbour's datagrams were reordered in every step with commits, 17 of them where 0.6.0 had none in a run beside it. Our first guess was the agent's new poll of connection counts, but a run without it failed alike.
+
+**The cause.** The rules matched Open vSwitch's `ct_nw_proto`. It lies in the first stage of a lookup, beside the metadata, so it became part of the mask of every tenant's packets. The datapath keeps no such mask for an untracked packet,
+so each revalidation found the cached flow too wide, and deleted it. On a bare bridge, one cached flow outlived an unrelated write beside an entry with `ct_state` or `ct_tp_dst`, and did not beside one with `ct_nw_proto`.
+
+**The fix.** One fixture copies a related packet's protocol and port to registers (`TrackerFixtures.ADMITTING_AN_ERROR`), and rules match those. A first attempt copied only the protocol, but Open vSwitch then leaves `ct_tp_dst` out when it lists its entries. A second used `move`, which in user space does nothing for a packet that is only `related`, so the copy goes by the stack. Dropping the protocol from the rules would have let errors pass by any rule with the same port.
+
 ## What is left
 
 The rule looks at the error's own addresses, and not at the connection's. Any router behind a gateway may send an error, so a rule that names a prefix takes errors from every source. While one such rule allows a protocol and port, errors pass about the machine's connections with that protocol and port to other addresses. `aRuleForAnotherAddressBehindTheGatewayLetsNoErrorPass` is expected to fail. The cure is to find the groups by the connection's addresses, which doubles the entries for groups, and needs prefixes in a wide condition.

@@ -110,6 +110,9 @@ final class EntryForms {
       boolean isOpenVswitch = isInUserSpace || fromLink == Turning.AFTER_LOOKUP;
       flows.addAll(
           guesses ? TrackerFixtures.guessing() : TrackerFixtures.refusingToGuess(isOpenVswitch));
+      if (isOpenVswitch && !guesses) {
+        flows.add(TrackerFixtures.ADMITTING_AN_ERROR);
+      }
       return ipv6.withTwins(flows);
     }
     return zones.anyInUse() ? ipv6.withTwins(TrackerFixtures.earlier(ignoresSctpPorts)) : List.of();

@@ -55,9 +55,14 @@ public enum Field {
   CT_STATE(5, 32, 8, 105, Layer.ANY),
   /** Likewise, the low bits of the connection's mark. */
   CT_MARK(5, 44, 4, 107, Layer.ANY),
-  /** Likewise, the protocol of the connection, and the port to which it was opened. */
-  CT_PROTO(18, 16, 8, 119, Layer.ANY),
-  CT_DST_PORT(18, 0, 16, 125, Layer.ANY),
+  /**
+   * The protocol of the connection that an ICMP error is about, and the port to which it was
+   * opened. They are in registers, where {@link FlowAction.NoteConnection} puts them. One entry
+   * that matched Open vSwitch's own fields would have every untracked flow evicted at each change
+   * of the tables.
+   */
+  CT_PROTO(18, 16, 8, 13, Layer.ANY),
+  CT_DST_PORT(18, 0, 16, 14, Layer.ANY),
   /**
    * On the wire, each of these halves is one field with the half after it. IPv6's rows come last.
    */
@@ -157,7 +162,7 @@ public enum Field {
   /** The size of a value on the wire. */
   public int bytes() {
     return switch (this) {
-      case IN_PORT, REG11, REG12, CT_STATE, CT_MARK -> Integer.BYTES;
+      case IN_PORT, REG11, REG12, CT_STATE, CT_MARK, CT_PROTO, CT_DST_PORT -> Integer.BYTES;
       case ARP_OP -> Short.BYTES;
       case IPV6_SRC, IPV6_DST, ND_TARGET -> 2 * Long.BYTES;
       default -> Math.ceilDiv(width, Byte.SIZE);

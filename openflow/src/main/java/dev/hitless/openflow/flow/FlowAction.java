@@ -364,6 +364,17 @@ public sealed interface FlowAction {
     }
   }
 
+  /**
+   * Fills {@link Field#CT_PROTO} and {@link Field#CT_DST_PORT} on Open vSwitch. The built-in
+   * switch's tracker does that itself.
+   */
+  record NoteConnection() implements FlowAction {
+    @Override
+    public String toString() {
+      return "push:ct_nw_proto,pop:reg13[0..7],push:ct_tp_dst,pop:reg14[0..15]";
+    }
+  }
+
   /** As {@link SetInPort}, with the last two bytes of the Ethernet source. */
   record SetInPortFromSource() implements FlowAction {
     @Override

@@ -154,6 +154,10 @@ final class ActionCodec {
       case FlowAction.CommitCopy commit -> HostActionCodec.write(out, commit);
       case FlowAction.StackDestination stack -> HostActionCodec.write(out, stack);
       case FlowAction.ClearState _ -> HostActionCodec.writeClearState(out);
+      case FlowAction.NoteConnection _ -> {
+        HostActionCodec.writeConnectionNote(out);
+        return;
+      }
       case FlowAction.SetInPortFromSource _ -> HostActionCodec.writeInPortFromSource(out);
       case FlowAction.CommitConnection commit -> {
         HostActionCodec.write(out, commit);

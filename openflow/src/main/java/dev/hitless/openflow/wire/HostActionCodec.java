@@ -32,6 +32,10 @@ final class HostActionCodec {
   private static final int NXM_IN_PORT = 2;
   private static final int NXM_CT_ZONE = 1 << 16 | 106 << 9 | 2;
   private static final int NXM_REG12 = 1 << 16 | 12 << 9 | 4;
+  private static final int NXM_REG13 = 1 << 16 | 13 << 9 | 4;
+  private static final int NXM_REG14 = 1 << 16 | 14 << 9 | 4;
+  private static final int NXM_CT_NW_PROTO = 1 << 16 | 119 << 9 | 1;
+  private static final int NXM_CT_TP_DST = 1 << 16 | 125 << 9 | 2;
   private static final int NXM_ETH_DST = 1 << 9 | 6;
   private static final int NXM_ETH_SRC = 2 << 9 | 6;
   private static final int NXM_VLAN_TCI = 4 << 9 | 2;
@@ -196,6 +200,14 @@ final class HostActionCodec {
         () -> out.writeShort(Short.SIZE).writeInt(0).writeInt(NXM_ETH_SRC).writeInt(NXM_IN_PORT));
   }
 
+  /** In user space, a move would do nothing for an error from the side that opened. */
+  static void writeConnectionNote(ByteBuf out) {
+    stack(out, PUSH, NXM_CT_NW_PROTO);
+    stack(out, POP, NXM_REG13, 0, Byte.SIZE);
+    stack(out, PUSH, NXM_CT_TP_DST);
+    stack(out, POP, NXM_REG14, 0, Short.SIZE);
+  }
+
   /** Takes one of these actions off the buffer. Null, with nothing taken, if none comes next. */
   static @Nullable FlowAction read(ByteBuf in) {
     int at = in.readerIndex();
@@ -234,6 +246,7 @@ final class HostActionCodec {
       case PUSH ->
           switch (run.getInt(STACKED_FIELD_AT)) {
             case NXM_ETH_DST -> new FlowAction.StackDestination(true);
+            case NXM_CT_NW_PROTO -> new FlowAction.NoteConnection();
             case NXM_VLAN_TCI ->
                 run.readableBytes() > VISITED_TABLE_AT
                     ? new FlowAction.VisitUntagged(run.getUnsignedByte(VISITED_TABLE_AT))

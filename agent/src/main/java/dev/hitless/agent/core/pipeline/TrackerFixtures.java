@@ -63,6 +63,15 @@ public final class TrackerFixtures {
           new FlowAction.StackDestination(true),
           new Resubmit(PipelineLayout.ATTACHMENTS));
 
+  /** For Open vSwitch from level 10 on, whose rules may ask what an ICMP error is about. */
+  public static final Flow ADMITTING_AN_ERROR =
+      entry(
+          ENTERING + 1,
+          inState(ADMITTING_AGAIN.match(), CT_RELATED, 0),
+          Stream.concat(
+                  Stream.of(new FlowAction.NoteConnection()), ADMITTING_AGAIN.actions().stream())
+              .toArray(FlowAction[]::new));
+
   private static final FlowMatch SENT_ON =
       IP.with(TrackerFlags.FIELD, ENTERED, LOOKED_UP | ENTERED);
 

@@ -125,7 +125,7 @@ public final class Pipeline {
           inPort = port;
           packet.set(Field.IN_PORT, port);
         }
-        case FlowAction.Meter _, FlowAction.Note _ -> {}
+        case FlowAction.Meter _, FlowAction.Note _, FlowAction.NoteConnection _ -> {}
         case FlowAction.LearnOutput _ -> throw new IllegalStateException("no table takes it");
         case FlowAction.SetInPortFromSource _ -> {
           inPort = (int) (packet.headers().get(Field.ETH_SRC) & Field.IN_PORT.fullMask());

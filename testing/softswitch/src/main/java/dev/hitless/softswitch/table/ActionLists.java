@@ -48,6 +48,7 @@ final class ActionLists {
   private static final int SAMPLE_CONNECTION = -22;
   private static final int COMMIT_COPY = -12;
   private static final int STACK_DESTINATION = -13;
+  private static final int NOTE_CONNECTION = -23;
 
   // These two are followed by words as a note is.
   private static final int LOAD = -20;
@@ -86,6 +87,7 @@ final class ActionLists {
                 prepend(COMMIT_COPY, turning.ordinal() * 2L + (marks ? 1 : 0), list);
             case FlowAction.StackDestination(boolean pushes) ->
                 prepend(STACK_DESTINATION, pushes ? 1 : 0, list);
+            case FlowAction.NoteConnection _ -> prepend(NOTE_CONNECTION, 0, list);
             case FlowAction.ClearState _ -> prepend(CLEAR_STATE, 0, list);
             case FlowAction.SetInPortFromSource _ -> prepend(SET_IN_PORT_FROM_SOURCE, 0, list);
             case FlowAction.ResubmitCopy(int reg2, int table) ->
@@ -177,6 +179,7 @@ final class ActionLists {
       case REOPEN_CONNECTION -> new FlowAction.ReopenConnection();
       case COMMIT_COPY -> new FlowAction.CommitCopy(TURNINGS[(int) operand / 2], operand % 2 == 1);
       case STACK_DESTINATION -> new FlowAction.StackDestination(operand == 1);
+      case NOTE_CONNECTION -> new FlowAction.NoteConnection();
       case CLEAR_STATE -> new FlowAction.ClearState();
       case SET_IN_PORT_FROM_SOURCE -> new FlowAction.SetInPortFromSource();
       case RESUBMIT_COPY ->

@@ -75,6 +75,7 @@ public final class Validation {
             OpenFlowError.BAD_ACTION.unless(last && FlowTables.exists(next));
         case FlowAction.SetInPortFromSource _,
             FlowAction.ClearState _,
+            FlowAction.NoteConnection _,
             FlowAction.StackDestination _,
             FlowAction.ToController _ -> {}
         case FlowAction.CommitConnection _,
