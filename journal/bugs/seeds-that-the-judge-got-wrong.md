@@ -92,3 +92,8 @@ Seeds 1 to 3,000 and 4,000 from 71000001 on had six failures. One was [a bug](re
 | 71001785 | `NO_COMMITTED_FLOW_REMOVED` | In `InterfaceTrial` an operator bound a port to the name of an interface that was missing. The trial took that interface to be no longer meant by its former port. The agent can't know that from a name, and keeps that port in doubt | The trial allows both outcomes there, as for 88413542, since it doesn't know whether the agent saw the interface first. That is looser in this one case. No packet may reach another interface, as before |
 
 For 476 we first asked that the link's first answer come after the route was written. It had come before: the agent had used the link, and then doubted it for 5 ms.
+
+## Seed 504 of 0.7.0
+
+`QuarantineWatch` had just been tightened, so that the hold of an unproven start hides no other hold. It then failed a seed in which one agent showed a sealed epoch that the ledger lacked, during such a start.
+That is the very case in which one switch must keep the hold on. The judge now allows that, and still fails a hold for one switch without a seal, or outside an unproven start.

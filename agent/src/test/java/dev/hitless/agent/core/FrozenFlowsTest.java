@@ -38,7 +38,12 @@ class FrozenFlowsTest {
   private final CRC32 checksum = new CRC32();
 
   @ParameterizedTest
-  @CsvSource({"9, ADVERTISING, 2730451338", "9, SOLICITING, 931448728"})
+  @CsvSource({
+    "9, ADVERTISING, 2730451338",
+    "9, SOLICITING, 931448728",
+    "10, ADVERTISING, 1",
+    "10, SOLICITING, 2"
+  })
   void aReleasedLevelKeepsItsFlowEntries(int level, Ipv6Fixtures ipv6, long expected)
       throws IOException {
     agent.tell(new Event.CarriesIpv6(ipv6));

@@ -45,8 +45,13 @@ final class QuarantineWatch {
             .filter(each -> each.getCause() != Hold.Cause.UNPROVEN_START)
             .isPresent();
     if (held && !wasHeld) {
+      // One seal that the ledger lacks must keep the hold of an unproven start on.
+      boolean refutesStart =
+          ledger.quarantines().isUnproven()
+              && ledger.quarantines().current().values().stream()
+                  .anyMatch(each -> !each.getUnsealed());
       Check.ONE_AGENT_STOPS_NO_OTHER.require(
-          ledger.quarantines().current().size() > 1,
+          refutesStart || ledger.quarantines().current().size() > 1,
           () -> "the cluster is held for " + ledger.quarantines().current().keySet());
       engine.reach(RarePath.HELD_BY_A_FALSE_ALARM);
     }
