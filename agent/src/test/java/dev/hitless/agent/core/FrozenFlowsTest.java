@@ -41,8 +41,8 @@ class FrozenFlowsTest {
   @CsvSource({
     "9, ADVERTISING, 2730451338",
     "9, SOLICITING, 931448728",
-    "10, ADVERTISING, 1",
-    "10, SOLICITING, 2"
+    "10, ADVERTISING, 2274435864",
+    "10, SOLICITING, 2021729356"
   })
   void aReleasedLevelKeepsItsFlowEntries(int level, Ipv6Fixtures ipv6, long expected)
       throws IOException {
