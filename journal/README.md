@@ -14,11 +14,13 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [When an old version may go: a grace period, or barriers](decisions/draining.md)
 - [A failed commit leaves nothing in the way](decisions/failed-commits.md)
 - [Handover that is fenced by an epoch, and reconciles](decisions/fenced-handover.md)
+- [Five known issues move to the fault model](decisions/five-bugs-without-a-fix.md)
 - [Who raises the format level](decisions/format-levels.md)
 - [A new owner counts the grace period from the flip](decisions/grace-across-owners.md)
 - [What a new owner says is in force](decisions/in-force-after-a-takeover.md)
 - [Digests have a key](decisions/keyed-digests.md)
 - [The ledger counts rules by their target, and refuses to take a last path](decisions/last-path.md)
+- [A release runs at the last release's format level, and at its own](decisions/lowest-format-level.md)
 - [Hung switches, and cuts that leave another path](decisions/partial-cuts.md)
 - [A restore skips ahead, and is a versioned change](decisions/restore.md)
 - [The rollout reads as the protocol](decisions/rollout-as-steps.md)
@@ -41,6 +43,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A follower committed a deposed leader's first entry](decisions/first-entry-committed.md)
 - [A data folder names its cluster](decisions/folder-labels.md)
 - [Format level 6: named features, a seal that shows the level, and no commits at level 4](decisions/format-level-6.md)
+- [A cluster is founded only by `hitless cluster init`](decisions/founding.md)
 - [A tenant's history is bounded in bytes](decisions/history-in-bytes.md)
 - [How a ledger learns that it has gone back in time](decisions/ledger-marks.md)
 - [The log's appends travel on lasting streams](decisions/log-on-streams.md)
@@ -55,6 +58,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A start reads sums, and no policy](decisions/sums-in-the-store.md)
 - [Five controllers on three sites](decisions/three-sites.md)
 - [No one clock decides](decisions/time.md)
+- [A start that most voters can't prove is held until the switches vouch for it (L10, 3-L1, K2, K11)](decisions/unproven-starts.md)
 - [A version's number can repeat after old disks, so a version has a tag (K2)](decisions/version-tags.md)
 - [A member that has the log votes, and can be elected, while it loads](decisions/voting-while-loading.md)
 
@@ -108,13 +112,16 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [ARP and DHCP end at the edge, in the tenant's own entries](decisions/arp-and-dhcp.md)
 - [ARP is answered while Open vSwitch restarts](decisions/arp-through-a-restart.md)
 - [A link that comes back is avoided until the far agent says that it has routes](decisions/blank-spine-drew-traffic.md)
+- [Commits wait while Open vSwitch restarts under them](decisions/commits-wait-for-a-restart.md)
 - [Replies are tracked, and the tracker is not trusted with fragments](decisions/connection-tracking.md)
 - [Open vSwitch's flow cache lags behind a bundle](decisions/flow-cache-lag.md)
 - [Laying slices out as flows, so that the tables are the agent's memory](decisions/flow-layout.md)
 - [Learning of foreign writes](decisions/foreign-writes.md)
 - [One tenant's lone fragments no longer fill the tracker's store](decisions/fragment-floods.md)
+- [A binding by name also names the interface's row](decisions/interface-origins.md)
 - [IPv6 uses the same rules, tables and compiler as IPv4](decisions/ipv6.md)
 - [The agent finds the hosts of an endpoint that names no `mac`](decisions/learning-macs.md)
+- [A link carries packets only while its far port echoes (3-E1, 3-T59)](decisions/link-leases.md)
 - [Links report their carrier and BFD state on the message that they already have](decisions/link-state.md)
 - [A link is closed until it has answered, and the ledger need not know (K4, K5)](decisions/links-start-closed.md)
 - [The agent mends drift by itself](decisions/mending-by-the-agent.md)
@@ -138,6 +145,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Checking a newcomer's addresses, and letting a name move](decisions/adding-a-member.md)
 - [Tenants are steered over from another controller, once their verdicts agree](decisions/adoption.md)
 - [Backups that leave the host](decisions/backups-off-the-host.md)
+- [A block belongs to the addresses that it has stopped](decisions/blocks-belong-to-addresses.md)
 - [The upgrade command stores nothing on disk](decisions/cluster-upgrade.md)
 - [The tenant's owner compiles network files, on a worker](decisions/compiling-in-the-controller.md)
 - [Debian packages that don't pull the files from under a process](decisions/debian-packages.md)
@@ -149,6 +157,10 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Compiling networks so that a small edit is a small change](decisions/network-compiler.md)
 - [When a revocation holds](decisions/revoking-tokens.md)
 - [The manual is short, and the runs are in the journal](decisions/short-manual.md)
+
+## Security
+
+- [Clients ask the other controllers whether one is revoked](decisions/clients-ask-about-certificates.md)
 
 ## Testing
 
@@ -163,12 +175,14 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A wait that overtook another misdated an answer](decisions/overtaken-waits.md)
 - [Partial faults, `lab fault`, and the workloads `peak` and `gray`](decisions/partial-faults-in-the-lab.md)
 - [A paused Open vSwitch lost probes as it woke](decisions/paused-open-vswitch.md)
+- [Each planted bug runs only the trial that provokes it](decisions/planted-bugs-by-trial.md)
 - [Cutting the power under a real process](decisions/power-loss.md)
 - [Judging real traffic](decisions/real-traffic.md)
 - [Two sets of wrong refusals: one was the workload's fault, and one the earlier release's](decisions/refusals-that-were-right.md)
 - [The simulation judges every bundle, and aims its faults](decisions/simulation.md)
 - [Undoing what made the fault tests softer](decisions/strict-fault-tests.md)
 - [What became of the suspected losses, leaks and wrong answers](decisions/suspicions-of-0.4.0.md)
+- [A harder day to measure: `cloud`](decisions/the-cloud-workload.md)
 - [A torn last entry stopped a controller from starting](decisions/torn-log.md)
 - [Trials for moments that a storm seldom hits](decisions/trials-for-rare-moments.md)
 - [Runs of the workload `paths`](runs/paths.md)
@@ -220,6 +234,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [`cancel` exited with 0, and the commit took effect](bugs/cancel-that-missed.md)
 - [A certificate that was revoked while no agent ran never got its receipt (3-T78)](bugs/certificate-owed-no-receipt.md)
 - [`certs` signed with the key of a replaced authority (3-O7)](bugs/certs-signed-with-the-wrong-key.md)
+- [The checker ignored an attachment's sources (G5)](bugs/checker-ignored-sources.md)
 - [The lab's checker ignored `towards` (3-Q3, 3-Q4)](bugs/checker-ignored-towards.md)
 - [Links to a distrusted switch were listed as up (3-T102)](bugs/closed-links-listed-as-up.md)
 - [A commit was in force across a silent switch's closed port](bugs/closed-port-at-a-silent-switch.md)
@@ -298,6 +313,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A folder, repeated under its request id, undid a later commit (3-A4)](bugs/folder-repeat-undoes.md)
 - [A forced start erased the last copy of commits (3-D5)](bugs/forced-start-erases-last-copy.md)
 - [A forced start stayed armed](bugs/forced-start-stayed-armed.md)
+- [A repeated administrator's call was made again after 400,000 others](bugs/forgotten-admin-calls.md)
 - [A host went on sending from its former IPv6 prefix (3-X8)](bugs/former-prefix-stayed-preferred.md)
 - [A refilled founder elected itself, and a name that returned exited (L2, L9)](bugs/founder-elects-itself.md)
 - [Voters from before a change of members started without the newer ones (L10, 3-L1)](bugs/founders-start-alone.md)
@@ -305,6 +321,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Requests in fragments turned no connection round (3-T51)](bugs/fragmented-requests-turned-nothing.md)
 - [A full switch did not wait for the guards after a reboot (3-T91)](bugs/full-switch-waited-for-no-guard.md)
 - [A full table kept a port open to a stranger (3-T39)](bugs/full-table-kept-a-port-open.md)
+- [A full tracker was silent](bugs/full-tracker-was-silent.md)
 - [A group's mistyped pattern got no warning (3-N15)](bugs/group-pattern-unwarned.md)
 - [A late `guard remove` lifted a later guard (3-A2)](bugs/guard-calls-without-an-id.md)
 - [After a second restore a guard was listed for its tenant, and stopped nothing (3-T66)](bugs/guard-had-another-historys-number.md)
@@ -385,6 +402,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [One connection used up its tenant's 32,768 (3-N8)](bugs/one-connection-filled-the-zone.md)
 - [Builds that shared level 6 read it differently](bugs/one-level-several-meanings.md)
 - [The kernel's guest once lost one datagram in the restart of Open vSwitch](bugs/one-lost-datagram.md)
+- [The disks of a wrong start erased a single newer one](bugs/one-newer-disk.md)
 - [One controller that was filled from a backup overruled two intact disks](bugs/one-restored-overruled-two.md)
 - [Two releases had one version](bugs/one-version-for-two-releases.md)
 - [A busy server without a `mac` got no answers to its ARP (3-N9)](bugs/openings-starved-arp.md)
@@ -409,6 +427,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A restarted agent closed a link that the fabric had moved](bugs/question-before-the-survey.md)
 - [A quiet link anywhere held up every old version with `towards` (K37)](bugs/quiet-link-held-all-versions.md)
 - [At its bound on disk space, a token could delete nothing (3-T17)](bugs/quota-refused-deletes.md)
+- [A read was answered from disks that may be old](bugs/read-from-old-disks.md)
 - [A reboot beside a dead voter stops commits (K38)](bugs/reboot-beside-a-dead-voter.md)
 - [After a reboot, an endpoint without a `mac` got nothing of its open connections (3-N10)](bugs/reboot-forgot-learnt-macs.md)
 - [A rebooted switch got no routes, and its links were shown as up (3-T54)](bugs/rebooted-switch-got-no-routes.md)
@@ -514,6 +533,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A suspended host accepted a revoked token](bugs/suspended-host-took-a-token.md)
 - [`IN_FORCE` was said while a switch was in doubt (K9)](bugs/switches-in-doubt.md)
 - [Eight tenants' connections filled Linux's table (3-T75)](bugs/tenants-filled-linuxs-table.md)
+- [A failed write of the members split the cluster, and one of the term emptied its file (Y1, Y8)](bugs/term-and-members-files.md)
 - [A voter kept another history, because a term was used twice (L8)](bugs/terms-used-twice.md)
 - [A commit was begun long after its `timeoutMs` (U2, K24)](bugs/time-out-starts-late.md)
 - [One token filled tables and disks (K6)](bugs/token-bounds.md)
@@ -555,6 +575,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A hold for lost records left rollbacks without their way back](bugs/way-back-over-a-lost-link.md)
 - [Another tenant took a rollback's way back (U3, K6)](bugs/way-back-taken.md)
 - [The web page's difference hid rules with port ranges (3-A11)](bugs/web-difference-hides.md)
+- [The web page said things that were not so (W1 to W9)](bugs/web-page-told-untruths.md)
 - [An agent misjudged whether it had a successor (S5, S6)](bugs/who-has-the-switch.md)
 - [During a confirm window, a port's next tenant got the last one's machine (3-T64)](bugs/window-bound-the-next-tenant.md)
 - [Confirm windows that ended early, or in no rollback](bugs/windows-that-failed.md)
@@ -573,6 +594,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Changed tests](runs/changed-tests.md)
 - [The fixes of 0.3.0, checked from outside](runs/check-of-0.3.0.md)
 - [The features and speed-ups of 0.3.0, checked from outside](runs/check-of-the-features-of-0.3.0.md)
+- [The baseline of `cloud`: release 0.6.0](runs/cloud-baseline.md)
 - [Early runs of the audit, the simulation, the fuzzers and the overload workloads](runs/early-runs.md)
 - [The failed runs, made again](runs/failed-runs-again.md)
 - [The first `peak` at full size](runs/first-full-size-peak.md)
@@ -582,8 +604,10 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [The audit with five voters, and `RollingUpgradeIT` with 240 s](runs/five-voters-and-the-long-upgrade.md)
 - [Recorded runs](runs/lab-runs.md)
 - [The release of 0.3.0 and its last changes, checked from outside](runs/last-check-of-0.3.0.md)
+- [Starts, holds, members and revocations of 0.7.0 on real processes](runs/ledger-tests-for-0.7.0.md)
 - [The main job, through upgrades to 0.6.0 (`1099fa37`)](runs/main-job-of-0.6.0.md)
 - [On many machines](runs/many-machines.md)
+- [Tests of files, blocks, tracking and ports, for 0.7.0](runs/packet-tests-for-0.7.0.md)
 - [Eleven promises that no run had checked, and four scripts that had stopped working](runs/promises-never-checked.md)
 - [Clients' requests against the promises, at `6a131e5b`](runs/promises-of-0.4.0.md)
 - [The promises, checked at `a963ec6e`](runs/promises-of-0.5.0.md)

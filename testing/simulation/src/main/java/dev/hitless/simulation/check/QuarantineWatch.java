@@ -46,10 +46,11 @@ final class QuarantineWatch {
             .isPresent();
     if (held && !wasHeld) {
       // One seal that the ledger lacks must keep the hold of an unproven start on.
+      // A stray epoch has one unless its sign bit is set.
       boolean refutesStart =
           ledger.quarantines().isUnproven()
-              && ledger.quarantines().current().values().stream()
-                  .anyMatch(each -> !each.getUnsealed());
+              && record.getAdmin().getQuarantine().getSwitchesList().stream()
+                  .anyMatch(each -> each.getEpoch() >= 0);
       Check.ONE_AGENT_STOPS_NO_OTHER.require(
           refutesStart || ledger.quarantines().current().size() > 1,
           () -> "the cluster is held for " + ledger.quarantines().current().keySet());
