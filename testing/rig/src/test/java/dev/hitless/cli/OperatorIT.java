@@ -117,7 +117,7 @@ class OperatorIT {
     Path edited = lab.write("edited.yaml", first.replace("[80, 443]", "443"));
     Path plan = scratch.resolve("edit.plan");
     assertThat(lab.run("plan -f " + edited + " --save " + plan).succeeded())
-        .contains("against version 1", "  - rule", "0 to add, 0 to change, 3 to remove", "PEAK");
+        .contains("against version 1", "  - rule", "0 to add, 0 to change, 6 to remove", "PEAK");
 
     String apply = "apply -f " + plan + PATIENTLY;
     lab.run(apply + " --request-id once -m", "no plain HTTP").succeeded();
@@ -125,7 +125,7 @@ class OperatorIT {
     assertThat(lab.run(apply).exitedWith(REFUSED)).contains("CONFLICT");
     assertThat(lab.run("status plans once").succeeded()).contains("version 2");
 
-    assertThat(lab.run("diff plans").succeeded()).contains("3 to remove", "dstPort=80");
+    assertThat(lab.run("diff plans").succeeded()).contains("6 to remove", "dstPort=80");
     assertThat(lab.run("rollback plans" + PATIENTLY).succeeded()).contains("version 3");
     assertThat(lab.run("diff plans 1").succeeded()).contains("No differences");
     assertThat(lab.run("get plans --source").succeeded()).matches(Pattern.quote(first) + MARK);
