@@ -43,7 +43,8 @@ public enum Feature {
    * An edge remembers a TCP connection only if it knows who opened it, and a network file's rules
    * judge an ICMP error by the connection that it quotes.
    */
-  ONLY_KNOWN_OPENERS(FormatLevel.SEVENTH_RELEASE);
+  ONLY_KNOWN_OPENERS(FormatLevel.SEVENTH_RELEASE),
+  ;
 
   private final int since;
 

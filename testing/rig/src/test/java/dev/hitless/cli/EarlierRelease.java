@@ -13,7 +13,8 @@ enum EarlierRelease {
   THIRD("9af0c8e3", FormatLevel.THIRD_RELEASE),
   FOURTH("6a131e5b", FormatLevel.FOURTH_RELEASE),
   FIFTH("a963ec6e", FormatLevel.FIFTH_RELEASE),
-  SIXTH("6bacc579", FormatLevel.SIXTH_RELEASE);
+  SIXTH("6bacc579", FormatLevel.SIXTH_RELEASE),
+  SEVENTH("a9b126d8", FormatLevel.SEVENTH_RELEASE);
 
   private static final int BUILD_MINUTES = 20;
 

@@ -146,7 +146,10 @@ public final class Simulation {
   }
 
   private static int levelOfTurn(long turn) {
-    return turn % RAISE_EVERY == 1 ? FormatLevel.LOWEST : FormatLevel.SUPPORTED;
+    int earlierLevels = FormatLevel.SUPPORTED - FormatLevel.LOWEST;
+    return turn % RAISE_EVERY == 1
+        ? FormatLevel.LOWEST + (int) (turn / RAISE_EVERY % earlierLevels)
+        : FormatLevel.SUPPORTED;
   }
 
   /** The log that a seed leaves. The kinds of run take turns. */
