@@ -61,3 +61,6 @@ that took longer than the 5 s for which it is excused, on a starved machine. We 
 The ten findings of `outOfOrder` that were kept are all of the check "edge order", and none is about the order of commits. We read four, of two tenants. One tenant's were at `leaf-352`, whose probe "needs version 3"
 was sent a second before that leaf was still turning away other tenants' probes. Our explanation is that an empty leaf admits nothing, which looks like a version in which the machine has left,
 and that the refill then brings the version before it. If so, these are late refills too, and no edge went back. **That is not proved**, since the history was not kept.
+
+**The priorities were taken out again for 0.8.0.** The targets ask that the processes run as they ship, and the lower priority more than doubled the p99 that the lab is there to measure.
+What filled the machine at the end of a run was the product's own backlog, so that is what has to shrink.

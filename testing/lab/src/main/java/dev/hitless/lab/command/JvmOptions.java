@@ -15,19 +15,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that say how a lab's processes are started. */
 final class JvmOptions {
   private static final String KEEP_OPTION = "--keep-history-ms=";
-
-  /**
-   * With so many switches, the controllers and agents can fill the machine. The lab and the
-   * switches then go first, or the probes' ends would be heard too late for a verdict.
-   */
-  private static final int CROWDED_FROM_SWITCHES = 1_000;
 
   @Option(
       names = "--class-path",
@@ -89,8 +82,6 @@ final class JvmOptions {
                 Role.CONTROLLER, controllerFlags, Role.AGENT, agentFlags, Role.SWITCH, switchFlags),
             controllerOptions,
             controllerCores == null ? List.of() : Cores.vacate(controllerCores).launcher());
-    boolean crowded = fabric.capacities().size() >= CROWDED_FROM_SWITCHES;
-    Set<Role> yielding = crowded ? Set.of(Role.CONTROLLER, Role.AGENT) : Set.of();
-    return new Site(dir, layout, fabric, new Supervisor(dir.root(), lifetime, yielding), jvm);
+    return new Site(dir, layout, fabric, new Supervisor(dir.root(), lifetime), jvm);
   }
 }

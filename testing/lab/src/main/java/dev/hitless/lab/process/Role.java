@@ -17,11 +17,10 @@ public enum Role {
   }
 
   public static Role of(String processName) {
-    return Stream.of(values()).filter(role -> role.names(processName)).findAny().orElseThrow();
-  }
-
-  boolean names(String processName) {
-    return processName.startsWith(prefix);
+    return Stream.of(values())
+        .filter(role -> processName.startsWith(role.prefix))
+        .findAny()
+        .orElseThrow();
   }
 
   public String processName(int number) {

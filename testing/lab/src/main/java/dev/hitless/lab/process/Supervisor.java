@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -36,46 +35,20 @@ public final class Supervisor {
   private static final String SUFFIX = ".json";
   private static final int LOG_TAIL_LINES = 15;
 
-  /**
-   * Runs a command at a low priority. Linux may share the processors among sessions first, and then
-   * only the session's own priority counts. A user who isn't root may set ten of those a second.
-   */
-  private static final List<String> YIELDING =
-      List.of(
-          "sh",
-          "-c",
-          """
-          for try in $(seq 100); do
-            [ -w /proc/self/autogroup ] || break
-            echo 15 2>/dev/null >/proc/self/autogroup && break
-            sleep 0.1
-          done
-          exec nice -n 15 "$@"
-          """,
-          "sh");
-
   // The kernel ties a bound child to the thread that forked it, so that thread must never end.
   private static final Executor FORKING_THREAD =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("fork").factory());
 
   private final Path dir;
   private final List<String> wrapper;
-  private final Set<Role> yielding;
   private final Map<Pid, String> wanted = new ConcurrentHashMap<>();
   private final Map<String, String> crashes = new ConcurrentHashMap<>();
   private boolean stopped;
 
   public Supervisor(Path dir, Lifetime lifetime) {
-    this(dir, lifetime, Set.of());
-  }
-
-  /** The processes of the yielding roles get the processor time that all others leave them. */
-  public Supervisor(Path dir, Lifetime lifetime, Set<Role> yielding) {
     this.dir = dir;
     // In a session of its own, a child gets no Ctrl-C from the terminal: we stop it, in order.
     wrapper = new ArrayList<>(ifInstalled("setsid"));
-    // Without a session of its own, a child would lower the priority of the user's terminal.
-    this.yielding = wrapper.isEmpty() ? Set.of() : yielding;
     if (lifetime == Lifetime.BOUND) {
       wrapper.addAll(ifInstalled("setpriv", "--pdeathsig", "KILL"));
     }
@@ -196,12 +169,7 @@ public final class Supervisor {
   private Process fork(String name, List<String> command) {
     try {
       Files.createDirectories(log(name).getParent());
-      var words = new ArrayList<>(wrapper);
-      if (yielding.stream().anyMatch(role -> role.names(name))) {
-        words.addAll(YIELDING);
-      }
-      words.addAll(command);
-      return new ProcessBuilder(words)
+      return new ProcessBuilder(Stream.concat(wrapper.stream(), command.stream()).toList())
           .directory(dir.toFile())
           .redirectInput(new File("/dev/null"))
           .redirectOutput(Redirect.appendTo(log(name).toFile()))

@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,20 +33,6 @@ class SupervisorTest {
 
     assertThat(supervisor().stopAll()).isEqualTo(1);
     assertThat(pid.isAlive()).isFalse();
-  }
-
-  @Test
-  void onlyTheYieldingRolesRunAtALowerPriority() throws IOException {
-    var supervisor = new Supervisor(dir, Lifetime.DETACHED, Set.of(Role.AGENT));
-    String agent = Role.AGENT.processName(1);
-    String switches = Role.SWITCH.processName(1);
-    for (String name : List.of(agent, switches)) {
-      Pid pid = supervisor.start(name, List.of("nice"));
-      await().atMost(PATIENCE).until(() -> !pid.isAlive());
-    }
-
-    int usual = Integer.parseInt(Files.readString(supervisor.log(switches)).strip());
-    assertThat(supervisor.log(agent)).hasContent(String.valueOf(Math.min(19, usual + 15)));
   }
 
   @Test
