@@ -23,6 +23,7 @@ public final class Fabric {
    * One switch.
    *
    * @param datapath {@link DatapathId#NONE} if the first one that claims the id is to have it
+   * @param hall whose hubs may carry its agent's streams; empty if it is in none
    * @param links by port; a port that is in no link is an edge port
    */
   public record Switch(
@@ -30,6 +31,7 @@ public final class Fabric {
       int capacity,
       boolean draining,
       DatapathId datapath,
+      String hall,
       SortedMap<Integer, LinkEnd> links) {}
 
   /** A link as seen from one of its ports. */
@@ -154,7 +156,7 @@ public final class Fabric {
       return put(id, capacity, draining, datapath);
     }
 
-    /** A switch that is there already keeps its links. */
+    /** A switch that is there already keeps its hall and its links. */
     public Builder put(SwitchId id, int capacity, boolean draining, DatapathId datapath) {
       InvalidPolicyException.requireRange(
           "the capacity of " + id, Integer.toUnsignedLong(capacity), 1, Integer.MAX_VALUE);
@@ -162,8 +164,28 @@ public final class Fabric {
       switches.put(
           id,
           old == null
-              ? new Switch(id, capacity, draining, datapath, Collections.emptySortedMap())
-              : new Switch(old.id(), capacity, draining, datapath, old.links()));
+              ? new Switch(id, capacity, draining, datapath, "", Collections.emptySortedMap())
+              : new Switch(old.id(), capacity, draining, datapath, old.hall(), old.links()));
+      return this;
+    }
+
+    /** For a switch that is there already. An empty name takes it out of its hall. */
+    public Builder setHall(SwitchId id, String hall) {
+      Switch old = Objects.requireNonNull(switches.get(id));
+      if (!hall.equals(old.hall())) {
+        if (!hall.isEmpty()) {
+          InvalidPolicyException.requireId("hall", hall);
+        }
+        switches.put(
+            id,
+            new Switch(
+                old.id(),
+                old.capacity(),
+                old.draining(),
+                old.datapath(),
+                hall.intern(),
+                old.links()));
+      }
       return this;
     }
 
@@ -232,6 +254,7 @@ public final class Fabric {
                     each.capacity(),
                     each.draining(),
                     datapath,
+                    each.hall(),
                     Collections.unmodifiableSortedMap(links)));
       }
       // What was built now has those maps, so a later change must copy them.

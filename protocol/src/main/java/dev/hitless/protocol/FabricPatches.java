@@ -3,6 +3,7 @@ package dev.hitless.protocol;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.api.LinkSpec;
+import dev.hitless.wire.api.SwitchSpec;
 import dev.hitless.wire.ledger.FabricPatch;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -54,15 +55,11 @@ public final class FabricPatches {
         .getRemovedLinksList()
         .forEach(link -> fabric.unlink(FabricSpecs.read(link.getA(), SwitchId::new)));
     patch.getRemovedSwitchesList().forEach(id -> fabric.remove(new SwitchId(id)));
-    patch
-        .getSwitchesList()
-        .forEach(
-            each ->
-                fabric.put(
-                    new SwitchId(each.getId()),
-                    each.getCapacity(),
-                    each.getDraining(),
-                    FabricSpecs.datapathOf(each)));
+    for (SwitchSpec each : patch.getSwitchesList()) {
+      var id = new SwitchId(each.getId());
+      fabric.put(id, each.getCapacity(), each.getDraining(), FabricSpecs.datapathOf(each));
+      fabric.setHall(id, each.getHall());
+    }
     patch.getLinksList().forEach(link -> FabricSpecs.add(link, fabric, SwitchId::new));
     return fabric.build();
   }

@@ -9,10 +9,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** What replacing one fabric with another would add, change and remove. */
 public record FabricPlan(Map<String, String> before, Map<String, String> after) {
   private static final String DRAINING = ", draining";
+  private static final String HALL = ", hall ";
 
   public static FabricPlan between(Fabric before, Fabric after) {
     return new FabricPlan(parts(before), parts(after));
@@ -28,6 +30,7 @@ public record FabricPlan(Map<String, String> before, Map<String, String> after) 
           ", capacity "
               + each.getCapacity()
               + (each.hasDatapathId() ? ", datapath " + each.getDatapathId() : "")
+              + (each.hasHall() ? HALL + each.getHall() : "")
               + (each.getDraining() ? DRAINING : ""));
     }
     for (LinkSpec each : spec.getLinksList()) {
@@ -38,13 +41,18 @@ public record FabricPlan(Map<String, String> before, Map<String, String> after) 
     return parts;
   }
 
-  /** Whether it removes something or ends a drain, as a file that is merely out of date would. */
+  /**
+   * Whether it removes something, be it a hall, or ends a drain, as a file that is merely out of
+   * date would.
+   */
   public boolean undoesSomething() {
     return before.entrySet().stream()
         .anyMatch(
             old -> {
               String now = after.get(old.getKey());
-              return now == null || (old.getValue().endsWith(DRAINING) && !now.endsWith(DRAINING));
+              return now == null
+                  || Stream.of(DRAINING, HALL)
+                      .anyMatch(part -> old.getValue().contains(part) && !now.contains(part));
             });
   }
 

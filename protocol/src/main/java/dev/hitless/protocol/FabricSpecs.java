@@ -22,8 +22,9 @@ public final class FabricSpecs {
     var ids = new HashMap<String, SwitchId>();
     Function<String, SwitchId> shared = name -> ids.computeIfAbsent(name, SwitchId::new);
     for (SwitchSpec each : spec.getSwitchesList()) {
-      fabric.add(
-          shared.apply(each.getId()), each.getCapacity(), each.getDraining(), datapathOf(each));
+      SwitchId id = shared.apply(each.getId());
+      fabric.add(id, each.getCapacity(), each.getDraining(), datapathOf(each));
+      fabric.setHall(id, each.getHall());
     }
     spec.getLinksList().forEach(link -> add(link, fabric, shared));
     return fabric.build();
@@ -74,6 +75,9 @@ public final class FabricSpecs {
             .setId(each.id().value())
             .setCapacity(each.capacity())
             .setDraining(each.draining());
+    if (!each.hall().isEmpty()) {
+      spec.setHall(each.hall());
+    }
     return each.datapath().equals(DatapathId.NONE)
         ? spec
         : spec.setDatapathId(each.datapath().toString());

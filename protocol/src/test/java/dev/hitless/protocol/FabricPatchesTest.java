@@ -9,6 +9,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.ledger.FabricPatch;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +24,7 @@ class FabricPatchesTest {
         var id = new SwitchId("s" + each);
         var datapath = new DatapathId((firstDatapath + each) % 4);
         fabric.add(id, 1 + random.nextInt(2), random.nextInt(4) == 0, datapath);
+        fabric.setHall(id, List.of("", "east", "west").get(random.nextInt(3)));
         ports.add(new Port(id, 1));
         ports.add(new Port(id, 2));
       }

@@ -20,6 +20,7 @@ import dev.hitless.wire.api.FabricDescription;
 import dev.hitless.wire.api.FabricRevision;
 import dev.hitless.wire.api.FabricSpec;
 import dev.hitless.wire.api.GetDrainRequest;
+import dev.hitless.wire.api.HallMembers;
 import dev.hitless.wire.api.LinkSpec;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.PortSpec;
@@ -50,7 +51,8 @@ import picocli.CommandLine.Parameters;
       "  hitless fabric drain spine-1 leaf-2:50",
       "  hitless fabric undrain leaf-2:50",
       "  hitless fabric remove spine-1",
-      "  hitless fabric capacity leaf-1 30000"
+      "  hitless fabric capacity leaf-1 30000",
+      "  hitless fabric hall east leaf-1 leaf-2 spine-1"
     })
 public final class FabricCommand extends AdminCommand {
   private static final String ITEM = "SWITCH[:PORT]";
@@ -122,7 +124,7 @@ public final class FabricCommand extends AdminCommand {
       if (!mayUndo && !hasRequestId()) {
         throw new CommandFailure(
             Exit.REFUSED,
-            "refused: this would remove switches or links, or end a drain. If that is meant, add --yes");
+            "refused: this would remove switches, links or halls, or end a drain. If that is meant, add --yes");
       }
     }
     report(
@@ -155,7 +157,13 @@ public final class FabricCommand extends AdminCommand {
               description = "A switch, or a link as SWITCH:PORT=SWITCH:PORT.")
           List<String> items,
       @Option(names = "--capacity", paramLabel = "RULES", description = "Of each new switch.")
-          int capacity) {
+          int capacity,
+      @Option(
+              names = "--hall",
+              paramLabel = "HALL",
+              defaultValue = "",
+              description = "Of each new switch.")
+          String hall) {
     Fabric fabric = session().fabric();
     // Only the cluster can tell a repeat from a mistake.
     var edit = EditFabricRequest.newBuilder().setOnlyNewSwitches(true);
@@ -169,6 +177,9 @@ public final class FabricCommand extends AdminCommand {
         throw CommandFailure.notSent("how many rules does " + item + " hold? Give --capacity");
       } else {
         edit.addPutSwitches(SwitchSpec.newBuilder().setId(item).setCapacity(capacity));
+        if (!hall.isEmpty()) {
+          edit.addMoveToHallsBuilder().setHall(hall).addSwitches(item);
+        }
       }
     }
     submit(edit);
@@ -267,6 +278,17 @@ public final class FabricCommand extends AdminCommand {
     submit(
         EditFabricRequest.newBuilder()
             .addPutSwitches(SwitchSpec.newBuilder().setId(id).setCapacity(rules)));
+  }
+
+  @Command(
+      description = "Put switches in a hall, so that its hubs may carry their agents' streams.")
+  void hall(
+      @Parameters(index = "0", paramLabel = "HALL", description = "Its name, or \"\" for none.")
+          String hall,
+      @Parameters(index = "1..*", arity = "1..*", paramLabel = "SWITCH") List<String> ids) {
+    submit(
+        EditFabricRequest.newBuilder()
+            .addMoveToHalls(HallMembers.newBuilder().setHall(hall).addAllSwitches(ids)));
   }
 
   private static void divide(

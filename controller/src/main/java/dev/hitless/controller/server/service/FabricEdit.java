@@ -3,6 +3,7 @@ package dev.hitless.controller.server.service;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.wire.api.EditFabricRequest;
 import dev.hitless.wire.api.FabricSpec;
+import dev.hitless.wire.api.HallMembers;
 import dev.hitless.wire.api.LinkSpec;
 import dev.hitless.wire.api.PortSpec;
 import dev.hitless.wire.api.Problem;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** Applies edits to a fabric's description. Making an edit twice is the same as making it once. */
 final class FabricEdit {
@@ -33,6 +35,7 @@ final class FabricEdit {
     }
     edits.getPutSwitchesList().forEach(edit::put);
     edits.getPutLinksList().forEach(edit::put);
+    edits.getMoveToHallsList().forEach(edit::move);
     edits.getDrainSwitchesList().forEach(id -> edit.drain(id, true));
     edits.getUndrainSwitchesList().forEach(id -> edit.drain(id, false));
     edits.getDrainLinksList().forEach(end -> edit.drain(end, true));
@@ -67,7 +70,7 @@ final class FabricEdit {
     }
   }
 
-  /** A new capacity doesn't end a drain, nor forget a datapath id. */
+  /** A new capacity doesn't end a drain, nor forget a datapath id or a hall. */
   private void put(SwitchSpec spec) {
     switches.merge(
         spec.getId(), spec, (old, _) -> old.toBuilder().clearCapacity().mergeFrom(spec).build());
@@ -89,9 +92,16 @@ final class FabricEdit {
     byEnd.put(link.getB(), link);
   }
 
+  private void move(HallMembers members) {
+    members.getSwitchesList().forEach(id -> change(id, old -> old.setHall(members.getHall())));
+  }
+
   private void drain(String id, boolean draining) {
-    if (switches.computeIfPresent(id, (_, old) -> old.toBuilder().setDraining(draining).build())
-        == null) {
+    change(id, old -> old.setDraining(draining));
+  }
+
+  private void change(String id, UnaryOperator<SwitchSpec.Builder> change) {
+    if (switches.computeIfPresent(id, (_, old) -> change.apply(old.toBuilder()).build()) == null) {
       throw ProblemException.invalid("there is no switch %.80s".formatted(id));
     }
   }

@@ -7,6 +7,7 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.protocol.FabricPatches;
 import dev.hitless.protocol.FabricPlan;
 import dev.hitless.protocol.FabricSpecs;
+import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.api.EditFabricRequest;
 import dev.hitless.wire.api.FabricDescription;
@@ -14,6 +15,7 @@ import dev.hitless.wire.api.FabricRevision;
 import dev.hitless.wire.api.FabricSpec;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.PutFabricRequest;
+import dev.hitless.wire.api.SwitchSpec;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.PutFabric;
 import java.util.function.UnaryOperator;
@@ -63,7 +65,7 @@ final class FabricHandler {
     if (FabricPlan.between(FabricSpecs.read(before), FabricSpecs.read(after)).undoesSomething()) {
       throw new ProblemException(
           Problem.Reason.CONFLICT,
-          "as the fabric is now, this would remove switches or links, or end a drain. See: hitless fabric plan. If that is meant, add --yes, and give no request id or a new one");
+          "as the fabric is now, this would remove switches, links or halls, or end a drain. See: hitless fabric plan. If that is meant, add --yes, and give no request id or a new one");
     }
     return after;
   }
@@ -112,6 +114,12 @@ final class FabricHandler {
   /** The ledger refuses any base but its own revision, and so hardly ever reads a whole fabric. */
   private FabricRevision replace(
       AdminCall call, FabricSpec spec, int base, Snapshot known, boolean poweredOff) {
+    if (spec.getSwitchesList().stream().anyMatch(SwitchSpec::hasHall)
+        && !coreQueries.read(ledger -> ledger.has(Feature.HUBS))) {
+      throw ProblemException.invalid(
+          "a hall needs format level %d. Run hitless cluster raise-level first"
+              .formatted(Feature.HUBS.since()));
+    }
     var put =
         PutFabric.newBuilder()
             .setBaseRevision(Integer.toUnsignedLong(base))
