@@ -269,6 +269,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A sick disk or a flood lost the audit entries of denials without a trace (K28)](bugs/denials-on-a-sick-disk.md)
 - [A deposed leader ended the wait for newer voters (3-T16)](bugs/deposed-leader-ends-the-doubt.md)
 - [A frame on a detour could outlast its version (3-T68)](bugs/detour-outlasted-its-version.md)
+- [Disks from before the raise didn't wait for silent switches (4-L2, 4-L1)](bugs/disks-from-before-the-raise.md)
 - [A draft that vanished during a copy stopped a controller (3-T50)](bugs/draft-vanished-during-a-copy.md)
 - [A drain moved working tenants onto a link that was down (3-F4, 3-J3)](bugs/drain-onto-dead-link.md)
 - [A drain overlooked a pending rollback (3-F6, 3-J4)](bugs/drain-overlooked-a-rollback.md)

@@ -2,16 +2,23 @@ package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hitless.knownbug.KnownBug;
+import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Hold;
+import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.ledger.Quarantine;
 import dev.hitless.wire.ledger.ReleaseSwitches;
+import dev.hitless.wire.ledger.Resume;
 import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** The controllers start on disks from before the format level was raised. */
@@ -50,11 +57,51 @@ class ReleasedLevelTest extends ThreeSwitches {
   void aSilentSwitchThatMayHaveSeenOneHoldsItToo() {
     loseTheRaiseAndACommit();
     bench.recordUnprovenStart();
+    List.of(WEST, EAST).forEach(id -> bench.agent(id).epoch = 0);
+    List.of(WEST, EAST).forEach(id -> bench.agent(id).mark = Mark.getDefaultInstance());
+    List.of(WEST, EAST).forEach(bench::connect);
     bench.run(5_000);
 
-    boolean isHeld = bench.ledger().quarantines().isHeld();
+    assertThat(cause()).contains(Hold.Cause.UNPROVEN_START);
+    Call.Builder call = call(new Change.Builder().put(WEST, rule(2)), Stage.COMMITTED);
+    assertThat(bench.await(submit(call)).hasUndecided()).isTrue();
+    assertThat(bench.await(submit(call.setKind(Call.Kind.STATUS).clearChange())).hasUndecided())
+        .isTrue();
 
-    KnownBug.shows("4-L2", "held", () -> assertThat(isHeld).as("held").isTrue());
+    bench.connect(CORE);
+    bench.run(5_000);
+
+    assertThat(cause()).contains(Hold.Cause.SWITCHES_AHEAD);
+    assertThat(bench.ledger().distrusts(CORE)).isFalse();
+  }
+
+  @Test
+  void aFindingThatAnEarlierReleaseRecordedHoldsItUntilAnOperatorHasChosen() {
+    loseTheRaiseAndACommit();
+    MemoryStore old = bench.copyLedger();
+    var earlier = new Ledger(old);
+    var finding = AdminRecord.newBuilder().setReadRevision(earlier.adminRevision());
+    finding
+        .getQuarantineBuilder()
+        .setAgreeing(2)
+        .addSwitchesBuilder()
+        .setSwitch(CORE.value())
+        .setReason(Quarantine.Reason.UNKNOWN_MARK)
+        .setMark(bench.agent(CORE).mark)
+        .setUnsealed(true);
+    earlier.apply(LedgerRecord.newBuilder().setAdmin(finding).build());
+
+    bench.startFrom(old);
+    bench.run(5_000);
+
+    assertThat(cause()).contains(Hold.Cause.SWITCHES_AHEAD);
+    bench.await(bench.administer(AdminRecord.newBuilder().setResume(Resume.getDefaultInstance())));
+    bench.run(5_000);
+    assertThat(cause()).isEmpty();
+  }
+
+  private Optional<Hold.Cause> cause() {
+    return bench.ledger().quarantines().hold().map(Hold::getCause);
   }
 
   private void loseTheRaiseAndACommit() {

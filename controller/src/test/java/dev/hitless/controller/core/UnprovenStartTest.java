@@ -210,7 +210,7 @@ class UnprovenStartTest extends ThreeSwitches {
 
   /** A replica of release 0.6.0 knows of no such start. */
   @Test
-  void itChangesNothingAtLevel9() {
+  void itLeavesNoMarkAtLevel9() {
     var older =
         new Bench(FormatLevel.SIXTH_RELEASE, Bench.oneSwitch(), CoreSettings.DEFAULT, 0, 0, 0);
     Mark before = older.ledger().marks().newest();

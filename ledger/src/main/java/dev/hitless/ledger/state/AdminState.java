@@ -127,7 +127,7 @@ final class AdminState {
   }
 
   void expireGuards(long ageMs) {
-    if (!quarantines.isHeld() && guards.expire(ageMs)) {
+    if (!quarantines.isHeldOnRecord() && guards.expire(ageMs)) {
       save();
     }
   }
@@ -274,7 +274,7 @@ final class AdminState {
     } catch (InvalidPolicyException invalid) {
       obstacle = Optional.of(Blocker.lasting(Refusal.Reason.INVALID, invalid.reason()));
     }
-    if (!quarantines.isHeld()) {
+    if (!quarantines.isHeldOnRecord()) {
       quarantines.current().values().forEach(this::cutOffIfUnknown);
     }
     save();
@@ -319,7 +319,7 @@ final class AdminState {
     if (EarlierRules.CUT_OFFS.isOnAt(level) && isInTheWay(target.id(), tenants)) {
       isolatedSwitches.add(target);
       distrust(List.of(target.id()));
-    } else if (quarantines.isUnproven()) {
+    } else if (quarantines.isUnprovenOnRecord()) {
       // It may hold commits that the ledger has lost, whose numbers will be given out again.
       distrust(List.of(target.id()));
     }
@@ -438,7 +438,7 @@ final class AdminState {
     var change = FabricChange.of(fabric, patch, tenants);
     // The lost history may have removed a link, and no tenant can be moved off it until the
     // restore.
-    boolean mayCut = EarlierRules.SAFE_RESTORE.isOnAt(level) && quarantines.mayHaveLostRecords();
+    boolean mayCut = EarlierRules.SAFE_RESTORE.isOnAt(level) && quarantines.showsLossOnRecord();
     Optional<Blocker> obstacle = change.obstacle(mayCut);
     if (EarlierRules.ROLLBACK_RESERVATIONS.isOnAt(level)) {
       obstacle = obstacle.or(() -> change.obstacleOfRollbacks(mayCut));

@@ -36,7 +36,7 @@ final class Guards {
   Optional<Blocker> add(Guard asked, long timeMs, long agreedMs, Ledger ledger) {
     if (!ledger.has(EarlierRules.PROVIDER_GUARDS)) {
       throw new InvalidPolicyException("a guard needs format level " + FormatLevel.THIRD_RELEASE);
-    } else if (ledger.quarantines().isHeld()) {
+    } else if (ledger.quarantines().isHeldOnRecord()) {
       return held();
     } else if (without(asked.getName()).size() < all.getGuardsCount()) {
       return refusal(
@@ -70,7 +70,7 @@ final class Guards {
   }
 
   Optional<Blocker> remove(String name, Ledger ledger) {
-    if (ledger.quarantines().isHeld()) {
+    if (ledger.quarantines().isHeldOnRecord()) {
       return held();
     }
     if (ledger.has(EarlierRules.REMOVED_GUARDS)) {

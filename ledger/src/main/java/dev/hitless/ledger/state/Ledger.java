@@ -136,10 +136,16 @@ public final class Ledger {
     sealedMark = null;
     ownEpochSeal = 0;
     tenants.sums.endRecord();
-    if (!(applied instanceof Applied.Stale)) {
+    if (!(applied instanceof Applied.Stale) && !changesOnlyTheNote(record)) {
       marks.add(record, ownership.epoch());
     }
     return applied;
+  }
+
+  /** Earlier releases find such a record stale, and all replicas must have the same marks. */
+  private boolean changesOnlyTheNote(LedgerRecord record) {
+    return record.hasNotedStartVouch()
+        || (record.hasUnprovenStart() && !has(Feature.UNPROVEN_STARTS));
   }
 
   private Applied carryOut(LedgerRecord record) {
@@ -147,7 +153,7 @@ public final class Ledger {
     return switch (record.getKindCase()) {
       case OWNERSHIP -> reassign(record.getOwnership());
       case TENANT ->
-          quarantines().awaitsRestore() || quarantines().isUnproven()
+          quarantines().awaitsRestore() || quarantines().isUnprovenOnRecord()
               ? new Applied.Stale()
               : advance(record);
       case ADMIN ->
@@ -160,6 +166,10 @@ public final class Ledger {
       case DOUBTS -> noteDoubts(record);
       case FORCED_START -> holdAfterForcedStart(record);
       case UNPROVEN_START -> holdAfterUnprovenStart(record);
+      case NOTED_START_VOUCH ->
+          quarantines().vouchForNotedStart(record.getNotedStartVouch().getRevision())
+              ? new Applied.Administered(Optional.empty())
+              : new Applied.Stale();
       case KIND_NOT_SET -> new Applied.Stale();
     };
   }
@@ -180,6 +190,9 @@ public final class Ledger {
     if (next.isEmpty()) {
       return new Applied.Stale();
     }
+    if (quarantines().hasNotedStart() && admitsAnEarlierRelease(record)) {
+      quarantines().forgetNotedStart();
+    }
     boolean sealed = has(EarlierRules.SEALED_MARKS);
     ownership = next.get();
     if (!sealed && has(EarlierRules.SEALED_MARKS)) {
@@ -188,6 +201,18 @@ public final class Ledger {
     tenants.found(ownership);
     store.put(Keys.OWNERSHIP, ownership.stored().toByteArray());
     return new Applied.Reassigned();
+  }
+
+  /**
+   * Such a controller serves at once, so a note would protect nothing. And an upgrade, which
+   * replays the starts of that release, must not be held by them.
+   */
+  private boolean admitsAnEarlierRelease(OwnershipRecord record) {
+    return record.getMembersList().stream()
+        .filter(member -> member.getSupportedLevel() < FormatLevel.EIGHTH_RELEASE)
+        .anyMatch(
+            member ->
+                !ownership.includes(new ControllerId(member.getName()), member.getIncarnation()));
   }
 
   private Applied holdAfterForcedStart(LedgerRecord record) {
@@ -199,12 +224,13 @@ public final class Ledger {
   }
 
   private Applied holdAfterUnprovenStart(LedgerRecord record) {
-    if (!has(Feature.UNPROVEN_STARTS)
-        || fabric().switches().isEmpty()
-        || quarantines().awaitsAcceptance()) {
+    if (isTooOldToCommit() || fabric().switches().isEmpty() || quarantines().awaitsAcceptance()) {
       return new Applied.Stale();
+    } else if (has(Feature.UNPROVEN_STARTS)) {
+      administration.holdAfterUnprovenStart(record.getTimeMs());
+    } else {
+      quarantines().noteUnprovenStart(marks.newest().getPosition(), record.getTimeMs());
     }
-    administration.holdAfterUnprovenStart(record.getTimeMs());
     return new Applied.Administered(Optional.empty());
   }
 

@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.ledger.LedgerRecordOrBuilder;
 import java.io.IOException;
 
 /**
@@ -27,6 +29,11 @@ public final class LedgerRecords {
               .formatted(known.getAuthor(), known.getLevel()));
     }
     return parse(LedgerRecord.parser(), bytes);
+  }
+
+  /** The level to send it under. Any release may skip a vouch for a note that it doesn't keep. */
+  public static int levelFor(LedgerRecordOrBuilder record, int ledgerLevel) {
+    return record.hasNotedStartVouch() ? FormatLevel.FIRST_RELEASE : ledgerLevel;
   }
 
   /**

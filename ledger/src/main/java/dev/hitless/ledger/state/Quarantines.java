@@ -24,6 +24,10 @@ import java.util.TreeMap;
  * The switches that no controller may write to, because they have seen what this ledger has not,
  * and the hold, during which none may write to any switch. Only an operator ends either, except
  * that the hold after an unproven start ends once the switches have vouched for the ledger.
+ *
+ * <p>At format level 9 such a start is only <i>noted</i>. Controllers obey the note as they do a
+ * hold. But replicas of earlier releases have none, so whatever applies a record must ask only for
+ * what is <i>on record</i>.
  */
 public final class Quarantines {
   /** This many switches with true marks that the ledger lacks hold a fabric of any size. */
@@ -57,7 +61,7 @@ public final class Quarantines {
   /** The gravest reason why the cluster is held. */
   public Optional<Hold> hold() {
     if (isUnproven() && !isHeldFor(Hold.Cause.SWITCHES_AHEAD)) {
-      StoredUnprovenStart start = state.getUnprovenStart();
+      StoredUnprovenStart start = start();
       Hold.Cause cause = start.getRefuted() ? Hold.Cause.SWITCHES_AHEAD : Hold.Cause.UNPROVEN_START;
       return Optional.of(Hold.newBuilder().setCause(cause).setTimeMs(start.getTimeMs()).build());
     }
@@ -66,6 +70,15 @@ public final class Quarantines {
 
   public boolean isHeld() {
     return state.hasHold() || isUnproven();
+  }
+
+  public boolean isHeldOnRecord() {
+    return state.hasHold() || isUnprovenOnRecord();
+  }
+
+  /** Whether it is held for a cause that no switch's word ends. */
+  public boolean hasLastingHold() {
+    return state.hasHold();
   }
 
   private boolean isHeldFor(Hold.Cause cause) {
@@ -77,19 +90,29 @@ public final class Quarantines {
    * operator have accepted the ledger since. Nothing may be answered about a tenant meanwhile.
    */
   public boolean isUnproven() {
+    return isUnprovenOnRecord() || hasNotedStart();
+  }
+
+  boolean isUnprovenOnRecord() {
     return state.hasUnprovenStart();
+  }
+
+  public boolean hasNotedStart() {
+    return state.hasNotedStart();
+  }
+
+  private StoredUnprovenStart start() {
+    return isUnprovenOnRecord() ? state.getUnprovenStart() : state.getNotedStart();
   }
 
   /** Whether it is unproven, and nothing so far says that it has lost records. */
   public boolean awaitsSwitches() {
-    return isUnproven()
-        && !state.getUnprovenStart().getRefuted()
-        && !isHeldFor(Hold.Cause.SWITCHES_AHEAD);
+    return isUnproven() && !start().getRefuted() && !isHeldFor(Hold.Cause.SWITCHES_AHEAD);
   }
 
   /** Tells one unproven start from the next. It is 0 while there is none. */
   public long unprovenStartRevision() {
-    return state.getUnprovenStart().getRevision();
+    return start().getRevision();
   }
 
   /** Whether the ledger has been accepted, and the tenants are on their way back to it. */
@@ -106,7 +129,11 @@ public final class Quarantines {
 
   /** Whether it is held since it may have lost records, such as a token's revocation. */
   public boolean mayHaveLostRecords() {
-    if (isUnproven()) {
+    return hasNotedStart() || showsLossOnRecord();
+  }
+
+  boolean showsLossOnRecord() {
+    if (isUnprovenOnRecord()) {
       return true;
     }
     return state.hasHold()
@@ -200,7 +227,7 @@ public final class Quarantines {
   void hold(Hold.Cause cause, long timeMs) {
     var hold = Hold.newBuilder().setCause(cause).setTimeMs(timeMs);
     if (cause == Hold.Cause.RESTORED || cause == Hold.Cause.FORCED_START) {
-      save(state.toBuilder().setHold(hold).clearUnprovenStart());
+      save(state.toBuilder().setHold(hold).clearUnprovenStart().clearNotedStart());
     } else if (!state.hasHold()) {
       save(state.toBuilder().setHold(hold));
     }
@@ -213,14 +240,37 @@ public final class Quarantines {
 
   /** What a switch has shown against the ledger after an earlier such start still stands. */
   void beginUnprovenStart(long revision, long timeMs) {
-    StoredHold.Builder next = state.toBuilder();
+    StoredHold.Builder next = state.toBuilder().clearNotedStart();
     next.getUnprovenStartBuilder().setRevision(revision).setTimeMs(timeMs);
     save(next);
   }
 
+  void noteUnprovenStart(long position, long timeMs) {
+    long revision = Long.MIN_VALUE | position;
+    if (hasNotedStart()) {
+      revision = Math.max(revision, state.getNotedStart().getRevision() + 1);
+    }
+    StoredHold.Builder next = state.toBuilder();
+    next.getNotedStartBuilder().setRevision(revision).setTimeMs(timeMs);
+    save(next);
+  }
+
+  /** Returns whether that has ended the noted start. */
+  boolean vouchForNotedStart(long revision) {
+    boolean ends = hasNotedStart() && awaitsSwitches() && revision == unprovenStartRevision();
+    if (ends) {
+      forgetNotedStart();
+    }
+    return ends;
+  }
+
+  void forgetNotedStart() {
+    save(state.toBuilder().clearNotedStart());
+  }
+
   /** Returns whether that has ended an unproven start. */
   boolean vouch() {
-    boolean ends = awaitsSwitches();
+    boolean ends = isUnprovenOnRecord() && awaitsSwitches();
     if (ends) {
       save(state.toBuilder().clearUnprovenStart());
     }
@@ -229,7 +279,8 @@ public final class Quarantines {
 
   private void setRefuted(boolean refuted) {
     StoredHold.Builder next = state.toBuilder();
-    next.getUnprovenStartBuilder().setRefuted(refuted);
+    (isUnprovenOnRecord() ? next.getUnprovenStartBuilder() : next.getNotedStartBuilder())
+        .setRefuted(refuted);
     save(next);
   }
 
@@ -278,7 +329,7 @@ public final class Quarantines {
     } else if (awaitsRestore()) {
       return conflict(
           "the ledger was restored or started by force, and must skip the numbers that it may have lost. See: hitless restore");
-    } else if (!state.hasHold() && awaitsSwitches()) {
+    } else if (!state.hasHold() && (awaitsSwitches() || hasNotedStart())) {
       return conflict(
           "this hold ends by itself, once every switch has been heard or evicted. See: hitless cluster status");
     } else if (isUnproven()) {
@@ -301,6 +352,7 @@ public final class Quarantines {
         state.toBuilder()
             .setHold(restoring)
             .clearUnprovenStart()
+            .clearNotedStart()
             .setAcceptedEpoch(epoch.value())
             .clearShutOut()
             .addAllShutOut(shutOut));

@@ -148,7 +148,8 @@ final class TenantTransition {
   private Tenant commit(Tenant tenant, Wave wave) {
     if (ledger.missesSkip(tenant, wave.begin())) {
       return tenant;
-    } else if (ledger.has(EarlierRules.NO_COMMITS_WHILE_HELD) && ledger.quarantines().isHeld()) {
+    } else if (ledger.has(EarlierRules.NO_COMMITS_WHILE_HELD)
+        && ledger.quarantines().isHeldOnRecord()) {
       return tenant;
     }
     Version version = tenant.version();

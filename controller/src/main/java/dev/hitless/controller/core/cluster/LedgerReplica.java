@@ -218,7 +218,7 @@ public final class LedgerReplica {
         .setSequence(++lastSequence)
         .setTimeMs(clocks.wallMs())
         .setAgreedTimeMs(clocks.toAgreedMs(out.nowMs()))
-        .setLevel(ledger().ownership().level());
+        .setLevel(LedgerRecords.levelFor(record, ledger().ownership().level()));
     if (!retention.equals(Archive.USUAL_RETENTION)) {
       record.setRetention(retention);
     }

@@ -627,7 +627,7 @@ public final class AgentSessions {
       }
     }
     // A quarantine alone may close links, so it waits to see whether a hold comes instead.
-    if (!doubtsLedger() || quarantines.isHeld()) {
+    if (!doubtsLedger() || quarantines.keepsLinksOpen()) {
       quarantines.flush();
     }
     unprovenStartCheck.flush(quarantines.hasUnrecorded());

@@ -29,8 +29,9 @@ import java.util.function.Predicate;
  * <p>A controller starts out knowing nothing, and takes over what its peers know. So the doubt
  * outlasts a rolling restart, and only a cold start brings it back.
  *
- * <p>All that is for a ledger at format level 9, which can't record an unproven start. From level
- * 10 no switch is unheard here, and {@link UnprovenStartCheck} waits for them all.
+ * <p>All that is for a ledger at format level 9, which has no hold after an unproven start if a
+ * controller of an earlier release joins it. From level 10 no switch is unheard here, and {@link
+ * UnprovenStartCheck} waits for them all.
  */
 public final class LedgerWitnesses {
   private final LedgerReplica replica;

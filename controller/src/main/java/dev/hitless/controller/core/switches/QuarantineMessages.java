@@ -15,14 +15,19 @@ public final class QuarantineMessages {
   private QuarantineMessages() {}
 
   /** Empty if the hold of an unproven start waits for no switch. */
-  public static Optional<String> ofAwaitedByHold(List<SwitchId> switches) {
+  public static Optional<String> ofAwaitedByHold(List<SwitchId> switches, boolean closesLinks) {
     return Optional.of(switches)
         .filter(all -> !all.isEmpty())
         .map(
             all ->
-                "the hold waits for %d of the switches: %s. Bring their agents back. To go on without one, with its links closed until it returns: hitless switch evict %s"
+                "the hold waits for %d of the switches: %s. Bring their agents back. To go on without one, %s: hitless switch evict %s"
                     .formatted(
-                        all.size(), all.stream().limit(MAX_LISTED).toList(), all.getFirst()));
+                        all.size(),
+                        all.stream().limit(MAX_LISTED).toList(),
+                        closesLinks
+                            ? "with its links closed until it returns"
+                            : "if the controllers' disks are current or it is switched off",
+                        all.getFirst()));
   }
 
   /** Empty if there are none. */

@@ -38,6 +38,7 @@ public final class QuarantineRecorder {
   private boolean agentsHaveGathered;
   private LedgerReplica.@Nullable Proposal proposal;
   private boolean held;
+  private boolean recordedLostRaise;
 
   QuarantineRecorder(LedgerReplica replica) {
     this.replica = replica;
@@ -72,7 +73,13 @@ public final class QuarantineRecorder {
   }
 
   boolean hasUnrecorded() {
-    return !unrecorded.isEmpty();
+    return !unrecorded.isEmpty() || owesHold();
+  }
+
+  /** Whether a quarantine that is recorded now closes no link. A noted start doesn't stop that. */
+  boolean keepsLinksOpen() {
+    return held
+        && (!quarantines().hasNotedStart() || quarantines().isHeldOnRecord() || wouldHold());
   }
 
   int count() {
@@ -109,17 +116,32 @@ public final class QuarantineRecorder {
   }
 
   private boolean wouldHold() {
-    return showsLostRaise()
+    return owesHold()
         || quarantines().wouldHold(unrecorded.values(), agreeingCount(), replica.ledger().fabric());
   }
 
   /**
    * Disks from before a raise of the level have lost the rule by which one sealed mark is enough
-   * for a hold. The ledger can't apply that rule at their level, so the hold is proposed.
+   * for a hold, and at level 9 no such mark brings one after an unproven start either. The ledger
+   * can't apply those rules at their level, so the hold is proposed.
    */
+  private boolean owesHold() {
+    return !quarantines().hasLastingHold() && (showsLostRaise() || refutesNotedStart());
+  }
+
+  /** An earlier release may have recorded the finding, and couldn't read its seal. */
   private boolean showsLostRaise() {
-    return unrecorded.values().stream()
-        .anyMatch(found -> replica.ledger().lostLevelOf(found.getMark()).isPresent());
+    return recordedLostRaise || unrecorded.values().stream().anyMatch(this::isOfALostLevel);
+  }
+
+  private boolean isOfALostLevel(Quarantine found) {
+    return !found.getReviewed() && replica.ledger().lostLevelOf(found.getMark()).isPresent();
+  }
+
+  private boolean refutesNotedStart() {
+    return quarantines().hasNotedStart()
+        && !(quarantines().awaitsSwitches()
+            && unrecorded.values().stream().allMatch(Quarantine::getUnsealed));
   }
 
   /**
@@ -152,7 +174,8 @@ public final class QuarantineRecorder {
   void follow() {
     unrecorded.entrySet().removeIf(each -> !isNews(each.getKey(), each.getValue()));
     agreeing.removeIf(id -> replica.ledger().fabric().find(id).isEmpty());
-    held = quarantines().isHeld() || (!unrecorded.isEmpty() && wouldHold());
+    recordedLostRaise = quarantines().current().values().stream().anyMatch(this::isOfALostLevel);
+    held = quarantines().isHeld() || owesHold() || (!unrecorded.isEmpty() && wouldHold());
   }
 
   /** A snapshot may hide that the record on its way has applied. */
@@ -166,12 +189,12 @@ public final class QuarantineRecorder {
   /** Records what has been found. */
   void flush() {
     if (proposal == null
-        && !unrecorded.isEmpty()
+        && hasUnrecorded()
         && (agentsHaveGathered
-            || held
+            || keepsLinksOpen()
             || !unrecorded.values().stream().allMatch(Quarantine::getUnsealed))) {
       var record = AdminRecord.newBuilder().setReadRevision(replica.ledger().adminRevision());
-      if (!quarantines().isHeld() && showsLostRaise()) {
+      if (owesHold()) {
         record.setHold(Hold.Cause.SWITCHES_AHEAD);
       } else {
         record.setQuarantine(

@@ -6,7 +6,6 @@ import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Quarantines;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Vouch;
 import java.util.HashSet;
@@ -111,12 +110,21 @@ public final class UnprovenStartCheck {
         && !hasUnrecordedFindings
         && proposal == null
         && replica.hasJoined()) {
-      var record =
-          AdminRecord.newBuilder()
-              .setReadRevision(replica.ledger().adminRevision())
-              .setVouch(Vouch.getDefaultInstance());
-      proposal = replica.propose(LedgerRecord.newBuilder().setAdmin(record), _ -> proposal = null);
+      proposal = replica.propose(vouch(), _ -> proposal = null);
     }
+  }
+
+  private LedgerRecord.Builder vouch() {
+    LedgerRecord.Builder record = LedgerRecord.newBuilder();
+    if (quarantines().hasNotedStart()) {
+      record.getNotedStartVouchBuilder().setRevision(startRevision);
+    } else {
+      record
+          .getAdminBuilder()
+          .setReadRevision(replica.ledger().adminRevision())
+          .setVouch(Vouch.getDefaultInstance());
+    }
+    return record;
   }
 
   private Quarantines quarantines() {

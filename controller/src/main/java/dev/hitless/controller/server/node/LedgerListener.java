@@ -43,6 +43,7 @@ final class LedgerListener implements ReplicatedState {
   private volatile ClusterId cluster = ClusterId.NONE;
   private boolean isCaughtUp;
   private long adminRevision;
+  private long startRevision;
   private volatile int level;
 
   LedgerListener(
@@ -80,6 +81,7 @@ final class LedgerListener implements ReplicatedState {
     cluster = coreLoop.core().ledger().clusterId();
     readiness.setLevel(coreLoop.core().ledger().ownership().level());
     if (coreLoop.core().ledger().adminRevision() != adminRevision
+        || coreLoop.core().ledger().quarantines().unprovenStartRevision() != startRevision
         || coreLoop.core().ledger().ownership().level() != level) {
       followSettings();
     }
@@ -126,6 +128,7 @@ final class LedgerListener implements ReplicatedState {
   private void followSettings() {
     Ledger ledger = coreLoop.core().ledger();
     adminRevision = ledger.adminRevision();
+    startRevision = ledger.quarantines().unprovenStartRevision();
     level = ledger.ownership().level();
     agents.follow(ledger.fabric());
     var revoked =

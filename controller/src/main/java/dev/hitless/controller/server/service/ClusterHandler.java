@@ -83,7 +83,12 @@ final class ClusterHandler {
         .ifPresent(status::setHold);
     new LoneControllerFlags(parts).alarm().ifPresent(status::addAlarms);
 
-    QuarantineMessages.ofAwaitedByHold(parts.coreQueries().peek(Controller::switchesAwaitedByHold))
+    parts
+        .coreQueries()
+        .peek(
+            core ->
+                QuarantineMessages.ofAwaitedByHold(
+                    core.switchesAwaitedByHold(), !core.ledger().quarantines().hasNotedStart()))
         .ifPresent(status::addAlarms);
 
     if (parts.log().wasStartedCold()) {

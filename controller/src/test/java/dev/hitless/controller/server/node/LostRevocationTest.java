@@ -411,7 +411,7 @@ class LostRevocationTest {
   }
 
   @Test
-  void atLevel9TokensWaitForThatAgentThoughNoHoldBegins() throws Exception {
+  void atLevel9TokensWaitForThatAgentAndForTheOtherSwitches() throws Exception {
     Files.move(settings.dataDirectory(), folder.resolve("newest-level"));
     try (var cluster =
         new TestCluster(
@@ -423,6 +423,10 @@ class LostRevocationTest {
       assertThat(leaver.sendOnce("GET", "/v1/tokens", "").status()).isEqualTo(503);
 
       try (var _ = keeper(node)) {
+        stayer.sendOnce("GET", "/v1/tenants", "").problem(503, "UNKNOWN");
+        admin.send("POST", "/v1/switches/dead/evict", "{}").ok();
+        admin.send("POST", "/v1/switches/leaf-2/evict", "{}").ok();
+
         leaver.get("/v1/tokens").problem(401, "UNAUTHENTICATED");
         assertThat(admin.get(REVOKED).ok().findValuesAsText("serial"))
             .containsExactly(SerialNumber.parse("f1").toString());
