@@ -183,28 +183,33 @@ final class SwitchHandler {
 
   /**
    * An agent with an old or empty disk has lost its fence until its first survey, and counts as
-   * unreachable for that moment. A switch that is held or quarantined gets none, and is shown as it
-   * is.
+   * unreachable for that moment. A switch that is held or quarantined gets none, and an operator
+   * must see that it is there. It is shown with the ledger's epoch, since no order under a lower
+   * one can reach it before that survey.
    */
   private Map<SwitchId, Echoed> caughtUp(Map<SwitchId, Echoed> echoes) {
     var unsurveyed = new HashMap<>(echoes);
     unsurveyed.values().removeIf(echoed -> !echoed.getUnsurveyed());
     if (!unsurveyed.isEmpty()) {
-      coreQueries
-          .read(
-              ledger ->
-                  unsurveyed.entrySet().stream()
-                      .filter(each -> isBehind(each.getKey(), each.getValue(), ledger))
-                      .toList())
-          .forEach(each -> echoes.remove(each.getKey()));
+      echoes.keySet().removeAll(unsurveyed.keySet());
+      echoes.putAll(coreQueries.read(ledger -> asShown(unsurveyed, ledger)));
     }
     return echoes;
   }
 
-  private static boolean isBehind(SwitchId id, Echoed echoed, Ledger ledger) {
-    return new Epoch(echoed.getEpoch()).isBefore(ledger.ownership().epoch())
-        && !ledger.quarantines().isHeld()
-        && !ledger.quarantines().current().containsKey(id);
+  private static Map<SwitchId, Echoed> asShown(Map<SwitchId, Echoed> unsurveyed, Ledger ledger) {
+    Epoch epoch = ledger.ownership().epoch();
+    var shown = new HashMap<SwitchId, Echoed>();
+    unsurveyed.forEach(
+        (id, echoed) -> {
+          if (!new Epoch(echoed.getEpoch()).isBefore(epoch)) {
+            shown.put(id, echoed);
+          } else if (ledger.quarantines().isHeld()
+              || ledger.quarantines().current().containsKey(id)) {
+            shown.put(id, echoed.toBuilder().setEpoch(epoch.value()).build());
+          }
+        });
+    return shown;
   }
 
   private SwitchStatus.Builder observed(SwitchStatus.Builder status, Map<SwitchId, Echoed> echoes) {

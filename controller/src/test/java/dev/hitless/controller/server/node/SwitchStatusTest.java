@@ -3,8 +3,8 @@ package dev.hitless.controller.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.hitless.controller.server.warmup.WarmUpAgent;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.trust.Authority;
 import dev.hitless.trust.Identity;
 import dev.hitless.wire.agent.Echoed;
@@ -50,9 +50,10 @@ class SwitchStatusTest {
       awaitReachable(cluster, channel);
 
       echo = Echoed.newBuilder().setUnsurveyed(true).build();
-      boolean isShown = isReachable(cluster);
+      int epoch = cluster.api(0).get("/v1/cluster").ok().get("epoch").asInt();
+      var shown = awaitReachable(cluster, channel);
 
-      KnownBug.mayShow("4-L1", "epoch 0", () -> assertThat(isShown).as("epoch 0").isFalse());
+      assertThat(shown.path("epoch").asInt()).isPositive().isGreaterThanOrEqualTo(epoch);
     }
   }
 
@@ -63,18 +64,23 @@ class SwitchStatusTest {
   }
 
   /** A stand-in sends no signs of life, so its stream ends now and then. */
-  private void awaitReachable(TestCluster cluster, Channel channel) {
-    await()
+  private JsonNode awaitReachable(TestCluster cluster, Channel channel) {
+    return await()
         .atMost(TestCluster.PATIENCE)
         .until(
             () -> {
               stream = stream.isDone() ? WarmUpAgent.play("dead", channel) : stream;
-              return isReachable(cluster);
-            });
+              return status(cluster);
+            },
+            shown -> shown.path("reachable").asBoolean());
   }
 
   private static boolean isReachable(TestCluster cluster) {
-    return cluster.api(0).send("GET", "/v1/switches/dead", "").ok().path("reachable").asBoolean();
+    return status(cluster).path("reachable").asBoolean();
+  }
+
+  private static JsonNode status(TestCluster cluster) {
+    return cluster.api(0).send("GET", "/v1/switches/dead", "").ok();
   }
 
   private final class Echoing implements ClientInterceptor {
