@@ -38,3 +38,13 @@ Up to 10,000 refused entries of each file now wait in memory, and are written wh
 
 **What is left.** The manual promises that commits go on while no controller can write its audit files. So after a second the commit begins anyway, and a crash then loses the line: `aCommitThatIsBegunIsOnADiskThoughAllHang` is expected to fail.
 A disk that is lost within 0.2 s of the call takes the line too.
+
+## The ledger takes the line
+
+**The fix.** Commits go on without audit files only because the ledger's disks still work. So from level 11 a line that no file has taken is proposed as a record, ahead of the commit, and joins the ring that every controller copies. The commit doesn't wait for it, and on sound disks nothing is added.
+
+**The test.** `aCommitThatIsBegunIsOnADiskThoughAllHang` is no longer expected to fail. It looked in the very file that hangs, which no fix could satisfy. It now finds the entry in the ledger while the files hang, and afterwards in a file and once in `hitless audit`.
+
+**Why the rest has no fix.** What remains is a call that was never answered and changed nothing, whose controller lost its disk before a second one had the line. Between reading a call and the first copy leaving the machine there is always a moment,
+and a machine that is destroyed in it leaves nothing from which anybody could learn of the call. To its client and to every tenant it is a request that the network dropped. Waiting for two disks would shorten that moment from 0.2 s to a round trip and a sync, and
+would not remove it. It would add both to every commit, so it was not built. The fault model states the limit.

@@ -6,6 +6,9 @@ package dev.hitless.protocol;
  * so that an upgrade can still be undone.
  */
 public enum Feature {
+  /** The ledger takes the entry that begins a commit, if no controller's audit file does. */
+  BEGUN_COMMIT_RECORDS(FormatLevel.EIGHTH_RELEASE),
+
   /** A plain change confirms an unconfirmed commit only if it names that version as its base. */
   STATED_CONFIRMATIONS(FormatLevel.SEVENTH_RELEASE),
 

@@ -146,6 +146,7 @@ public final class Controller {
       case Event.Administered(CallId id, AdminRecord change, long deadlineMs) ->
           administrator.take(id, change, deadlineMs);
       case Event.StartedByForce _ -> administrator.onStartedByForce();
+      case Event.Unaudited unaudited -> replica.enterBegunCommit(unaudited.begun());
       case Event.Unvouched _ -> replica.onUnvouched();
       case Event.HandOver(CallId id, long forMs) -> shardBalancer.handOver(id, forMs);
     }

@@ -166,6 +166,10 @@ public final class Ledger {
       case DOUBTS -> noteDoubts(record);
       case FORCED_START -> holdAfterForcedStart(record);
       case UNPROVEN_START -> holdAfterUnprovenStart(record);
+      case BEGUN -> {
+        refusedCommits.add(record.getBegun());
+        yield new Applied.Noted();
+      }
       case NOTED_START_VOUCH ->
           quarantines().vouchForNotedStart(record.getNotedStartVouch().getRevision())
               ? new Applied.Administered(Optional.empty())

@@ -8,8 +8,9 @@ import java.util.stream.LongStream;
 
 /**
  * Who asked for the latest commits that were made, or for those that were refused. The record that
- * decides a commit adds its entry, so neither is on a disk without the other. Entries are numbered
- * from 0, alike on every replica. Any thread may read them.
+ * decides a commit adds its entry, so neither is on a disk without the other. Among the refused are
+ * also the beginnings that no audit file took. Entries are numbered from 0, alike on every replica.
+ * Any thread may read them.
  */
 public final class OutcomeTrail {
   /** Each controller copies them to its audit files within a second or so. */

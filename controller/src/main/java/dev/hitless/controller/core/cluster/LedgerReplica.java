@@ -13,8 +13,10 @@ import dev.hitless.ledger.state.LedgerRecords;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Retention;
+import dev.hitless.wire.ledger.TrailEntry;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -227,6 +229,13 @@ public final class LedgerReplica {
     proposals.put(lastSequence, proposal);
     proposal.send();
     return proposal;
+  }
+
+  /** Out of touch, such records would only pile up, and the commit gets nowhere either. */
+  public void enterBegunCommit(TrailEntry begun) {
+    if (isInTouch() && ledger().has(Feature.BEGUN_COMMIT_RECORDS)) {
+      propose(LedgerRecord.newBuilder().setBegun(begun), _ -> {});
+    }
   }
 
   public Applied apply(ByteString bytes) {

@@ -6,6 +6,7 @@ import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.TrailEntry;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.PeerMessage;
 import java.util.Optional;
@@ -73,6 +74,9 @@ public sealed interface Event {
 
   /** An operator lets this controller start without all voters, so commits may have been lost. */
   record StartedByForce() implements Event {}
+
+  /** A commit is about to be called, and no controller's audit file has taken this entry of it. */
+  record Unaudited(TrailEntry begun) implements Event {}
 
   /** An agent asked for another controller's word for this one, and none could be had. */
   record Unvouched() implements Event {}

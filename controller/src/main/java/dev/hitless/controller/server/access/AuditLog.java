@@ -1,7 +1,7 @@
 package dev.hitless.controller.server.access;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
+import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.collect.Streams;
 import com.google.protobuf.util.Timestamps;
@@ -9,6 +9,7 @@ import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.OutcomeTrail;
 import dev.hitless.trust.PrivateFiles;
 import dev.hitless.wire.api.AuditEntry;
+import dev.hitless.wire.ledger.TrailEntry;
 import dev.hitless.wire.peer.AuditCopy;
 import dev.hitless.wire.peer.AuditCopy.Trail;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -29,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
@@ -81,6 +84,7 @@ public final class AuditLog implements AutoCloseable {
 
   private volatile Function<AuditCopy, List<CompletableFuture<Boolean>>> copyToPeers =
       _ -> List.of();
+  private volatile Consumer<TrailEntry> enterInLedger = _ -> {};
   private volatile IntSupplier voters = () -> 1;
   private volatile long slowUntilNanos = System.nanoTime();
 
@@ -169,6 +173,11 @@ public final class AuditLog implements AutoCloseable {
     this.voters = voters;
   }
 
+  /** Where the entry that begins a commit goes if no controller's file takes it. */
+  public void fallBackOn(Consumer<TrailEntry> enterInLedger) {
+    this.enterInLedger = enterInLedger;
+  }
+
   /** Blocks until the entry is on some controller's disk. False if none has taken it in time. */
   public boolean sync(Trail trail, AuditEntry.Builder entry, Duration patience) {
     long nowNanos = System.nanoTime();
@@ -192,7 +201,9 @@ public final class AuditLog implements AutoCloseable {
    * soon, the other controllers get it too.
    */
   public void beginCommit(Trail trail, AuditEntry.Builder entry, Duration patience) {
-    sync(trail, entry, patience);
+    if (!sync(trail, entry, patience)) {
+      enterInLedger.accept(OutcomeCopier.begun(entry.build()));
+    }
     unanswered.add(AuditCopy.newBuilder().setTrail(trail).setEntry(entry).build());
   }
 
@@ -319,15 +330,14 @@ public final class AuditLog implements AutoCloseable {
 
   /** Newest first, and one for each call: its beginning only if its end is not among them. */
   public static List<AuditEntry> merge(List<AuditEntry> entries, int limit) {
-    Set<String> ended =
+    Set<String> shown =
         entries.stream()
             .filter(entry -> !entry.getOutcome().equals(BEGUN))
             .map(AuditEntry::getCallId)
-            .collect(toSet());
+            .collect(toCollection(HashSet::new));
     return newest(
         entries.stream()
-            .filter(
-                entry -> !entry.getOutcome().equals(BEGUN) || !ended.contains(entry.getCallId())),
+            .filter(entry -> !entry.getOutcome().equals(BEGUN) || shown.add(entry.getCallId())),
         limit);
   }
 

@@ -7,6 +7,7 @@ import dev.hitless.ledger.state.OutcomeTrail;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.trust.PrivateFiles;
 import dev.hitless.wire.api.AuditEntry;
+import dev.hitless.wire.ledger.Caller;
 import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.ledger.TrailEntry;
 import java.io.IOException;
@@ -55,12 +56,30 @@ final class OutcomeCopier {
     }
   }
 
+  /** The entry that begins a commit, as the ledger keeps it. */
+  static TrailEntry begun(AuditEntry entry) {
+    // A tenant's name has no space.
+    String[] subject = entry.getSubject().split(" ", 2);
+    return TrailEntry.newBuilder()
+        .setTimeMs(Timestamps.toMillis(entry.getTime()))
+        .setTenant(subject[0])
+        .setRequestId(subject.length > 1 ? subject[1] : "")
+        .setAuthor(entry.getActor())
+        .setCaller(
+            Caller.newBuilder()
+                .setController(entry.getController())
+                .setAddress(entry.getAddress())
+                .setCallId(HexFormat.fromHexDigitsToLong(entry.getCallId())))
+        .build();
+  }
+
   /** The same on every controller. */
   static AuditEntry shown(TrailEntry entry) {
     Outcome outcome = entry.getOutcome();
     long callId = entry.getCaller().getCallId();
     String undoes =
         Rollback.isReserved(entry.getRequestId()) ? " undoes one that was not confirmed" : "";
+    String unmade = entry.hasOutcome() ? outcome.getRefusal().getReason().name() : AuditLog.BEGUN;
     return AuditEntry.newBuilder()
         .setTime(Timestamps.fromMillis(entry.getTimeMs()))
         .setController(entry.getCaller().getController())
@@ -69,7 +88,7 @@ final class OutcomeCopier {
         .setCall("Commit")
         .setCallId(callId == 0 ? "" : HexFormat.of().toHexDigits(callId))
         .setSubject(entry.getTenant() + " " + entry.getRequestId())
-        .setOutcome(outcome.hasVersion() ? "OK" : outcome.getRefusal().getReason().name())
+        .setOutcome(outcome.hasVersion() ? "OK" : unmade)
         .setDetail(
             outcome.hasVersion()
                 ? "version " + outcome.getVersion() + undoes

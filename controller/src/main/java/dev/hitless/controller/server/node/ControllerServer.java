@@ -2,6 +2,7 @@ package dev.hitless.controller.server.node;
 
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.core.cluster.RelayOffers;
+import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.server.access.AuditLog;
 import dev.hitless.controller.server.access.Tokens;
 import dev.hitless.controller.server.api.ApiServer;
@@ -170,6 +171,7 @@ public final class ControllerServer implements AutoCloseable {
             times,
             backups);
     audit.copyTo(new AuditReplication(parts.peers())::send, () -> log.status().voters().size());
+    audit.fallBackOn(begun -> coreLoop.post(new Event.Unaudited(begun)));
     firstAdminWatch =
         Thread.ofVirtual()
             .name("first-admin")

@@ -6,9 +6,11 @@ import static org.awaitility.Awaitility.await;
 
 import dev.hitless.controller.server.access.AuditLog;
 import dev.hitless.controller.server.warmup.InProcessCluster;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.raft.MemberStatus;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.OutcomeTrail;
 import dev.hitless.wire.api.AuditEntry;
+import dev.hitless.wire.ledger.TrailEntry;
 import dev.hitless.wire.peer.AuditCopy.Trail;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -456,7 +458,7 @@ class AuditTrailTest {
     try (var lone = new TestCluster(settings, _ -> {})) {
       Rest api = lone.api(0);
       CompletableFuture<Rest.Reply> reply;
-      String written;
+      List<TrailEntry> written;
       synchronized (lone.node(0).audit) {
         reply =
             CompletableFuture.supplyAsync(
@@ -464,12 +466,17 @@ class AuditTrailTest {
         await()
             .atMost(TestCluster.PATIENCE)
             .until(() -> api.get("/v1/queue").text().contains("traceless"));
-        written = linesOf(settings.getFirst(), "begun", "BEGUN").toString();
+        OutcomeTrail trail = lone.node(0).parts.coreQueries().read(Ledger::refusedCommits);
+        written = trail.between(0, trail.count());
       }
+      assertThat(api.get("/v1/audit").ok().findValuesAsText("subject"))
+          .containsOnlyOnce("stuck traceless");
       api.send("POST", "/v1/tenants/stuck/commits/traceless/cancel", "{}").ok();
       reply.join().problem(422, "CANCELLED");
 
-      KnownBug.shows("K28", "traceless", () -> assertThat(written).contains("traceless"));
+      assertThat(written).extracting(TrailEntry::getRequestId).contains("traceless");
+      assertThat(linesOf(settings.getFirst(), "attempts", "BEGUN").toString())
+          .contains("stuck traceless");
     }
   }
 
