@@ -490,6 +490,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A rollback to another version passed for a repeat (3-T31)](bugs/rollback-passed-for-a-repeat.md)
 - [A rollback, repeated after a drain, was refused though it was done (3-T5)](bugs/rollback-repeat-after-drain.md)
 - [`apply --confirm-within` named a later time than that of the rollback](bugs/rollback-time-named-late.md)
+- [A rollback brought outdated rules back unseen (4-P1)](bugs/rollback-to-an-outdated-version.md)
 - [An automatic rollback waited for a route to a dead leaf](bugs/rollback-waited-for-a-route.md)
 - [A deleted tenant whose return was rolled back stayed listed (3-T36)](bugs/rolled-back-return.md)
 - [Sound switches were blamed when room came at the last moment](bugs/room-at-the-last-moment.md)

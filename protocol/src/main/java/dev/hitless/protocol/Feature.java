@@ -17,6 +17,9 @@ public enum Feature {
   /** An alarm names the tenants whose files need compiling again. One would stop an upgrade. */
   OUTDATED_POLICY_ALARM(FormatLevel.SEVENTH_RELEASE),
 
+  /** The ledger lists the tenants that were rolled back, since that can leave them outdated. */
+  LISTED_ROLLBACKS(FormatLevel.EIGHTH_RELEASE),
+
   /** The outcome of a call that is not a commit is kept for a day, however many calls follow. */
   CALLS_KEPT_A_DAY(FormatLevel.SEVENTH_RELEASE),
 

@@ -26,6 +26,7 @@ final class Keys {
   static final byte[] LINKS = {'L'};
   static final byte[] LAST_TRIM = {'l'};
   static final byte[] COMMIT_COUNT = {'n'};
+  static final byte[] ROLLBACKS = {'B', 'n'};
   static final byte[] SETTINGS = {'k'};
   static final byte[] TENANTS = {'t'};
   static final byte[] HOLD = {'H'};
@@ -96,6 +97,11 @@ final class Keys {
   /** Holds the key of a call's state. */
   static byte[] callInQueue(boolean ofOperators, long place) {
     return ByteBuffer.allocate(10).put(callQueue(ofOperators)).putLong(place).array();
+  }
+
+  /** Holds its key among the {@link #ROLLBACKS}. */
+  static byte[] lastRollback(TenantId tenant) {
+    return text("Bt" + tenant);
   }
 
   static byte[] requestIdUsage(String account) {

@@ -535,6 +535,10 @@ public final class Ledger {
     return recentCommits;
   }
 
+  public RolledBackTenants rolledBackTenants() {
+    return new RolledBackTenants(store);
+  }
+
   /** A live view. */
   public Marks marks() {
     return marks;

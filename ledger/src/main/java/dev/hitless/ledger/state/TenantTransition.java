@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.Binding;
 import dev.hitless.wire.ledger.ConfirmWindow;
@@ -157,6 +158,10 @@ final class TenantTransition {
       version = version.plus(1 + step.getSkipped());
       ledger.archive().add(tenant.number(), version, step, envelope.getTimeMs());
       ledger.recentCommits().add(tenant.id(), version);
+      if ((step.getProvenance().getRollbackTo() > 0 || step.getProvenance().getRerouted())
+          && ledger.has(Feature.LISTED_ROLLBACKS)) {
+        ledger.rolledBackTenants().add(tenant.id(), ledger.recentCommits().count());
+      }
       decide(
           tenant,
           step.getRequestId(),

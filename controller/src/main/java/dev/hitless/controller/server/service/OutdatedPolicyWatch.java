@@ -15,8 +15,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -24,7 +29,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the tenants whose policies are {@linkplain CompiledPolicies#areOutdated outdated}. That
- * reads every policy, so it goes slowly, and is not done again once none is left.
+ * reads every policy, so it goes slowly, and is done once for each format level. After that only a
+ * rollback can bring such a policy back, so it looks at those.
  */
 public final class OutdatedPolicyWatch implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(OutdatedPolicyWatch.class);
@@ -33,17 +39,23 @@ public final class OutdatedPolicyWatch implements Runnable {
   private static final int TENANTS_AT_ONCE = 200;
   private static final int MOST_NAMED = 20;
 
-  /** In the order of their names, and whether all tenants have been looked at. */
-  record Found(List<String> tenants, boolean isComplete) {}
+  /**
+   * @param tenants in the order of their names
+   * @param isComplete whether all tenants have been looked at
+   * @param lastRollback the number of the commit up to which rollbacks have been looked at
+   */
+  record Found(List<String> tenants, boolean isComplete, long lastRollback) {
+    static final Found NOTHING_YET = new Found(List.of(), false, 0);
+  }
 
   private final CoreQueries coreQueries;
   private final Readiness readiness;
-  private final Path doneFile;
+  private final Path data;
 
   public OutdatedPolicyWatch(ServiceContext parts, Path data) {
     coreQueries = parts.coreQueries();
     readiness = parts.readiness();
-    doneFile = data.resolve("policies-checked");
+    this.data = data;
   }
 
   static Optional<String> alarmOf(List<String> tenants) {
@@ -57,31 +69,82 @@ public final class OutdatedPolicyWatch implements Runnable {
                         some.stream().limit(MOST_NAMED).collect(Collectors.joining(", "))));
   }
 
-  /** Until none is left, or its thread is interrupted. */
+  /** They include those that have been rolled back since the watch last looked. */
+  static Set<String> present(CoreQueries coreQueries, Readiness readiness) {
+    if (!Feature.OUTDATED_POLICY_ALARM.isOnAt(readiness.level())) {
+      throw ProblemException.invalid(
+          "outdated policies are looked for from format level %d on. Raise the level first"
+              .formatted(Feature.OUTDATED_POLICY_ALARM.since()));
+    }
+    Found found = readiness.outdatedTenants();
+    Collection<TenantId> unseen = rolledBackAfter(found.lastRollback(), coreQueries).values();
+    if (!found.isComplete() || unseen.size() == TENANTS_AT_ONCE) {
+      throw ProblemException.askLater(
+          "the search for outdated policies goes on, at about 10,000 tenants a minute");
+    }
+    var tenants = new HashSet<>(found.tenants());
+    unseen.stream()
+        .filter(id -> isOutdated(id, coreQueries))
+        .forEach(id -> tenants.add(id.value()));
+    return tenants;
+  }
+
+  /** Until its thread is interrupted. */
   @Override
   public void run() {
-    if (Files.exists(doneFile)) {
-      readiness.setOutdatedTenants(new Found(List.of(), true));
-      return;
-    }
     try {
-      while (!Feature.OUTDATED_POLICY_ALARM.isOnAt(readiness.level())) {
-        Thread.sleep(BETWEEN_PASSES);
+      while (true) {
+        int level = readiness.level();
+        if (Feature.OUTDATED_POLICY_ALARM.isOnAt(level)) {
+          watchAt(level);
+        } else {
+          Thread.sleep(BETWEEN_PASSES);
+        }
       }
-      List<String> outdated = findAll();
-      readiness.setOutdatedTenants(new Found(outdated, true));
-      alarmOf(outdated).ifPresent(LOG::warn);
-      while (!outdated.isEmpty()) {
-        Thread.sleep(BETWEEN_PASSES);
-        outdated = outdatedOf(outdated);
-        readiness.setOutdatedTenants(new Found(outdated, true));
-      }
-      Files.writeString(doneFile, "No tenant's network file needs compiling again.\n");
     } catch (InterruptedException _) {
       // The controller is stopping.
+    }
+  }
+
+  /** Returns once the level has been raised. */
+  private void watchAt(int level) throws InterruptedException {
+    Path doneFile = data.resolve("policies-checked-at-level-" + level);
+    boolean isDone = Files.exists(doneFile);
+    List<String> outdated = isDone ? List.of() : findAll();
+    alarmOf(outdated).ifPresent(LOG::warn);
+    long lastRollback = 0;
+    while (readiness.level() == level) {
+      long seen = lastRollback;
+      NavigableMap<Long, TenantId> rolledBack = patiently(() -> rolledBackAfter(seen, coreQueries));
+      var suspects = new TreeSet<>(outdated);
+      rolledBack.values().forEach(id -> suspects.add(id.value()));
+      lastRollback = rolledBack.isEmpty() ? seen : rolledBack.lastKey();
+      readiness.setOutdatedTenants(new Found(outdated, true, seen));
+      outdated = outdatedOf(suspects);
+      readiness.setOutdatedTenants(new Found(outdated, true, lastRollback));
+      if (outdated.isEmpty() && !isDone) {
+        isDone = true;
+        noteDone(doneFile);
+      }
+      if (rolledBack.size() < TENANTS_AT_ONCE) {
+        Thread.sleep(BETWEEN_PASSES);
+      }
+    }
+    readiness.setOutdatedTenants(new Found(outdated, false, lastRollback));
+  }
+
+  private static void noteDone(Path doneFile) {
+    try {
+      Files.writeString(doneFile, "No tenant's network file needed compiling again.\n");
     } catch (IOException e) {
       LOG.warn("The policies will be checked again at the next start: {}", e.toString());
     }
+  }
+
+  private static NavigableMap<Long, TenantId> rolledBackAfter(
+      long commit, CoreQueries coreQueries) {
+    return coreQueries.peek(
+        core -> core.ledger().rolledBackTenants().after(commit, TENANTS_AT_ONCE));
   }
 
   private List<String> findAll() throws InterruptedException {
@@ -89,7 +152,7 @@ public final class OutdatedPolicyWatch implements Runnable {
     List<String> names = namesAfter(Optional.empty());
     while (!names.isEmpty()) {
       found.addAll(outdatedOf(names));
-      readiness.setOutdatedTenants(new Found(List.copyOf(found), false));
+      readiness.setOutdatedTenants(new Found(List.copyOf(found), false, 0));
       names = namesAfter(Optional.of(new TenantId(names.getLast())));
     }
     return found;
@@ -103,11 +166,11 @@ public final class OutdatedPolicyWatch implements Runnable {
                 .toList());
   }
 
-  private List<String> outdatedOf(List<String> names) throws InterruptedException {
+  private List<String> outdatedOf(Collection<String> names) throws InterruptedException {
     var outdated = new ArrayList<String>();
     for (String name : names) {
       Thread.sleep(BETWEEN_TENANTS);
-      if (patiently(() -> isOutdated(new TenantId(name)))) {
+      if (patiently(() -> isOutdated(new TenantId(name), coreQueries))) {
         outdated.add(name);
       }
     }
@@ -116,7 +179,7 @@ public final class OutdatedPolicyWatch implements Runnable {
 
   private record Reading(Tenant tenant, Archive archive, Fabric fabric) {}
 
-  private boolean isOutdated(TenantId id) {
+  private static boolean isOutdated(TenantId id, CoreQueries coreQueries) {
     Reading now =
         coreQueries.peek(
             core ->

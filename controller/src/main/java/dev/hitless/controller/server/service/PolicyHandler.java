@@ -12,7 +12,6 @@ import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
-import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.PolicyWriter;
 import dev.hitless.wire.api.Difference;
 import dev.hitless.wire.api.GetDiffRequest;
@@ -128,7 +127,8 @@ final class PolicyHandler {
     Optional<TenantId> after =
         Optional.of(request.getPageToken()).filter(token -> !token.isEmpty()).map(TenantId::new);
     coreQueries.catchUp();
-    Set<String> outdated = request.getOutdated() ? outdatedTenants() : Set.of();
+    Set<String> outdated =
+        request.getOutdated() ? OutdatedPolicyWatch.present(coreQueries, readiness) : Set.of();
     List<TenantSummary> found =
         Paging.tenantsAfter(coreQueries, after)
             .filter(tenant -> tenant.getVersion() != 0 && !tenant.getDeleted())
@@ -143,19 +143,6 @@ final class PolicyHandler {
             .setNextPageToken(found.get(size - 1).getTenant())
             .build()
         : list.addAllTenants(found).build();
-  }
-
-  private Set<String> outdatedTenants() {
-    OutdatedPolicyWatch.Found found = readiness.outdatedTenants();
-    if (!Feature.OUTDATED_POLICY_ALARM.isOnAt(readiness.level())) {
-      throw ProblemException.invalid(
-          "outdated policies are looked for from format level %d on. Raise the level first"
-              .formatted(Feature.OUTDATED_POLICY_ALARM.since()));
-    } else if (!found.isComplete()) {
-      throw ProblemException.askLater(
-          "the search for outdated policies goes on, at about 10,000 tenants a minute");
-    }
-    return Set.copyOf(found.tenants());
   }
 
   TenantHistory history(GetHistoryRequest request) {

@@ -54,7 +54,7 @@ public final class Readiness {
   private volatile Optional<Hold> unprovenHold = Optional.empty();
   private volatile List<AbandonedRollback> abandonedRollbacks = List.of();
   private volatile OutdatedPolicyWatch.Found outdatedTenants =
-      new OutdatedPolicyWatch.Found(List.of(), false);
+      OutdatedPolicyWatch.Found.NOTHING_YET;
   private final Deque<Effect.Alarm> alarms = new ArrayDeque<>();
 
   public Readiness(ControllerId self, Supplier<ClusterHealth> verdict) {

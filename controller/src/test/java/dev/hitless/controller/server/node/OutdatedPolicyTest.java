@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.hitless.controller.server.warmup.InProcessCluster;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.network.compile.Compiler;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.PolicyWriter;
 import dev.hitless.trust.AdminToken;
 import dev.hitless.wire.api.CommitRequest;
@@ -37,7 +37,11 @@ class OutdatedPolicyTest {
   void theyAreNamedByAnAlarmAndListedUntilTheyAreCompiledAgain(@TempDir Path folder)
       throws Exception {
     List<ControllerSettings> settings = InProcessCluster.in(folder, List.of("c1"));
-    Path note = settings.getFirst().dataDirectory().resolve("policies-checked");
+    Path note =
+        settings
+            .getFirst()
+            .dataDirectory()
+            .resolve("policies-checked-at-level-" + FormatLevel.SUPPORTED);
     try (var cluster = new TestCluster(settings, _ -> {})) {
       await().atMost(TestCluster.PATIENCE).until(() -> Files.exists(note));
       commitWithoutTracking(cluster, "bank", FILE.formatted("bank", 10, "true"));
@@ -63,11 +67,36 @@ class OutdatedPolicyTest {
 
       admin.commit("bank", "{'rollbackTo': 1, 'timeoutMs': 60000}").ok();
 
-      List<String> listed = admin.get("/v1/tenants?outdated=true").ok().findValuesAsText("tenant");
-      KnownBug.shows(
-          "4-P1",
-          "after the rollback",
-          () -> assertThat(listed).as("after the rollback").contains("bank"));
+      assertThat(admin.get("/v1/tenants?outdated=true").ok().findValuesAsText("tenant"))
+          .containsExactly("bank");
+      await().atMost(TestCluster.PATIENCE).until(() -> alarms(admin).contains("such as bank."));
+    }
+  }
+
+  @Test
+  void anAutomaticRollbackIsFoundTooAndStillAfterARestart(@TempDir Path folder) throws Exception {
+    List<ControllerSettings> settings = InProcessCluster.in(folder, List.of("c1"));
+    Path note =
+        settings
+            .getFirst()
+            .dataDirectory()
+            .resolve("policies-checked-at-level-" + FormatLevel.SUPPORTED);
+    try (var cluster = new TestCluster(settings, _ -> {})) {
+      await().atMost(TestCluster.PATIENCE).until(() -> Files.exists(note));
+      commitWithoutTracking(cluster, "bank", FILE.formatted("bank", 10, "true"));
+
+      cluster
+          .api(0)
+          .commit("bank", "{'recompile': true, 'confirmWithinMs': 1, 'timeoutMs': 60000}")
+          .ok();
+
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(() -> alarms(cluster.api(0)).contains("such as bank."));
+      cluster.restart(0);
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(() -> alarms(cluster.api(0)).contains("such as bank."));
     }
   }
 
