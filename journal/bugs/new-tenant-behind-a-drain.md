@@ -30,5 +30,17 @@ The feared search in each commit is not needed: `UndrainedPieces` is worked out 
 
 **The tests** are `DrainingWaysTest`, `FileCommitTest.norDoesANewEndpointOfOneThatExists` and `DrainViewTest.whatDrainsTakesNoNewTenantByATowardsRule`.
 
-**What is left.** A tenant that is already behind the way may begin to cross it. By the code, the drain names that tenant's leaf wherever the underlay has routes over the way, so it is called safe only while there are none.
-`DrainViewTest.norOneThatIsBehindItAndHasNotCrossedIt` is expected to fail.
+**What was left.** A tenant that was already behind the way could begin to cross it, though the way was called safe while the underlay had no routes over it.
+
+## A way is not safe while anyone may cross it
+
+**A second hole,** found by reasoning about the fix. A new tenant could first attach a host behind the way, with no rule that crosses it, and cross with its next commit.
+
+**The fix** has two halves, both in `DrainingWays`. The drain names each switch behind the way whose tenants may begin to cross it: to the largest piece, or to another piece that they are in. And no tenant may newly get into that position, with or without a rule that crosses.
+So the tenants that may cross only get fewer until the fabric is edited again. The last spine of an empty fabric is still safe, and so is one whose leaves each have tenants of their own, if no piece is the largest.
+
+**Turned down.** Refusing the first crossing, which is what the old test asked for, would stop hosts from moving off one by one.
+
+**The tests.** `DrainApiTest.soIsOneThatATenantMayBeginToCross`, `DrainViewTest.norOneThatCouldCrossItWithItsNextCommit`, and two in `DrainingWaysTest`.
+
+**The cost.** A tenant that would only ever talk within its leaf keeps that leaf's last way from being called safe. The search follows the shortest paths, with and without the links that are down now, so a longer draining way that a later failure calls for is not named.

@@ -3,6 +3,10 @@ package dev.hitless.policy;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,8 +22,9 @@ final class UndrainedPieces {
   /** A piece is named after its first switch. */
   private final Map<SwitchId, SwitchId> pieces = new HashMap<>();
 
-  private final Map<SwitchId, Integer> sizes = new HashMap<>();
-  private final int largestSize;
+  private final Map<SwitchId, List<SwitchId>> members = new HashMap<>();
+  private final Set<SwitchId> bordering = new HashSet<>();
+  private final Optional<SwitchId> largest;
 
   UndrainedPieces(Fabric fabric) {
     this.fabric = fabric;
@@ -27,14 +32,21 @@ final class UndrainedPieces {
       for (var next = new ArrayDeque<>(List.of(first.id())); !next.isEmpty(); ) {
         SwitchId at = next.remove();
         if (pieces.putIfAbsent(at, first.id()) == null) {
-          sizes.merge(first.id(), 1, Integer::sum);
+          members.computeIfAbsent(first.id(), _ -> new ArrayList<>()).add(at);
+          if (fabric.require(at).links().values().stream()
+              .anyMatch(link -> first.draining() || link.draining() || !stays(link.peer().switchId()))) {
+            bordering.add(first.id());
+          }
           if (!first.draining()) {
             neighbours(at).filter(this::stays).forEach(next::add);
           }
         }
       }
     }
-    largestSize = sizes.isEmpty() ? 0 : Collections.max(sizes.values());
+    int most = members.values().stream().mapToInt(List::size).max().orElse(0);
+    List<SwitchId> ofThatSize =
+        members.keySet().stream().filter(id -> switchesWith(id).size() == most).toList();
+    largest = ofThatSize.size() == 1 ? Optional.of(ofThatSize.getFirst()) : Optional.empty();
   }
 
   /** Whether links lead from the one to the other, but only by way of something that drains. */
@@ -55,8 +67,21 @@ final class UndrainedPieces {
 
   /** Whether its piece is larger than every other. */
   boolean isInLargest(SwitchId id) {
-    return sizes.getOrDefault(pieceOf(id), 0) == largestSize
-        && Collections.frequency(sizes.values(), largestSize) == 1;
+    return largest.filter(pieceOf(id)::equals).isPresent();
+  }
+
+  Optional<SwitchId> oneOfLargest() {
+    return largest;
+  }
+
+  /** False for a switch that the fabric lacks. */
+  boolean bordersOnDraining(SwitchId id) {
+    return bordering.contains(pieces.get(id));
+  }
+
+  /** Those of its piece. */
+  List<SwitchId> switchesWith(SwitchId id) {
+    return Objects.requireNonNull(members.get(pieceOf(id)));
   }
 
   private List<SwitchId> reachedFrom(SwitchId id) {

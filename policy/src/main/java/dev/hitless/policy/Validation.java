@@ -171,6 +171,7 @@ public final class Validation {
   /** Whether two fabrics agree in all that checking those exact edits reads of them. */
   public static boolean isAlike(Fabric one, Fabric other, Change difference) {
     return difference.edits().values().stream().noneMatch(edit -> edit.put().usesUnderlay())
+        && difference.edits().keySet().stream().noneMatch(new DrainingWays(other)::isBehindOne)
         && difference.edits().keySet().stream()
             .map(one::require)
             .allMatch(
@@ -224,7 +225,7 @@ public final class Validation {
       checkTarget(fabric, on, rule);
     }
     checkDraining(fabric, on, edit, policy, id -> sliceBefore(difference, policy, id));
-    checkDrainingWays(fabric, on, edit, difference, policy);
+    new DrainingWays(fabric).check(on, edit, difference, policy);
     for (Rule rule : delivering(edit, result).rules()) {
       if (rule.action() instanceof Action.Output to
           && to.delivers()
@@ -327,54 +328,12 @@ public final class Validation {
     }
   }
 
-  /**
-   * Nor may the underlay take a tenant to where only something that drains leads, which may have
-   * been called safe to unplug. A tenant that is there already may stay, and may move to the
-   * largest piece of the fabric.
-   */
-  private static void checkDrainingWays(
-      Fabric fabric, Fabric.Switch on, Edit edit, Change difference, Policy policy) {
-    if (!edit.put().usesUnderlay()) {
-      return;
-    }
-    UndrainedPieces pieces = fabric.undrainedPieces();
-    var checked = new HashSet<SwitchId>();
-    for (Rule rule : edit.put().rules()) {
-      if (rule.action() instanceof Action.Towards to
-          && checked.add(to.target())
-          && pieces.needDrainingWay(on.id(), to.target())
-          && !sliceBefore(difference, policy, on.id()).labels().get(to.label())) {
-        for (SwitchId end : List.of(to.target(), on.id())) {
-          if (!wasInPieceOf(end, pieces, difference, policy) && !pieces.isInLargest(end)) {
-            throw invalid(
-                on,
-                rule,
-                "needs a way between %s and %s, and every such way is draining. Use another switch than %s, or undrain a way"
-                    .formatted(on.id(), to.target(), end));
-          }
-        }
-      }
-    }
-  }
-
-  private static boolean wasInPieceOf(
-      SwitchId end, UndrainedPieces pieces, Change difference, Policy policy) {
-    Predicate<SwitchId> wasOn =
-        id -> {
-          Slice before = sliceBefore(difference, policy, id);
-          return before.attachmentCount() > 0 || before.passesOn();
-        };
-    return wasOn.test(end)
-        || Stream.concat(policy.switches().stream(), difference.edits().keySet().stream())
-            .anyMatch(id -> pieces.shareAPiece(id, end) && wasOn.test(id));
-  }
-
-  private static Slice sliceBefore(Change difference, Policy result, SwitchId id) {
+  static Slice sliceBefore(Change difference, Policy result, SwitchId id) {
     Edit edit = difference.edits().get(id);
     return edit == null ? result.sliceOn(id) : edit.inverse().applyTo(result.sliceOn(id));
   }
 
-  private static InvalidPolicyException invalid(Fabric.Switch on, Entry entry, String problem) {
+  static InvalidPolicyException invalid(Fabric.Switch on, Entry entry, String problem) {
     return new InvalidPolicyException(entry + " on " + on.id() + " " + problem);
   }
 }

@@ -36,6 +36,27 @@ class DrainingWaysTest {
   }
 
   @Test
+  void noneMayGetThereWithoutCrossingEither() {
+    var host = new Attachment(7, 10, Attachment.NO_MAC);
+
+    assertThatThrownBy(() -> commit("spine", "far", host))
+        .hasMessageContainingAll("every such way is draining", "another switch than far");
+    commit("spine", "west", host);
+    assertThat(policy.edgeCount()).isEqualTo(1);
+  }
+
+  @Test
+  void onlyAWayThatLeadsOnHasAnythingBeyondIt() {
+    var far = new SwitchId("far");
+    var ways = new DrainingWays(row("spine"));
+
+    assertThat(ways.beyond(far, List.of(new Port(far, 1)), List.of()))
+        .map(SwitchId::value)
+        .containsExactlyInAnyOrder("west", "east", "core");
+    assertThat(ways.beyond(far, List.of(new Port(new SwitchId("core"), 2)), List.of())).isEmpty();
+  }
+
+  @Test
   void oneThatSendsThereMayGoOnChangingItsRules() {
     send("", "west", "far");
     var marked = new Rule(9, Match.ALL, new Action.Towards(new SwitchId("far"), 46));
@@ -60,8 +81,8 @@ class DrainingWaysTest {
     commit(drains, from, new Rule(1 + ROW.indexOf(to), Match.ALL, towards));
   }
 
-  private void commit(String drains, String on, Rule rule) {
-    Change change = new Change.Builder().put(new SwitchId(on), rule).build(false);
+  private void commit(String drains, String on, Entry entry) {
+    Change change = new Change.Builder().put(new SwitchId(on), entry).build(false);
     policy = policy.after(Validation.check(row(drains), policy, change), policy.version().plus(1));
   }
 

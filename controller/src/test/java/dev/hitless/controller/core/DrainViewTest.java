@@ -67,18 +67,16 @@ class DrainViewTest extends TwoSpines {
   }
 
   @Test
-  void norOneThatIsBehindItAndHasNotCrossedIt() {
-    var bank = new TenantId("bank");
-    Change apart =
-        new Change.Builder().put(WEST, towards(CORE)).put(EAST, towards(CORE)).build(false);
-    assertCommitted(bench.await(submit(Bench.commitOf(bank, "apart", apart, Stage.COMMITTED))));
+  void norOneThatCouldCrossItWithItsNextCommit() {
     putFabric(
         linked().put(CORE, 100, true, DatapathId.NONE).put(SPINE, 100, true, DatapathId.NONE));
-    Change joined = new Change.Builder().put(WEST, towards(EAST)).build(false);
+    Change apart =
+        new Change.Builder().put(WEST, towards(CORE)).put(EAST, towards(CORE)).build(false);
 
-    Answer answer = bench.await(submit(Bench.commitOf(bank, "joined", joined, Stage.COMMITTED)));
+    Answer answer =
+        bench.await(submit(Bench.commitOf(new TenantId("bank"), "apart", apart, Stage.COMMITTED)));
 
-    KnownBug.shows("3-T99", "taken", () -> assertThat(answer.hasCommitted()).as("taken").isFalse());
+    assertThat(answer.getRefused().getMessage()).contains("every such way is draining");
   }
 
   @Test

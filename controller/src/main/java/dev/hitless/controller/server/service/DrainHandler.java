@@ -18,6 +18,11 @@ import dev.hitless.wire.api.GetDrainRequest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
+import dev.hitless.policy.DrainingWays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -77,11 +82,37 @@ record DrainHandler(CoreQueries core, ConnectedAgents agents) {
           .distinct()
           .flatMap(
               down ->
-                  core.peek(controller -> controller.ledger().sendersThatNeed(ends, down)).stream())
+                  Stream.concat(core.peek(controller -> controller.ledger().sendersThatNeed(ends, down)).stream(), mayBeginToCross(ends, down, now)))
           .distinct()
           .forEach(id -> status.addRoutingSwitches(id.value()));
     }
     return status.build();
+  }
+
+  /** The switches whose tenants have no other way to where they are too, or may move. */
+  private Stream<SwitchId> mayBeginToCross(List<Port> ends, List<Port> down, DrainView now) {
+    var ways = new DrainingWays(now.fabric());
+    var known = new HashMap<SwitchId, Set<TenantId>>();
+    Function<SwitchId, Set<TenantId>> tenantsOn =
+        id -> now.unused().contains(id) ? Set.of() : known.computeIfAbsent(id, this::tenantsOn);
+    return now.fabric().switches().stream()
+        .map(Fabric.Switch::id)
+        .filter(id -> ways.isBehindOne(id) && !tenantsOn.apply(id).isEmpty())
+        .filter(
+            id -> {
+              Set<SwitchId> beyond = ways.beyond(id, ends, down);
+              return beyond.stream().anyMatch(ways::isInLargestPiece)
+                  || beyond.stream()
+                      .anyMatch(
+                          far -> !Collections.disjoint(tenantsOn.apply(id), tenantsOn.apply(far)));
+            });
+  }
+
+  private Set<TenantId> tenantsOn(SwitchId id) {
+    return Paging.slicesOn(core, id)
+        .filter(each -> DrainingWays.isPresent(each.getValue()))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 
   private void addRoutes(

@@ -31,7 +31,7 @@ class DrainApiTest {
 
       assertThat(drain(api).path("leavingTenants").toString()).contains("shop");
 
-      api.commit("shop", "{}").ok();
+      api.commit("shop", "{'baseVersion': 2}").ok();
       assertThat(drain(api).path("leavingTenants")).isEmpty();
     }
   }
@@ -46,6 +46,21 @@ class DrainApiTest {
           .atMost(TestCluster.PATIENCE)
           .untilAsserted(
               () -> assertThat(drain(api).path("routingSwitches").toString()).contains("leaf-1"));
+    }
+  }
+
+  @Test
+  void soIsOneThatATenantMayBeginToCross(@TempDir Path folder) throws Exception {
+    String host = "{'attachments': [{'switch': '%s', 'port': 1, 'vlan': 10}]}";
+    try (var cluster = new TestCluster(folder, "c1")) {
+      Rest api = cluster.api(0);
+      api.commit("shop", "{'put': %s}".formatted(host.formatted("leaf-1"))).ok();
+      api.commit("shop", "{'put': %s}".formatted(host.formatted("leaf-2"))).ok();
+
+      assertThat(drain(api).path("routingSwitches").toString()).contains("leaf-1", "leaf-2");
+
+      api.commit("shop", "{'delete': %s}".formatted(host.formatted("leaf-2"))).ok();
+      assertThat(drain(api).path("routingSwitches")).isEmpty();
     }
   }
 
