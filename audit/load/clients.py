@@ -11,6 +11,8 @@ import time
 from . import model
 from .model import SPINES, TENANTS, dst, number
 
+ANY_VERSION = {"confirmsUpTo": 2**32 - 1}
+
 
 def rule(switch, address, action, priority=100, **match):
     return {"switch": switch, "priority": priority, "match": {"ipDst": address, **match}, "action": action}
@@ -60,7 +62,7 @@ class Changes:
         claim = {"attachments": [shared | {"mac": model.mac(tenant, n)}], "rules": [rule(to, dst(leaf), {"output": shared["port"], "vlan": shared["vlan"]}, 150)]}
         edges = {"rules": self.first_hop(leaf, spine) + self.last_hop(tenant, leaf, to), "attachments": self.hosts(tenant, [to], n)}
         if kind == "window":
-            return {"put": self.whole(tenant, n, ring), "confirmWithinMs": rng.choice((300, 1000, 3000))} if roll < .8 else {}
+            return {"put": self.whole(tenant, n, ring), "confirmWithinMs": rng.choice((300, 1000, 3000))} | ANY_VERSION if roll < .8 else dict(ANY_VERSION)
         if kind == "edges":  # It never changes a spine, but for a rare change that may well fail.
             return {"put": edges} if roll < .95 else {"put": {"rules": self.middle(leaf, to, spine)}}
         if kind == "moving":  # Each flow is on one spine, and leaves the other.

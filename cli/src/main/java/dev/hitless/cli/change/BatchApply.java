@@ -180,8 +180,15 @@ final class BatchApply {
   }
 
   private void send(String tenant, TenantResult.Builder result) {
-    CommitRequest request = requestOf(tenant);
-    batch.commit(request, result);
+    CommitRequest.Builder request = requestOf(tenant).toBuilder();
+    // A window takes over from the one that its check saw. A run with a given id may be a repeat.
+    if (request.getConfirmWithinMs() != 0
+        && request.getConfirmsUpTo() == 0
+        && options.givenRequestId().isEmpty()
+        && request.getRequestId().equals(requestId)) {
+      request.setConfirmsUpTo(result.getStatus().getVersion());
+    }
+    batch.commit(request.build(), result);
   }
 
   /**

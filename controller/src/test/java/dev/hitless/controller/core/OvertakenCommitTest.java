@@ -61,12 +61,35 @@ class OvertakenCommitTest extends Unconfirmed {
   }
 
   @Test
-  void andShouldIfItHasAWindowOfItsOwnThen() {
+  void alsoIfItHasAWindowOfItsOwnThen() {
     earlier.setConfirmWithinMs(60_000);
 
-    int version = versionAfterTheOwnersDeath();
+    assertThat(versionAfterTheOwnersDeath()).isEqualTo(4);
+  }
 
-    KnownBug.shows("3-T60", "but was: 3", () -> assertThat(version).isEqualTo(4));
+  @Test
+  void andIfItConfirmsOnlyWhatItsAuthorHadSeen() {
+    earlier.setConfirmWithinMs(60_000).setConfirmsUpTo(1);
+
+    assertThat(versionAfterTheOwnersDeath()).isEqualTo(4);
+  }
+
+  @Test
+  void aChangeWhoseAuthorHasSeenTheUnconfirmedVersionConfirmsIt() {
+    commitUnconfirmed(2, 20_000);
+
+    assertThat(bench.await(submit(earlier.setConfirmsUpTo(2))).getCommitted().getVersion())
+        .isEqualTo(3);
+    assertThat(acme().rollback()).isEmpty();
+  }
+
+  @Test
+  void anEmptyCommitThatNamesNoVersionIsRefusedAndConfirmsNothing() {
+    commitUnconfirmed(2, 20_000);
+
+    assertThat(commit(new Change.Builder(), Stage.COMMITTED).getRefused().getMessage())
+        .contains("hitless confirm acme");
+    assertThat(acme().rollback()).isPresent();
   }
 
   @Test
@@ -111,7 +134,7 @@ class OvertakenCommitTest extends Unconfirmed {
   void itFollowsAConfirmation() {
     CallId sent = sendAndOvertake();
 
-    assertThat(commit(new Change.Builder(), Stage.COMMITTED).getCommitted().getVersion())
+    assertThat(confirm().getCommitted().getVersion())
         .isEqualTo(3);
     assertThat(bench.await(sent).getCommitted().getVersion()).isEqualTo(4);
     assertThat(bench.rollbacks).isEmpty();

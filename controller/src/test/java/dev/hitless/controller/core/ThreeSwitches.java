@@ -84,6 +84,11 @@ abstract class ThreeSwitches {
         call);
   }
 
+  Answer confirm() {
+    Call.Builder empty = call(new Change.Builder(), Stage.COMMITTED);
+    return bench.await(submit(empty.setBaseVersion(acme().version().value())));
+  }
+
   Answer commit(Change.Builder change, Stage wait) {
     return bench.await(submit(call(change, wait)));
   }

@@ -1,5 +1,7 @@
 package dev.hitless.controller.core.rollout;
 
+import dev.hitless.protocol.Feature;
+import dev.hitless.policy.Version;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.switches.AgentSessions;
@@ -165,6 +167,16 @@ final class Admission {
     return tenant.rollback().isPresent() && isEmpty(call);
   }
 
+  /** Any request may be the repeat of one that is older than that version, so it has to say. */
+  static boolean mayConfirm(Call call, Version unconfirmed, Ledger ledger) {
+    if (call.hasBaseVersion() || !ledger.has(Feature.STATED_CONFIRMATIONS)) {
+      return true;
+    }
+    return ledger.has(Feature.ONLY_STATED_CONFIRMATIONS)
+        ? Integer.toUnsignedLong(call.getConfirmsUpTo()) >= unconfirmed.value()
+        : call.getConfirmWithinMs() != 0 || isEmpty(call);
+  }
+
   static boolean isEmpty(Call call) {
     return call.getChange().getEditsCount() == 0
         && !call.getChange().getReplace()
@@ -215,6 +227,16 @@ final class Admission {
               ("version %s of tenant %s is not the one that baseTag came with, so the cluster may"
                       + " have lost commits. Read it again, and redo the change")
                   .formatted(base.version(), tenant.id())));
+    }
+    if (call.getKind() == Call.Kind.COMMIT
+        && isConfirmation(call, tenant)
+        && !mayConfirm(call, tenant.version(), replica.ledger())) {
+      return Optional.of(
+          Blocker.lasting(
+              Refusal.Reason.CONFLICT,
+              ("version %s awaits confirmation, and this empty commit doesn't name it. Give it as"
+                      + " baseVersion, or run: hitless confirm %s")
+                  .formatted(tenant.version(), tenant.id())));
     }
     return isConfirmation(call, tenant)
         ? Optional.empty()

@@ -9,7 +9,7 @@ import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Edit;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.protocol.Feature;
+import dev.hitless.policy.Version;
 import dev.hitless.wire.peer.Call;
 import java.util.Collections;
 import java.util.List;
@@ -87,7 +87,8 @@ final class PendingCommit {
 
   /**
    * Whether it may have been sent before its tenant's unconfirmed commit, and so says nothing in
-   * its favour. The order of arrival doesn't tell, since any request may be a repeat.
+   * its favour. The order of arrival doesn't tell, since any request may be a repeat. An empty
+   * commit that can't confirm is refused instead, as its success would be misread.
    */
   boolean isOvertakenIn(Tenant tenant) {
     return tenant
@@ -95,23 +96,16 @@ final class PendingCommit {
         .map(rollback -> rollback.window().getOvertakenList())
         .filter(
             ids ->
-                confirmsNothing()
+                (!mayConfirm(tenant.version()) && !Admission.isEmpty(call))
                     || (!ids.isEmpty()
                         && Collections.binarySearch(ids, Rollback.hashOf(id())) >= 0))
         .isPresent();
   }
 
-  /**
-   * Whether it is a plain change that doesn't say which version its author has seen. An empty
-   * commit is sent to confirm, and one with a window to take over from the last.
-   */
-  boolean confirmsNothing() {
-    return ledger.get().has(Feature.STATED_CONFIRMATIONS)
-        && !isAutomatic()
-        && !call.hasBaseVersion()
-        && call.getMalformed().isEmpty()
-        && call.getConfirmWithinMs() == 0
-        && !Admission.isEmpty(call);
+  boolean mayConfirm(Version unconfirmed) {
+    return isAutomatic()
+        || !call.getMalformed().isEmpty()
+        || Admission.mayConfirm(call, unconfirmed, ledger.get());
   }
 
   Call call() {

@@ -154,7 +154,7 @@ final class WavePlanner {
         waiting.add(pendingCommit);
         continue;
       } else if (begin.getStepsCount() > 0
-          && (pendingCommit.wasUndone() != repeated || !mayJoin(pendingCommit, begin, tenant))) {
+          && (pendingCommit.wasUndone() != repeated || !mayJoin(pendingCommit, begin, policy, tenant))) {
         break;
       }
 
@@ -349,10 +349,10 @@ final class WavePlanner {
    * The ledger judges a whole wave by one token's bounds, which a window's one confirmation may
    * pass. A step confirms the one before it.
    */
-  private boolean mayJoin(PendingCommit request, Begin.Builder begin, Tenant tenant) {
+  private boolean mayJoin(PendingCommit request, Begin.Builder begin, Policy soFar, Tenant tenant) {
     Call call = request.call();
     return !Admission.isConfirmation(call, tenant)
-        && !(request.confirmsNothing() && begin.getStepsList().getLast().getConfirmWithinMs() != 0)
+        && (begin.getStepsList().getLast().getConfirmWithinMs() == 0 || request.mayConfirm(soFar.version()))
         && admission.chargedTo(call, tenant).equals(begin.getSteps(0).getChargedTo());
   }
 

@@ -165,6 +165,7 @@ final class CommitRequests {
       call.setBaseTag(request.getBaseTag());
     }
     call.setConfirmWithinMs(Integer.toUnsignedLong(request.getConfirmWithinMs()))
+        .setConfirmsUpTo(request.getConfirmsUpTo())
         .getProvenanceBuilder()
         .setComment(request.getComment())
         .setSource(request.getSource());
