@@ -25,6 +25,17 @@ A tenant gets one example of each, since a finding for each flow would bury the 
 
 The tests are `AdoptionTest.soIsWhatGetsThereThroughARouterWithOnlyItsOwnAddress` and the two after it.
 
-## What is left
+## What 0.7.0 left
 
-A host with only its own address is not taken for a firewall between hosts that may talk directly, nor for a gateway to addresses that the file doesn't name. Every flat network of three hosts would get both findings, and operators would learn to accept `unknown` unread.
+A host with only its own address was not taken for a firewall between hosts that may talk directly, nor for a gateway to addresses that the file doesn't name. Every flat network of three hosts would get both findings, and operators would learn to accept `unknown` unread.
+
+## The file says who routes
+
+No dump shows whether a host forwards, but the operator knows each host's subnet and gateway, and the network file already has a place for them.
+
+**The fix.** A host may send through the `gateway` of its subnet, or through any host if the file gives it no subnet. Both findings are now made for such a host (`HostAddress.maySendThrough`).
+A flat network clears them by naming its subnet, so nobody has to accept `unknown` unread.
+
+**The tests** are `AdoptionTest.anyHostMayBeAGatewayUntilTheFileNamesTheSubnet` and the two after it. The test of flat networks now names the subnet, since it expected no finding without one.
+
+**What is taken on trust.** A host with a static route through a neighbour that is not its gateway is not found, unless that neighbour's endpoint has the prefix or the direct way is dropped.

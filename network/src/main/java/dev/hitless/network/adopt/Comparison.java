@@ -65,6 +65,7 @@ public final class Comparison {
     for (Walk walk : sent.elsewhere()) {
       compare(
           walk, branch -> isReported.test(branch) ? PacketSets.NONE : otherwiseAddressed(branch));
+      hiddenWays.findGateway(walk);
     }
     for (Walk walk : sent.routed()) {
       compare(

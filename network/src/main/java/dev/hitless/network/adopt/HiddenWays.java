@@ -11,14 +11,15 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * Finds the ways between two hosts that the old flows leave open and rules can't: through a third
- * host, and past a denied port in fragments. No dump shows whether hosts use them. Where there is
+ * Finds the ways that the old flows leave open and rules can't: through a third
+ * host, out by a gateway that the file doesn't describe, and past a denied port in fragments. No dump shows whether hosts use them. Where there is
  * one there are many, so a tenant gets only the first of each sort.
  */
 final class HiddenWays {
   private enum Way {
     THROUGH_ANY_HOST,
     THROUGH_A_FIREWALL,
+    OUT_BY_A_GATEWAY,
     IN_FRAGMENTS
   }
 
@@ -27,13 +28,11 @@ final class HiddenWays {
   private final Findings findings;
   private final Set<Way> found = EnumSet.noneOf(Way.class);
   private final Map<HostAddress, Integer> forwardable = new HashMap<>();
-  private final List<HostAddress> prefixes;
 
   HiddenWays(PacketSets sets, OldVerdicts old, Findings findings) {
     this.sets = sets;
     this.old = old;
     this.findings = findings;
-    prefixes = old.hosts().stream().filter(host -> !host.prefix().isSingle()).toList();
   }
 
   void find(HostAddress target, Walk direct) {
@@ -53,18 +52,43 @@ final class HiddenWays {
         dropped,
         isRouter.negate(),
         "If that host forwards it, it arrives today, and rules would not send it there");
-    if (!source.hasInItsSubnet(target) && prefixes.stream().anyMatch(isRouter)) {
+    if (!source.hasInItsSubnet(target)) {
       findDetour(
           Way.THROUGH_A_FIREWALL,
           target,
           direct,
           old.arriving(direct, target),
-          isRouter,
+          isRouter.or(source::maySendThrough),
           "If it goes that way today, rules would take it past that router and its firewall."
               + " If the two hosts share a subnet, name that in the network file");
     }
     if (!found.contains(Way.IN_FRAGMENTS)) {
       findFragments(target, direct, dropped);
+    }
+  }
+
+  /** Looks at what the source sends to addresses that the tenant doesn't have. */
+  void findGateway(Walk toStrangers) {
+    HostAddress source = toStrangers.source();
+    for (Branch branch : toStrangers.branches()) {
+      for (HostAddress gateway : old.hosts()) {
+        if (!found.contains(Way.OUT_BY_A_GATEWAY)
+            && gateway.receives(branch.fate())
+            && !gateway.sharesAttachmentWith(source)
+            && source.maySendThrough(gateway)
+            && sets.example(branch.packets(), toStrangers.header()).value(HeaderField.ETH_DST)
+                == gateway.attachment().mac()) {
+          found.add(Way.OUT_BY_A_GATEWAY);
+          findings.add(
+              Finding.Kind.UNKNOWN,
+              branch,
+              () ->
+                  ("%s, can be %s for the host there to route, and rules would not send it there."
+                          + " If that host is a router, add the prefixes that it forwards to its"
+                          + " addresses. If not, name the sender's subnet in the network file")
+                      .formatted(findings.example(toStrangers, branch.packets()), branch.fate()));
+        }
+      }
     }
   }
 

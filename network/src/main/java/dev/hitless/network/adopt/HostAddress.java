@@ -69,6 +69,15 @@ record HostAddress(Port port, Attachment attachment, Prefix prefix) {
         .isPresent();
   }
 
+  /** Whether that host may be its gateway. Only a subnet in the file can rule that out. */
+  boolean maySendThrough(HostAddress other) {
+    return attachment
+        .addressing()
+        .subnet(prefix.version())
+        .map(subnet -> subnet.gateway().filter(other.prefix::contains).isPresent())
+        .orElse(true);
+  }
+
   boolean sharesAttachmentWith(HostAddress other) {
     return port.equals(other.port) && attachment.vlan() == other.attachment.vlan();
   }

@@ -42,6 +42,7 @@ class AdoptionTest {
         web: {switch: a, port: 1, vlan: 10, mac: "52:54:00:00:00:01", addresses: [10.0.0.1]}
         db: {switch: b, port: 1, mac: "52:54:00:00:00:02", addresses: [10.0.0.2]}
       """;
+  private static final String SUBNET = "subnets: {main: {prefix: 10.0.0.0/24%s}}";
   private static final String ON_A =
       """
       NXST_FLOW reply (xid=0x4):
@@ -250,7 +251,7 @@ class AdoptionTest {
         (denied == null ? "" : "priority=9," + denied + " actions=drop\n")
             + (checksSources ? "priority=8,in_port=3,ip,nw_src=10.0.0.0/31 actions=drop\n" : "");
 
-    assertThat(unknownOfThreeHosts(third, flows, ""))
+    assertThat(unknownOfThreeHosts(third, flows, third.contains("/") ? "" : SUBNET.formatted("")))
         .hasSize(why == null ? 0 : 1)
         .allSatisfy(each -> assertThat(each.message()).contains(why));
   }
@@ -259,6 +260,34 @@ class AdoptionTest {
   void hostsOfOneSubnetBypassNoFirewall() {
     assertThat(unknownOfThreeHosts("0.0.0.0/0", "", "subnets: {main: {prefix: 10.0.0.0/24}}"))
         .isEmpty();
+  }
+
+  @Test
+  void anyHostMayBeAGatewayUntilTheFileNamesTheSubnet() {
+    assertThat(unknownOfThreeHosts("10.0.0.3", "", "").toString())
+        .contains("name the sender's subnet");
+    assertThat(unknownOfThreeHosts("10.0.0.3", "", SUBNET.formatted(", gateway: 10.0.0.254")))
+        .isEmpty();
+  }
+
+  @Test
+  void aGatewayThatHasOnlyItsOwnAddressIsFound() {
+    assertThat(unknownOfThreeHosts("10.0.0.3", "", SUBNET.formatted(", gateway: 10.0.0.3")))
+        .singleElement()
+        .asString()
+        .contains("delivered at a:3", "add the prefixes that it forwards");
+  }
+
+  @Test
+  void soIsOneThatMayBeAFirewallBetweenHosts() {
+    String onlyAmongThem = "priority=9,ip,nw_dst=10.0.0.0/30 actions=resubmit(,1)\npriority=8 actions=drop\n";
+    var flows = new StringBuilder(onlyAmongThem);
+    for (int n = 1; n <= 3; n++) {
+      flows.append("table=1,dl_dst=52:54:00:00:00:0%1$d actions=output:%1$d\n".formatted(n));
+    }
+
+    assertThat(unknownOfThreeHosts("10.0.0.3", flows.toString(), "").toString())
+        .contains("past that router and its firewall");
   }
 
   /** Below those flows, their switch forwards by the Ethernet address. */
