@@ -1,15 +1,15 @@
 package dev.hitless.policy;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Optional;
-import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -34,7 +34,8 @@ final class UndrainedPieces {
         if (pieces.putIfAbsent(at, first.id()) == null) {
           members.computeIfAbsent(first.id(), _ -> new ArrayList<>()).add(at);
           if (fabric.require(at).links().values().stream()
-              .anyMatch(link -> first.draining() || link.draining() || !stays(link.peer().switchId()))) {
+              .anyMatch(
+                  link -> first.draining() || link.draining() || !stays(link.peer().switchId()))) {
             bordering.add(first.id());
           }
           if (!first.draining()) {

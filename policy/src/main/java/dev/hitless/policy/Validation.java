@@ -1,13 +1,9 @@
 package dev.hitless.policy;
 
 import java.util.BitSet;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** Decides whether the policy that results from a change is valid, looking only at what changed. */
 public final class Validation {

@@ -12,7 +12,9 @@ public enum Feature {
   /** A plain change confirms an unconfirmed commit only if it names that version as its base. */
   STATED_CONFIRMATIONS(FormatLevel.SEVENTH_RELEASE),
 
-  /** Nor does an empty commit, or one with a window, unless it names a base or a highest version. */
+  /**
+   * Nor does an empty commit, or one with a window, unless it names a base or a highest version.
+   */
   ONLY_STATED_CONFIRMATIONS(FormatLevel.EIGHTH_RELEASE),
 
   /** The fabric can put a switch in a hall, whose hubs then may carry its agent's streams. */

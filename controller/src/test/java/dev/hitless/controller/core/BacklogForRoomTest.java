@@ -77,7 +77,9 @@ class BacklogForRoomTest extends ThreeSwitches {
       Change all = rules(first, first + 29).put(WEST, HOST).put(EAST, HOST).build(true);
       backlog.add(
           submit(
-              Bench.commitOf(ACME, "b" + first, all, Stage.COMMITTED).setConfirmWithinMs(600_000).setConfirmsUpTo(Integer.MAX_VALUE)));
+              Bench.commitOf(ACME, "b" + first, all, Stage.COMMITTED)
+                  .setConfirmWithinMs(600_000)
+                  .setConfirmsUpTo(Integer.MAX_VALUE)));
     }
   }
 }

@@ -44,7 +44,8 @@ class ConfirmationAtABoundTest extends ThreeSwitches {
   private Answer byAna(Change.Builder change, int confirmWithinMs) {
     Call.Builder call = call(change, Stage.COMMITTED).setTenant("bolt").setBounded(true);
     call.setProvenance(Provenance.newBuilder().setAuthor("ana"));
-    return bench.await(submit(call.setConfirmWithinMs(confirmWithinMs).setConfirmsUpTo(Integer.MAX_VALUE)));
+    return bench.await(
+        submit(call.setConfirmWithinMs(confirmWithinMs).setConfirmsUpTo(Integer.MAX_VALUE)));
   }
 
   private static void assertOverQuota(Answer answer) {

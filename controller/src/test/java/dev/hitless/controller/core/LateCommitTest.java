@@ -23,7 +23,12 @@ class LateCommitTest extends ThreeSwitches {
     for (int number = 2; number < 90; number++) {
       // Each takes away what the one before has put, so no two share a wave.
       var swap = new Change.Builder().delete(CORE, rule(number - 1)).put(CORE, rule(number));
-      sent.add(submit(call(swap, Stage.COMMITTED).setConfirmWithinMs(600_000).setConfirmsUpTo(Integer.MAX_VALUE).setTimeoutMs(2_000)));
+      sent.add(
+          submit(
+              call(swap, Stage.COMMITTED)
+                  .setConfirmWithinMs(600_000)
+                  .setConfirmsUpTo(Integer.MAX_VALUE)
+                  .setTimeoutMs(2_000)));
       bench.run(30);
     }
     bench.run(1_700);
@@ -40,7 +45,12 @@ class LateCommitTest extends ThreeSwitches {
     bench.slowDownWrites(CORE, 100);
     var sent = new ArrayList<CallId>();
     for (int number = 2; number < 90; number++) {
-      sent.add(submit(put(CORE, number).setConfirmWithinMs(2_000).setConfirmsUpTo(Integer.MAX_VALUE).setTimeoutMs(2_000)));
+      sent.add(
+          submit(
+              put(CORE, number)
+                  .setConfirmWithinMs(2_000)
+                  .setConfirmsUpTo(Integer.MAX_VALUE)
+                  .setTimeoutMs(2_000)));
       bench.run(30);
     }
     bench.run(300);

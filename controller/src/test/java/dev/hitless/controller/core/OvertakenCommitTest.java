@@ -3,7 +3,6 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.policy.Change;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
@@ -134,8 +133,7 @@ class OvertakenCommitTest extends Unconfirmed {
   void itFollowsAConfirmation() {
     CallId sent = sendAndOvertake();
 
-    assertThat(confirm().getCommitted().getVersion())
-        .isEqualTo(3);
+    assertThat(confirm().getCommitted().getVersion()).isEqualTo(3);
     assertThat(bench.await(sent).getCommitted().getVersion()).isEqualTo(4);
     assertThat(bench.rollbacks).isEmpty();
   }

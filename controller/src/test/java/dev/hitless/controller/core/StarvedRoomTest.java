@@ -187,7 +187,11 @@ class StarvedRoomTest extends ThreeSwitches {
       for (int n = 10 * round; n < 10 * round + 10; n++) {
         change.delete(CORE, rule(n)).put(CORE, rule(n + 10));
       }
-      busy.add(submit(call(change, Stage.COMMITTED).setConfirmWithinMs(busyWindowMs).setConfirmsUpTo(Integer.MAX_VALUE)));
+      busy.add(
+          submit(
+              call(change, Stage.COMMITTED)
+                  .setConfirmWithinMs(busyWindowMs)
+                  .setConfirmsUpTo(Integer.MAX_VALUE)));
     }
   }
 }

@@ -60,6 +60,10 @@ abstract class Unconfirmed extends ThreeSwitches {
 
   void commitUnconfirmed(int priority, int confirmWithinMs) {
     var change = new Change.Builder().put(CORE, rule(priority));
-    bench.await(submit(call(change, Stage.IN_FORCE).setConfirmWithinMs(confirmWithinMs).setConfirmsUpTo(Integer.MAX_VALUE)));
+    bench.await(
+        submit(
+            call(change, Stage.IN_FORCE)
+                .setConfirmWithinMs(confirmWithinMs)
+                .setConfirmsUpTo(Integer.MAX_VALUE)));
   }
 }

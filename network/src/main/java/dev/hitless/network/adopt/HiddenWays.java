@@ -5,15 +5,15 @@ import dev.hitless.network.adopt.OldWalk.Branch;
 import dev.hitless.policy.Match;
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * Finds the ways that the old flows leave open and rules can't: through a third
- * host, out by a gateway that the file doesn't describe, and past a denied port in fragments. No dump shows whether hosts use them. Where there is
- * one there are many, so a tenant gets only the first of each sort.
+ * Finds the ways that the old flows leave open and rules can't: through a third host, out by a
+ * gateway that the file doesn't describe, and past a denied port in fragments. No dump shows
+ * whether hosts use them. Where there is one there are many, so a tenant gets only the first of
+ * each sort.
  */
 final class HiddenWays {
   private enum Way {

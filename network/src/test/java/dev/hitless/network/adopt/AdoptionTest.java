@@ -280,7 +280,8 @@ class AdoptionTest {
 
   @Test
   void soIsOneThatMayBeAFirewallBetweenHosts() {
-    String onlyAmongThem = "priority=9,ip,nw_dst=10.0.0.0/30 actions=resubmit(,1)\npriority=8 actions=drop\n";
+    String onlyAmongThem =
+        "priority=9,ip,nw_dst=10.0.0.0/30 actions=resubmit(,1)\npriority=8 actions=drop\n";
     var flows = new StringBuilder(onlyAmongThem);
     for (int n = 1; n <= 3; n++) {
       flows.append("table=1,dl_dst=52:54:00:00:00:0%1$d actions=output:%1$d\n".formatted(n));

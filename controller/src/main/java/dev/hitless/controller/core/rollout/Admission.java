@@ -1,7 +1,5 @@
 package dev.hitless.controller.core.rollout;
 
-import dev.hitless.protocol.Feature;
-import dev.hitless.policy.Version;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.switches.AgentSessions;
@@ -21,7 +19,9 @@ import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchLabels;
+import dev.hitless.policy.Version;
 import dev.hitless.policy.WorkBudget;
+import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;

@@ -154,7 +154,8 @@ final class WavePlanner {
         waiting.add(pendingCommit);
         continue;
       } else if (begin.getStepsCount() > 0
-          && (pendingCommit.wasUndone() != repeated || !mayJoin(pendingCommit, begin, policy, tenant))) {
+          && (pendingCommit.wasUndone() != repeated
+              || !mayJoin(pendingCommit, begin, policy, tenant))) {
         break;
       }
 
@@ -352,7 +353,8 @@ final class WavePlanner {
   private boolean mayJoin(PendingCommit request, Begin.Builder begin, Policy soFar, Tenant tenant) {
     Call call = request.call();
     return !Admission.isConfirmation(call, tenant)
-        && (begin.getStepsList().getLast().getConfirmWithinMs() == 0 || request.mayConfirm(soFar.version()))
+        && (begin.getStepsList().getLast().getConfirmWithinMs() == 0
+            || request.mayConfirm(soFar.version()))
         && admission.chargedTo(call, tenant).equals(begin.getSteps(0).getChargedTo());
   }
 

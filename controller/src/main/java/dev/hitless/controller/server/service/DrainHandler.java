@@ -6,6 +6,7 @@ import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.controller.server.stream.ConnectedAgents;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.policy.DrainingWays;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Slice;
@@ -17,16 +18,15 @@ import dev.hitless.wire.api.DrainStatus;
 import dev.hitless.wire.api.GetDrainRequest;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
-import dev.hitless.policy.DrainingWays;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.Set;
-import java.util.function.Function;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -82,7 +82,11 @@ record DrainHandler(CoreQueries core, ConnectedAgents agents) {
           .distinct()
           .flatMap(
               down ->
-                  Stream.concat(core.peek(controller -> controller.ledger().sendersThatNeed(ends, down)).stream(), mayBeginToCross(ends, down, now)))
+                  Stream.concat(
+                      core
+                          .peek(controller -> controller.ledger().sendersThatNeed(ends, down))
+                          .stream(),
+                      mayBeginToCross(ends, down, now)))
           .distinct()
           .forEach(id -> status.addRoutingSwitches(id.value()));
     }

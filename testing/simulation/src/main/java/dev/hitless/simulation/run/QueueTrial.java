@@ -144,20 +144,27 @@ final class QueueTrial {
         () -> engine.nowMicros() < untilMicros,
         () ->
             commit(
-                call("greedy", hot, 60).setConfirmWithinMs(WINDOW_MS).setConfirmsUpTo(Integer.MAX_VALUE),
+                call("greedy", hot, 60)
+                    .setConfirmWithinMs(WINDOW_MS)
+                    .setConfirmsUpTo(Integer.MAX_VALUE),
                 Amendment.deleting(ruleNumber(0)),
                 hot,
                 QueueTrial::requireNoRefusal));
     engine.runFor(PHASE_MICROS + SECOND);
     // It ends the last window.
-    commit(call("greedy", hot, AnswerCheck.AMPLE_TIMEOUT_MS).setConfirmsUpTo(Integer.MAX_VALUE), hot, QueueTrial::requireNoRefusal);
+    commit(
+        call("greedy", hot, AnswerCheck.AMPLE_TIMEOUT_MS).setConfirmsUpTo(Integer.MAX_VALUE),
+        hot,
+        QueueTrial::requireNoRefusal);
   }
 
   private void windowsThatUndoEachOther() {
     TenantHistory tenant = tenants.getLast();
     for (int number = 0; number < 4; number++) {
       commit(
-          call("modest", tenant, AnswerCheck.AMPLE_TIMEOUT_MS).setConfirmWithinMs(500).setConfirmsUpTo(Integer.MAX_VALUE),
+          call("modest", tenant, AnswerCheck.AMPLE_TIMEOUT_MS)
+              .setConfirmWithinMs(500)
+              .setConfirmsUpTo(Integer.MAX_VALUE),
           Amendment.replacingWith(number % 2 == 0 ? ruleNumber(number) : List.of()),
           tenant,
           QueueTrial::requireNoRefusal);
