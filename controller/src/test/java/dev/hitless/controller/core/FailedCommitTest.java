@@ -300,7 +300,7 @@ class FailedCommitTest extends ThreeSwitches {
     bench.agent(CORE).connected = false;
     bench.runUntil(() -> acme().open().isPresent());
     bench.disconnect(CORE);
-    assertThat(confirm().hasRefused()).isTrue();
+    assertThat(confirmAcme().hasRefused()).isTrue();
     assertThat(changeWest().hasRefused()).isTrue();
 
     assertCommitted(

@@ -133,7 +133,7 @@ class OvertakenCommitTest extends Unconfirmed {
   void itFollowsAConfirmation() {
     CallId sent = sendAndOvertake();
 
-    assertThat(confirm().getCommitted().getVersion()).isEqualTo(3);
+    assertThat(confirmAcme().getCommitted().getVersion()).isEqualTo(3);
     assertThat(bench.await(sent).getCommitted().getVersion()).isEqualTo(4);
     assertThat(bench.rollbacks).isEmpty();
   }

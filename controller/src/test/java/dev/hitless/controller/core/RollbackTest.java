@@ -86,7 +86,7 @@ class RollbackTest extends Unconfirmed {
     var claim = new Change.Builder().put(EAST, HOST);
 
     Answer early = bench.await(submit(call(claim, Stage.IN_FORCE).setTenant("bolt")));
-    confirm();
+    confirmAcme();
     Answer late = bench.await(submit(call(claim, Stage.IN_FORCE).setTenant("bolt")));
 
     assertThat(early.getRefused().getReason()).isEqualTo(Refusal.Reason.CONFLICT);
@@ -257,7 +257,7 @@ class RollbackTest extends Unconfirmed {
     bench.pause(CORE, 25_000);
     bench.run(15_000);
 
-    assertThat(confirm().hasCommitted()).isTrue();
+    assertThat(confirmAcme().hasCommitted()).isTrue();
     assertThat(acme().rollback()).isEmpty();
     assertThat(acme().committed().sliceOn(CORE)).containsExactly(rule(1));
   }
@@ -293,7 +293,7 @@ class RollbackTest extends Unconfirmed {
         .contains("hitless confirm acme");
     assertThat(bench.total(CoreCounters.Name.WAVES_ABORTED)).isZero();
 
-    assertThat(confirm().hasCommitted()).isTrue();
+    assertThat(confirmAcme().hasCommitted()).isTrue();
     assertThat(commit(elsewhere, Stage.COMMITTED).hasCommitted()).isTrue();
   }
 

@@ -84,7 +84,7 @@ abstract class ThreeSwitches {
         call);
   }
 
-  Answer confirm() {
+  Answer confirmAcme() {
     Call.Builder empty = call(new Change.Builder(), Stage.COMMITTED);
     return bench.await(submit(empty.setBaseVersion(acme().version().value())));
   }
