@@ -69,13 +69,13 @@ record HostAddress(Port port, Attachment attachment, Prefix prefix) {
         .isPresent();
   }
 
-  /** Whether that host may be its gateway. Only a subnet in the file can rule that out. */
+  /** Whether that host may be its gateway. Any may, if it has no subnet and is not its router. */
   boolean maySendThrough(HostAddress other) {
     return attachment
         .addressing()
         .subnet(prefix.version())
         .map(subnet -> subnet.gateway().filter(other.prefix::contains).isPresent())
-        .orElse(true);
+        .orElse(!surrounds(other));
   }
 
   boolean sharesAttachmentWith(HostAddress other) {

@@ -38,6 +38,7 @@ class AdoptionTest {
   private static final String ENDPOINTS =
       """
       tenant: shop
+      subnets: {main: {prefix: 10.0.0.0/16}}
       endpoints:
         web: {switch: a, port: 1, vlan: 10, mac: "52:54:00:00:00:01", addresses: [10.0.0.1]}
         db: {switch: b, port: 1, mac: "52:54:00:00:00:02", addresses: [10.0.0.2]}
