@@ -363,6 +363,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A request that was held up is not begun](bugs/late-requests.md)
 - [The agent's copy of a delivered packet entered the fabric again (3-R4)](bugs/learning-copy-entered-again.md)
 - [A host without a `mac` gets half of its answers to ARP (3-T103)](bugs/learning-halves-arp-answers.md)
+- [A lease outlived its `dhcp`](bugs/lease-outlived-its-dhcp.md)
 - [`apply` took the format level from a controller that was starting](bugs/level-from-a-ping.md)
 - [A controller that lagged refused a commit for a level that had been raised](bugs/level-on-a-lagging-controller.md)
 - [The format level was raised while a controller was on its way back](bugs/level-raised-without-a-controller.md)

@@ -44,7 +44,7 @@ public record Addressing(
       throw new InvalidPolicyException("learnMac goes with addresses, which must all be IPv4");
     }
     for (Subnet subnet : subnets) {
-      if (subnet.dhcp().isPresent() && addresses.stream().noneMatch(subnet::hasHost)) {
+      if (subnet.leases() && addresses.stream().noneMatch(subnet::hasHost)) {
         throw new InvalidPolicyException(
             "dhcp has nothing to lease. Add a single host's address in %s to the addresses"
                 .formatted(subnet.prefix()));
@@ -94,8 +94,13 @@ public record Addressing(
   /** The address that DHCP gives out: the first single one in the subnet. */
   public Optional<Prefix> lease(IpVersion version) {
     return subnet(version)
-        .filter(subnet -> subnet.dhcp().isPresent())
+        .filter(Subnet::leases)
         .flatMap(subnet -> addresses.stream().filter(subnet::hasHost).findFirst());
+  }
+
+  /** Whether the edge takes its hosts' DHCP, if only to end their leases. */
+  public boolean hearsDhcp(IpVersion version) {
+    return subnet(version).flatMap(Subnet::dhcp).isPresent();
   }
 
   /** These are told their neighbours' Ethernet address. */
@@ -147,7 +152,7 @@ public record Addressing(
         + askers(version).size()
         + local(version).size()
         + remote(version).size()
-        + (lease(version).isPresent() ? 1 : 0);
+        + (hearsDhcp(version) ? 1 : 0);
   }
 
   /** Its form in the ledger and on a switch, which must never change. */

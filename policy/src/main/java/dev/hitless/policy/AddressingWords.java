@@ -21,6 +21,7 @@ final class AddressingWords {
   private static final int MTU = 6;
   private static final int PROXY_ARP = 7;
   private static final int LEARNS_MAC = 8;
+  private static final int ENDED_DHCP = 9;
 
   /** Is added to a kind. */
   private static final int OF_IPV6 = 0x100;
@@ -48,7 +49,7 @@ final class AddressingWords {
         .dhcp()
         .ifPresent(
             dhcp -> {
-              words.add(word(DHCP, version, 0));
+              words.add(word(dhcp.hasEnded() ? ENDED_DHCP : DHCP, version, 0));
               dhcp.dns().forEach(server -> add(words, DNS, server));
               dhcp.mtu().ifPresent(mtu -> words.add(word(MTU, version, mtu)));
             });
@@ -96,7 +97,9 @@ final class AddressingWords {
   }
 
   private static Optional<Subnet.Dhcp> dhcp(long[] words, IpVersion version) {
-    if (ofKind(words, DHCP, version).length == 0) {
+    if (ofKind(words, ENDED_DHCP, version).length > 0) {
+      return Optional.of(Subnet.Dhcp.ENDED);
+    } else if (ofKind(words, DHCP, version).length == 0) {
       return Optional.empty();
     }
     OptionalInt mtu =

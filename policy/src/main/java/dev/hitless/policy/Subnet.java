@@ -13,8 +13,13 @@ import java.util.OptionalInt;
 public record Subnet(Prefix prefix, Optional<Prefix> gateway, Optional<Dhcp> dhcp) {
   private static final int LOWEST_IPV6_MTU = 1_280;
 
-  /** What a host is told beside its address and its route. */
-  public record Dhcp(List<Prefix> dns, OptionalInt mtu) {
+  /**
+   * What a host is told beside its address and its route.
+   *
+   * @param hasEnded whether nothing is leased any more, and a host that asks again loses its lease
+   */
+  public record Dhcp(List<Prefix> dns, OptionalInt mtu, boolean hasEnded) {
+    public static final Dhcp ENDED = new Dhcp(List.of(), OptionalInt.empty(), true);
     public static final int MAX_DNS_SERVERS = 8;
     public static final int LOWEST_MTU = 576;
     public static final int HIGHEST_MTU = 65_535;
@@ -24,7 +29,15 @@ public record Subnet(Prefix prefix, Optional<Prefix> gateway, Optional<Dhcp> dhc
           "the number of dns servers", dns.size(), 0, MAX_DNS_SERVERS);
       mtu.ifPresent(
           bytes -> InvalidPolicyException.requireRange("mtu", bytes, LOWEST_MTU, HIGHEST_MTU));
+      if (hasEnded && (!dns.isEmpty() || mtu.isPresent())) {
+        throw new InvalidPolicyException(
+            "dhcp that has ended takes no dns or mtu. Leave those out");
+      }
       dns = List.copyOf(dns);
+    }
+
+    public Dhcp(List<Prefix> dns, OptionalInt mtu) {
+      this(dns, mtu, false);
     }
   }
 
@@ -53,6 +66,10 @@ public record Subnet(Prefix prefix, Optional<Prefix> gateway, Optional<Dhcp> dhc
     }
   }
 
+  public boolean leases() {
+    return dhcp.filter(options -> !options.hasEnded()).isPresent();
+  }
+
   /** Whether that is one address in it, and neither its first nor its last. */
   public boolean hasHost(Prefix address) {
     return isHostOf(prefix, address);
@@ -71,7 +88,7 @@ public record Subnet(Prefix prefix, Optional<Prefix> gateway, Optional<Dhcp> dhc
     gateway.ifPresent(address -> text.append(" gateway=").append(address.toShortString()));
     dhcp.ifPresent(
         options -> {
-          text.append(" dhcp");
+          text.append(options.hasEnded() ? " dhcp ended" : " dhcp");
           options.dns().forEach(server -> text.append(" dns=").append(server.toShortString()));
           options.mtu().ifPresent(bytes -> text.append(" mtu=").append(bytes));
         });

@@ -88,7 +88,8 @@ final class AttachmentSpecs {
         spec.getDnsList().stream().map(server -> Prefix.parseSingle("dns", server)).toList(),
         spec.hasMtu()
             ? OptionalInt.of(PolicyReader.number("mtu", spec.getMtu()))
-            : OptionalInt.empty());
+            : OptionalInt.empty(),
+        spec.getEnded());
   }
 
   static AttachmentSpec.Builder write(Attachment attachment) {
@@ -123,6 +124,9 @@ final class AttachmentSpecs {
               var options = DhcpSpec.newBuilder();
               dhcp.dns().forEach(server -> options.addDns(server.toShortString()));
               dhcp.mtu().ifPresent(options::setMtu);
+              if (dhcp.hasEnded()) {
+                options.setEnded(true);
+              }
               spec.setDhcp(options);
             });
   }

@@ -28,6 +28,9 @@ public enum Feature {
   /** The outcome of a call that is not a commit is kept for a day, however many calls follow. */
   CALLS_KEPT_A_DAY(FormatLevel.SEVENTH_RELEASE),
 
+  /** A host whose file no longer has DHCP loses its lease when it next asks. */
+  ENDED_LEASES(FormatLevel.EIGHTH_RELEASE),
+
   /** An operator's token can name the ports at which it may attach tenants. */
   TOKEN_PORTS(FormatLevel.SEVENTH_RELEASE),
 

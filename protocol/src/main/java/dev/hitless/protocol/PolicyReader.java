@@ -68,6 +68,13 @@ public final class PolicyReader {
 
   /** Names a field of some item that that format level lacks, and the level that has it. */
   public static Optional<String> fieldAbove(int level, Items items) {
+    if (!Feature.ENDED_LEASES.isOnAt(level)
+        && items.getAttachmentsList().stream()
+            .anyMatch(
+                at ->
+                    at.getSubnet().getDhcp().getEnded() || at.getSubnet6().getDhcp().getEnded())) {
+      return Optional.of("dhcp that has ended needs format level " + Feature.ENDED_LEASES.since());
+    }
     return level >= MatchSpecs.LEVEL_OF_ALL
         ? Optional.empty()
         : items.getRulesList().stream()

@@ -92,6 +92,29 @@ class NetworkCommitTest {
     assertThat(List.of(next.getAdded(), next.getRemoved())).containsExactly(2, 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "subnets: {main: {prefix: 10.0.1.0/24}}"})
+  void aLeaseThatTheFileNoLongerGivesIsEndedUntilItIsOverwritten(String subnets) {
+    String plain = FILE.replace("10.0.1.5}", "10.0.1.5, mac: '52:54:00:00:00:01'}");
+    send(file(plain + "subnets: {main: {prefix: 10.0.1.0/24, dhcp: true}}"));
+
+    send(file(plain + subnets));
+    assertThat(addressingAt(1)).contains("dhcp ended");
+    assertThat(addressingAt(2)).doesNotContain("dhcp");
+
+    send(file(plain.replace("port: 1,", "port: 3,") + subnets));
+    assertThat(addressingAt(3)).contains("dhcp ended");
+
+    Call.Builder overwriting = file(plain + subnets);
+    overwriting.getCompileBuilder().setOverwrite(true);
+    send(overwriting);
+    assertThat(addressingAt(1)).doesNotContain("dhcp");
+  }
+
+  private String addressingAt(int port) {
+    return slice().attachmentAt(port, 10).orElseThrow().addressing().toString();
+  }
+
   @Test
   void aMistakeIsRefusedWithItsLine() {
     assertThat(send(file(FILE.replace("to: db", "to: dbb"))).getRefused().getMessage())

@@ -62,7 +62,9 @@ public final class CompiledPolicies {
     try {
       Network read = NetworkReader.readStored("the source", file);
       for (UnaryOperator<Network> form : FORMS) {
-        Change compiled = Compiler.compile(form.apply(read), fabric, tenant.policy(), limits);
+        Change compiled =
+            EndedLeases.allOf(policy)
+                .addTo(Compiler.compile(form.apply(read), fabric, tenant.policy(), limits));
         if (rules.differenceMadeBy(fabric.labels().applyTo(compiled)).edits().values().stream()
             .allMatch(edit -> verdictsOf(edit.put()).equals(verdictsOf(edit.delete())))) {
           return true;

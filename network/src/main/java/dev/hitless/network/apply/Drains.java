@@ -70,6 +70,7 @@ public final class Drains {
               : read.withoutTracking();
       var unhurried = new TenantState(policy, then.file(), then.compiled(), false);
       return Optional.of(FileCommit.of(then.file(), network, fabric, limits, unhurried).policy())
+          .map(EndedLeases.allOf(policy)::addTo)
           .filter(whole -> changesOnlyRules(policy.differenceMadeBy(whole)));
     } catch (NetworkException | OverwriteException _) {
       return Optional.empty();

@@ -54,7 +54,7 @@ public final class DhcpServer {
                 arrived.port(), vlan == 0 ? Attachment.UNTAGGED : vlan, Attachment.NO_MAC))
         .filter(at -> at.mac() == Attachment.NO_MAC || at.mac() == asked.get().clientMac())
         .map(Attachment::addressing)
-        .filter(addressing -> addressing.lease(IpVersion.V4).isPresent())
+        .filter(addressing -> addressing.hearsDhcp(IpVersion.V4))
         .flatMap(
             addressing ->
                 reply(asked.get(), addressing)
@@ -71,7 +71,13 @@ public final class DhcpServer {
         && asked.number(DhcpMessage.SERVER_ID).orElse(server) != server) {
       return Optional.empty();
     }
-    return switch (asked.number(DhcpMessage.TYPE).orElse(0)) {
+    int type = asked.number(DhcpMessage.TYPE).orElse(0);
+    if (lease == 0) {
+      return type == DhcpMessage.REQUEST
+          ? Optional.of(reply(asked, DhcpMessage.NAK, 0, addressing))
+          : Optional.empty();
+    }
+    return switch (type) {
       case DhcpMessage.DISCOVER -> Optional.of(reply(asked, DhcpMessage.OFFER, lease, addressing));
       case DhcpMessage.INFORM -> Optional.of(reply(asked, DhcpMessage.ACK, 0, addressing));
       case DhcpMessage.REQUEST ->
@@ -118,17 +124,24 @@ public final class DhcpServer {
     dhcp.mtu().ifPresent(mtu -> options.put(DhcpMessage.MTU, Shorts.toByteArray((short) mtu)));
   }
 
+  /** It is 0 once DHCP has ended. */
   private static int leaseOf(Addressing addressing) {
-    return addressing.lease(IpVersion.V4).orElseThrow().address();
+    return addressing.lease(IpVersion.V4).map(Prefix::address).orElse(0);
   }
 
   /** Any neighbour's address will do, since the edge takes all DHCP whatever its destination. */
   private static int serverOf(Addressing addressing) {
     Subnet subnet = addressing.subnet(IpVersion.V4).orElseThrow();
+    int own =
+        addressing.addresses().stream()
+            .filter(subnet::hasHost)
+            .findFirst()
+            .map(Prefix::address)
+            .orElse(0);
     int first = subnet.prefix().address() + 1;
     return IntStream.concat(
             subnet.gateway().stream().mapToInt(Prefix::address), IntStream.of(first, first + 1))
-        .filter(address -> address != leaseOf(addressing))
+        .filter(address -> address != own)
         .findFirst()
         .orElseThrow();
   }

@@ -14,8 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Answers a host's DHCPv6. Like {@link DhcpServer}, it remembers nothing. */
-record Dhcpv6Server(Ipv6Address lease, List<Prefix> dns) {
+/**
+ * Answers a host's DHCPv6. Like {@link DhcpServer}, it remembers nothing.
+ *
+ * @param lease empty once DHCP has ended. Only a host that holds an address is answered then
+ */
+record Dhcpv6Server(Optional<Ipv6Address> lease, List<Prefix> dns) {
   /** Every edge is the same server, named by the gateway's Ethernet address, so a host may move. */
   private static final byte[] ID =
       Bytes.concat(new byte[] {0, 3}, Longs.toByteArray(1L << 48 | PipelineLayout.GATEWAY_ADDRESS));
@@ -24,7 +28,9 @@ record Dhcpv6Server(Ipv6Address lease, List<Prefix> dns) {
   private static final byte NOT_ON_LINK = 4;
 
   Optional<Dhcpv6Message> answer(Dhcpv6Message asked) {
-    if (!Arrays.equals(asked.options().getOrDefault(Dhcpv6Message.SERVER_ID, ID), ID)) {
+    if (!Arrays.equals(asked.options().getOrDefault(Dhcpv6Message.SERVER_ID, ID), ID)
+        || (lease.isEmpty()
+            && (asked.address().isEmpty() || asked.type() == Dhcpv6Message.SOLICIT))) {
       return Optional.empty();
     }
     var options = new LinkedHashMap<Integer, byte[]>();
@@ -75,13 +81,13 @@ record Dhcpv6Server(Ipv6Address lease, List<Prefix> dns) {
               Ints.toByteArray(asked.associationId().getAsInt()),
               Ints.toByteArray(DhcpServer.RENEWAL_SECONDS),
               Ints.toByteArray(2 * DhcpServer.RENEWAL_SECONDS),
-              lasting(lease, DhcpServer.LEASE_SECONDS),
+              lease.map(own -> lasting(own, DhcpServer.LEASE_SECONDS)).orElse(new byte[0]),
               otherAddressIn(asked).map(old -> lasting(old, 0)).orElse(new byte[0])));
     }
   }
 
   private Optional<Ipv6Address> otherAddressIn(Dhcpv6Message asked) {
-    return asked.address().filter(address -> !address.equals(lease));
+    return asked.address().filter(address -> !lease.equals(Optional.of(address)));
   }
 
   private static byte[] lasting(Ipv6Address address, int seconds) {

@@ -75,15 +75,21 @@ public final class Ipv6Router {
             .admittingAt(
                 new Attachment(
                     arrived.port(), vlan == 0 ? Attachment.UNTAGGED : vlan, Attachment.NO_MAC))
-            .filter(at -> hasLease(at) && (at.mac() == Attachment.NO_MAC || at.mac() == mac));
+            .filter(
+                at ->
+                    at.addressing().hearsDhcp(IpVersion.V6)
+                        && (at.mac() == Attachment.NO_MAC || at.mac() == mac));
     if (headers.get(Field.IP_PROTO) == Field.IP_PROTO_ICMPV6) {
-      return served.map(this::advertise);
+      return served.filter(Ipv6Router::hasLease).map(this::advertise);
     }
     return served.flatMap(
         at ->
             Dhcpv6Message.in(arrived.bytes())
                 .flatMap(
-                    new Dhcpv6Server(Ipv6Matches.addressOf(leaseOf(at)), dhcpOf(at).dns())::answer)
+                    new Dhcpv6Server(
+                            at.addressing().lease(IpVersion.V6).map(Ipv6Matches::addressOf),
+                            dhcpOf(at).dns())
+                        ::answer)
                 .map(
                     reply ->
                         envelope(at, mac, Ipv6Address.in(headers, Field.IPV6_SRC))

@@ -42,7 +42,7 @@ public final class HostFlows {
     if (addressing.includesProbes()) {
       flows.add(ignoringProbes(tenant, at));
     }
-    if (addressing.lease(IpVersion.V4).isPresent()) {
+    if (addressing.hearsDhcp(IpVersion.V4)) {
       flows.add(dhcp(tenant, at));
     }
     flows.addAll(ArpLimit.of(tenant, at, meter(at)));

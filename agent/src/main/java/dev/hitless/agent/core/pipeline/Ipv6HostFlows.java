@@ -46,7 +46,7 @@ record Ipv6HostFlows(TenantNumber tenant, Attachment at) {
             Field.NEIGHBOUR_ADVERTISEMENT,
             NeighbourDiscovery.REDIRECT)
         .forEach(type -> flows.add(dropping(SERVICE, icmp(type))));
-    if (addressing.lease(IpVersion.V6).isPresent()) {
+    if (addressing.hearsDhcp(IpVersion.V6)) {
       flows.addAll(toAgent());
     } else {
       flows.add(dropping(SERVICE, icmp(NeighbourDiscovery.ROUTER_SOLICITATION)));

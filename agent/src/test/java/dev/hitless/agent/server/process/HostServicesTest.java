@@ -26,6 +26,7 @@ import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
+import dev.hitless.policy.Subnet;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.api.PortStatus;
 import java.io.IOException;
@@ -33,6 +34,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -167,17 +169,27 @@ class HostServicesTest {
     assertThat(offer.options().get(DhcpMessage.DNS_SERVERS))
         .containsExactly(10, 0, 0, 53, 10, 0, 0, 54);
 
-    agent.stop(Site.ID);
-    agent = site.startAgent(ovs.openflow(), List.of());
-    await()
-        .atMost(Site.PATIENCE)
-        .until(
-            () ->
-                site.witnessed().stream().filter(line -> line.startsWith("serving")).count() == 2);
+    replaceTheAgent();
 
     assertThat(ask(one, 0, DhcpMessage.REQUEST, address(1)).number(DhcpMessage.TYPE))
         .hasValue(DhcpMessage.ACK);
     assertThat(ask(two, 20, DhcpMessage.REQUEST, address(1)).number(DhcpMessage.TYPE))
+        .hasValue(DhcpMessage.NAK);
+    assertThat(site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
+  }
+
+  @Test
+  void aLeaseThatHasEndedIsRefusedByTheNextAgentToo() throws Exception {
+    Subnet former = leasing(1).subnets().getFirst();
+    var ended = new Subnet(former.prefix(), former.gateway(), Optional.of(Subnet.Dhcp.ENDED));
+    var addressing = new Addressing(leasing(1).addresses(), Optional.of(ended));
+    commit(2, SLICE.with(Slice.of(new Attachment(1, Attachment.UNTAGGED, MAC, addressing))));
+    replaceTheAgent();
+
+    var discover = new TreeMap<>(Map.of(DhcpMessage.TYPE, new byte[] {DhcpMessage.DISCOVER}));
+    one.send(new DhcpMessage(false, 6, false, 0, 0, MAC, discover).toFrame(0, MAC, 0));
+
+    assertThat(ask(one, 0, DhcpMessage.REQUEST, address(1)).number(DhcpMessage.TYPE))
         .hasValue(DhcpMessage.NAK);
     assertThat(site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
   }
@@ -287,6 +299,16 @@ class HostServicesTest {
     byte[] frame = request.clone();
     Arp.reply(frame, PipelineLayout.GATEWAY_ADDRESS);
     return frame;
+  }
+
+  private void replaceTheAgent() throws Exception {
+    agent.stop(Site.ID);
+    agent = site.startAgent(ovs.openflow(), List.of());
+    await()
+        .atMost(Site.PATIENCE)
+        .until(
+            () ->
+                site.witnessed().stream().filter(line -> line.startsWith("serving")).count() == 2);
   }
 
   private void awaitPortTwo(PortStatus.State state) {

@@ -4,6 +4,7 @@ import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Blocker;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.network.apply.CompiledPolicies;
+import dev.hitless.network.apply.EndedLeases;
 import dev.hitless.network.apply.FileCommit;
 import dev.hitless.network.apply.OverwriteException;
 import dev.hitless.network.apply.StoredFile;
@@ -13,6 +14,7 @@ import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.network.source.NetworkSearch;
+import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Policy;
@@ -88,8 +90,15 @@ public final class NetworkCompiler {
           how.getOverwrite()
               ? FileCommit.overwriting(text, network, fabric, limits, state)
               : FileCommit.of(text, network, fabric, limits, state);
+      Change policy = commit.policy();
+      if (Feature.ENDED_LEASES.isOnAt(level)) {
+        Policy before = state.policy();
+        policy =
+            (how.getOverwrite() ? EndedLeases.givenBy(before) : EndedLeases.allOf(before))
+                .addTo(policy);
+      }
       return new FileCommit(
-          commit.policy(),
+          policy,
           commit.base(),
           commit.source(),
           commit.warnings().stream().limit(MAX_WARNINGS).map(NetworkCompiler::shortened).toList());
