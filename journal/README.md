@@ -132,6 +132,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A change of links repeats a search only where it finds something else](decisions/replanning-routes.md)
 - [Routes hash 20 bits of a connection, so that connections share cached flows](decisions/sampling-connections.md)
 - [Security groups are stages of the rule table, not conjunctive matches](decisions/stages.md)
+- [An edit of the fabric is news only for the switches that it concerns](decisions/surveys-by-switch.md)
 - [Telling a switch from a wrong bridge, a spare and a clone](decisions/switch-identity.md)
 - [One view says how a switch stands](decisions/switch-state.md)
 - [How the built-in switch stores 50 million entries](decisions/switch-tables.md)

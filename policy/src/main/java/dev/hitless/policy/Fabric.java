@@ -7,10 +7,12 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +71,15 @@ public final class Fabric {
                     "switch "
                         + id
                         + " is not in the fabric. See the switches with: hitless switch list"));
+  }
+
+  /** A new set of those switches, and of all to which they have a link here. */
+  public Set<SwitchId> withNeighbours(Collection<SwitchId> ids) {
+    var all = new LinkedHashSet<>(ids);
+    ids.stream()
+        .flatMap(id -> find(id).stream())
+        .forEach(each -> each.links().values().forEach(link -> all.add(link.peer().switchId())));
+    return all;
   }
 
   /** Whether links lead from the one to the other. */

@@ -9,6 +9,9 @@ public enum Feature {
   /** The ledger takes the entry that begins a commit, if no controller's audit file does. */
   BEGUN_COMMIT_RECORDS(FormatLevel.EIGHTH_RELEASE),
 
+  /** An edit of the fabric, an isolation or a return is news only for the switches it concerns. */
+  SURVEYS_BY_SWITCH(FormatLevel.EIGHTH_RELEASE),
+
   /** A plain change confirms an unconfirmed commit only if it names that version as its base. */
   STATED_CONFIRMATIONS(FormatLevel.SEVENTH_RELEASE),
 

@@ -225,7 +225,7 @@ public final class Controller {
       }
       case Applied.Administered _ -> {
         agentIdentityCheck.onAdministered();
-        agentSessions.surveyAll();
+        agentSessions.onAdministered();
         rollouts.stirAll();
         followRestore();
       }

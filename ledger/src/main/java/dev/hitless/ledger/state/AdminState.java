@@ -70,9 +70,9 @@ final class AdminState {
   private final Guards guards;
   private final IsolatedSwitches isolatedSwitches;
   private final WrongSwitches wrongSwitches;
+  private final SurveyRevisions surveyRevisions;
   private long revision;
   private long fabricRevision;
-  private long surveyRevision;
   private Version skippedToVersion;
   private TenantNumber skippedToNumber;
   private Fabric fabric;
@@ -88,7 +88,6 @@ final class AdminState {
     this.store = store;
     quarantines = new Quarantines(store);
     bindings = new SwitchBindings(store);
-    guards = new Guards(store, () -> ++surveyRevision);
     wrongSwitches = new WrongSwitches(store);
     StoredAdmin stored = Keys.parse(StoredAdmin.parser(), store.get(Keys.ADMIN));
     revision = stored.getRevision();
@@ -101,7 +100,8 @@ final class AdminState {
     poweredOff.load(stored.getPoweredOffList());
     isolatedSwitches = new IsolatedSwitches(stored, level);
     reinstatements = new ArrayList<>(stored.getReinstatementsList());
-    surveyRevision = stored.getSurveyRevision();
+    surveyRevisions = new SurveyRevisions(store, stored, level);
+    guards = new Guards(store, surveyRevisions::raiseAtAll);
     skippedToVersion = new Version(stored.getSkippedToVersion());
     skippedToNumber = new TenantNumber(stored.getSkippedToTenantNumber());
     fabric = StoredFabric.load(store);
@@ -144,8 +144,8 @@ final class AdminState {
     return fabricRevision;
   }
 
-  long surveyRevision() {
-    return surveyRevision;
+  SurveyRevisions surveyRevisions() {
+    return surveyRevisions;
   }
 
   Version skippedToVersion() {
@@ -256,7 +256,11 @@ final class AdminState {
         case RELEASE -> obstacle = release(record.getRelease());
         case HOLD -> quarantines.hold(record.getHold(), timeMs);
         case RESUME -> obstacle = resume();
-        case VOUCH -> surveyRevision += quarantines.vouch() ? 1 : 0;
+        case VOUCH -> {
+          if (quarantines.vouch()) {
+            surveyRevisions.raiseAtAll();
+          }
+        }
         case ACCEPT_LEDGER -> {
           accept(record.getAcceptLedger(), timeMs, random, level);
           guards.lift(record.getAcceptLedger().getLiftedGuardsList());
@@ -283,7 +287,7 @@ final class AdminState {
 
   private void routeTo(Set<SwitchId> targets, Ledger ledger) {
     if (ledger.has(EarlierRules.TURNED_BFD) && fabric.labels().isEmpty()) {
-      surveyRevision++;
+      surveyRevisions.raiseAtAll();
     }
     setFabric(
         fabric.labelled(fabric.labelled(fabric.labels()).labels().targeting(targets, fabric)));
@@ -308,7 +312,7 @@ final class AdminState {
     isolatedSwitches.addTo(stored);
     stored.addAllReinstatements(reinstatements);
     stored.addAllPoweredOff(poweredOff.stored());
-    stored.setSurveyRevision(surveyRevision);
+    surveyRevisions.addTo(stored);
     stored.setSkippedToVersion(skippedToVersion.value());
     stored.setSkippedToTenantNumber(skippedToNumber.value());
     store.put(Keys.ADMIN, stored.build().toByteArray());
@@ -352,7 +356,7 @@ final class AdminState {
 
   /** Repairs were dropped during the hold, so every switch is surveyed again. */
   private Optional<Blocker> resume() {
-    surveyRevision++;
+    surveyRevisions.raiseAtAll();
     return quarantines.resume();
   }
 
@@ -376,7 +380,7 @@ final class AdminState {
     if (EarlierRules.SAFE_RESTORE.isOnAt(level)) {
       skipFabricRevisions(random);
     }
-    surveyRevision = accept.getRevision();
+    surveyRevisions.skipTo(accept.getRevision());
   }
 
   private void keepClosed(List<ClosedPort> ports) {
@@ -396,13 +400,13 @@ final class AdminState {
 
   /** So that each switch keeps the mark of the record that has just applied. */
   void surveyAll() {
-    surveyRevision++;
+    surveyRevisions.raiseAtAll();
     save();
   }
 
   void finishRestore(int level) {
     revision++;
-    surveyRevision++;
+    surveyRevisions.raiseAtAll();
     quarantines.finishRestore();
     keptClosed.stream()
         .filter(port -> fabric.find(port.switchId()).isPresent())
@@ -415,7 +419,17 @@ final class AdminState {
   private void distrust(Collection<SwitchId> switches) {
     distrusted.addAll(switches);
     unready.addWhole(switches);
-    surveyRevision++;
+    surveyRevisions.raiseAt(fabric.withNeighbours(switches));
+  }
+
+  /** For a record after which an unproven start must hear more switches than before. */
+  private List<SwitchId> witnessesBeside(Collection<SwitchId> newlyAwaited) {
+    Set<SwitchId> others = Set.copyOf(newlyAwaited);
+    return others.isEmpty()
+        ? List.of()
+        : surveyRevisions.witnesses(
+            fabric,
+            id -> !evicted.contains(id) && !distrusted.contains(id) && !others.contains(id));
   }
 
   private Optional<Blocker> put(PutFabric put, Tenants tenants, int level) {
@@ -485,10 +499,12 @@ final class AdminState {
         distrust(change.entered());
       }
       setFabric(change.after());
-      bindings.follow(fabric);
+      var concerned = new LinkedHashSet<>(change.touched());
+      concerned.addAll(fabric.withNeighbours(bindings.follow(fabric)));
+      concerned.addAll(witnessesBeside(change.entered()));
       wrongSwitches.follow(fabric);
       fabricRevision++;
-      surveyRevision++;
+      surveyRevisions.raiseAt(concerned);
       StoredFabric.save(store, patch);
     }
     return obstacle;
@@ -542,7 +558,7 @@ final class AdminState {
   }
 
   private void admit(SwitchesReady ready, Tenants tenants, int level) {
-    if (ready.getSurveyRevision() == surveyRevision) {
+    if (ready.getSurveyRevision() == surveyRevisions.newest()) {
       Set<SwitchId> switches = Tenant.idsOf(ready.getSwitchesList());
       // Commits may be going on without it, and its digests may be older than an aborted wave.
       switches.removeIf(id -> isolatedSwitches.contains(id) && isLeftover(id, tenants));
@@ -551,12 +567,19 @@ final class AdminState {
           .filter(tenant -> tenant.unclosed().stream().anyMatch(switches::contains))
           .forEach(tenant -> tenants.save(tenant.closedAt(switches)));
       unready.removeAll(switches);
+      List<SwitchId> witnesses =
+          witnessesBeside(
+              switches.stream()
+                  .filter(id -> evicted.contains(id) || distrusted.contains(id))
+                  .toList());
       if (evicted.removeAll(switches) && Feature.UNPROVEN_STARTS.isOnAt(level)) {
-        // Older disks would not wait for it, so every switch gets a mark that they lack.
-        surveyRevision++;
+        surveyRevisions.raiseAt(witnesses);
       }
       evictedAtRaise.removeAll(switches);
-      trust(switches.stream().filter(distrusted::contains).toList(), level);
+      List<SwitchId> reconciled = switches.stream().filter(distrusted::contains).toList();
+      if (!reconciled.isEmpty()) {
+        trust(reconciled, witnesses, level);
+      }
     }
   }
 
@@ -565,14 +588,16 @@ final class AdminState {
   }
 
   /** Opens the links to these switches. Commits that would use one wait until its end has heard. */
-  private void trust(List<SwitchId> reconciled, int level) {
+  private void trust(List<SwitchId> reconciled, List<SwitchId> witnesses, int level) {
     for (SwitchId id : reconciled) {
       distrusted.remove(id);
       for (Fabric.LinkEnd link : fabric.require(id).links().values()) {
         unready.addPorts(link.peer().switchId(), List.of(link.peer().number()), level);
       }
     }
-    surveyRevision += reconciled.isEmpty() ? 0 : 1;
+    Set<SwitchId> concerned = fabric.withNeighbours(reconciled);
+    concerned.addAll(witnesses);
+    surveyRevisions.raiseAt(concerned);
   }
 
   private void put(Setting setting, int level) {

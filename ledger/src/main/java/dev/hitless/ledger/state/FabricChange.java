@@ -53,6 +53,15 @@ record FabricChange(
     return ports;
   }
 
+  /** The switches that come, go or change, and both ends of each link that does. */
+  List<SwitchId> touched() {
+    return Stream.concat(before.switches().stream(), after.switches().stream())
+        .map(Fabric.Switch::id)
+        .filter(id -> !before.find(id).equals(after.find(id)))
+        .distinct()
+        .toList();
+  }
+
   Set<SwitchId> removed() {
     return before.switches().stream()
         .map(Fabric.Switch::id)

@@ -33,6 +33,7 @@ final class Keys {
   static final byte[] QUARANTINES = {'Q'};
   static final byte[] NEWEST_MARK = {'M'};
   static final byte[] BINDINGS = {'i'};
+  static final byte[] SURVEY_REVISIONS = {'V'};
   static final byte[] DOUBTS = {'D'};
   static final byte[] REMOVED_GUARDS = {'a', 'g'};
 
@@ -64,6 +65,10 @@ final class Keys {
 
   static byte[] link(PortSpec firstEnd) {
     return text("L" + firstEnd.getSwitch() + ' ' + firstEnd.getPort());
+  }
+
+  static byte[] surveyRevision(SwitchId switchId) {
+    return text("V" + switchId);
   }
 
   static byte[] binding(SwitchId switchId) {

@@ -880,9 +880,14 @@ public final class Ledger {
     return administration.fabricRevision();
   }
 
-  /** Rises whenever what a survey tells a switch may have changed: its links or its capacity. */
+  /** Rises whenever what a survey tells some switch may have changed, such as its links. */
   public long surveyRevision() {
-    return administration.surveyRevision();
+    return surveyRevisions().newest();
+  }
+
+  /** A live view. */
+  public SurveyRevisions surveyRevisions() {
+    return administration.surveyRevisions();
   }
 
   /**

@@ -45,6 +45,7 @@ public final class Quarantines {
   private final SortedMap<SwitchId, Quarantine> current = new TreeMap<>();
   private final SortedMap<SwitchId, Quarantine> released = new TreeMap<>();
   private StoredHold state;
+  private long changes;
 
   Quarantines(Store store) {
     this.store = store;
@@ -374,6 +375,11 @@ public final class Quarantines {
     save(state.toBuilder().clearHold().clearShutOut());
   }
 
+  /** Rises with every change to a quarantine or the hold. It starts afresh with each load. */
+  public long changes() {
+    return changes;
+  }
+
   void forget(SwitchId id) {
     current.remove(id);
     released.remove(id);
@@ -385,11 +391,13 @@ public final class Quarantines {
   }
 
   private void save(StoredHold.Builder next) {
+    changes++;
     state = next.build();
     store.put(Keys.HOLD, state.toByteArray());
   }
 
   private void save(Quarantine quarantine) {
+    changes++;
     remember(quarantine);
     store.put(Keys.quarantine(new SwitchId(quarantine.getSwitch())), quarantine.toByteArray());
   }

@@ -107,18 +107,26 @@ public final class SwitchBindings {
     return Optional.of(Blocker.lasting(Refusal.Reason.CONFLICT, message));
   }
 
-  /** A switch that has left the fabric loses its binding, and what the fabric gives prevails. */
-  void follow(Fabric fabric) {
+  /**
+   * A switch that has left the fabric loses its binding, and what the fabric gives prevails.
+   * Returns those of the fabric whose bindings that changes.
+   */
+  List<SwitchId> follow(Fabric fabric) {
+    var changed = new ArrayList<SwitchId>();
     List.copyOf(bySwitch.keySet()).stream()
         .filter(id -> fabric.find(id).isEmpty())
         .forEach(this::remove);
     for (Fabric.Switch each : fabric.switches()) {
       DatapathId given = each.datapath();
       if (!given.equals(DatapathId.NONE) && !given.equals(of(each.id()).datapath())) {
-        otherHolder(given, each.id()).ifPresent(this::remove);
+        Optional<SwitchId> other = otherHolder(given, each.id());
+        other.ifPresent(this::remove);
+        other.ifPresent(changed::add);
         bindAfresh(each.id(), given);
+        changed.add(each.id());
       }
     }
+    return changed;
   }
 
   private void bindAfresh(SwitchId id, DatapathId datapath) {

@@ -36,8 +36,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,11 +63,13 @@ public final class AdminProposer {
   private final Outbox out;
   private final CoreSettings coreSettings;
   private final Deque<Queued> queue = new ArrayDeque<>();
-  private final SortedSet<SwitchId> heard = new TreeSet<>();
+
+  /** With the revision of the survey that each has answered. */
+  private final SortedMap<SwitchId, Long> heard = new TreeMap<>();
+
   private final RecentDigests recent;
   private final FabricEditDelay editDelay;
   private LedgerReplica.@Nullable Proposal proposal;
-  private long heardAtRevision;
   private long nextSurveyMs;
   private boolean startedByForce;
 
@@ -114,23 +115,18 @@ public final class AdminProposer {
   public void onFindings(SurveyScheduler.Findings findings) {
     Ledger ledger = replica.ledger();
     SwitchId id = findings.switchId();
-    if (findings.revision() != ledger.surveyRevision() || !isAwaited(id)) {
+    if (!ledger.surveyRevisions().isCurrent(id, findings.revision()) || !isAwaited(id)) {
       return;
     }
     // Its rows may be the ledger's, and would yet serve the packets of a lost version.
     if (ledger.distrusts(id) && ledger.quarantines().shutOut().contains(id)) {
       return;
     }
-    if (heardAtRevision != findings.revision()) {
-      heardAtRevision = findings.revision();
-      heard.clear();
-      recent.clear();
-    }
     boolean reconciled = recent.include(findings);
     // A switch may answer surveys and yet take no write. Its eviction lasts until it has caught up.
     if ((!ledger.distrusts(id) || reconciled)
         && (ledger.isUnready(id) || reconciled || !isPinned(id))) {
-      heard.add(id);
+      heard.put(id, findings.revision());
     }
   }
 
@@ -194,10 +190,7 @@ public final class AdminProposer {
       } else if (first != null && !awaitsCollection(first)) {
         propose(first);
       } else if (!heard.isEmpty()) {
-        var ready = SwitchesReady.newBuilder().setSurveyRevision(heardAtRevision);
-        heard.forEach(each -> ready.addSwitches(each.value()));
-        heard.clear();
-        propose(AdminRecord.newBuilder().setSwitchesReady(ready), _ -> {});
+        proposeReady();
       }
     }
     if (out.nowMs() >= nextSurveyMs) {
@@ -208,6 +201,22 @@ public final class AdminProposer {
           .flatMap(Set::stream)
           .filter(this::isAwaited)
           .forEach(sessions::surveyAgain);
+    }
+  }
+
+  /** The record is fenced, so no switch's revision can rise between this look and its effect. */
+  private void proposeReady() {
+    Ledger ledger = replica.ledger();
+    var ready = SwitchesReady.newBuilder().setSurveyRevision(ledger.surveyRevision());
+    heard.forEach(
+        (id, revision) -> {
+          if (ledger.surveyRevisions().isCurrent(id, revision)) {
+            ready.addSwitches(id.value());
+          }
+        });
+    heard.clear();
+    if (ready.getSwitchesCount() > 0) {
+      propose(AdminRecord.newBuilder().setSwitchesReady(ready), _ -> {});
     }
   }
 

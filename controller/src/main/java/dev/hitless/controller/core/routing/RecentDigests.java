@@ -47,9 +47,12 @@ final class RecentDigests {
     }
   }
 
+  /** The trails of one switch's shards, which began at a survey of that revision. */
+  private record Past(long revision, List<Trail> shards) {}
+
   private final LedgerReplica replica;
   private final Outbox out;
-  private final Map<SwitchId, List<Trail>> trails = new HashMap<>();
+  private final Map<SwitchId, Past> trails = new HashMap<>();
 
   RecentDigests(LedgerReplica replica, Outbox out) {
     this.replica = replica;
@@ -57,11 +60,17 @@ final class RecentDigests {
   }
 
   /**
-   * Whether each digest is the ledger's, or lately was. The past begins at a switch's first call.
+   * Whether each digest is the ledger's, or lately was. The past begins at the first call since the
+   * switch's survey last changed.
    */
   boolean include(SurveyScheduler.Findings findings) {
     SwitchId id = findings.switchId();
-    List<Trail> shards = trails.computeIfAbsent(id, _ -> new ArrayList<>());
+    Past past = trails.get(id);
+    if (past == null || !replica.ledger().surveyRevisions().isCurrent(id, past.revision())) {
+      past = new Past(findings.revision(), new ArrayList<>());
+      trails.put(id, past);
+    }
+    List<Trail> shards = past.shards();
     for (int shard = 0; shard < findings.digests().size(); shard++) {
       long digest = replica.ledger().digest(id, shard);
       if (shard == shards.size()) {
@@ -79,7 +88,8 @@ final class RecentDigests {
     }
     int shard = replica.ledger().ownership().shardOf(tenant);
     trails.forEach(
-        (id, shards) -> shards.get(shard).moveTo(replica.ledger().digest(id, shard), out.nowMs()));
+        (id, past) ->
+            past.shards().get(shard).moveTo(replica.ledger().digest(id, shard), out.nowMs()));
   }
 
   void clear() {

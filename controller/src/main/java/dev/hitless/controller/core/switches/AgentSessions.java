@@ -26,6 +26,7 @@ import dev.hitless.wire.agent.Release;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.ledger.Quarantine;
 import dev.hitless.wire.peer.Unwitnessed;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -78,6 +79,8 @@ public final class AgentSessions {
   private int openLines;
   private long changes;
   private long lastOrderId;
+  private long followedRevision;
+  private long followedQuarantines;
   private final SortedSet<SwitchId> wantedTargets = new TreeSet<>();
 
   public AgentSessions(
@@ -581,13 +584,33 @@ public final class AgentSessions {
 
   /** The epoch, the fabric, a quarantine or the hold may have changed, for any switch. */
   public void surveyAll() {
+    follow(lines.values());
+  }
+
+  /** Unless a quarantine or the hold has changed, it looks only at the switches concerned. */
+  public void onAdministered() {
+    Ledger ledger = replica.ledger();
+    follow(
+        ledger
+            .surveyRevisions()
+            .concernedSince(followedRevision)
+            .filter(_ -> followedQuarantines == ledger.quarantines().changes())
+            .filter(_ -> quarantines.isSettled())
+            .<Collection<AgentSession>>map(
+                ids -> ids.stream().map(lines::get).filter(Objects::nonNull).toList())
+            .orElse(lines.values()));
+  }
+
+  private void follow(Collection<AgentSession> concerned) {
+    followedRevision = replica.ledger().surveyRevision();
+    followedQuarantines = replica.ledger().quarantines().changes();
     boolean wasHeld = quarantines.isHeld();
     quarantines.follow();
     suspectSlices.follow();
     witnesses.follow();
     unprovenStartCheck.follow();
     cablingReports.onLedgerChanged();
-    lines.values().forEach(this::admit);
+    concerned.forEach(this::admit);
     changes += wasHeld == quarantines.isHeld() ? 0 : 1;
   }
 

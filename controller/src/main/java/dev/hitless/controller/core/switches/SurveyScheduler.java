@@ -109,7 +109,7 @@ public final class SurveyScheduler {
     Fabric.Switch spec = ledger.fabric().require(switchId);
     return Survey.newBuilder()
         .setShardCount(ledger.ownership().shardCount())
-        .setRevision(ledger.surveyRevision())
+        .setRevision(ledger.surveyRevisions().of(switchId))
         .addAllLinkPorts(
             spec.links().entrySet().stream()
                 .filter(link -> !ledger.closes(new Port(switchId, link.getKey()), link.getValue()))
@@ -157,8 +157,9 @@ public final class SurveyScheduler {
   /** Commits wait for a rewired switch to hear of its links. Only its first survey goes ahead. */
   private boolean isAwaited(AgentSession agentSession) {
     Ledger ledger = replica.ledger();
-    return agentSession.surveyedRevision != ledger.surveyRevision()
-        && ledger.isUnready(agentSession.switchId);
+    SwitchId id = agentSession.switchId;
+    return !ledger.surveyRevisions().isCurrent(id, agentSession.surveyedRevision)
+        && (ledger.isUnready(id) || ledger.isolatedSwitches().closing().contains(id));
   }
 
   /** Queues a survey even if the switch has heard all that there is. */
@@ -218,7 +219,7 @@ public final class SurveyScheduler {
   void sendIfStale(AgentSession agentSession) {
     Ledger ledger = replica.ledger();
     Epoch epoch = ledger.ownership().epoch();
-    long revision = ledger.surveyRevision();
+    long revision = ledger.surveyRevisions().of(agentSession.switchId);
     followOwnership();
     boolean isRecent =
         !agentSession.surveyedEpoch.isBefore(neededEpoch)

@@ -24,6 +24,7 @@ final class LedgerDump {
     add(
         "the distrusted",
         ledger.surveyRevision(),
+        switches.stream().map(ledger.surveyRevisions()::of).toList(),
         switches.stream().map(ledger::distrusts).toList());
     add(
         "the cut off",

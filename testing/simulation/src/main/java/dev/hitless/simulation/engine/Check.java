@@ -18,6 +18,8 @@ public enum Check {
   TENANT_ISOLATION,
   /** No link is open to a switch that still holds slices from before it was entered. */
   STALE_SWITCH_IS_CUT_OFF,
+  /** No survey counts as current once a record has changed what it would say. */
+  CHANGED_SURVEY_IS_STALE,
   /** A link opens only after an answer, and an agent closes one without carrier within 2 s. */
   OPEN_LINK_IS_PROVEN,
   /** Routes change without a loop or a gap, go around what fails or drains, and otherwise stay. */
