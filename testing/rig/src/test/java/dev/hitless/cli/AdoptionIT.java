@@ -178,10 +178,7 @@ class AdoptionIT {
     }
     startHitless();
     Process agents = prepare();
-    apply(
-        "shop.yaml",
-        endpoints("shop", 1)
-            + "subnets: {main: {prefix: 10.0.1.0/24}}\nrules: [allow: {from: h1, to: h2}]");
+    apply("shop.yaml", endpoints("shop", 1) + "rules: [allow: {from: h1, to: h2}]");
 
     bothBridgesKeepTheirOwnBfd();
     aTrackedTenantIsNotLeftHalfMoved();
@@ -571,7 +568,7 @@ class AdoptionIT {
         "  h%1$d: {switch: leaf-%1$d, port: %2$d, mac: \"52:54:00:00:0%2$d:0%1$d\", address: 10.0.%2$d.%1$d}\n";
     return "tenant: "
         + tenant
-        + "\nendpoints:\n"
+        + "\nsubnets: {main: {prefix: 10.0.%d.0/24}}\nendpoints:\n".formatted(port)
         + lines(2, n -> endpoint.formatted(n + 1, port), "");
   }
 
