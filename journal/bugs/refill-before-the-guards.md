@@ -28,3 +28,22 @@ The frames need no format level, since agents of 0.6.0 ignore them. The test is 
 In a lab on Open vSwitch, a leaf came back after its controller had been killed. With a guard added meanwhile 0 of 5 denied datagrams passed, and with none all 5 did.
 
 A switch that hears neither a controller nor a neighbour's agent can't tell this from a restart with no new guard, and forwards as it would if it had only been cut off. If a link opens after the wait has ended, packets pass it until the neighbour has answered.
+
+## No time limit, unless it was cut off before
+
+That still left a guess. A switch went off, a guard was added, the controllers failed, and the switch came back and forwarded without the guard, unless a neighbour's agent happened to know it.
+
+| option (reasoned) | verdict |
+|---|---|
+| Always wait for a survey | A restart of Open vSwitch during an outage of the controllers cuts off all its hosts (3-T15) |
+| Wait until a neighbour says that it has no newer guard | The neighbour may have been cut off before the guard came, so its word is no fact |
+| **Wait for a survey, unless the switch was already forwarding without its controllers** | Chosen |
+
+So a restart no longer turns a switch that would have got the guard into one that forwards without it. A switch counts as cut off if fewer than half of the streams that had brought a survey are left (`Streams.isCutOff`), or none has come yet.
+Streams that the agent ends itself don't count, since it does that when a switch loses its power and falls silent. The wait outlasts further reboots and a new agent. It used to end if only the OpenFlow connection broke.
+
+**The cost.** If the controllers fail while the switch is off, or hang just before, its hosts wait for them. They always did after a reboot of the whole machine.
+
+**What no fix can reach.** A switch that was cut off before its restart sees the same whether the controllers are dead or are adding a guard behind a partition. In the first case it must forward, and in the second it was forwarding without the guard anyway.
+
+**The tests** are `RefillTest.norIfTheControllersHaveGoneMeanwhileHoweverOftenItReconnects`, the two after it, and `anotherAgentGoesOnWaiting`, which used to assert the opposite. Tests of a refill with no controller now end the streams before the reboot.

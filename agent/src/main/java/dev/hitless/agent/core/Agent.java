@@ -2,6 +2,7 @@ package dev.hitless.agent.core;
 
 import dev.hitless.agent.core.hosts.DhcpServer;
 import dev.hitless.agent.core.hosts.Ipv6Router;
+import dev.hitless.agent.core.pipeline.GuardEntries;
 import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
@@ -147,7 +148,7 @@ public final class Agent {
     }
     switch (event) {
       case Event.StreamOpened(long stream, String controller) -> streams.open(stream, controller);
-      case Event.StreamEnded(long stream) -> streams.end(stream);
+      case Event.StreamEnded(long stream) -> streams.onLost(stream);
       case Event.Received(long stream, List<Order> orders) -> {
         streams.receive(stream, cablingChecks.hear(stream, identification.hear(orders)));
         if (identification.isReplaced()) {
@@ -254,9 +255,12 @@ public final class Agent {
         .memory()
         .ifPresentOrElse(driftRepair::restore, () -> driftRepair.takeAsFound(takeover.fixtures()));
     boolean blank = CablingChecks.isBlank(takeover.fixtures());
-    if (blank || (restored && !keptForwarding)) {
+    boolean wasOff = blank || (restored && !keptForwarding);
+    if (wasOff || GuardEntries.deniesAll(takeover.fixtures())) {
+      takeover.memory().ifPresent(driftRepair::awaitGuards);
+    }
+    if (wasOff) {
       cablingChecks.onSwitchWasOff(blank);
-      driftRepair.awaitGuards();
       refilling = true;
     } else if (restored || hasServedBefore) {
       cablingChecks.onCarriersUnwatched();

@@ -174,10 +174,8 @@ final class DriftRepair {
   }
 
   /** The provider may have added guards while the switch was off. */
-  void awaitGuards() {
-    if (level != NO_LEVEL) {
-      hold.begin();
-    }
+  void awaitGuards(LastKnownTables memory) {
+    hold.begin(memory.wasCutOff());
   }
 
   int ruleLimit() {
@@ -210,7 +208,7 @@ final class DriftRepair {
   void keep(List<Flow> fixtures) {
     keptFixtures = new ArrayList<>(SavedFlowsGuard.opened(fixtures));
     if (keptFixtures.removeAll(GuardEntries.DENYING_ALL.flows())) {
-      hold.begin();
+      hold.begin(false);
     }
     cablingChecks.recall(fixtures);
     routes.recall(fixtures);
@@ -232,9 +230,10 @@ final class DriftRepair {
   /** What the switch was forwarding by. With no survey, its capacity is 0 for unknown. */
   Optional<LastKnownTables> memory(long generation, Epoch epoch) {
     int least = Math.max(level, FormatLevel.LOWEST);
+    boolean wasCutOff = streams.isCutOff() && !hold.needsSurvey();
     return !vouches || identification.isReplaced()
         ? Optional.empty()
-        : Optional.of(new LastKnownTables(generation, epoch, tables, fixtures(), capacity, least));
+        : Optional.of(new LastKnownTables(generation, epoch, tables, fixtures(), capacity, least, wasCutOff));
   }
 
   /** That word passes no fence, and may come after the switch was added and filled again. */

@@ -16,8 +16,8 @@ import java.util.function.Supplier;
 
 /**
  * Lets no packet enter at a switch that has been off, until a survey has brought the guards that
- * came meanwhile. A switch must come back with no controller too, so the wait is short, unless a
- * neighbour's agent knows of a guard that this one lacks.
+ * came meanwhile. Only a switch that was already forwarding without its controllers goes on doing
+ * so after a short wait, unless a neighbour's agent knows of a guard that this one lacks.
  */
 final class EntryHold {
   private static final int CHECKS_FOR_A_STREAM = 2;
@@ -34,6 +34,7 @@ final class EntryHold {
 
   private boolean isOn;
   private boolean awaitsSurvey;
+  private boolean mayGiveUp;
   private int checks;
   private boolean isStale;
 
@@ -43,9 +44,15 @@ final class EntryHold {
     this.fixtures = fixtures;
   }
 
-  void begin() {
+  void begin(boolean wasCutOff) {
     isOn = true;
     awaitsSurvey = true;
+    mayGiveUp = wasCutOff;
+  }
+
+  /** Whether only a survey can end the wait, also after the next reboot. */
+  boolean needsSurvey() {
+    return isOn && (!mayGiveUp || missingGuard != 0);
   }
 
   void end() {
@@ -57,7 +64,7 @@ final class EntryHold {
   void onCheck(boolean hasStream) {
     askedSinceCheck.clear();
     if (isOn
-        && missingGuard == 0
+        && !needsSurvey()
         && ++checks >= (hasStream ? CHECKS_FOR_A_SURVEY : CHECKS_FOR_A_STREAM)) {
       isOn = false;
       isStale = true;

@@ -14,6 +14,7 @@ import java.util.List;
  *     one, that may have written, and this memory is void, except over blank tables or saved flows
  *     that are no newer, if the other never got as far as being master
  * @param epoch the last that the agent has accepted
+ * @param wasCutOff whether the switch was already forwarding with no word of new guards
  */
 record LastKnownTables(
     long generation,
@@ -21,8 +22,9 @@ record LastKnownTables(
     InstalledTables tables,
     List<Flow> fixtures,
     int capacity,
-    int level) {
+    int level,
+    boolean wasCutOff) {
   LastKnownTables under(long later) {
-    return new LastKnownTables(later, epoch, tables, fixtures, capacity, level);
+    return new LastKnownTables(later, epoch, tables, fixtures, capacity, level, wasCutOff);
   }
 }

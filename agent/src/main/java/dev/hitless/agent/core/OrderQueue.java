@@ -16,6 +16,7 @@ final class OrderQueue {
   private int urgent;
   private boolean greeted;
   private boolean toldOfDrift;
+  private boolean hadSurvey;
   private boolean ended;
 
   OrderQueue(long stream) {
@@ -28,6 +29,7 @@ final class OrderQueue {
 
   /** False if that leaves more waiting than is allowed. */
   boolean add(List<Order> more) {
+    hadSurvey = hadSurvey || more.stream().anyMatch(Order::hasSurvey);
     for (Order order : more) {
       orders.addLast(order);
       count(order, 1);
@@ -84,6 +86,10 @@ final class OrderQueue {
 
   void noteToldOfDrift() {
     toldOfDrift = true;
+  }
+
+  boolean hasHadSurvey() {
+    return hadSurvey;
   }
 
   boolean isEnded() {

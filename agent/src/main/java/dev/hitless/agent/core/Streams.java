@@ -35,6 +35,11 @@ final class Streams {
   /** The tables have been suspected while reports were held, and no release has followed. */
   private boolean doubted;
 
+  /** The most streams that have brought a survey and been open together. */
+  private int mostSurveying;
+
+  private boolean isCutOff = true;
+
   Streams(Outbox outbox, DirtyPartitions dirtyPartitions, FlowCache cache) {
     this.outbox = outbox;
     this.dirtyPartitions = dirtyPartitions;
@@ -50,7 +55,29 @@ final class Streams {
     }
   }
 
-  void end(long stream) {
+  /**
+   * Whether most controllers have gone, or have yet to send a survey. The streams that the agent
+   * ends itself, as when its switch hangs, say nothing of that.
+   */
+  boolean isCutOff() {
+    return isCutOff;
+  }
+
+  void onLost(long stream) {
+    boolean hadSurvey = find(stream).filter(OrderQueue::hasHadSurvey).isPresent();
+    end(stream);
+    if (hadSurvey) {
+      countSurveying();
+    }
+  }
+
+  private void countSurveying() {
+    int surveying = where(OrderQueue::hasHadSurvey).size();
+    mostSurveying = Math.max(mostSurveying, surveying);
+    isCutOff = 2 * surveying < mostSurveying;
+  }
+
+  private void end(long stream) {
     find(stream).ifPresent(OrderQueue::end);
     byController.values().removeIf(OrderQueue::isEnded);
   }
@@ -66,6 +93,8 @@ final class Streams {
     if (find(stream).filter(orderQueue -> !orderQueue.add(orders)).isPresent()) {
       end(stream);
       outbox.emit(new Effect.EndStream(stream, "too many orders wait for this switch"));
+    } else if (orders.stream().anyMatch(Order::hasSurvey)) {
+      countSurveying();
     }
   }
 

@@ -332,6 +332,7 @@ class CablingChecksTest {
   @Test
   void aClosedLinkStaysClosedWhenItsSwitchRestartsUnderTheAgent() {
     answerFrom(WRONG, INSTANCE);
+    agent.missControllers();
     rig.reboot();
 
     agent = passingFrames(agent.reconnected());

@@ -14,6 +14,8 @@ import dev.hitless.wire.agent.TurnAway;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an agent remembers of its switch may be out of date when that is empty. */
 class RefillTest {
@@ -52,10 +54,72 @@ class RefillTest {
   }
 
   @Test
+  void norIfTheControllersHaveGoneMeanwhileHoweverOftenItReconnects() {
+    rig.reboot();
+    Rig.Running agent = old.reconnected();
+    assertWaitsForASurvey(agent);
+
+    agent = agent.reconnected();
+    assertWaitsForASurvey(agent);
+
+    rig.reboot();
+    agent = agent.reconnected();
+    assertWaitsForASurvey(agent);
+
+    agent.tell(new Event.StreamOpened(2, "c2"));
+    agent.settle();
+    agent.send(2, Examples.survey(1, Rig.CAPACITY));
+    agent.settle();
+    assertThat(passes(0)).isTrue();
+  }
+
+  @Test
+  void norIfItsAgentEndedTheStreamsWhenItFellSilent() {
+    for (int check = 0; check < 10; check++) {
+      old.tell(new Event.Checked(false));
+    }
+    old.missControllers();
+    rig.reboot();
+
+    assertWaitsForASurvey(old.reconnected());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void itGoesOnWithoutASurveyOnlyIfMostControllersHadGoneBefore(int goneOfThree) {
+    for (long stream = 2; stream <= 3; stream++) {
+      old.tell(new Event.StreamOpened(stream, "other-" + stream));
+      old.settle();
+      old.send(stream, Examples.survey(1, Rig.CAPACITY));
+      old.settle();
+    }
+    for (long stream = 1; stream <= goneOfThree; stream++) {
+      old.tell(new Event.StreamEnded(stream));
+    }
+    rig.reboot();
+    Rig.Running agent = old.reconnected();
+    agent.settle();
+
+    agent.missControllers();
+    agent.settle();
+
+    assertThat(passes(0)).isEqualTo(goneOfThree == 2);
+  }
+
+  private void assertWaitsForASurvey(Rig.Running agent) {
+    for (int round = 0; round < 15; round++) {
+      agent.settle();
+      assertThat(passes(0)).isFalse();
+      agent.missControllers();
+    }
+  }
+
+  @Test
   void norIfTheTablesAreFull() {
     Order.Builder survey = Examples.survey(1, 2);
     survey.getSurveyBuilder().setRevision(2);
     old.ask(survey);
+    old.missControllers();
     rig.reboot();
     Rig.Running agent = old.reconnected();
 
@@ -68,22 +132,18 @@ class RefillTest {
   }
 
   @Test
-  void withNoControllerPacketsEnterSoonEvenUnderAnotherAgent() {
+  void anotherAgentGoesOnWaiting() {
     rig.reboot();
     old.reconnected().settle();
     old.die();
     rig.monitoring.clear();
-    Rig.Running agent = rig.starting();
-    agent.settle();
 
-    agent.missControllers();
-    agent.settle();
-
-    assertThat(passes(0)).isTrue();
+    assertWaitsForASurvey(rig.starting());
   }
 
   @Test
   void aControllerThatSendsNoSurveyIsWaitedForSixChecks() {
+    old.missControllers();
     rig.reboot();
     Rig.Running agent = old.reconnected();
     agent.settle();
@@ -117,6 +177,7 @@ class RefillTest {
 
   @Test
   void aSwitchThatWasRemovedWhileItWasOffLetsNoPacketIn() {
+    old.missControllers();
     rig.reboot();
     Rig.Running agent = old.reconnected();
     agent.settle();
@@ -135,6 +196,7 @@ class RefillTest {
 
   @Test
   void norDoesOneThatHearsSoOnlyAfterItHasStoppedWaiting() {
+    old.missControllers();
     rig.reboot();
     Rig.Running agent = old.reconnected();
     agent.settle();

@@ -46,6 +46,7 @@ class RestoreLatchTest {
 
   @Test
   void anAgentThatRemembersOpensItOnlyOverTheRightRules() {
+    old.missControllers();
     restart();
     Rig.Running agent = old.reconnected();
     settleWithNoLeak(agent);
@@ -123,6 +124,7 @@ class RestoreLatchTest {
 
   @Test
   void anAgentThatHasLostItsDiskRefillsABlankSwitch() {
+    old.missControllers();
     rig.emptyDisk();
 
     rig.reboot();

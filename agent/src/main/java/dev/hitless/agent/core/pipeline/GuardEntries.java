@@ -61,6 +61,10 @@ public record GuardEntries(long revision, List<Flow> flows) {
     return flows.isEmpty() ? fixtures : Stream.concat(fixtures.stream(), known).toList();
   }
 
+  public static boolean deniesAll(List<Flow> fixtures) {
+    return DENYING_ALL.flows.stream().anyMatch(fixtures::contains);
+  }
+
   /** No entry of a tenant's has such a place. */
   public static boolean mayBeAt(int table, FlowMatch match) {
     return table == PipelineLayout.STAMPS && match.has(Field.ETH_TYPE);

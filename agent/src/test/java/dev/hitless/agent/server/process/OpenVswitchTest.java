@@ -42,6 +42,8 @@ import dev.hitless.wire.agent.Surveyed;
 import io.netty.channel.EventLoopGroup;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
@@ -631,11 +633,19 @@ class OpenVswitchTest {
     site.startAgent(ovs.openflow());
     site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
     Set<String> before = flows();
-    site.controller.close();
+    closeTheControllerUntilTheAgentRedials();
     ovs.powerOff();
     ovs.powerOn();
 
     await().atMost(Site.PATIENCE).until(() -> flows().equals(before));
+  }
+
+  private void closeTheControllerUntilTheAgentRedials() throws Exception {
+    int port = site.controller.address().port();
+    site.controller.close();
+    try (var listener = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      listener.accept().close();
+    }
   }
 
   @Test
