@@ -26,7 +26,7 @@ A first version asked earlier and never waited. It passed in the core, and did n
 
 A slower answer still finds the link closed. Until it comes, that link looks just like one to a silent host, so a long wait for it is a leak, and a leak counts as worse.
 No limit of that wait is right for both: the agent sees the same count and the same silence in the two cases, for as long as the link holds the question.
-`CarrierCountsTest.aWholeLinkThatAnswersOnlyAfterTheTakeoverLosesNothing` is expected to fail.
+[Leases, and the built-in switch's knowledge of its cables](../decisions/link-leases.md), have since supplied the missing fact.
 
 ## What was tried first
 

@@ -62,9 +62,26 @@ To leave it open for as long as its lease lasts would have turned a leak that th
 So each echo also learns a *pulse* of 2 s. A link in doubt stays open only while its pulse is there, and the next echo or answer ends the doubt.
 That lengthens a leak only if the agent returns within about 3 s of the move, and then to no more than that.
 
+## The built-in switch
+
+It has no time-outs and no learning, and a tick on each of its links would load every benchmark. But it knows two facts that Open vSwitch doesn't keep: that a cable has been pulled, and whether it is back at the same far port.
+
+| option (reasoned) | verdict |
+|---|---|
+| Ticks, learning and time-outs, as above | A frame a second on each link, and still 13 s of leak |
+| Compare the far port with the address in the link's entries | The switch would have to know the agent's layout, and would hide every mistake of the agent's about wrong cables |
+| **Stop a link's port when its cable is moved, until it is back or the agent has noted the change** | Chosen (`MovedCables`) |
+
+The agent notes each change of carrier by rewriting the link's listening entry, in the bundle that closes the link. So that write hands the port back to the tables, and no new message or format level is needed. Proofs still pass, so the agent can say where the cable leads.
+A cable that was pulled and put back before that write is not counted, so the next agent has no reason to close it.
+A first version did that only if the switch had no master, and failed its test once. The likely cause is that the switch had not yet seen the agent's connection close.
+
+The tests are `KnownCablingBugsIT.aLinkThatIsMovedWhileNoAgentRunsCarriesNothingUntilItIsPutBack` and the one after it. The test that the next agent closes a moved link now demands that the tables drop the packet, since the switch would stop it anyway.
+`CarrierCountsTest` used to expect a failure for 3-T59. Its switch counts a flap and has no lease, so it now asserts the closing.
+
 ## What is left
 
 - The first 13 s. Until then a moved cable and a whole link that holds its frames send the switch the same silence, and the second must lose nothing.
-- The built-in switch has no time-outs and no learning, so it is as before. A tick on each of its links would also load every benchmark.
+- A link of Open vSwitch that has no lease, at level 9 or before its first echo, is closed for a round trip if it flapped unseen and answers only after the takeover. It looks just like one that leads to a host.
 - With the agent down, a link stops after 13 s without echoes whatever the cause: the tick ports were deleted, the link is cut in one direction, or the far daemon is gone and its kernel has no cached flow for the echo.
   It opens within a second of their return.

@@ -233,7 +233,8 @@ final class DriftRepair {
     boolean wasCutOff = streams.isCutOff() && !hold.needsSurvey();
     return !vouches || identification.isReplaced()
         ? Optional.empty()
-        : Optional.of(new LastKnownTables(generation, epoch, tables, fixtures(), capacity, least, wasCutOff));
+        : Optional.of(
+            new LastKnownTables(generation, epoch, tables, fixtures(), capacity, least, wasCutOff));
   }
 
   /** That word passes no fence, and may come after the switch was added and filled again. */

@@ -3,9 +3,7 @@ package dev.hitless.agent.core;
 import static dev.hitless.agent.Examples.LINK;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hitless.agent.Examples;
 import dev.hitless.agent.core.pipeline.SavedFlowsGuard;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.FlowMod;
 import java.util.List;
 import java.util.Map;
@@ -65,14 +63,14 @@ class CarrierCountsTest extends UnprovenLinksTest {
   }
 
   @Test
-  void aWholeLinkThatAnswersOnlyAfterTheTakeoverLosesNothing() {
+  void oneWithNoLeaseThatIsSilentDuringTheTakeoverIsClosedUntilItAnswers() {
     startWithCount(6);
     agent.settle();
     count("eth0", 6);
+    assertClosed();
 
-    List<Integer> ports = departures(1, Examples.frame(20, 1));
-
-    KnownBug.shows("3-T59", "slow link", () -> assertThat(ports).as("slow link").contains(LINK));
+    answerFrom(RIGHT, INSTANCE);
+    assertOpen();
   }
 
   private void startWithCount(long changes) {

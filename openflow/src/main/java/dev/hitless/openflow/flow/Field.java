@@ -92,6 +92,10 @@ public enum Field {
   }
 
   public static final int VLAN_PRESENT = 0x1000;
+
+  /** IEEE 802's first type for local use. */
+  public static final int ETH_TYPE_LOCAL = 0x88b5;
+
   public static final int ETH_TYPE_IPV4 = 0x0800;
   public static final int ETH_TYPE_IPV6 = 0x86dd;
   public static final int ETH_TYPE_ARP = 0x0806;

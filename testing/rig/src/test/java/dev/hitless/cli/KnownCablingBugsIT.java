@@ -158,9 +158,50 @@ class KnownCablingBugsIT implements PlaneListener {
 
     lab.revive("leaf-1");
 
-    eventually().until(() -> send("leaf-1", 9).equals(NOWHERE));
+    eventually().until(() -> lab.run("switch show leaf-1").out().contains("closed: unproven"));
+    assertThat(follow("leaf-1", HOSTS, frame(9)).ending()).isEqualTo(FrameFate.DROPPED);
     cable("leaf-1", 50, "spine-2", 1);
     eventually().until(() -> send("leaf-1", 9).equals("spine-2 vlan 9"));
+  }
+
+  @Test
+  @Order(4)
+  void aLinkThatIsMovedWhileNoAgentRunsCarriesNothingUntilItIsPutBack() {
+    Items.Builder policy = delivering(sendingUp("leaf-1", 50, 18), "spine-2", 18);
+    delivering(policy, "spine-1", 18);
+    commit("bakery", policy);
+    eventually().until(() -> send("leaf-1", 18).equals("spine-2 vlan 18"));
+    parts.agents().kill(List.of("leaf-1"));
+
+    plane.execute(new Command.OnPort(Command.PortVerb.UNLINK, "leaf-1", 50)).join();
+    String toAHost = send("leaf-1", 18);
+    plane.execute(new Command.Link("leaf-1", 50, "spine-1", 2, switchProcess)).join();
+    String toAnotherSwitch = send("leaf-1", 18);
+    cable("leaf-1", 50, "spine-2", 1);
+    String putBack = send("leaf-1", 18);
+
+    lab.revive("leaf-1");
+    assertThat(List.of(toAHost, toAnotherSwitch, putBack))
+        .containsExactly(NOWHERE, NOWHERE, "spine-2 vlan 18");
+  }
+
+  /** The far switch is paused, so the link can't answer during the takeover. */
+  @Test
+  @Order(4)
+  void theNextAgentLeavesALinkOpenThatWasPutBackWhileNoneRan() {
+    commit("dairy", delivering(sendingUp("leaf-1", 50, 19), "spine-2", 19));
+    eventually().until(() -> send("leaf-1", 19).equals("spine-2 vlan 19"));
+    parts.agents().kill(List.of("leaf-1"));
+    plane.execute(new Command.OnPort(Command.PortVerb.UNLINK, "leaf-1", 50)).join();
+    cable("leaf-1", 50, "spine-2", 1);
+    parts.switches().pause(List.of("spine-2"));
+    lab.revive("leaf-1");
+
+    CompletableFuture<Trace> held = launch("leaf-1", HOSTS, frame(19));
+    send("leaf-1", 10);
+    parts.switches().resume(List.of("spine-2"));
+
+    assertThat(held.join().ending()).as("%s", held.join()).isEqualTo(FrameFate.LEFT);
   }
 
   @Test
@@ -218,7 +259,7 @@ class KnownCablingBugsIT implements PlaneListener {
   @Test
   @Order(7)
   void swappedAgentsOfNewSwitchesGiveNoPacketToAnotherTenant() throws IOException {
-    for (String tenant : List.of("bank", "other", "slow")) {
+    for (String tenant : List.of("bank", "other", "slow", "bakery", "dairy")) {
       lab.committed(request(tenant, Items.newBuilder()).setReplace(true));
     }
     List<String> pair = List.of("spine-2", "spine-3");
@@ -306,10 +347,14 @@ class KnownCablingBugsIT implements PlaneListener {
   }
 
   private Trace follow(String id, int port, byte[] frame) {
+    return launch(id, port, frame).join();
+  }
+
+  private CompletableFuture<Trace> launch(String id, int port, byte[] frame) {
     var trace = new CompletableFuture<Trace>();
     traces.put(Probe.idOf(frame).orElseThrow(), trace);
     plane.send(id, port, frame);
-    return trace.orTimeout(2, TimeUnit.MINUTES).join();
+    return trace.orTimeout(2, TimeUnit.MINUTES);
   }
 
   private void awaitAlarm(String text) {

@@ -1,5 +1,6 @@
 package dev.hitless.agent.core.pipeline;
 
+import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.frame.Headers;
 import dev.hitless.policy.Port;
 import java.util.Optional;
@@ -18,8 +19,7 @@ import java.util.Optional;
  * source lacks the bit of a local address while the far end is closed.
  */
 public final class LinkFrames {
-  /** IEEE 802's first type for local use. */
-  public static final int ETH_TYPE = 0x88b5;
+  public static final int ETH_TYPE = Field.ETH_TYPE_LOCAL;
 
   /** No port has this address, since none has the number 0. */
   static final long ASKER = 0x0200_0000_0000L;

@@ -34,6 +34,10 @@ public record Datapath(
     this(id, datapathId, tables, new Roles<>(), witness, sender, new ConcurrentSkipListMap<>());
   }
 
+  public long carrierChanges(int port) {
+    return carriers.get(port) instanceof Carrier carrier ? carrier.changes() : 0;
+  }
+
   /** Only counts the change if there is no master. */
   public void tellOfCarrier(int port, boolean hasCarrier) {
     carriers.compute(

@@ -175,8 +175,7 @@ final class HostedSwitch {
     Optional<Command.Link> after = ports.linkAt(port);
     Datapath running = datapath;
     if (running != null && !before.equals(after)) {
-      before.ifPresent(_ -> running.tellOfCarrier(port, false));
-      after.ifPresent(_ -> running.tellOfCarrier(port, true));
+      ports.movedCables.onRecabled(running, port, before, after);
     }
   }
 

@@ -47,6 +47,7 @@ final class Ports {
 
   private final BitSet toldOfTurning = new BitSet();
   final LinkLiveness liveness;
+  final MovedCables movedCables = new MovedCables();
 
   private final Map<Integer, Channel> attached = new ConcurrentHashMap<>();
 
@@ -98,6 +99,10 @@ final class Ports {
     if (links.containsKey(arrived.port()) && takeAsSignOfLife(arrived)) {
       return;
     }
+    if (movedCables.stops(arrived.port(), arrived.bytes())) {
+      process.feeds.ended(arrived, FrameFate.LINK_DOWN, 0);
+      return;
+    }
     if (arrived.journey().encoded().length > MAX_JOURNEY_BYTES) {
       process.feeds.ended(arrived, FrameFate.TTL_EXPIRED, 0);
       return;
@@ -123,8 +128,16 @@ final class Ports {
             FrameFate.DROPPED,
             verdict.lastTable());
       } else {
-        send(new Frame(id, departure.port(), departure.frame(), journey), verdict.lastTable());
+        depart(new Frame(id, departure.port(), departure.frame(), journey), verdict.lastTable());
       }
+    }
+  }
+
+  private void depart(Frame leaving, int lastTable) {
+    if (movedCables.stops(leaving.port(), leaving.bytes())) {
+      process.feeds.ended(leaving, FrameFate.LINK_DOWN, lastTable);
+    } else {
+      send(leaving, lastTable);
     }
   }
 
@@ -146,6 +159,7 @@ final class Ports {
 
   void onTablesChanged(String ownId, TableChange change) {
     for (TableChange.Step step : change.steps()) {
+      movedCables.onChanged(step);
       Flow entry = step.entry();
       if (entry.table() == 0 && entry.match().value(Field.ETH_DST) == BfdAddresses.TURNED) {
         int port = (int) entry.match().value(Field.IN_PORT);
@@ -158,6 +172,7 @@ final class Ports {
   void onTablesLost(String ownId) {
     turning.stream().forEach(port -> tell(ownId, port, LinkLiveness.NOT_TURNING));
     turning.clear();
+    movedCables.onTablesLost();
   }
 
   private void tellOfTurning(String ownId, int port, byte[] ifSo) {
