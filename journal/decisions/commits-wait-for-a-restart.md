@@ -27,7 +27,25 @@ The key names the second at which it ends, and a controller gives up after two m
 
 `WrongLinkTest` has the controller's half, `OpenVswitchCableTest` the agent's, and `audit.kernel` sees the key come and go. No test loses a packet without the fix, since the guest's switches share one daemon.
 
+## The controllers' word
+
+Two seconds were a guess. A flip that came later than that after its commit record, as at a slow edge, fell into the restart.
+
+| option (reasoned) | verdict |
+|---|---|
+| Wait longer | Still a guess, and every restart pays for it |
+| Record the announcement in the ledger | It would also reach a controller that starts meanwhile, but says nothing of flips that are under way |
+| **Each controller tells the agent when it holds commits and has no such flip left** | Chosen, from format level 11 |
+
+The word (`CommitsHeld`) names the announcement, the epoch and all owners of shards. The agent needs it from every owner in one epoch (`RestartPermit`), since a shard can take an unfinished flip to a controller that has already spoken.
+It then sets `external_ids:hitless-commits-held`, for which the command waits. With no word in 30 s the command refuses, before it has stopped anything. Below level 11 the agent sets the key unasked.
+
+Two more holes came to light. A switch with no links sent no report of its links, so it announced nothing. And a second announcement did not renew the first one's two minutes.
+
+`WrongLinkTest.theOwnerLetsARestartBeginOnlyAfterTheLastFlip` and the test after it have the controller's part, `RestartPermitTest` the agent's, and `RestartScriptTest.nothingIsStoppedUntilTheControllersHoldCommits` runs the command against a real agent.
+
 ## What is left
 
-- The command doesn't wait for the controllers' word. A flip that comes more than two seconds after its commit record can still fall into the restart, and a controller that starts during the restart has not heard of it.
+- A controller that starts during the restart has not heard of it. An edge that was down at the last commit is flipped when it returns, even during the restart.
+- No test counts the packets of a tenant that commits during a restart.
 - A switch that has tenants' rules and also lies on other tenants' routes, as in a ring, holds up only the former.

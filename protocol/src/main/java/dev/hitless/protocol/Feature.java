@@ -58,6 +58,9 @@ public enum Feature {
   /** Agents tell the controllers which tenants have as many connections as a switch tracks. */
   FULL_TRACKER_REPORTS(FormatLevel.SEVENTH_RELEASE),
 
+  /** A restart of Open vSwitch begins only once the controllers say that they hold commits back. */
+  CONFIRMED_RESTARTS(FormatLevel.EIGHTH_RELEASE),
+
   /**
    * An edge remembers a TCP connection only if it knows who opened it, and a network file's rules
    * judge an ICMP error by the connection that it quotes.

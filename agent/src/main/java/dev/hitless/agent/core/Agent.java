@@ -46,6 +46,7 @@ public final class Agent {
   private final Takeover takeover;
   private final Handover handover;
   private final FullTrackerReports fullTrackerReports = new FullTrackerReports(streams);
+  private final RestartPermit restartPermit = new RestartPermit(outbox);
   private final boolean hasServedBefore;
   private @Nullable Fence fence;
   private boolean keptForwarding;
@@ -150,7 +151,8 @@ public final class Agent {
       case Event.StreamOpened(long stream, String controller) -> streams.open(stream, controller);
       case Event.StreamEnded(long stream) -> streams.onLost(stream);
       case Event.Received(long stream, List<Order> orders) -> {
-        streams.receive(stream, cablingChecks.hear(stream, identification.hear(orders)));
+        List<Order> others = restartPermit.hear(identification.hear(orders));
+        streams.receive(stream, cablingChecks.hear(stream, others));
         if (identification.isReplaced()) {
           driftRepair.hold().onTurnedAway();
         }
@@ -175,6 +177,7 @@ public final class Agent {
         cablingChecks.onCheck();
         cablingChecks.leases().onCheck(switchWasHeard);
         driftRepair.macs().onCheck();
+        restartPermit.onCheck(driftRepair.settings());
         driftRepair.settings().ifPresent(fullTrackerReports::tell);
         if (!identification.isReplaced()) {
           driftRepair.hold().onCheck(!streams.where(_ -> true).isEmpty());
@@ -213,7 +216,10 @@ public final class Agent {
       case Event.CarriersCounted counted -> cablingChecks.onCounted(counted);
       case Event.CarriersMissed missed -> cablingChecks.onCarriersMissed(missed.ports());
       case Event.FramesWithheld(boolean withheld) -> cablingChecks.onFramesWithheld(withheld);
-      case Event.RestartAnnounced(var restart) -> cablingChecks.onRestartAnnounced(restart);
+      case Event.RestartAnnounced announced -> {
+        cablingChecks.onRestartAnnounced(announced);
+        restartPermit.onAnnounced(announced.id());
+      }
       case Event.NoteOwed(boolean isOwed) -> owesNote = isOwed;
       case Event.KeptForwarding _ -> keptForwarding = true;
       case Event.BfdChanged(int port, boolean isDown) -> cablingChecks.onBfd(port, isDown);

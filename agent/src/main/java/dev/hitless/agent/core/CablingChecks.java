@@ -75,7 +75,7 @@ final class CablingChecks {
 
   private boolean surveyed;
   private boolean framesAreWithheld;
-  private Cabling.Restart restart = Cabling.Restart.NO_RESTART;
+  private Event.RestartAnnounced restart = Event.RestartAnnounced.NONE;
   private int checksSinceSurvey;
   private boolean entriesAreStale;
   private boolean hasNews;
@@ -367,7 +367,7 @@ final class CablingChecks {
     }
   }
 
-  void onRestartAnnounced(Cabling.Restart announced) {
+  void onRestartAnnounced(Event.RestartAnnounced announced) {
     restart = announced;
     hasNews = true;
   }
@@ -515,7 +515,7 @@ final class CablingChecks {
   }
 
   private Optional<Cabling> cabling(boolean all) {
-    if (byPort.isEmpty() || nonces == null) {
+    if ((byPort.isEmpty() && restart.id() == 0) || nonces == null) {
       return Optional.empty();
     }
     var cabling = Cabling.newBuilder();
@@ -546,7 +546,8 @@ final class CablingChecks {
     return Optional.of(
         cabling
             .setEarly(checksSinceSurvey < EARLY_CHECKS)
-            .setRestart(restart)
+            .setRestart(restart.kind())
+            .setRestartId(restart.id())
             .setWithholdsBfd(bfd.isWithheld())
             .setUnplaced(trust == Trust.UNPLACED)
             .setWasBlank(

@@ -145,6 +145,9 @@ public sealed interface Effect {
   /** Has a switch that {@linkplain Event.LearnsEntries learns} send itself a tick each second. */
   record RunTicks() implements Effect {}
 
+  /** Tells hitless-restart-ovs that commits are held back for the restart that it has announced. */
+  record PermitRestart(long id) implements Effect {}
+
   /** Of those links, as their echoes would. It may be lost. */
   record RenewLeases(List<Integer> ports) implements Effect {}
 

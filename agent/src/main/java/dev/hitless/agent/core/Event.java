@@ -108,7 +108,9 @@ public sealed interface Event {
   record KeptForwarding() implements Event {}
 
   /** The switch is about to be restarted while its cache forwards, or that has ended. */
-  record RestartAnnounced(Cabling.Restart restart) implements Event {}
+  record RestartAnnounced(Cabling.Restart kind, long id) implements Event {
+    public static final RestartAnnounced NONE = new RestartAnnounced(Cabling.Restart.NO_RESTART, 0);
+  }
 
   /**
    * Whether the switch's note of its last agent still names another, because it could not be

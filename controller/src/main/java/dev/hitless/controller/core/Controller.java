@@ -182,6 +182,7 @@ public final class Controller {
     }
     reconciler.flush();
     rollouts.flush();
+    agentSessions.confirmRestarts(rollouts::mayFlipAcross);
     suspectSliceRecorder.flush();
     jobScheduler.flush();
     agentSessions.flush();

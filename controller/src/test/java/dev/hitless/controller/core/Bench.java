@@ -453,7 +453,7 @@ final class Bench {
             others.containsKey(stream)
                 ? others.get(stream)
                 : agent(Objects.requireNonNull(streams.get(stream)));
-        if (order.hasAdmit() || order.hasTurnAway()) {
+        if (order.hasAdmit() || order.hasTurnAway() || order.hasCommitsHeld()) {
           agent.verdicts.add(order);
         } else if (order.hasNeighbour()) {
           agent.neighbours.addAll(order.getNeighbour().getCablesList());

@@ -58,6 +58,41 @@ class WrongLinkTest extends ThreeSwitches {
   }
 
   @Test
+  void theOwnerLetsARestartBeginOnlyAfterTheLastFlip() {
+    bench.slowDownWrites(WEST, 2_500);
+    commit(new Change.Builder().put(EAST, rule(9)), Stage.COMMITTED);
+
+    say(CORE, answered().setRestart(Cabling.Restart.UNDER_RULES).setRestartId(7));
+    bench.run(2_000);
+    assertThat(holdingCommits()).hasSize(2).doesNotContain(owner().value());
+
+    bench.runUntil(() -> holdingCommits().contains(owner().value()));
+    assertThat(acme().inForce()).isEqualTo(acme().version());
+  }
+
+  @Test
+  void norWhileACommitRecordIsOnItsWay() {
+    bench.slowDownWrites(EAST, 100);
+    submit(call(new Change.Builder().put(EAST, rule(9)), Stage.IN_FORCE));
+    bench.runUntil(() -> acme().open().isPresent());
+    bench.recordsHeldUntilMs = bench.nowMs() + 500;
+    bench.run(200);
+
+    say(CORE, answered().setRestart(Cabling.Restart.UNDER_RULES).setRestartId(7));
+    assertThat(holdingCommits()).doesNotContain(owner().value());
+
+    bench.runUntil(() -> holdingCommits().contains(owner().value()));
+    assertThat(acme().version().value()).isEqualTo(2);
+  }
+
+  private List<String> holdingCommits() {
+    return bench.agent(CORE).verdicts.stream()
+        .filter(order -> order.getCommitsHeld().getRestartId() == 7)
+        .map(order -> order.getCommitsHeld().getController())
+        .toList();
+  }
+
+  @Test
   void oneThatLeavesThatSwitchCommitsAndSoDoAllOnceTheRestartHasTakenTooLong() {
     say(CORE, answered().setRestart(Cabling.Restart.ON_ROUTES));
     bench.run(120_000);

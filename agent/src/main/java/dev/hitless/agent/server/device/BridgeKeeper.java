@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.server.device.BridgeSettings.Flaw;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.wire.agent.Cabling;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,12 +16,13 @@ import org.slf4j.LoggerFactory;
 /** Keeps a bridge's settings safe, as the core keeps its flows right. */
 final class BridgeKeeper {
   private static final Logger log = LoggerFactory.getLogger(BridgeKeeper.class);
+  private static final String COMMITS_HELD = "hitless-commits-held";
 
   private final SwitchId id;
   private final List<Event> untold = new ArrayList<>();
   private @Nullable Consumer<Event> listener;
   private List<Flaw> known = List.of();
-  private Cabling.Restart restart = Cabling.Restart.NO_RESTART;
+  private Event.RestartAnnounced restart = Event.RestartAnnounced.NONE;
 
   BridgeKeeper(SwitchId id) {
     this.id = id;
@@ -40,9 +40,9 @@ final class BridgeKeeper {
   /** For one thread at a time. */
   void keep(BridgeSettings bridge) throws IOException {
     tellOfInterfaces();
-    if (restart != bridge.restart()) {
+    if (!restart.equals(bridge.restart())) {
       restart = bridge.restart();
-      tell(new Event.RestartAnnounced(restart));
+      tell(restart);
     }
     note(bridge.flaws());
     if (!bridge.flaws().isEmpty() && bridge.mayBeRepairedAs(id)) {
@@ -51,6 +51,21 @@ final class BridgeKeeper {
       note(List.of());
     }
     disableInBand(bridge);
+  }
+
+  /** If this fails, hitless-restart-ovs gives up before it has stopped anything. */
+  void permitRestart(BridgeSettings bridge, long restartId) {
+    List<List<?>> noting =
+        List.of(
+            Ovsdb.delete("external_ids", COMMITS_HELD),
+            Ovsdb.insert("external_ids", COMMITS_HELD, Long.toString(restartId)));
+    try {
+      bridge
+          .database()
+          .transact(List.of(Ovsdb.mutate("Bridge", Ovsdb.named(bridge.name()), noting)));
+    } catch (IOException e) {
+      log.warn("Can't note that {} is ready for its restart: {}", id, e.getMessage());
+    }
   }
 
   /** It also hears what has happened so far. */

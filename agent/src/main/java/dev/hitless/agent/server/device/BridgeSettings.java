@@ -1,5 +1,6 @@
 package dev.hitless.agent.server.device;
 
+import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.server.device.Ovsdb.Row;
 import dev.hitless.openflow.frame.WallClock;
@@ -36,7 +37,7 @@ record BridgeSettings(
     boolean inBand,
     List<Flaw> flaws,
     String restoreWait,
-    Cabling.Restart restart) {
+    Event.RestartAnnounced restart) {
 
   private static final String DATAPATH_ID = "datapath-id";
   private static final String DISABLE_IN_BAND = "disable-in-band";
@@ -223,16 +224,18 @@ record BridgeSettings(
   }
 
   /** The announcement has the second at which it ends, in case the command is killed. */
-  private static Cabling.Restart restartOf(Row bridge) {
+  private static Event.RestartAnnounced restartOf(Row bridge) {
     Matcher announced =
         RESTART.matcher(bridge.map("external_ids").getOrDefault("hitless-restart", ""));
     if (!announced.matches()
         || Long.parseLong(announced.group(2)) < TimeUnit.NANOSECONDS.toSeconds(WallClock.nanos())) {
-      return Cabling.Restart.NO_RESTART;
+      return Event.RestartAnnounced.NONE;
     }
-    return announced.group(1).equals("rules")
-        ? Cabling.Restart.UNDER_RULES
-        : Cabling.Restart.ON_ROUTES;
+    return new Event.RestartAnnounced(
+        announced.group(1).equals("rules")
+            ? Cabling.Restart.UNDER_RULES
+            : Cabling.Restart.ON_ROUTES,
+        Long.parseLong(announced.group(2)));
   }
 
   private static String restoreWaitIn(List<Row> root) {

@@ -245,6 +245,10 @@ public final class Device implements AutoCloseable {
     vendor.runTicks();
   }
 
+  public void permitRestart(long id) {
+    vendor.permitRestart(id);
+  }
+
   public void renewLeases(List<Integer> ports) {
     client.actAsIfReceived(ports, LeaseEntries::renewing);
   }

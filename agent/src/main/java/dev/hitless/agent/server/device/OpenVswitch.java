@@ -203,6 +203,11 @@ final class OpenVswitch implements Vendor {
   }
 
   @Override
+  public void permitRestart(long restartId) {
+    Thread.startVirtualThread(() -> keeper.permitRestart(bridge, restartId));
+  }
+
+  @Override
   public CompletableFuture<Void> claim(List<Zones.Use> zones) {
     return CompletableFuture.runAsync(() -> claims.add(zones), Thread::startVirtualThread)
         .thenRun(() -> connectionCounts.add(zones));

@@ -95,6 +95,9 @@ interface Vendor extends AutoCloseable {
   /** Returns at once. */
   default void runTicks() {}
 
+  /** Returns at once. */
+  default void permitRestart(long id) {}
+
   @Override
   void close();
 }

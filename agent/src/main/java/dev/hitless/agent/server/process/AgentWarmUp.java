@@ -108,7 +108,7 @@ final class AgentWarmUp {
         case Effect.Send send ->
             Reports.newBuilder().addAllReports(send.reports()).build().toByteArray();
         case Effect.Fact fact -> writeLog.record(0, ID, fact);
-        case Effect.RunBfd _, Effect.RunTicks _, Effect.RenewLeases _ -> {}
+        case Effect.RunBfd _, Effect.RunTicks _, Effect.RenewLeases _, Effect.PermitRestart _ -> {}
         case Effect.AwaitFlowCache _,
             Effect.Stalled _,
             Effect.EndStream _,

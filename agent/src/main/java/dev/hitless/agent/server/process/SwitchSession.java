@@ -320,6 +320,7 @@ final class SwitchSession {
       case Effect.TellSuccessor(var copy) -> wantedCopy.complete(copy);
       case Effect.RunBfd plan -> device.runBfd(plan);
       case Effect.RunTicks _ -> device.runTicks();
+      case Effect.PermitRestart(long id) -> device.permitRestart(id);
       case Effect.RenewLeases(List<Integer> ports) -> device.renewLeases(ports);
       case Effect.SendFrames(List<PortFrame> frames) -> device.send(frames);
       case Effect.EndStream(long stream, String why) -> {

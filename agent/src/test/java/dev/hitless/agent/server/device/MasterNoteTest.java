@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import dev.hitless.agent.core.Event;
 import dev.hitless.openflow.ovs.PrivateOvs;
-import dev.hitless.wire.agent.Cabling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +22,7 @@ class MasterNoteTest {
     var database = new Ovsdb(folder.resolve("db.sock"));
     var bridge =
         new BridgeSettings(
-            database, "br0", "", "", "", false, List.of(), "", Cabling.Restart.NO_RESTART);
+            database, "br0", "", "", "", false, List.of(), "", Event.RestartAnnounced.NONE);
 
     try (var note = new MasterNote(bridge)) {
       assertThat(note.name(1, heard::add)).succeedsWithin(Duration.ofMinutes(1));
@@ -35,7 +34,7 @@ class MasterNoteTest {
     Path way = folder.resolve("way");
     var bridge =
         new BridgeSettings(
-            new Ovsdb(way), "br0", "", "", "", false, List.of(), "", Cabling.Restart.NO_RESTART);
+            new Ovsdb(way), "br0", "", "", "", false, List.of(), "", Event.RestartAnnounced.NONE);
     try (var _ = PrivateOvs.start(folder);
         var note = new MasterNote(bridge)) {
       Files.createSymbolicLink(way, folder.resolve("db.sock"));

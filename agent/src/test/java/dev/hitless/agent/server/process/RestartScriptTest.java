@@ -4,7 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.hitless.agent.Examples;
 import dev.hitless.openflow.ovs.PrivateOvs;
+import dev.hitless.wire.agent.CommitsHeld;
+import dev.hitless.wire.agent.Echo;
+import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Orders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +20,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs hitless-restart-ovs on a bridge with no agent. The test does the work of ovs-ctl. */
 @Timeout(300)
@@ -108,6 +115,44 @@ class RestartScriptTest {
       assertThat(script.inputReader(UTF_8).readAllAsString())
           .startsWith("Nothing was restarted, since ports that run LACP");
       assertThat(script.waitFor()).isOne();
+    }
+  }
+
+  /** The switch has no links, and its dummy bridge passes for one of the kernel's datapath. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nothingIsStoppedUntilTheControllersHoldCommits(boolean theyDo) throws Exception {
+    String asKernel =
+        """
+        #!/bin/sh
+        case $* in *datapath_type) echo system ;; *) PATH=${PATH#*:} exec ovs-vsctl "$@" ;; esac
+        """;
+    Files.setPosixFilePermissions(
+        Files.writeString(folder.resolve("ovs-vsctl"), asKernel),
+        PosixFilePermissions.fromString("rwx------"));
+    try (var site = new Site(folder)) {
+      PrivateOvs ovs = site.own(PrivateOvs.start(folder));
+      site.startAgent(ovs.openflow());
+      FakeController.Peer peer = site.surveyed(1, 100);
+      peer.ask(Examples.write(1, 7, Examples.settled(1, Examples.forwarding(0, 5)))).join();
+
+      String launch = "PATH=%s:$PATH exec \"$0\" --timeout %d".formatted(folder, theyDo ? 120 : 5);
+      Process script = restart(SCRIPT, "sh", "-c", launch);
+      site.own(script::destroyForcibly);
+      if (theyDo) {
+        var echo = Order.newBuilder().setEcho(Echo.newBuilder().setWithLinks(true));
+        long id =
+            await()
+                .atMost(Site.PATIENCE)
+                .until(
+                    () -> peer.ask(echo).join().getEchoed().getCabling().getRestartId(),
+                    told -> told != 0);
+        var held = CommitsHeld.newBuilder().setRestartId(id).setController("c1").addOwners("c1");
+        peer.send(Orders.newBuilder().addOrders(Order.newBuilder().setCommitsHeld(held)).build());
+      }
+
+      assertThat(script.inputReader(UTF_8).readLine())
+          .startsWith(theyDo ? "stop" : "Nothing was restarted, since the controllers");
     }
   }
 

@@ -15,6 +15,7 @@ import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.api.CommitPhase;
 import dev.hitless.wire.api.QueuedCommit;
@@ -187,6 +188,21 @@ final class Rollout {
         .filter(sliceProgress -> sliceProgress.isEdge() || tenant.untidy().contains(switchId))
         .filter(sliceProgress -> !sliceProgress.isSatisfied())
         .isPresent();
+  }
+
+  /** An edge that is down is not waited for, since it may never return. */
+  boolean mayFlipAcross(SwitchId switchId) {
+    follow();
+    Predicate<Policy> crosses =
+        policy -> sessions.announcedRestarts().inTheWayOf(policy).contains(switchId);
+    if (proposed.orElse(null) instanceof WaveStep.Commit
+        && tenant.open().map(Wave::result).filter(crosses).isPresent()) {
+      return true;
+    }
+    return crosses.test(tenant.committed())
+        && sliceWriter.targets().stream()
+            .filter(target -> target.isEdge() && sessions.isUp(target.id))
+            .anyMatch(edge -> sliceWriter.stampOf(edge.id).isBefore(tenant.version()));
   }
 
   void repair(SwitchId switchId, boolean missing) {

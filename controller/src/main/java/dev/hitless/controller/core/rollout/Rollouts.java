@@ -157,6 +157,11 @@ public final class Rollouts {
     return rollout != null && rollout.awaitsWrite(switchId);
   }
 
+  /** Whether a tenant that depends on that restarting switch is about to get a new stamp. */
+  public boolean mayFlipAcross(SwitchId switchId) {
+    return awake.values().stream().anyMatch(rollout -> rollout.mayFlipAcross(switchId));
+  }
+
   /** Has a slice of a tenant that this controller owns written again. */
   public void repair(TenantId id, SwitchId switchId, boolean missing) {
     change(id, rollout -> rollout.repair(switchId, missing));

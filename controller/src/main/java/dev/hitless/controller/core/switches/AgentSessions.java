@@ -38,6 +38,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -237,6 +238,13 @@ public final class AgentSessions {
     return announcedRestarts;
   }
 
+  public void confirmRestarts(Predicate<SwitchId> mayFlipAcross) {
+    announcedRestarts.confirm(
+        replica,
+        id -> Optional.ofNullable(lines.get(id)).map(agentSession -> agentSession.stream),
+        mayFlipAcross);
+  }
+
   public LinkDrains drains() {
     return drains;
   }
@@ -358,7 +366,7 @@ public final class AgentSessions {
 
   private void onCabling(AgentSession agentSession, Cabling cabling) {
     changes += cablingReports.onReport(agentSession.switchId, cabling) ? 1 : 0;
-    changes += announcedRestarts.onReport(agentSession.switchId, cabling.getRestart()) ? 1 : 0;
+    changes += announcedRestarts.onReport(agentSession.switchId, cabling) ? 1 : 0;
     linkStates.onReport(agentSession.switchId, cabling);
     if (!stateOf(agentSession.switchId).has(CONFIRMS_NOTHING)) {
       forgetUnbelieved(agentSession);

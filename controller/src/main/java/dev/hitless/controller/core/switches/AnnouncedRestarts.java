@@ -1,13 +1,26 @@
 package dev.hitless.controller.core.switches;
 
+import dev.hitless.controller.core.cluster.LedgerReplica;
+import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
+import dev.hitless.controller.core.event.StreamId;
+import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.ledger.state.Ownership;
+import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.Feature;
 import dev.hitless.wire.agent.Cabling;
+import dev.hitless.wire.agent.CommitsHeld;
+import dev.hitless.wire.agent.Order;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * The switches whose Open vSwitch is being restarted while the kernel forwards by its cached flows.
@@ -19,22 +32,64 @@ public final class AnnouncedRestarts {
   /** By then the neighbours' BFD has given up too. */
   private static final long MAX_MS = 120_000;
 
-  private record Announced(Cabling.Restart kind, long untilMs) {}
+  private record Announced(Cabling.Restart kind, long id, long untilMs) {}
+
+  private record Told(StreamId stream, Epoch epoch) {}
 
   private final Outbox out;
   private final SortedMap<SwitchId, Announced> restarts = new TreeMap<>();
+  private final Map<SwitchId, Told> told = new HashMap<>();
 
   AnnouncedRestarts(Outbox out) {
     this.out = out;
   }
 
   /** Returns whether a commit may have been waiting for this. */
-  boolean onReport(SwitchId id, Cabling.Restart kind) {
-    if (kind == Cabling.Restart.NO_RESTART) {
+  boolean onReport(SwitchId id, Cabling cabling) {
+    if (cabling.getRestart() == Cabling.Restart.NO_RESTART) {
+      told.remove(id);
       return restarts.remove(id) != null;
     }
-    restarts.putIfAbsent(id, new Announced(kind, out.nowMs() + MAX_MS));
+    Announced known = restarts.get(id);
+    if (known == null || known.id() != cabling.getRestartId()) {
+      told.remove(id);
+      restarts.put(
+          id, new Announced(cabling.getRestart(), cabling.getRestartId(), out.nowMs() + MAX_MS));
+    }
     return false;
+  }
+
+  /**
+   * Tells each agent when its restart may begin. It is said again in each epoch, since a shard may
+   * bring a flip with it.
+   *
+   * @param mayFlipAcross whether a tenant that depends on that switch is about to get a new stamp
+   */
+  void confirm(
+      LedgerReplica replica,
+      Function<SwitchId, Optional<StreamId>> streams,
+      Predicate<SwitchId> mayFlipAcross) {
+    Ownership ownership = replica.ledger().ownership();
+    if (restarts.isEmpty() || !Feature.CONFIRMED_RESTARTS.isOnAt(ownership.level())) {
+      return;
+    }
+    restarts.forEach(
+        (id, announced) -> {
+          Told now = streams.apply(id).map(on -> new Told(on, ownership.epoch())).orElse(null);
+          if (now != null && !now.equals(told.get(id)) && includes(id) && !mayFlipAcross.test(id)) {
+            told.put(id, now);
+            var held =
+                CommitsHeld.newBuilder()
+                    .setRestartId(announced.id())
+                    .setEpoch(now.epoch().value())
+                    .setController(replica.self().value())
+                    .addAllOwners(
+                        ownership.owners().stream().map(ControllerId::value).distinct().toList());
+            out.emit(
+                new Effect.TellAgent(
+                    now.stream(), Order.newBuilder().setCommitsHeld(held).build()));
+          }
+        });
   }
 
   boolean includes(SwitchId id) {

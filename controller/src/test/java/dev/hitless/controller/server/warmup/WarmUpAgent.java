@@ -71,7 +71,15 @@ public final class WarmUpAgent implements StreamObserver<Orders> {
                   .addAllDigests(Collections.nCopies(order.getSurvey().getShardCount(), 0L)));
       case LIST_SLICES -> report.setSliceList(SliceList.getDefaultInstance());
       case WRITE -> report.setWritten(Written.getDefaultInstance());
-      case ECHO, RELEASE, ADMIT, TURN_AWAY, SET_ROUTES, NEIGHBOUR, DRAIN, KIND_NOT_SET ->
+      case ECHO,
+          RELEASE,
+          ADMIT,
+          TURN_AWAY,
+          SET_ROUTES,
+          NEIGHBOUR,
+          DRAIN,
+          COMMITS_HELD,
+          KIND_NOT_SET ->
           report.setEchoed(Echoed.getDefaultInstance());
     };
   }

@@ -297,7 +297,7 @@ public final class AgentProcess {
         find(id).ifPresent(stream -> reports.forEach(each -> stream.report(each, decidedMicros)));
       }
       case Effect.AwaitFlowCache(long number) -> connection.awaitFlowCache(number, decidedMicros);
-      case Effect.RunBfd _, Effect.RunTicks _, Effect.RenewLeases _ -> {}
+      case Effect.RunBfd _, Effect.RunTicks _, Effect.RenewLeases _, Effect.PermitRestart _ -> {}
       case Effect.TellSuccessor(var copy) -> {
         Objects.requireNonNull(successor).accept(copy);
         successor = null;
