@@ -195,6 +195,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Adoption took down an old fabric that ran BFD (3-F1)](bugs/adoption-broke-the-old-bfd.md)
 - [`adopt move` cut what went through a tenant's own router (3-T69)](bugs/adoption-cut-routed-traffic.md)
 - [An adoption put first fragments on the wrong side of `nw_frag` (3-T70)](bugs/adoption-misread-first-fragments.md)
+- [During an adoption, a port served whatever interface had its number](bugs/adoption-served-a-ports-number.md)
 - [The id that `apply` advised made a change commit twice (3-A6)](bugs/advised-id-commits-twice.md)
 - [With one voter and a dead listener, nothing expired (3-T11)](bugs/age-stood-still-beside-a-dead-listener.md)
 - [An agent's certificate ended with no warning (K15)](bugs/agent-certificate-ended.md)

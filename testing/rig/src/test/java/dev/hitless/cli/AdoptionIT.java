@@ -286,6 +286,38 @@ class AdoptionIT {
         .contains("leaf-1 stays complete", "from leaf-1:1", "delivered at leaf-2:1");
   }
 
+  @Test
+  void aPortServesNoOtherInterfaceThatGetsItsNumberOnTheOldBridge() throws IOException {
+    plugIn("vm-1");
+    startHitless();
+    prepare();
+    String shop = endpoints("shop", 1).replace("leaf-1, port: 1", "leaf-1, port: 3");
+    apply("shop.yaml", shop + "rules: [allow: {from: any, to: any, replies: false}]");
+    adopt("finish", "shop", "--accept=different,unknown,uncarried").succeeded();
+    fabric.launch("keep", new ProcessBuilder("sh", "-c", via + " keep", "sh", "leaf-1"));
+    await().atMost(PATIENCE).until(this::portThreeIsServed);
+
+    plugIn("vm-2");
+    await().atMost(PATIENCE).during(Duration.ofSeconds(6)).until(() -> !portThreeIsServed());
+
+    plugIn("vm-1");
+    await().atMost(PATIENCE).until(this::portThreeIsServed);
+
+    fabric.ovs("leaf-1").vsctl("del-port", "vnet0");
+    adopt("back", "shop", "--switch=leaf-1").succeeded();
+  }
+
+  private void plugIn(String id) throws IOException {
+    fabric.ovs("leaf-1").vsctl("--if-exists", "del-port", "vnet0");
+    String adding = "add-port br0 vnet0 -- set interface vnet0 type=dummy ofport_request=3";
+    fabric.ovs("leaf-1").vsctl((adding + " external_ids:iface-id=" + id).split(" "));
+  }
+
+  private boolean portThreeIsServed() throws IOException {
+    String packet = "in_port=3,udp,dl_src=52:54:00:00:01:01,nw_src=10.0.1.1,nw_dst=10.0.1.2";
+    return trace(packet + ",nw_ttl=64").contains("output:49");
+  }
+
   private boolean advertisementsPass() throws IOException {
     return fabric
         .ovs("leaf-1")
