@@ -37,13 +37,17 @@ That still left a guess. A switch went off, a guard was added, the controllers f
 |---|---|
 | Always wait for a survey | A restart of Open vSwitch during an outage of the controllers cuts off all its hosts (3-T15) |
 | Wait until a neighbour says that it has no newer guard | The neighbour may have been cut off before the guard came, so its word is no fact |
-| **Wait for a survey, unless the switch was already forwarding without its controllers** | Chosen |
+| Wait for a survey, unless the agent had seen its controllers go before | Built, and **failed** seed 2. That trial cuts the controllers off and restarts the switch in one instant, and a silent stream is missed only after 3 s |
+| Keep listening to the controllers while the switch is off | It would be exact, but needs a new kind of stream. Not built |
+| **As the third, but a restart of under 5 s counts as cut off too** | Chosen |
 
-So a restart no longer turns a switch that would have got the guard into one that forwards without it. A switch counts as cut off if fewer than half of the streams that had brought a survey are left (`Streams.isCutOff`), or none has come yet.
+So a longer absence no longer turns a switch that would have got the guard into one that forwards without it. A switch counts as cut off if fewer than half of the streams that had brought a survey are left (`Streams.guardNews`), or none has come yet.
 Streams that the agent ends itself don't count, since it does that when a switch loses its power and falls silent. The wait outlasts further reboots and a new agent. It used to end if only the OpenFlow connection broke.
 
-**The cost.** If the controllers fail while the switch is off, or hang just before, its hosts wait for them. They always did after a reboot of the whole machine.
+**The cost.** If the controllers fail during a longer absence, or hang just before it, its hosts wait for them. They always did after a reboot of the whole machine.
+
+**What is left.** A guard that is added during a restart of under 5 s is missed if the controllers are lost within those same seconds, and no neighbour knows it.
 
 **What no fix can reach.** A switch that was cut off before its restart sees the same whether the controllers are dead or are adding a guard behind a partition. In the first case it must forward, and in the second it was forwarding without the guard anyway.
 
-**The tests** are `RefillTest.norIfTheControllersHaveGoneMeanwhileHoweverOftenItReconnects`, the two after it, and `anotherAgentGoesOnWaiting`, which used to assert the opposite. Tests of a refill with no controller now end the streams before the reboot.
+**The tests** are `RefillTest.norIfTheControllersHaveGoneMeanwhileHoweverOftenItReconnects`, the two after it, and `anotherAgentGoesOnWaiting`, which used to assert the opposite. `OpenVswitchTest.oneWhoseControllerFailedDuringALongerAbsenceWaitsForTheGuards` has real daemons.

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * over. Confined to one thread.
  */
 public final class Agent {
+  /** Controllers that fall silent are not missed much sooner, so they may have gone before. */
+  public static final long BRIEF_ABSENCE_MS = 5_000;
+
   /** Repair and re-reads get every this-many-th turn even if commits never let up. */
   private static final int TURNS_PER_BACKGROUND_TURN = 16;
 
@@ -50,6 +53,7 @@ public final class Agent {
   private final boolean hasServedBefore;
   private @Nullable Fence fence;
   private boolean keptForwarding;
+  private boolean wasAwayLong;
 
   /** Its predecessor could undo whatever it wrote for a controller meanwhile. */
   private boolean owesNote;
@@ -99,6 +103,11 @@ public final class Agent {
             ? takeover.memory()
             : driftRepair.memory(takeover.tenure().stored(), fence.epoch());
     return new Agent(id, takeover.tenure(), memory.orElse(null), identification.served());
+  }
+
+  /** Before {@link #start}, if more than {@link #BRIEF_ABSENCE_MS} have passed since it served. */
+  public void noteLongAbsence() {
+    wasAwayLong = true;
   }
 
   /** The switch on which it would put back what it had written, with no controller. */
@@ -263,7 +272,7 @@ public final class Agent {
     boolean blank = CablingChecks.isBlank(takeover.fixtures());
     boolean wasOff = blank || (restored && !keptForwarding);
     if (wasOff || GuardEntries.deniesAll(takeover.fixtures())) {
-      takeover.memory().ifPresent(driftRepair::awaitGuards);
+      takeover.memory().ifPresent(memory -> driftRepair.awaitGuards(memory, wasAwayLong));
     }
     if (wasOff) {
       cablingChecks.onSwitchWasOff(blank);

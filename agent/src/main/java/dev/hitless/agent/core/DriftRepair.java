@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.core.LastKnownTables.GuardNews;
 import dev.hitless.agent.core.hosts.LearnedMacs;
 import dev.hitless.agent.core.pipeline.BaseFlows;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
@@ -174,8 +175,8 @@ final class DriftRepair {
   }
 
   /** The provider may have added guards while the switch was off. */
-  void awaitGuards(LastKnownTables memory) {
-    hold.begin(memory.wasCutOff());
+  void awaitGuards(LastKnownTables memory, boolean wasAwayLong) {
+    hold.begin(!memory.mayHaveMissedGuards(wasAwayLong));
   }
 
   int ruleLimit() {
@@ -230,11 +231,11 @@ final class DriftRepair {
   /** What the switch was forwarding by. With no survey, its capacity is 0 for unknown. */
   Optional<LastKnownTables> memory(long generation, Epoch epoch) {
     int least = Math.max(level, FormatLevel.LOWEST);
-    boolean wasCutOff = streams.isCutOff() && !hold.needsSurvey();
+    GuardNews news = hold.needsSurvey() ? GuardNews.MISSED : streams.guardNews();
     return !vouches || identification.isReplaced()
         ? Optional.empty()
         : Optional.of(
-            new LastKnownTables(generation, epoch, tables, fixtures(), capacity, least, wasCutOff));
+            new LastKnownTables(generation, epoch, tables, fixtures(), capacity, least, news));
   }
 
   /** That word passes no fence, and may come after the switch was added and filled again. */

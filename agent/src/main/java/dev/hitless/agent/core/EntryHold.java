@@ -16,8 +16,8 @@ import java.util.function.Supplier;
 
 /**
  * Lets no packet enter at a switch that has been off, until a survey has brought the guards that
- * came meanwhile. Only a switch that was already forwarding without its controllers goes on doing
- * so after a short wait, unless a neighbour's agent knows of a guard that this one lacks.
+ * came meanwhile. Only a switch that was cut off before, or was away just for a moment, gives up
+ * after a short wait, unless a neighbour's agent knows of a guard that this one lacks.
  */
 final class EntryHold {
   private static final int CHECKS_FOR_A_STREAM = 2;
@@ -44,10 +44,10 @@ final class EntryHold {
     this.fixtures = fixtures;
   }
 
-  void begin(boolean wasCutOff) {
+  void begin(boolean isLimited) {
     isOn = true;
     awaitsSurvey = true;
-    mayGiveUp = wasCutOff;
+    mayGiveUp = isLimited;
   }
 
   /** Whether only a survey can end the wait, also after the next reboot. */

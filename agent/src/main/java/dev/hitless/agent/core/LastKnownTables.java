@@ -14,7 +14,6 @@ import java.util.List;
  *     one, that may have written, and this memory is void, except over blank tables or saved flows
  *     that are no newer, if the other never got as far as being master
  * @param epoch the last that the agent has accepted
- * @param wasCutOff whether the switch was already forwarding with no word of new guards
  */
 record LastKnownTables(
     long generation,
@@ -23,8 +22,23 @@ record LastKnownTables(
     List<Flow> fixtures,
     int capacity,
     int level,
-    boolean wasCutOff) {
+    GuardNews guardNews) {
+  /** What the agent could hear of new guards when it lost the connection. */
+  enum GuardNews {
+    /** Controllers were surveying the switch. */
+    CURRENT,
+    /** The switch was already forwarding without them. */
+    CUT_OFF,
+    /** It had fallen silent before, or was still waiting for the guards. */
+    MISSED
+  }
+
+  /** Whether the switch, had it stayed on, might have got guards that it now lacks. */
+  boolean mayHaveMissedGuards(boolean wasAwayLong) {
+    return guardNews == GuardNews.MISSED || (guardNews == GuardNews.CURRENT && wasAwayLong);
+  }
+
   LastKnownTables under(long later) {
-    return new LastKnownTables(later, epoch, tables, fixtures, capacity, level, wasCutOff);
+    return new LastKnownTables(later, epoch, tables, fixtures, capacity, level, guardNews);
   }
 }

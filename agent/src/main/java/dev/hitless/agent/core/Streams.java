@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.core.LastKnownTables.GuardNews;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.wire.agent.Demoted;
 import dev.hitless.wire.agent.Drained;
@@ -38,6 +39,7 @@ final class Streams {
   /** The most streams that have brought a survey and been open together. */
   private int mostSurveying;
 
+  /** Most controllers have gone, or have yet to send a survey. */
   private boolean isCutOff = true;
 
   Streams(Outbox outbox, DirtyPartitions dirtyPartitions, FlowCache cache) {
@@ -55,12 +57,12 @@ final class Streams {
     }
   }
 
-  /**
-   * Whether most controllers have gone, or have yet to send a survey. The streams that the agent
-   * ends itself, as when its switch hangs, say nothing of that.
-   */
-  boolean isCutOff() {
-    return isCutOff;
+  /** The agent ends its streams itself when its switch falls silent, as by a loss of power. */
+  GuardNews guardNews() {
+    if (isCutOff) {
+      return GuardNews.CUT_OFF;
+    }
+    return where(OrderQueue::hasHadSurvey).isEmpty() ? GuardNews.MISSED : GuardNews.CURRENT;
   }
 
   void onLost(long stream) {

@@ -332,7 +332,6 @@ class CablingChecksTest {
   @Test
   void aClosedLinkStaysClosedWhenItsSwitchRestartsUnderTheAgent() {
     answerFrom(WRONG, INSTANCE);
-    agent.missControllers();
     rig.reboot();
 
     agent = passingFrames(agent.reconnected());

@@ -56,7 +56,7 @@ class RefillTest {
   @Test
   void norIfTheControllersHaveGoneMeanwhileHoweverOftenItReconnects() {
     rig.reboot();
-    Rig.Running agent = old.reconnected();
+    Rig.Running agent = afterALongAbsence();
     assertWaitsForASurvey(agent);
 
     agent = agent.reconnected();
@@ -97,13 +97,19 @@ class RefillTest {
       old.tell(new Event.StreamEnded(stream));
     }
     rig.reboot();
-    Rig.Running agent = old.reconnected();
+    Rig.Running agent = afterALongAbsence();
     agent.settle();
 
     agent.missControllers();
     agent.settle();
 
     assertThat(passes(0)).isEqualTo(goneOfThree == 2);
+  }
+
+  private Rig.Running afterALongAbsence() {
+    Rig.Running agent = old.reconnected();
+    agent.agent.noteLongAbsence();
+    return agent;
   }
 
   private void assertWaitsForASurvey(Rig.Running agent) {
@@ -119,7 +125,6 @@ class RefillTest {
     Order.Builder survey = Examples.survey(1, 2);
     survey.getSurveyBuilder().setRevision(2);
     old.ask(survey);
-    old.missControllers();
     rig.reboot();
     Rig.Running agent = old.reconnected();
 
@@ -143,7 +148,6 @@ class RefillTest {
 
   @Test
   void aControllerThatSendsNoSurveyIsWaitedForSixChecks() {
-    old.missControllers();
     rig.reboot();
     Rig.Running agent = old.reconnected();
     agent.settle();
@@ -177,7 +181,6 @@ class RefillTest {
 
   @Test
   void aSwitchThatWasRemovedWhileItWasOffLetsNoPacketIn() {
-    old.missControllers();
     rig.reboot();
     Rig.Running agent = old.reconnected();
     agent.settle();
@@ -196,7 +199,6 @@ class RefillTest {
 
   @Test
   void norDoesOneThatHearsSoOnlyAfterItHasStoppedWaiting() {
-    old.missControllers();
     rig.reboot();
     Rig.Running agent = old.reconnected();
     agent.settle();

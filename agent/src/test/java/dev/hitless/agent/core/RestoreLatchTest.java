@@ -46,7 +46,6 @@ class RestoreLatchTest {
 
   @Test
   void anAgentThatRemembersOpensItOnlyOverTheRightRules() {
-    old.missControllers();
     restart();
     Rig.Running agent = old.reconnected();
     settleWithNoLeak(agent);
@@ -124,7 +123,6 @@ class RestoreLatchTest {
 
   @Test
   void anAgentThatHasLostItsDiskRefillsABlankSwitch() {
-    old.missControllers();
     rig.emptyDisk();
 
     rig.reboot();

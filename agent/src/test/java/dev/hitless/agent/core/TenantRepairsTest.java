@@ -63,7 +63,6 @@ class TenantRepairsTest {
     }
     Set<Flow> right = rig.flows();
     List<String> fates = fates();
-    agent.missControllers();
     rig.reboot();
     agent = agent.reconnected();
     agent.runUntil(next -> next instanceof Effect.SetLimits);
@@ -84,7 +83,6 @@ class TenantRepairsTest {
     surveyLargeTables();
     agent.ask(write(1, 7, settled(1, trunk(1, 1_100))));
     List<String> fates = fates();
-    agent.missControllers();
     rig.reboot();
     rig.tables.apply(List.of(FlowMod.add(STRAY)));
     agent = agent.reconnected();
@@ -133,7 +131,6 @@ class TenantRepairsTest {
   private void putBackOver(Set<Flow> found) {
     Set<Flow> right = rig.flows();
     List<String> fates = fates();
-    agent.missControllers();
     rig.reboot();
     rig.tables.apply(found.stream().map(FlowMod::add).toList());
     agent = agent.reconnected();

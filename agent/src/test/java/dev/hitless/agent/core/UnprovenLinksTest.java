@@ -122,7 +122,6 @@ class UnprovenLinksTest extends CablingChecksTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 5})
   void withNoControllerItLetsPacketsInUnlessANeighbourHasANewerGuard(long newestGuard) {
-    agent.missControllers();
     rig.reboot();
     agent = passingFrames(agent.reconnected());
     agent.settle();

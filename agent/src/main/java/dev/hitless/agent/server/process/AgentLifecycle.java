@@ -57,6 +57,7 @@ final class AgentLifecycle {
   private @Nullable SwitchSession session;
   private boolean hasServed;
   private boolean savesFlows;
+  private long servedNanos = System.nanoTime();
   private int eagerReconnects;
   private String complaint = "";
   private String failure = "";
@@ -118,6 +119,9 @@ final class AgentLifecycle {
     } else {
       complaint = "";
       savesFlows = device.savesFlows();
+      if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - servedNanos) > Agent.BRIEF_ABSENCE_MS) {
+        agent.noteLongAbsence();
+      }
       var fresh = new SwitchSession(assignment, facilities, loop, agent, device);
       session = fresh;
       fresh.ended().thenAccept(end -> ended(fresh, end));
@@ -255,6 +259,9 @@ final class AgentLifecycle {
 
   private void ended(SwitchSession old, SwitchSession.End end) {
     session = null;
+    if (state == State.SERVING) {
+      servedNanos = System.nanoTime();
+    }
     switch (end) {
       case SwitchSession.End.SwitchLost _ -> {
         state = State.STARTING;

@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.hitless.agent.Examples;
+import dev.hitless.agent.core.Agent;
 import dev.hitless.agent.server.device.Device;
 import dev.hitless.agent.server.device.SwitchAddress;
 import dev.hitless.agent.server.process.FakeController.Peer;
@@ -42,8 +43,6 @@ import dev.hitless.wire.agent.Surveyed;
 import io.netty.channel.EventLoopGroup;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
@@ -633,19 +632,27 @@ class OpenVswitchTest {
     site.startAgent(ovs.openflow());
     site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
     Set<String> before = flows();
-    closeTheControllerUntilTheAgentRedials();
+    site.controller.close();
     ovs.powerOff();
     ovs.powerOn();
 
     await().atMost(Site.PATIENCE).until(() -> flows().equals(before));
   }
 
-  private void closeTheControllerUntilTheAgentRedials() throws Exception {
-    int port = site.controller.address().port();
+  @Test
+  void oneWhoseControllerFailedDuringALongerAbsenceWaitsForTheGuards() throws Exception {
+    site.startAgent(ovs.openflow());
+    site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
+    Set<String> before = flows();
+    ovs.powerOff();
+    Thread.sleep(Agent.BRIEF_ABSENCE_MS + 2_000);
     site.controller.close();
-    try (var listener = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      listener.accept().close();
-    }
+    ovs.powerOn();
+
+    await()
+        .atMost(Site.PATIENCE)
+        .during(Duration.ofSeconds(6))
+        .until(this::flows, now -> now.containsAll(before) && now.size() == before.size() + 2);
   }
 
   @Test
