@@ -356,6 +356,21 @@ public final class Slice implements Iterable<Entry> {
     return false;
   }
 
+  /** The rules that output to a port that passes the test, or send towards that label. */
+  Stream<Rule> rulesThatSend(IntPredicate port, int label) {
+    return IntStream.range(attachmentCount, size())
+        .filter(
+            index -> {
+              long action = words[index * WORDS + 2];
+              if (EntryEncoding.hasLabel(action)) {
+                return ((Action.ToLabel) EntryEncoding.unpackAction(action)).label() == label;
+              }
+              int output = EntryEncoding.outputOf(action);
+              return output != 0 && port.test(output);
+            })
+        .mapToObj(index -> (Rule) get(index));
+  }
+
   /** Gives the port of each rule that outputs to one. */
   public void forEachOutput(IntConsumer port) {
     for (int at = attachmentCount * WORDS; at < words.length; at += WORDS) {

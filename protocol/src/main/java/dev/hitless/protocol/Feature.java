@@ -55,6 +55,9 @@ public enum Feature {
   /** Every port notes its tenants, and serves no other whose attachment comes back. */
   NOTED_PORT_TENANTS(FormatLevel.SEVENTH_RELEASE),
 
+  /** A commit goes on without an isolated switch, and without a late edge that may lag. */
+  LAGGING_EDGES(FormatLevel.EIGHTH_RELEASE),
+
   /** Agents tell the controllers which tenants have as many connections as a switch tracks. */
   FULL_TRACKER_REPORTS(FormatLevel.SEVENTH_RELEASE),
 

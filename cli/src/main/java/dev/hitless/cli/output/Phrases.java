@@ -13,6 +13,9 @@ public final class Phrases {
   private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
   private static final Pattern TERMINAL_CONTROL = Pattern.compile("(?![\\n\\t]|\\r\\n)\\p{Cc}");
 
+  private static final String ONLY_PENDING_EDGES_LAG =
+      " Only the packets that enter there may still get an older version.";
+
   private Phrases() {}
 
   /** A comment is anybody's text, and must not be able to drive the reader's terminal. */
@@ -76,7 +79,8 @@ public final class Phrases {
           subject
               + " is committed, and in force at "
               + tally(status.getEdgeCount(), "edge", status.getPendingSwitchesList())
-              + ".";
+              + "."
+              + (status.getInForceElsewhere() ? ONLY_PENDING_EDGES_LAG : "");
     };
   }
 }

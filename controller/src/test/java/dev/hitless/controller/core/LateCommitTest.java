@@ -101,8 +101,7 @@ class LateCommitTest extends ThreeSwitches {
   @Test
   void aSwitchThatWentAwayAtTheLastMomentIsNotBlamedForTheWaitForAnother() {
     bench.disconnect(CORE);
-    Call.Builder both =
-        call(new Change.Builder().put(CORE, rule(2)).put(EAST, rule(2)), Stage.COMMITTED);
+    Call.Builder both = call(needing(EAST, rule(2)).put(CORE, rule(2)), Stage.COMMITTED);
     CallId first = submit(both);
     bench.run(4_800);
     bench.disconnect(EAST);

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 /** A commit waits for a switch, and a later one with a confirm window passes it. */
 class OvertakenCommitTest extends Unconfirmed {
   private final Call.Builder earlier =
-      call(new Change.Builder().put(EAST, rule(9)), Stage.COMMITTED).setTimeoutMs(100_000);
+      call(needing(EAST, rule(9)), Stage.COMMITTED).setTimeoutMs(100_000);
 
   private CallId overtake(CallId sent) {
     bench.run(500);
@@ -163,7 +163,7 @@ class OvertakenCommitTest extends Unconfirmed {
   @Test
   void itHoldsUpNoLaterCommitThatCannotShareItsWave() {
     sendAndOvertake();
-    Call.Builder later = call(new Change.Builder().put(EAST, rule(9)), Stage.COMMITTED);
+    Call.Builder later = call(needing(EAST, rule(9)), Stage.COMMITTED);
 
     var answer = bench.await(submit(later.setBaseVersion(2).setTimeoutMs(100_000)));
 

@@ -86,7 +86,8 @@ class RestoredLinksTest extends ThreeSwitches {
     List.of(WEST, CORE, EAST).forEach(this::connect);
     // An eviction cuts off a switch that is in the way, as the second on which a commit fails is.
     for (SwitchId id : List.of(WEST, CORE)) {
-      var doomed = submit(call(new Change.Builder().put(id, rule(2)), Stage.COMMITTED));
+      var change = id.equals(WEST) ? needing(id, rule(2)) : new Change.Builder().put(id, rule(2));
+      var doomed = submit(call(change, Stage.COMMITTED));
       bench.runUntil(() -> acme().open().isPresent());
       bench.disconnect(id);
       assertThat(bench.await(doomed).hasRefused()).isTrue();

@@ -402,7 +402,7 @@ class RollbackTest extends Unconfirmed {
   void aBlockedCommitThatNamesTheUnconfirmedVersionIsRefusedOnceThatIsRolledBack() {
     commitUnconfirmed(2, 3_000);
     bench.disconnect(EAST);
-    var change = new Change.Builder().put(EAST, rule(9));
+    var change = needing(EAST, rule(9));
     CallId blocked = submit(call(change, Stage.COMMITTED).setBaseVersion(2).setTimeoutMs(100_000));
     bench.run(3_200);
 

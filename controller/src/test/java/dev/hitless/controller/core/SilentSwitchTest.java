@@ -95,7 +95,7 @@ class SilentSwitchTest extends ThreeSwitches {
         submit(call(new Change.Builder().put(CORE, rule(2)), Stage.COMMITTED).setTimeoutMs(500));
     bench.run(20);
     bench.agent(EAST).connected = false;
-    submit(call(new Change.Builder().put(EAST, rule(2)), Stage.COMMITTED));
+    submit(call(needing(EAST, rule(2)), Stage.COMMITTED));
     bench.run(20);
     bench.connect(CORE);
 
@@ -105,7 +105,7 @@ class SilentSwitchTest extends ThreeSwitches {
   @Test
   void aChangeThatFollowedAFailedOneIsWorkedOutAgain() {
     bench.disconnect(EAST);
-    CallId first = submit(call(new Change.Builder().put(EAST, rule(3)), Stage.COMMITTED));
+    CallId first = submit(call(needing(EAST, rule(3)), Stage.COMMITTED));
     bench.run(20);
     long begun = bench.total(CoreCounters.Name.COMMITS_BEGUN);
     var doomed = new Change.Builder().put(CORE, HOST).put(WEST, rule(7));

@@ -71,6 +71,11 @@ abstract class ThreeSwitches {
     return new Rule(priority, Match.ALL, Action.DROP);
   }
 
+  /** No commit that gives an edge a new attachment goes on without it. */
+  static Change.Builder needing(SwitchId edge, Rule rule) {
+    return new Change.Builder().put(edge, rule).put(edge, new Attachment(2, 10, Attachment.NO_MAC));
+  }
+
   Call.Builder call(Change.Builder change, Stage wait) {
     return Bench.commitOf(ACME, "r" + ++requests, change.build(false), wait);
   }

@@ -4,6 +4,7 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.StoredAdmin;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -37,6 +38,11 @@ public final class IsolatedSwitches {
     return switches.contains(id);
   }
 
+  /** Whether it is isolated, and no commit waits for it or its links, even one that changes it. */
+  public boolean isPassedOver(SwitchId id) {
+    return contains(id) && Feature.LAGGING_EDGES.isOnAt(level.getAsInt());
+  }
+
   /**
    * A live view of the switches that have yet to confirm closing a link: to one of these, or one
    * that has left the fabric.
@@ -50,20 +56,13 @@ public final class IsolatedSwitches {
     return contains(id) && openWaysTo(id, policy, fabric).isEmpty();
   }
 
-  /**
-   * The switches that must be heard before a policy can be committed. In place of a leftover that
-   * is cut off, they are those that may still send to it.
-   */
-  public SortedSet<SwitchId> awaitedFor(
+  NeededSwitches neededFor(
       Tenant tenant, Policy result, Collection<SwitchId> touched, Fabric fabric) {
-
-    SortedSet<SwitchId> awaited = tenant.neededFor(result, touched, fabric);
-    for (SwitchId id : switches) {
-      if (!touched.contains(id) && awaited.remove(id)) {
-        awaited.addAll(openWaysTo(id, result, fabric));
-      }
-    }
-    return awaited;
+    boolean goesWithout =
+        tenant.open().isPresent()
+            ? tenant.mayGoWithout()
+            : Feature.LAGGING_EDGES.isOnAt(level.getAsInt());
+    return new NeededSwitches(tenant, result, touched, fabric, this, goesWithout);
   }
 
   /**
@@ -77,7 +76,8 @@ public final class IsolatedSwitches {
     }
     Policy result =
         tenant.open().map(Wave::result).orElseGet(() -> tenant.committed().renewedAs(next));
-    SortedSet<SwitchId> awaited = awaitedFor(tenant, result, touched, fabric);
+    SortedSet<SwitchId> awaited =
+        neededFor(tenant, result, touched, fabric).awaited(tenant.lagging()::contains);
     tenant.blocking().stream().filter(id -> !contains(id)).forEach(awaited::add);
     touched.forEach(awaited::remove);
     return awaited;

@@ -951,6 +951,19 @@ public final class Ledger {
     return administration.wrongSwitches();
   }
 
+  /**
+   * @param result the policy of the tenant's open wave, or one that would follow the committed one
+   * @param touched the switches on which that differs from the committed policy
+   */
+  public NeededSwitches neededFor(Tenant tenant, Policy result, Collection<SwitchId> touched) {
+    return isolatedSwitches().neededFor(tenant, result, touched, fabric());
+  }
+
+  /** As {@link IsolatedSwitches#isPassedOver}. */
+  public boolean goesOnWithout(SwitchId id) {
+    return isolatedSwitches().isPassedOver(id);
+  }
+
   /** The switches that its commits need though they don't change them (rule 2). */
   public SortedSet<SwitchId> inTheWayOf(Tenant tenant) {
     return administration.inTheWayOf(tenant);

@@ -11,7 +11,9 @@ import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.PackedChanges;
+import dev.hitless.wire.ledger.Commit;
 import dev.hitless.wire.ledger.ConfirmWindow;
+import dev.hitless.wire.ledger.FoundByWave;
 import dev.hitless.wire.ledger.PinRange;
 import dev.hitless.wire.ledger.Progress;
 import dev.hitless.wire.ledger.SharedSeries;
@@ -20,6 +22,7 @@ import dev.hitless.wire.ledger.StoredTenant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -45,6 +48,14 @@ public final class Tenant {
   private SortedSet<SwitchId> leftovers = Collections.emptySortedSet();
   private SortedSet<SwitchId> harmless = Collections.emptySortedSet();
   private SortedSet<SwitchId> blocking = Collections.emptySortedSet();
+  private SortedSet<SwitchId> lagging = Collections.emptySortedSet();
+
+  /**
+   * The switches that the open wave changes and that could not have lagged when it began. Null if
+   * no wave is open, or if it began at a level at which every such switch must confirm.
+   */
+  private @Nullable SortedSet<SwitchId> foundWrong;
+
   private Stamps stamps = Stamps.UNSHARED;
   private SortedSet<SwitchId> untidy = Collections.emptySortedSet();
   private SortedMap<SwitchId, Pin> pins = Collections.emptySortedMap();
@@ -114,6 +125,32 @@ public final class Tenant {
   /** The leftovers that a commit has waited for only because it began to send to them. */
   public SortedSet<SwitchId> blocking() {
     return blocking;
+  }
+
+  /**
+   * The leftovers that commits have gone on without. Whatever they hold treats the packets that the
+   * committed policy sends there as that policy does. If one is also {@link #harmless}, that is
+   * true only of the present series.
+   */
+  public SortedSet<SwitchId> lagging() {
+    return lagging;
+  }
+
+  /** Whether the open wave began at a level at which it may go on without a switch. */
+  public boolean mayGoWithout() {
+    return foundWrong != null;
+  }
+
+  /**
+   * Whether that switch, if it never hears of that policy, shows its packets either the committed
+   * slice or what a lagging edge does. The policy is the open wave's or the next one's.
+   */
+  boolean servesOthersRightly(SwitchId id, Policy result) {
+    if (foundWrong != null && !result.sliceOn(id).equals(committed().sliceOn(id))) {
+      return !foundWrong.contains(id);
+    }
+    return !leftovers.contains(id)
+        || (harmless.contains(id) ? continuesSeries(result) : lagging.contains(id));
   }
 
   /** What its edges should stamp. */
@@ -266,23 +303,8 @@ public final class Tenant {
     return LiveSlice.of(switchId, policies, committed(), stamps);
   }
 
-  /**
-   * The switches that must confirm before a policy can be committed: those that it touches (rule 1)
-   * and the leftovers that could harm it (rule 2), except any that it leaves altogether.
-   */
-  public SortedSet<SwitchId> neededFor(Policy result, Collection<SwitchId> touched, Fabric fabric) {
-    var needed = new TreeSet<>(leftovers);
-    if (continuesSeries(result)) {
-      needed.removeAll(harmless);
-    }
-    needed.addAll(touched);
-    needed.removeIf(
-        each -> result.sliceOn(each).isEmpty() && !result.sendsTo(fabric.require(each), fabric));
-    return needed;
-  }
-
   /** Whether that policy, which is the open wave's or the next one's, takes the present series. */
-  private boolean continuesSeries(Policy result) {
+  boolean continuesSeries(Policy result) {
     return open != null
         ? stamps.continuesAfter(version())
         : !harmless.isEmpty() && Stamp.canShareSeries(version(), result.version());
@@ -352,13 +374,30 @@ public final class Tenant {
    * something else already.
    *
    * @param getsEmptyRow whether a switch that the tenant is new to gets a row for that purpose
+   * @param mayGoWithout whether edges may lag behind this wave
    */
-  Tenant beginning(Wave wave, Predicate<SwitchId> getsEmptyRow) {
+  Tenant beginning(Wave wave, Predicate<SwitchId> getsEmptyRow, boolean mayGoWithout) {
     boolean continues = continuesSeries(wave.result());
     var stillHarmless = new TreeSet<>(harmless);
+    var stillLagging = new TreeSet<>(lagging);
+    for (SwitchId each : lagging) {
+      if (!servesOthersRightly(each, wave.result())) {
+        stillLagging.remove(each);
+        stillHarmless.remove(each);
+      }
+    }
+    var wrong = new TreeSet<SwitchId>();
     for (SwitchId each : wave.touched()) {
       boolean hasRow = !committed().sliceOn(each).isEmpty() || getsEmptyRow.test(each);
-      if (continues || leftovers.contains(each) || !hasRow) {
+      boolean isEdge = committed().sliceOn(each).attachmentCount() > 0;
+      if (leftovers.contains(each) && !(isEdge && servesOthersRightly(each, wave.result()))) {
+        wrong.add(each);
+        stillLagging.remove(each);
+      }
+      if (mayGoWithout && harmless.contains(each) && !wrong.contains(each)) {
+        // It may still hold the aborted wave, which only its row for the series keeps out of sight.
+        stillLagging.add(each);
+      } else if (continues || leftovers.contains(each) || !hasRow) {
         stillHarmless.remove(each);
       } else {
         stillHarmless.add(each);
@@ -368,30 +407,57 @@ public final class Tenant {
         next -> {
           next.open = wave;
           next.harmless = frozen(stillHarmless);
+          next.lagging = frozen(stillLagging);
+          next.foundWrong = mayGoWithout ? frozen(wrong) : null;
           next.stamps = continues ? stamps.endingAt(version(), wave.result().version()) : stamps;
           next.leftovers = union(leftovers, wave.touched());
           next.untidy = union(untidy, wave.touched());
         });
   }
 
-  /** A leftover that is cut off stays one, since the wave may have gone on without it. */
+  /** The switches that the wave has gone on without stay leftovers. */
   Tenant committing(
       Wave wave,
+      Commit record,
       Fabric fabric,
       IsolatedSwitches isolatedSwitches,
       Function<Step, ConfirmWindow> windows) {
-    Set<SwitchId> prepared = neededFor(wave.result(), wave.touched(), fabric);
-    prepared.removeIf(isolatedSwitches::contains);
+    var needed =
+        new NeededSwitches(
+            this, wave.result(), wave.touched(), fabric, isolatedSwitches, mayGoWithout());
+    SortedSet<SwitchId> late = idsOf(record.getLaggingList());
+    SortedSet<SwitchId> shutOut = idsOf(record.getShutOutList());
+    Predicate<SwitchId> isPrepared =
+        each ->
+            needed.concerned().contains(each)
+                && (mayGoWithout()
+                    ? !late.contains(each) && !shutOut.contains(each)
+                    : !isolatedSwitches.contains(each));
+    // Closed links keep packets from a switch in any series, so the series needn't go on for it.
+    Predicate<SwitchId> needsNoSeries =
+        each ->
+            mayGoWithout()
+                && (isPrepared.test(each)
+                    || shutOut.contains(each)
+                    || isolatedSwitches.isShutOut(each, wave.result(), fabric));
+    SortedSet<SwitchId> stillHarmless =
+        continuesSeries(wave.result())
+            ? without(harmless, needsNoSeries)
+            : Collections.emptySortedSet();
+    Predicate<SwitchId> losesItsSeries =
+        each -> lagging.contains(each) && harmless.contains(each) && !stillHarmless.contains(each);
     return changed(
         next -> {
           next.open = null;
+          next.foundWrong = null;
           next.live =
               Stream.concat(
                       live.stream().filter(policy -> !policy.version().equals(Version.NONE)),
                       Stream.of(wave.result()))
                   .toList();
-          next.leftovers = without(leftovers, prepared::contains);
-          next.harmless = continuesSeries(wave.result()) ? harmless : Collections.emptySortedSet();
+          next.leftovers = without(leftovers, isPrepared);
+          next.harmless = stillHarmless;
+          next.lagging = without(union(lagging, late), losesItsSeries.or(shutOut::contains));
           Version before = version();
           for (Step step : wave.steps()) {
             Version made = before.plus(1 + step.getSkipped());
@@ -441,10 +507,31 @@ public final class Tenant {
         : this;
   }
 
+  /**
+   * A lagging edge that may have got the wave may now hold anything. One whose pin was never
+   * widened was sent nothing, and stands as it did before.
+   */
   Tenant aborting() {
+    var mayHoldIt = new HashSet<SwitchId>();
+    var unspoilt = new HashSet<SwitchId>();
+    if (foundWrong != null) {
+      for (SwitchId each : open().orElseThrow().touched()) {
+        boolean gotNothing = pins.get(each) instanceof Pin pin && !pin.isWidened();
+        if (lagging.contains(each) && !gotNothing) {
+          mayHoldIt.add(each);
+        } else if (!lagging.contains(each) && gotNothing && !foundWrong.contains(each)) {
+          unspoilt.add(each);
+        }
+      }
+    }
     return changed(
         next -> {
           next.open = null;
+          next.foundWrong = null;
+          next.leftovers = without(leftovers, unspoilt::contains);
+          next.lagging = without(lagging, mayHoldIt::contains);
+          next.harmless =
+              without(harmless, each -> mayHoldIt.contains(each) || unspoilt.contains(each));
           next.stamps = stamps.endingAt(version(), version());
         });
   }
@@ -457,7 +544,7 @@ public final class Tenant {
   Tenant renewedAs(Version version, Fabric fabric) {
     var renewed =
         stored().toBuilder().clearOpen().clearInForce().clearCollected().setInForceExact(true);
-    renewed.clearHarmless().clearSeries().clearAnnounced();
+    renewed.clearHarmless().clearLagging().clearFound().clearSeries().clearAnnounced();
     renewed.getPinsBuilderList().forEach(PinRange.Builder::clearFrom);
     committed().switches().forEach(each -> renewed.addUntidy(each.value()));
     return restored(id, renewed.build(), List.of(committed().renewedAs(version)), fabric).revised();
@@ -535,6 +622,11 @@ public final class Tenant {
     leftovers.forEach(each -> stored.addLeftovers(each.value()));
     blocking.forEach(each -> stored.addBlocking(each.value()));
     harmless.forEach(each -> stored.addHarmless(each.value()));
+    lagging.forEach(each -> stored.addLagging(each.value()));
+    if (foundWrong != null) {
+      stored.setFound(
+          FoundByWave.newBuilder().addAllWrong(foundWrong.stream().map(SwitchId::value).toList()));
+    }
     for (Stamps.Series series : stamps.shared()) {
       stored.addSeries(
           SharedSeries.newBuilder()
@@ -568,6 +660,8 @@ public final class Tenant {
     tenant.leftovers = frozen(idsOf(stored.getLeftoversList()));
     tenant.blocking = frozen(idsOf(stored.getBlockingList()));
     tenant.harmless = frozen(idsOf(stored.getHarmlessList()));
+    tenant.lagging = frozen(idsOf(stored.getLaggingList()));
+    tenant.foundWrong = stored.hasFound() ? frozen(idsOf(stored.getFound().getWrongList())) : null;
     tenant.stamps =
         Stamps.of(
             stored.getSeriesList().stream()
@@ -607,6 +701,8 @@ public final class Tenant {
     next.leftovers = leftovers;
     next.harmless = harmless;
     next.blocking = blocking;
+    next.lagging = lagging;
+    next.foundWrong = foundWrong;
     next.stamps = stamps;
     next.untidy = untidy;
     next.pins = pins;
@@ -623,6 +719,7 @@ public final class Tenant {
     if (!next.blocking.isEmpty()) {
       next.blocking = without(next.blocking, each -> !next.leftovers.contains(each));
     }
+    next.lagging = without(next.lagging, each -> !next.leftovers.contains(each));
     return next;
   }
 
@@ -630,7 +727,10 @@ public final class Tenant {
     return names.stream().map(SwitchId::new).collect(Collectors.toCollection(TreeSet::new));
   }
 
-  private static SortedSet<SwitchId> union(SortedSet<SwitchId> set, List<SwitchId> more) {
+  private static SortedSet<SwitchId> union(SortedSet<SwitchId> set, Collection<SwitchId> more) {
+    if (more.isEmpty()) {
+      return set;
+    }
     var union = new TreeSet<>(set);
     union.addAll(more);
     return frozen(union);

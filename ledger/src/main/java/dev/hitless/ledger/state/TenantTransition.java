@@ -7,6 +7,7 @@ import dev.hitless.policy.Version;
 import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.Binding;
+import dev.hitless.wire.ledger.Commit;
 import dev.hitless.wire.ledger.ConfirmWindow;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Outcome;
@@ -59,7 +60,7 @@ final class TenantTransition {
     tenant =
         switch (record.getStepCase()) {
           case BEGIN -> begin(tenant, record.getBegin());
-          case COMMIT -> commit(tenant, tenant.open().orElseThrow());
+          case COMMIT -> commit(tenant, tenant.open().orElseThrow(), record.getCommit());
           case ABORT ->
               tenants.recount(tenant, tenant.aborting(), tenant.open().orElseThrow().touched());
           case STEP_NOT_SET -> tenant;
@@ -128,7 +129,10 @@ final class TenantTransition {
                 .isPresent()
         ? tenant
         : tenants.recount(
-            tenant, tenant.beginning(wave, id -> getsEmptyRow(tenant, id)), wave.touched());
+            tenant,
+            tenant.beginning(
+                wave, id -> getsEmptyRow(tenant, id), ledger.has(Feature.LAGGING_EDGES)),
+            wave.touched());
   }
 
   /** It costs a row and a write. No commit is refused for it. */
@@ -146,7 +150,7 @@ final class TenantTransition {
         && totals.tableUsage.hasRowsFor(on, 2, kept);
   }
 
-  private Tenant commit(Tenant tenant, Wave wave) {
+  private Tenant commit(Tenant tenant, Wave wave, Commit record) {
     if (ledger.missesSkip(tenant, wave.begin())) {
       return tenant;
     } else if (ledger.has(EarlierRules.NO_COMMITS_WHILE_HELD)
@@ -178,7 +182,11 @@ final class TenantTransition {
     tenants.stored.saveSlices(tenant.id(), wave.result(), wave.touched());
     Tenant committed =
         tenant.committing(
-            wave, ledger.fabric(), ledger.isolatedSwitches(), step -> windowOf(step, tenant, wave));
+            wave,
+            record,
+            ledger.fabric(),
+            ledger.isolatedSwitches(),
+            step -> windowOf(step, tenant, wave));
     var touched = new HashSet<>(wave.touched());
     for (SwitchId edge : wave.result().edges()) {
       if (!touched.contains(edge)) {

@@ -90,7 +90,7 @@ class LeftoversTest extends OneSwitchLedger {
 
   private Set<SwitchId> needed() {
     Wave wave = acme().open().orElseThrow();
-    return acme().neededFor(wave.result(), wave.touched(), ledger.fabric());
+    return ledger.neededFor(acme(), wave.result(), wave.touched()).concerned();
   }
 
   private Tenant acme() {

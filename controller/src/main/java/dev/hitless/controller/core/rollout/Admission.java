@@ -6,6 +6,7 @@ import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.controller.core.switches.SwitchState;
 import dev.hitless.ledger.state.Blocker;
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.NeededSwitches;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Action;
@@ -317,7 +318,7 @@ final class Admission {
     var closed = new TreeSet<SwitchId>();
     for (var each : edits.difference().edits().entrySet()) {
       SwitchId from = each.getKey();
-      if (each.getValue().put().isWide()) {
+      if (each.getValue().put().isWide() && !replica.ledger().goesOnWithout(from)) {
         BitSet targets = each.getValue().put().labels();
         targets.clear(SwitchLabels.UNLABELLED);
         if (!targets.isEmpty()) {
@@ -325,7 +326,8 @@ final class Admission {
         }
         targets.stream()
             .mapToObj(labels::nameOf)
-            .filter(to -> !edits.result().sliceOn(to).isEmpty())
+            .filter(
+                to -> !edits.result().sliceOn(to).isEmpty() && !replica.ledger().goesOnWithout(to))
             .flatMap(to -> Stream.of(from, to))
             .filter(this::hasOnlyClosedLinks)
             .forEach(closed::add);
@@ -351,7 +353,7 @@ final class Admission {
 
   /** A begin makes a leftover of every switch that it names (rule 2), so it waits for dead ones. */
   private Optional<Stop> stopForUnreachable(Tenant tenant, ResolvedChange.Edits edits) {
-    return stopFor(unreachable(tenant, edits.difference(), edits.result()), tenant);
+    return stopFor(unreachable(tenant, edits), tenant);
   }
 
   private Optional<Stop> stopFor(List<SwitchId> switches, Tenant tenant) {
@@ -361,18 +363,30 @@ final class Admission {
             new Stop(unreachableObstacle(switches, tenant, sessions, replica.ledger()), switches));
   }
 
-  private List<SwitchId> unreachable(Tenant tenant, Change difference, Policy result) {
+  /** What the wave needs if these edits are its last step. */
+  static NeededSwitches neededFor(Tenant tenant, ResolvedChange.Edits edits, Ledger ledger) {
+    return ledger.neededFor(
+        tenant,
+        edits.result(),
+        edits.basis().policy().version().equals(tenant.version())
+            ? edits.difference().edits().keySet()
+            : tenant.committed().switchesThatDifferFrom(edits.result()));
+  }
+
+  private List<SwitchId> unreachable(Tenant tenant, ResolvedChange.Edits edits) {
+    Change difference = edits.difference();
+    Policy result = edits.result();
     Fabric fabric = replica.ledger().fabric();
-    SortedSet<SwitchId> needed =
-        replica
-            .ledger()
-            .isolatedSwitches()
-            .awaitedFor(tenant, result, difference.edits().keySet(), fabric);
+    NeededSwitches needs = neededFor(tenant, edits, replica.ledger());
+    SortedSet<SwitchId> needed = needs.awaited(sessions::isAbsent);
     needed.removeIf(sessions::isUp);
-    needed.addAll(sessions.announcedRestarts().inTheWayOf(result));
+    needed.addAll(sessions.restartingUnder(result));
     needed.addAll(sessions.cablingReports().closedTo(tenant.committed(), difference));
     needed.addAll(sessions.witnesses().awaitedFor(tenant));
     for (SwitchId unready : replica.ledger().unready()) {
+      if (replica.ledger().goesOnWithout(unready)) {
+        continue;
+      }
       Edit edit = difference.edits().get(unready);
       IntPredicate mayBeClosed = port -> replica.ledger().isUnready(unready, port);
       // A packet that comes in by an open port is lost too, if it is to leave by a closed one.
@@ -390,7 +404,12 @@ final class Admission {
       boolean losesNothing =
           replica.ledger().isolatedSwitches().contains(unready)
               && result.sliceOn(unready).isEmpty();
-      if ((sentTo && !losesNothing) || (edit != null && !edit.put().isEmpty())) {
+      // An absent edge is surveyed, and so opens its links, before it gets the new stamp.
+      boolean getsRules =
+          edit != null
+              && !edit.put().isEmpty()
+              && !(sessions.isAbsent(unready) && needs.of(unready) == NeededSwitches.Need.MAY_LAG);
+      if ((sentTo && !losesNothing) || getsRules) {
         needed.add(unready);
       }
     }

@@ -9,6 +9,7 @@ import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.queue.CallMemoryPool;
 import dev.hitless.controller.core.queue.CallMemoryPools;
+import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
@@ -27,7 +28,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
@@ -38,6 +38,12 @@ final class CommitWaiters {
 
   /** A call that waits this long for a committed version to get further waits for a switch. */
   private static final long BLOCKED_MS = 3_000;
+
+  /** No call waits for a switch that has been silent for this long. */
+  private static final long GIVEN_UP_MS = 10_000;
+
+  /** A switch that was given up and has come back gets this long to catch up with a commit. */
+  private static final long CATCHING_UP_MS = 500;
 
   private static final long OUT_OF_TOUCH_POLL_MS = 50;
 
@@ -83,6 +89,7 @@ final class CommitWaiters {
   }
 
   private final LedgerReplica replica;
+  private final AgentSessions sessions;
   private final PeerMessenger peerMessenger;
   private final Outbox out;
   private final WakeUpTimer timer;
@@ -95,6 +102,7 @@ final class CommitWaiters {
 
   CommitWaiters(
       LedgerReplica replica,
+      AgentSessions sessions,
       PeerMessenger peerMessenger,
       Outbox out,
       WakeUpTimer timer,
@@ -105,6 +113,7 @@ final class CommitWaiters {
     this.budgets = budgets;
     this.onNews = onNews;
     this.replica = replica;
+    this.sessions = sessions;
     this.peerMessenger = peerMessenger;
     this.out = out;
     this.timer = timer;
@@ -339,7 +348,7 @@ final class CommitWaiters {
     boolean settling =
         inDoubt && waiter.kind != Call.Kind.CANCEL && !timer.reached(takenOverMs + SETTLING_MS);
     boolean enough = stage.getNumber() >= waiter.wanted.getNumber() && !settling;
-    boolean due = enough || timer.reached(waiter.deadlineMs) || waitsOnlyForEvicted(version);
+    boolean due = enough || timer.reached(waiter.deadlineMs) || waitsInVain(waiter, version);
     return due && (stage == Stage.COLLECTED || isCurrent(waiter))
         ? Optional.of(standing(tenant, version, stage, inForce))
         : Optional.empty();
@@ -374,18 +383,33 @@ final class CommitWaiters {
     return answer.build();
   }
 
-  private boolean waitsOnlyForEvicted(Version version) {
-    Set<SwitchId> evicted = replica.ledger().evicted();
-    if (evicted.isEmpty()) {
+  /** Whether the version lacks only switches that nobody should wait for. */
+  private boolean waitsInVain(Waiter waiter, Version version) {
+    if (!sliceWriter.edgesBefore(version).allMatch(id -> isGivenUp(id, waiter))) {
       return false;
     }
-    List<SwitchId> behind = sliceWriter.pendingFor(version);
-    return !behind.isEmpty() && evicted.containsAll(behind);
+    List<SwitchId> pending = sliceWriter.pendingFor(version);
+    return !pending.isEmpty()
+        && pending.stream().allMatch(id -> isGivenUp(id, waiter))
+        && (sliceWriter.isSureOfPaths() || replica.ledger().evicted().containsAll(pending));
+  }
+
+  private boolean isGivenUp(SwitchId id, Waiter waiter) {
+    Ledger ledger = replica.ledger();
+    if (ledger.evicted().contains(id) || ledger.isolatedSwitches().contains(id)) {
+      return !sessions.reaches(id) || timer.reached(waiter.decidedMs + CATCHING_UP_MS);
+    }
+    return !sessions.reaches(id)
+        && timer.reached(
+            out.nowMs() + sessions.switchDowntimes().msUntilSilentFor(id, GIVEN_UP_MS));
   }
 
   private Answer standing(Tenant tenant, Version version, Stage stage, Version inForce) {
     List<SwitchId> pending = stage == Stage.COMMITTED ? sliceWriter.pendingFor(version) : List.of();
-    return standing(replica.ledger(), tenant, version, stage, inForce, pending);
+    Standing.Builder standing =
+        standing(replica.ledger(), tenant, version, stage, inForce, pending);
+    standing.setInForceElsewhere(!pending.isEmpty() && sliceWriter.isSureOfPaths());
+    return Answer.newBuilder().setCommitted(standing).build();
   }
 
   /** For a call that awaits that outcome, if the ledger shows that it can get no further. */
@@ -394,12 +418,13 @@ final class CommitWaiters {
     if (!outcome.hasVersion() || tenant.collected().min(tenant.announced()).isBefore(version)) {
       return Optional.empty();
     }
-    Answer answer =
+    Standing.Builder standing =
         standing(ledger, tenant, version, Stage.COLLECTED, tenant.announced(), List.of());
-    return Optional.of(answer.toBuilder().setAuditedCallId(outcome.getCallId()).build());
+    return Optional.of(
+        Answer.newBuilder().setCommitted(standing).setAuditedCallId(outcome.getCallId()).build());
   }
 
-  private static Answer standing(
+  private static Standing.Builder standing(
       Ledger ledger,
       Tenant tenant,
       Version version,
@@ -418,6 +443,6 @@ final class CommitWaiters {
     pending.forEach(edge -> standing.addPendingSwitches(edge.value()));
     standing.setEdgeCount(
         Math.max(tenant.committed().edgeCount(), standing.getPendingSwitchesCount()));
-    return Answer.newBuilder().setCommitted(standing).build();
+    return standing;
   }
 }

@@ -3,7 +3,6 @@ package dev.hitless.controller.core.rollout;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.switches.AgentSessions;
-import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Echo;
@@ -17,7 +16,8 @@ import java.util.Set;
 /**
  * Asks switches whether they still answer, for one tenant. A silence takes seconds to notice, and a
  * wave that continues a series can't make its leftovers harmless (rule 2). So such a wave begins
- * only on switches that have just answered an echo.
+ * only on switches that have just answered an echo. So does any wave on a lagging edge that it
+ * needs.
  */
 final class LivenessCheck {
   /** Until then a commit that waits for the answer doesn't count as blocked. */
@@ -67,16 +67,16 @@ final class LivenessCheck {
   /** Has a change that could otherwise begin wait for the switches that are yet to answer. */
   Admission.Judgement review(
       Admission.Judgement judgement, PendingCommit pendingCommit, Tenant tenant) {
-    if (tenant.harmless().isEmpty()
+    if ((tenant.harmless().isEmpty() && tenant.lagging().isEmpty())
         || !(judgement instanceof Admission.Go(ResolvedChange.Edits edits))) {
       return judgement;
     }
-    Ledger ledger = replica.ledger();
     Set<SwitchId> awaited =
-        ledger
-            .isolatedSwitches()
-            .awaitedFor(
-                tenant, edits.result(), edits.difference().edits().keySet(), ledger.fabric());
+        Admission.neededFor(tenant, edits, replica.ledger())
+            .awaited(id -> tenant.lagging().contains(id) || sessions.isAbsent(id) || isOverdue(id));
+    if (tenant.harmless().isEmpty()) {
+      awaited.retainAll(tenant.lagging());
+    }
     if (pendingCommit.echoRound.number < MAX_ROUNDS
         && unheardOf(awaited, pendingCommit).isEmpty()
         && awaited.stream().anyMatch(this::isStale)) {

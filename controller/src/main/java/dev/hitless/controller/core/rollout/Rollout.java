@@ -146,7 +146,15 @@ final class Rollout {
     inForceAnnouncer = new InForceAnnouncer(sliceWriter, tenant);
     waiters =
         new CommitWaiters(
-            replica, peerMessenger, out, timer, sliceWriter, inForceAnnouncer, budgets, onNews);
+            replica,
+            sessions,
+            peerMessenger,
+            out,
+            timer,
+            sliceWriter,
+            inForceAnnouncer,
+            budgets,
+            onNews);
     cancellations = new Cancellations(replica, pendingCommits, endings, waiters);
     progress = new WaveProgress(replica, sessions, out, timer, sliceWriter, pendingCommits, tenant);
     alarms = new RolloutAlarms(replica, sessions, out, timer, sliceWriter);
@@ -166,7 +174,7 @@ final class Rollout {
         waiters,
         this::follow,
         progress::unprepared,
-        () -> progress.needed().size());
+        progress::switchCount);
   }
 
   /** The requests that have no outcome yet. */
@@ -277,8 +285,8 @@ final class Rollout {
         || replica.ledger().missesSkip(tenant, wave.begin())
         || (wouldEndDueRollback(wave) && !(beganAfterWindow && progress.isOwn(wave)))) {
       return Optional.of(new WaveStep.Abort(WaveStep.Cause.CALLED_OFF));
-    } else if (progress.isPrepared(wave)) {
-      return Optional.of(new WaveStep.Commit());
+    } else if (progress.commitOf(wave).orElse(null) instanceof Commit commit) {
+      return Optional.of(new WaveStep.Commit(commit));
     } else if (progress.isInTheWay(wave, times.phaseBeganMs())) {
       return Optional.of(new WaveStep.Abort(WaveStep.Cause.IN_THE_WAY));
     }
@@ -337,7 +345,7 @@ final class Rollout {
         progress.onBeginning();
         beganAfterWindow = confirmTimer.isOver(tenant);
       }
-      case WaveStep.Commit _ -> record.setCommit(Commit.getDefaultInstance());
+      case WaveStep.Commit(var commit) -> record.setCommit(commit);
       case WaveStep.Abort _ -> record.setAbort(Abort.getDefaultInstance());
       case null -> {}
     }

@@ -13,6 +13,7 @@ import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Policy;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
@@ -231,7 +232,15 @@ final class SliceWriter {
     var held = new ArrayList<Slice>();
     if (!sliceProgress.needsWhole()) {
       // Every live version was prepared before it was committed, so a healthy switch has them all.
-      tenant.live().forEach(policy -> held.add(policy.sliceOn(sliceProgress.id).asFlows()));
+      Version newest =
+          mayHaveMissedCommits(sliceProgress.id)
+              ? sliceProgress.proven().stamp()
+              : tenant.version();
+      for (Policy policy : tenant.live()) {
+        if (!newest.isBefore(policy.version())) {
+          held.add(policy.sliceOn(sliceProgress.id).asFlows());
+        }
+      }
     }
     LiveSlice next = sliceProgress.needsClearing() ? LiveSlice.ABSENT : sliceProgress.desired();
     Write.Builder write =
@@ -242,6 +251,11 @@ final class SliceWriter {
             .setBackground(sliceProgress.isSuspect() && !tenant.isUnfinished());
     replica.ledger().portsBeside(tenant, sliceProgress.id).ifPresent(write::setKnownPorts);
     return write.build();
+  }
+
+  private boolean mayHaveMissedCommits(SwitchId id) {
+    return tenant.lagging().contains(id)
+        || (replica.ledger().isolatedSwitches().contains(id) && tenant.leftovers().contains(id));
   }
 
   /**
@@ -476,15 +490,24 @@ final class SliceWriter {
   List<SwitchId> pendingFor(Version version) {
     return !inForce().isBefore(version)
         ? List.of()
-        : Stream.concat(
-                targets.values().stream()
-                    .filter(
-                        sliceProgress ->
-                            sliceProgress.isEdge() && inForceAt(sliceProgress).isBefore(version))
-                    .map(sliceProgress -> sliceProgress.id),
-                inDoubt().stream())
-            .distinct()
-            .sorted()
-            .toList();
+        : Stream.concat(edgesBefore(version), inDoubt().stream()).distinct().sorted().toList();
+  }
+
+  /** The edges at which that version may not be in force. */
+  Stream<SwitchId> edgesBefore(Version version) {
+    return targets.values().stream()
+        .filter(each -> each.isEdge() && inForceAt(each).isBefore(version))
+        .map(each -> each.id);
+  }
+
+  /** Whether no switch that is in doubt can get a packet which entered at another. */
+  boolean isSureOfPaths() {
+    Ledger ledger = replica.ledger();
+    return inDoubt().stream()
+        .allMatch(
+            id ->
+                !tenant.unclosed().contains(id)
+                    && tenant.live().stream()
+                        .allMatch(each -> ledger.isolatedSwitches().isShutOut(id, each, fabric)));
   }
 }

@@ -86,6 +86,7 @@ final class StandingWaits {
           case Wait.Room room -> room.revision() == revisionOf(pendingCommit, room.on());
           case Wait.Switches wait ->
               wait.switches().stream().noneMatch(sessions::isUp)
+                  && wait.switches().stream().noneMatch(replica.ledger()::goesOnWithout)
                   && changesAll(edits, wait.switches());
           default -> false;
         };

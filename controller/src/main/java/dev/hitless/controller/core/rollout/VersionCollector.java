@@ -14,6 +14,7 @@ import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.PinRange;
 import dev.hitless.wire.ledger.Progress;
 import java.util.ArrayList;
@@ -186,7 +187,7 @@ final class VersionCollector {
       Tenant tenant, Optional<WaveStep> step, boolean refusing, boolean preparing) {
     boolean riding = step.isPresent() || refusing;
     var progress = Progress.newBuilder();
-    movePins(tenant, progress, step.orElse(null) instanceof WaveStep.Commit);
+    movePins(tenant, progress, step);
     if (riding || !preparing) {
       collect(progress);
     }
@@ -248,17 +249,30 @@ final class VersionCollector {
         : 0;
   }
 
-  /** A pin only frees later versions, so it is recorded with the commit that makes the next one. */
-  private void movePins(Tenant tenant, Progress.Builder progress, boolean committing) {
+  /**
+   * A pin only frees later versions, so it is recorded with the commit that makes the next one. But
+   * a silent edge that a wave changes is pinned as that begins, and none while it is open. So the
+   * ledger knows at an abort that an edge whose pin was never widened has not got the wave.
+   */
+  private void movePins(Tenant tenant, Progress.Builder progress, Optional<WaveStep> step) {
     var doubtful = new TreeSet<SwitchId>();
-    if (committing) {
+    boolean committing = step.orElse(null) instanceof WaveStep.Commit;
+    if (step.orElse(null) instanceof WaveStep.Begin(var wave)
+        && replica.ledger().has(Feature.LAGGING_EDGES)) {
+      wave.getStepsList().stream()
+          .flatMap(each -> each.getDifference().getEditsList().stream())
+          .map(edit -> new SwitchId(edit.getSwitch()))
+          .filter(id -> !sessions.isUp(id) && tenant.committed().sliceOn(id).attachmentCount() > 0)
+          .forEach(doubtful::add);
+    } else if (committing) {
       doubtful.addAll(tenant.committed().edges());
       sliceWriter.targets().stream()
           .filter(SliceProgress::isEdge)
           .forEach(sliceProgress -> doubtful.add(sliceProgress.id));
     }
     for (SwitchId id : replica.ledger().evicted()) {
-      if (sliceWriter.find(id).filter(SliceProgress::isEdge).isPresent()
+      if ((committing || !tenant.mayGoWithout())
+          && sliceWriter.find(id).filter(SliceProgress::isEdge).isPresent()
           && sliceWriter.stampOf(id).isBefore(tenant.version())
           && !sessions.reaches(id)) {
         doubtful.add(id);

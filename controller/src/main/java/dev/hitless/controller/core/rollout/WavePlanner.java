@@ -246,10 +246,7 @@ final class WavePlanner {
     }
     Ledger ledger = replica.ledger();
     Policy confirmed = tenant.committed().renewedAs(ledger.versionAfter(tenant.version()));
-    return !ledger
-        .isolatedSwitches()
-        .awaitedFor(tenant, confirmed, List.of(), ledger.fabric())
-        .stream()
+    return !ledger.neededFor(tenant, confirmed, List.of()).awaited(sessions::isAbsent).stream()
         .allMatch(sessions::isUp);
   }
 

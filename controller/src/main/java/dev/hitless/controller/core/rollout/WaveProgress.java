@@ -3,15 +3,18 @@ package dev.hitless.controller.core.rollout;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.switches.AgentSessions;
+import dev.hitless.ledger.state.NeededSwitches;
+import dev.hitless.ledger.state.NeededSwitches.Need;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
+import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.ledger.Commit;
 import dev.hitless.wire.ledger.Step;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.SortedSet;
+import org.jspecify.annotations.Nullable;
 
 /** How far a tenant's open wave has got, and whether it may go on waiting. */
 final class WaveProgress {
@@ -26,6 +29,16 @@ final class WaveProgress {
   /** A confirmation with less time left than this would undo a rollback in vain. */
   private static final long MIN_CONFIRMATION_MS = 250;
 
+  /**
+   * A switch that answers gets this long to confirm, before a wave goes on without it if it may.
+   */
+  private static final long PATIENCE_MS = 100;
+
+  /**
+   * If more than one in so many are slow, all are busy, and going on would only add to the work.
+   */
+  private static final int SWITCHES_PER_STRAGGLER = 16;
+
   private final LedgerReplica replica;
   private final AgentSessions sessions;
   private final Outbox out;
@@ -33,7 +46,9 @@ final class WaveProgress {
   private final SliceWriter sliceWriter;
   private final PendingCommits pendingCommits;
   private Tenant tenant;
-  private SortedSet<SwitchId> needed = Collections.emptySortedSet();
+  private @Nullable NeededSwitches needed;
+  private Fabric fabric = Fabric.EMPTY;
+  private long openedMs;
   private long ownAttempt = -1;
   private OptionalLong silentSinceMs = OptionalLong.empty();
 
@@ -52,16 +67,24 @@ final class WaveProgress {
     this.sliceWriter = sliceWriter;
     this.pendingCommits = pendingCommits;
     this.tenant = tenant;
-    follow(tenant);
+    openedMs = out.nowMs();
   }
 
   void follow(Tenant latest) {
+    if (!latest.open().map(Wave::attempt).equals(tenant.open().map(Wave::attempt))) {
+      openedMs = out.nowMs();
+    }
     tenant = latest;
-    needed =
-        tenant
-            .open()
-            .map(wave -> tenant.neededFor(wave.result(), wave.touched(), replica.ledger().fabric()))
-            .orElse(Collections.emptySortedSet());
+    needed = null;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An edit makes a new fabric.
+  private NeededSwitches needs(Wave wave) {
+    if (needed == null || fabric != replica.ledger().fabric()) {
+      fabric = replica.ledger().fabric();
+      needed = replica.ledger().neededFor(tenant, wave.result(), wave.touched());
+    }
+    return needed;
   }
 
   void onBeginning() {
@@ -77,15 +100,30 @@ final class WaveProgress {
     return wave.attempt() == ownAttempt;
   }
 
-  /** The switches that must confirm it. */
-  SortedSet<SwitchId> needed() {
-    return needed;
+  /** How many switches the open wave concerns. */
+  int switchCount() {
+    return tenant.open().map(wave -> needs(wave).concerned().size()).orElse(0);
   }
 
-  /** Whether every switch that is needed has confirmed this very attempt, and could serve it. */
-  boolean isPrepared(Wave wave) {
-    return needed.stream().allMatch(id -> isPrepared(id, wave))
-        && sessions.announcedRestarts().inTheWayOf(wave.result()).isEmpty();
+  /**
+   * The record that commits the wave, once every switch that it needs has confirmed this very
+   * attempt, and could serve it.
+   */
+  Optional<Commit> commitOf(Wave wave) {
+    var commit = Commit.newBuilder();
+    List<SwitchId> unconfirmed = unconfirmed(wave);
+    for (SwitchId id : unconfirmed) {
+      switch (excuseOf(id, wave, unconfirmed.size()).orElse(null)) {
+        case MAY_LAG -> commit.addLagging(id.value());
+        case SHUT_OUT -> commit.addShutOut(id.value());
+        case null, default -> {
+          return Optional.empty();
+        }
+      }
+    }
+    return sessions.restartingUnder(wave.result()).isEmpty()
+        ? Optional.of(tenant.mayGoWithout() ? commit.build() : Commit.getDefaultInstance())
+        : Optional.empty();
   }
 
   boolean isOutOfTime(Wave wave) {
@@ -195,18 +233,52 @@ final class WaveProgress {
         .or(() -> replica.clocks().toStopwatchMs(step.getDeadlineMs()));
   }
 
+  /** The switches that it still waits for. */
   List<SwitchId> unprepared(Wave wave) {
-    return needed.stream().filter(id -> !isPrepared(id, wave)).toList();
+    List<SwitchId> unconfirmed = unconfirmed(wave);
+    return unconfirmed.stream()
+        .filter(id -> excuseOf(id, wave, unconfirmed.size()).isEmpty())
+        .toList();
   }
 
-  /** Or it is a leftover that no packet can get to. Its links stay closed while it is one. */
-  private boolean isPrepared(SwitchId id, Wave wave) {
-    return sliceWriter.hasPrepared(id, wave)
-        || (replica
-                .ledger()
-                .isolatedSwitches()
-                .isShutOut(id, wave.result(), replica.ledger().fabric())
-            && !wave.touched().contains(id));
+  private List<SwitchId> unconfirmed(Wave wave) {
+    return needs(wave).concerned().stream()
+        .filter(id -> !sliceWriter.hasPrepared(id, wave))
+        .toList();
+  }
+
+  /** Why the wave may go on without that switch, which is one of so many that are unconfirmed. */
+  private Optional<Need> excuseOf(SwitchId id, Wave wave, int unconfirmed) {
+    NeededSwitches needs = needs(wave);
+    if (needs.isPassable(id)) {
+      // Its links stay closed while it is a leftover, so one that has come back gets its chance.
+      boolean isLate = !sessions.isUp(id) || !wave.touched().contains(id) || isOutOfPatience();
+      if (isLate && needs.of(id) == Need.SHUT_OUT) {
+        return Optional.of(Need.SHUT_OUT);
+      }
+    }
+    return tenant.mayGoWithout() && isLate(id, wave, unconfirmed) && needs.of(id) == Need.MAY_LAG
+        ? Optional.of(Need.MAY_LAG)
+        : Optional.empty();
+  }
+
+  /** One that declines, or whose new link is closed, would not catch up by being left behind. */
+  private boolean isLate(SwitchId id, Wave wave, int unconfirmed) {
+    if (!sessions.isUp(id)) {
+      return sessions.isAbsent(id);
+    }
+    return (unconfirmed - 1) * SWITCHES_PER_STRAGGLER <= switchCount()
+        && (tenant.lagging().contains(id) || isOutOfPatience())
+        && !sliceWriter.isDeclining(id)
+        && !sessions.stateOf(id).isDoubted()
+        && !sessions.cablingReports().awaitsProof(id)
+        && !sessions
+            .cablingReports()
+            .beginsToUse(id, tenant.committed().sliceOn(id), wave.result().sliceOn(id));
+  }
+
+  private boolean isOutOfPatience() {
+    return timer.reached(openedMs + PATIENCE_MS);
   }
 
   /**
@@ -214,7 +286,8 @@ final class WaveProgress {
    */
   List<SwitchId> newlyBlocking() {
     return tenant.leftovers().stream()
-        .filter(id -> tenant.committed().sliceOn(id).isEmpty() && !tenant.blocking().contains(id))
+        .filter(id -> tenant.committed().sliceOn(id).isEmpty() || tenant.lagging().contains(id))
+        .filter(id -> !tenant.blocking().contains(id))
         .filter(id -> sliceWriter.isStuck(id) && isAwaitedUnchanged(id))
         .toList();
   }
@@ -222,7 +295,7 @@ final class WaveProgress {
   private boolean isAwaitedUnchanged(SwitchId id) {
     return tenant
         .open()
-        .map(wave -> needed.contains(id) && !wave.touched().contains(id))
+        .map(wave -> !wave.touched().contains(id) && unprepared(wave).contains(id))
         .orElseGet(
             () ->
                 pendingCommits.requests().stream()

@@ -4,7 +4,7 @@ package dev.hitless.controller.core.rollout;
 sealed interface WaveStep {
   record Begin(dev.hitless.wire.ledger.Begin wave) implements WaveStep {}
 
-  record Commit() implements WaveStep {}
+  record Commit(dev.hitless.wire.ledger.Commit record) implements WaveStep {}
 
   record Abort(Cause cause) implements WaveStep {}
 

@@ -13,6 +13,7 @@ import dev.hitless.controller.core.event.StreamId;
 import dev.hitless.controller.core.links.LinkStates;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Epoch;
+import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Cabling;
@@ -126,6 +127,18 @@ public final class AgentSessions {
   /** Whether it is reachable, or will be in a moment since only its agent is being replaced. */
   public boolean isUp(SwitchId switchId) {
     return !stateOf(switchId).has(BLOCKS_COMMITS);
+  }
+
+  /** Whether nothing is wrong with it but silence. */
+  public boolean isAbsent(SwitchId switchId) {
+    return !isUp(switchId) && !stateOf(switchId).isDoubted();
+  }
+
+  /** The switches that would drop that policy's packets if it got a new stamp now. */
+  public List<SwitchId> restartingUnder(Policy policy) {
+    return announcedRestarts().inTheWayOf(policy).stream()
+        .filter(id -> !replica.ledger().goesOnWithout(id))
+        .toList();
   }
 
   /** The agent on that stream has claimed the very hardware that the ledger binds to the id. */

@@ -125,11 +125,18 @@ public final class CablingReports {
             .toList();
   }
 
-  /** Whether that slice sends over an unproven link which the one before it doesn't use. */
+  /**
+   * Whether that slice sends over an unproven link which the one before it doesn't use. Nobody
+   * waits for the links of an isolated switch.
+   */
   public boolean beginsToUse(SwitchId id, Slice before, Slice after) {
     return unproven.containsKey(id)
+        && !replica.ledger().goesOnWithout(id)
         && unprovenAt(id).stream()
-            .anyMatch(port -> after.sendsTo(port::equals) && !before.sendsTo(port::equals));
+            .filter(port -> after.sendsTo(port::equals) && !before.sendsTo(port::equals))
+            .map(replica.ledger().fabric().require(id).links()::get)
+            .anyMatch(
+                link -> link == null || !replica.ledger().goesOnWithout(link.peer().switchId()));
   }
 
   /** Returns whether that is news. */

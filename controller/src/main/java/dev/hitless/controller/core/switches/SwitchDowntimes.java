@@ -44,7 +44,12 @@ public final class SwitchDowntimes {
 
   /** How much longer the switch must be silent for an alarm; 0 if it has been. */
   public long msUntilAlarming(SwitchId id) {
+    return msUntilSilentFor(id, ALARMING_MS);
+  }
+
+  /** How much longer the switch must be silent to have been so for that long; 0 if it has. */
+  public long msUntilSilentFor(SwitchId id, long lengthMs) {
     long silentMs = Math.max(0, listenedMs - silentSinceMs.getOrDefault(id, 0L));
-    return Math.max(0, ALARMING_MS - silentMs);
+    return Math.max(0, lengthMs - silentMs);
   }
 }

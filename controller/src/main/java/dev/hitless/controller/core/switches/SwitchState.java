@@ -96,6 +96,11 @@ public final class SwitchState {
     return false;
   }
 
+  /** Whether it may be another switch than the ledger thinks, or hold what that doesn't know. */
+  public boolean isDoubted() {
+    return is(Condition.QUARANTINED) || is(Condition.MISPLACED) || is(Condition.UNPLACED);
+  }
+
   public boolean is(Condition condition) {
     return switch (condition) {
       case QUARANTINED -> sessions.quarantines().find(id).isPresent();

@@ -161,6 +161,7 @@ final class CommitHandler {
         .getCommittedBuilder()
         .setStage(Stage.COMMITTED)
         .clearInForceVersion()
+        .clearInForceElsewhere()
         .setEdgeCount(edges.size())
         .clearPendingSwitches()
         .addAllPendingSwitches(edges);
@@ -196,6 +197,9 @@ final class CommitHandler {
     CommitStatus.Builder status = status(call, standing.getVersionTag());
     if (answer.hasTimeSpent()) {
       status.setTimeSpent(answer.getTimeSpent());
+    }
+    if (standing.getInForceElsewhere()) {
+      status.setInForceElsewhere(true);
     }
     if (standing.getInForceVersion() > standing.getVersion()) {
       status.setReplacedBy(standing.getInForceVersion());

@@ -100,6 +100,13 @@ public final class AnswerCheck {
           version > collectedWhenAsked,
           () -> "a read of %s took back that %d was collected".formatted(history, version));
     }
+    if (standing.getInForceElsewhere()) {
+      engine.reach(RarePath.ANSWERED_IN_FORCE_ELSEWHERE);
+      tenant.requireInForceExceptAt(standing.getPendingSwitchesList(), version);
+      if (version > history.saidInForce()) {
+        referee.requireRemovedEdgesCutOff(tenant, version);
+      }
+    }
     if (standing.getPendingSwitchesCount() > 0) {
       Check.IN_FORCE_IS_TRUE.require(
           standing.getStage() == Stage.COMMITTED,

@@ -255,7 +255,11 @@ final class LedgerWatch {
     if (record.hasCommit()) {
       reachIf(tenant.live().size() == LiveSlice.MAX_ROWS, RarePath.LIVE_VERSIONS_AT_BOUND);
       reachIf(decided > record.getRefusalsCount() + 1, RarePath.WAVE_SHARED);
-      reachIf(!tenant.harmless().containsAll(tenant.leftovers()), RarePath.MOVED_OFF_SILENT_SWITCH);
+      reachIf(
+          tenant.leftovers().stream()
+              .anyMatch(id -> !tenant.harmless().contains(id) && !tenant.lagging().contains(id)),
+          RarePath.MOVED_OFF_SILENT_SWITCH);
+      reachIf(record.getCommit().getLaggingCount() > 0, RarePath.COMMITTED_PAST_A_LAGGING_EDGE);
       reachIf(!tenant.harmless().isEmpty(), RarePath.COMMITTED_PAST_A_LEFTOVER);
       reachIf(
           tenant.leftovers().stream().anyMatch(ledger.isolatedSwitches()::contains),

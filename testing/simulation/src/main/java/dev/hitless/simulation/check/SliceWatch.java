@@ -7,6 +7,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.RarePath;
+import dev.hitless.simulation.reference.Intent;
 import dev.hitless.simulation.reference.Item;
 import dev.hitless.simulation.reference.Paths;
 import dev.hitless.simulation.scenario.Scenario;
@@ -301,13 +302,24 @@ final class SliceWatch {
     Set<Entry> intended = tenant.carriedBy(version).flowsOn(on);
     Optional<Set<Entry>> seen = holding.seenBy(source);
     Check.ONE_VERSION_PER_PACKET.require(
-        seen.isEmpty() || seen.get().equals(intended),
+        seen.isEmpty() || seen.get().equals(intended) || lagsUnnoticed(version, seen.get()),
         () ->
             "%s shows a packet of version %d%n  %s%nin place of%n  %s"
                 .formatted(this, version, seen.orElseThrow(), intended));
     Check.NO_COMMITTED_FLOW_REMOVED.require(
         seen.isPresent() || intended.isEmpty() || !needed || mayLack(version),
         () -> "%s has nothing for version %d, which packets still carry".formatted(this, version));
+  }
+
+  /**
+   * Rule 1: an edge may lack a version that it doesn't stamp yet, if every packet of that version
+   * which gets here from another switch meets the very same entries.
+   */
+  private boolean lagsUnnoticed(int version, Set<Entry> seen) {
+    Intent intent = tenant.carriedBy(version);
+    return seen.stream().anyMatch(Attachment.class::isInstance)
+        && holding.stamp() < version
+        && new Paths(scenario.cabling(), intent, Intent.of(on, seen)).areSameOnArrivalAt(on);
   }
 
   /** Closed links keep away no version that a switch on this side of them has stamped. */

@@ -64,6 +64,15 @@ final class TenantWatch {
     }
   }
 
+  void requireInForceExceptAt(List<String> pending, int version) {
+    slices.forEach(
+        (id, slice) -> {
+          if (!pending.contains(id.value())) {
+            slice.requireInForce(version);
+          }
+        });
+  }
+
   /** A restore may drop the packets of the versions from before it. */
   void giveUpOldVersions() {
     slices.keySet().forEach(this::giveUpOldVersionsOn);

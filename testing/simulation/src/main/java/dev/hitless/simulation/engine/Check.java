@@ -36,6 +36,8 @@ public enum Check {
   REACHABLE_IS_TRUE,
   /** A commit that failed on silent switches stops no later one that leaves them alone. */
   FAILED_COMMIT_BLOCKS_NO_OTHER,
+  /** A change that only a silent edge's own packets can meet is made, and answered promptly. */
+  COMMITS_PASS_A_LAGGING_EDGE,
   /** A cut that leaves another path delays a commit by 3 s at most, and none once it is known. */
   CUT_IS_WORKED_AROUND,
   /** No tenant number, and no version of a tenant, is given out again after a restore. */

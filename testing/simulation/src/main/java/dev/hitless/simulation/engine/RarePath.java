@@ -64,6 +64,9 @@ public enum RarePath {
   /** A cancellation lost to the commit. */
   CANCELLATION_TOO_LATE,
   ANSWERED_WITH_PENDING_EDGES,
+  ANSWERED_IN_FORCE_ELSEWHERE,
+  /** An edge had not confirmed a wave, whose change only its own packets could meet. */
+  COMMITTED_PAST_A_LAGGING_EDGE,
   /** A version was said to be in force before an edge that it doesn't concern had flipped. */
   IN_FORCE_AT_A_BYSTANDER,
   ANSWERED_COLLECTED,

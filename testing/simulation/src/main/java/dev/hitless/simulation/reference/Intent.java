@@ -39,6 +39,11 @@ public final class Intent {
     }
   }
 
+  /** Those entries, and nothing on any other switch. */
+  public static Intent of(SwitchId on, Collection<Entry> entries) {
+    return new Intent(entries.stream().map(entry -> new Item(on, entry)).toList());
+  }
+
   public Intent after(Amendment amendment) {
     var byIdentity = new LinkedHashMap<Item, Item>();
     if (!amendment.replace()) {

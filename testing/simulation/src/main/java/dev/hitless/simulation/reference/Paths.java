@@ -34,6 +34,66 @@ public record Paths(Fabric cabling, Intent one, Intent other) {
                 entrances.stream().allMatch(at -> isSame(edge, packet.arrivingAt(at.port(), 0))));
   }
 
+  /**
+   * Whether every packet that the first version has any switch send to that one meets the very same
+   * flows there under both. The other version has only that switch's flows.
+   */
+  public boolean areSameOnArrivalAt(SwitchId target) {
+    Intent flows = Intent.of(target, one.flowsOn(target));
+    for (Hop arrival : arrivals()) {
+      if (!arrival.on().equals(target)) {
+        continue;
+      } else if (!flows
+          .winners(target, arrival.packet())
+          .equals(other.winners(target, arrival.packet()))) {
+        return false;
+      } else if (flows.ruleFor(target, arrival.packet()).orElse(null)
+              instanceof Rule(_, _, Action.Output to)
+          && !flows
+              .attachmentAt(target, to.port(), to.vlan())
+              .equals(other.attachmentAt(target, to.port(), to.vlan()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Every hop but the first, of every packet that enters anywhere under the first version. */
+  private Set<Hop> arrivals() {
+    var arrivals = new HashSet<Hop>();
+    for (Packet packet : kindsOfPacket()) {
+      for (Item entrance : one.attachments()) {
+        var hop =
+            new Hop(entrance.on(), packet.arrivingAt(((Attachment) entrance.entry()).port(), 0));
+        Optional<Hop> next = after(hop);
+        while (next.isPresent() && arrivals.add(next.get())) {
+          next = after(next.get());
+        }
+      }
+    }
+    return arrivals;
+  }
+
+  /** Empty if the first version drops or delivers the packet there. */
+  private Optional<Hop> after(Hop hop) {
+    Packet packet = hop.packet();
+    return switch (one.ruleFor(hop.on(), packet).map(Rule::action).orElse(Action.DROP)) {
+      case Action.Towards(SwitchId target, _, int mark) ->
+          Optional.of(new Hop(target, packet.arrivingAt(Packet.NO_PORT, marked(packet, mark))));
+      case Action.Output to when !to.delivers() -> {
+        var peer = Objects.requireNonNull(cabling.require(hop.on()).links().get(to.port())).peer();
+        yield Optional.of(
+            new Hop(
+                peer.switchId(), packet.arrivingAt(peer.number(), marked(packet, to.setDscp()))));
+      }
+      default -> Optional.empty();
+    };
+  }
+
+  private static int marked(Packet packet, int setDscp) {
+    return setDscp == Action.Output.KEEP_DSCP ? packet.dscp() : setDscp;
+  }
+
   private static List<Attachment> attachments(Intent intent, SwitchId on) {
     return intent.on(on).stream()
         .filter(Attachment.class::isInstance)
@@ -77,25 +137,11 @@ public record Paths(Fabric cabling, Intent one, Intent other) {
       Optional<Rule> rule = one.ruleFor(hop.on(), hop.packet());
       if (!one.winners(hop.on(), hop.packet()).equals(other.winners(hop.on(), hop.packet()))) {
         return false;
-      } else if (rule.map(Rule::action).orElse(Action.DROP)
-          instanceof Action.Towards(SwitchId target, _, int mark)) {
-        hop =
-            new Hop(
-                target,
-                hop.packet()
-                    .arrivingAt(
-                        Packet.NO_PORT,
-                        mark == Action.Output.KEEP_DSCP ? hop.packet().dscp() : mark));
-      } else if (!(rule.map(Rule::action).orElse(Action.DROP) instanceof Action.Output to)) {
-        return true;
-      } else if (to.delivers()) {
+      } else if (rule.orElse(null) instanceof Rule(_, _, Action.Output to) && to.delivers()) {
         return one.attachmentAt(hop.on(), to.port(), to.vlan())
             .equals(other.attachmentAt(hop.on(), to.port(), to.vlan()));
-      } else {
-        var peer = Objects.requireNonNull(cabling.require(hop.on()).links().get(to.port())).peer();
-        int dscp = to.setDscp() == Action.Output.KEEP_DSCP ? hop.packet().dscp() : to.setDscp();
-        hop = new Hop(peer.switchId(), hop.packet().arrivingAt(peer.number(), dscp));
       }
+      hop = after(hop).orElse(hop);
     }
     return true;
   }

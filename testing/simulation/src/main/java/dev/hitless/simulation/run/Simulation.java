@@ -128,6 +128,7 @@ public final class Simulation {
               .playWithGuards((int) (turn % 3));
       case UNPROVEN_STARTS ->
           new Simulation(scripted.apply(-seed), FormatLevel.SUPPORTED).playWithUnprovenStarts();
+      case LAGGING_EDGES -> withRoom(scripted.apply(-seed)).playWithALaggingEdge(turn % 3 == 0);
       case QUEUE -> new QueueTrial(counted.apply(seed)).play();
     }
   }
@@ -140,6 +141,17 @@ public final class Simulation {
         Stream.generate(() -> Scenario.draw(engine.dice()))
             .filter(each -> each.isCalm() && each.switchIds().size() >= 5)
             .filter(each -> each.coreSettings().fewEdges() == 0)
+            .findFirst()
+            .orElseThrow();
+    return new Simulation(engine, FormatLevel.SUPPORTED, scenario);
+  }
+
+  /** A calm fabric whose tables hold many versions of a small policy. */
+  private static Simulation withRoom(Engine engine) {
+    Scenario scenario =
+        Stream.generate(() -> Scenario.draw(engine.dice()))
+            .filter(each -> each.isCalm() && each.switchIds().size() <= 4)
+            .filter(each -> each.cabling().switches().stream().allMatch(on -> on.capacity() >= 200))
             .findFirst()
             .orElseThrow();
     return new Simulation(engine, FormatLevel.SUPPORTED, scenario);
@@ -231,6 +243,19 @@ public final class Simulation {
         new Finale(
             cluster, referee, operators, administrator, settling, referee.restores().backUp());
     new UnderlayTrial(cluster, referee, operators, administrator, settling).playRareSteps(finale);
+    cluster.controllers().forEach(ControllerNode::crash);
+  }
+
+  private void playWithALaggingEdge(boolean staysLong) {
+    engine.note("lagging edge trial", scenario::toString);
+    var settling = new Settling(cluster, referee, operators);
+    cluster.start();
+    administrator.putWholeFabric();
+    new Traffic(cluster, referee).start();
+    var finale =
+        new Finale(
+            cluster, referee, operators, administrator, settling, referee.restores().backUp());
+    new LaggingEdgeTrial(finale).play(staysLong);
     cluster.controllers().forEach(ControllerNode::crash);
   }
 

@@ -18,6 +18,7 @@ enum Trial {
   HANDOVERS(10, 2),
   GUARDS(10, 2),
   UNPROVEN_STARTS(10, 4),
+  LAGGING_EDGES(10, 6),
   QUEUE(5, 0);
 
   private final int every;

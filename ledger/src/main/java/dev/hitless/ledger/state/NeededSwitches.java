@@ -1,0 +1,148 @@
+package dev.hitless.ledger.state;
+
+import dev.hitless.policy.Arrivals;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.Slice;
+import dev.hitless.policy.SwitchId;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * Which switches a policy needs before it can be committed, and why (rules 1 and 2). It follows
+ * from the ledger alone. Admission, the commit, refusals, alarms and evictions all ask here.
+ */
+public final class NeededSwitches {
+  /** How a switch bears on the commit. */
+  public enum Need {
+    /** Other switches' packets can meet the change there, so it must confirm. */
+    CHANGED,
+    /** It may hold what an earlier wave left, and that could harm this one, so it must confirm. */
+    LEFTOVER,
+    /** It is isolated, and some neighbours must yet confirm that they have closed their links. */
+    BEING_ISOLATED,
+    /** It is isolated, and no packet can get to it. */
+    SHUT_OUT,
+    /**
+     * It is an edge, and only its own packets can meet what it lacks. It stamps those itself, so it
+     * may get its rules together with the flip.
+     */
+    MAY_LAG
+  }
+
+  private final Tenant tenant;
+  private final Policy result;
+  private final Set<SwitchId> touched;
+  private final Fabric fabric;
+  private final IsolatedSwitches isolated;
+  private final boolean goesWithout;
+  private final SortedSet<SwitchId> concerned;
+  private final Map<SwitchId, Boolean> mayLag = new HashMap<>();
+
+  /**
+   * @param result the open wave's policy, or that of the next
+   * @param goesWithout whether a commit may go on without a switch that it changes
+   */
+  NeededSwitches(
+      Tenant tenant,
+      Policy result,
+      Collection<SwitchId> touched,
+      Fabric fabric,
+      IsolatedSwitches isolated,
+      boolean goesWithout) {
+    this.tenant = tenant;
+    this.result = result;
+    this.touched = new HashSet<>(touched);
+    this.fabric = fabric;
+    this.isolated = isolated;
+    this.goesWithout = goesWithout;
+    concerned = new TreeSet<>(tenant.leftovers());
+    if (tenant.continuesSeries(result)) {
+      concerned.removeIf(id -> tenant.harmless().contains(id) && !tenant.lagging().contains(id));
+    }
+    concerned.addAll(touched);
+    concerned.removeIf(
+        id -> result.sliceOn(id).isEmpty() && !result.sendsTo(fabric.require(id), fabric));
+  }
+
+  /**
+   * The switches that the policy changes and the leftovers that could harm it, except any that it
+   * leaves altogether.
+   */
+  public SortedSet<SwitchId> concerned() {
+    return Collections.unmodifiableSortedSet(concerned);
+  }
+
+  /** For one of those. This may read all of the tenant's rules, so ask only if it is late. */
+  public Need of(SwitchId id) {
+    boolean isPassable = isPassable(id);
+    if (isPassable && isolated.isShutOut(id, result, fabric)) {
+      return Need.SHUT_OUT;
+    } else if (goesWithout && mayLag.computeIfAbsent(id, this::mayLag)) {
+      return Need.MAY_LAG;
+    } else if (isPassable) {
+      return Need.BEING_ISOLATED;
+    }
+    return touched.contains(id) ? Need.CHANGED : Need.LEFTOVER;
+  }
+
+  /** Whether it is isolated, and the commit may go on once its links are closed. */
+  public boolean isPassable(SwitchId id) {
+    return isolated.contains(id)
+        && (!touched.contains(id) || (goesWithout && isolated.isPassedOver(id)));
+  }
+
+  /**
+   * The switches that must be heard. In place of one that is being isolated, they are those that
+   * may still send to it.
+   *
+   * @param isLate the switches that are left out if they may lag
+   */
+  public SortedSet<SwitchId> awaited(Predicate<SwitchId> isLate) {
+    var awaited = new TreeSet<SwitchId>();
+    for (SwitchId id : concerned) {
+      if (!isPassable(id) && !isLate.test(id)) {
+        awaited.add(id);
+        continue;
+      }
+      switch (of(id)) {
+        case CHANGED, LEFTOVER -> awaited.add(id);
+        case BEING_ISOLATED -> awaited.addAll(isolated.openWaysTo(id, result, fabric));
+        case SHUT_OUT, MAY_LAG -> {}
+      }
+    }
+    return awaited;
+  }
+
+  /**
+   * Whatever a lagging edge holds treats the packets that the committed policy sends there as that
+   * policy does. This stays true if no new packets are sent there, and none meets the change.
+   */
+  private boolean mayLag(SwitchId id) {
+    if (!tenant.servesOthersRightly(id, result)) {
+      return false;
+    }
+    var arrivals = new Arrivals(result, fabric.require(id), fabric);
+    Slice before = tenant.committed().sliceOn(id);
+    if (touched.contains(id) && !(keepsItsPlaces(id) && arrivals.areTreatedAlikeBy(before))) {
+      return false;
+    }
+    Set<SwitchId> behind = tenant.open().isPresent() ? tenant.lagging() : tenant.leftovers();
+    return !behind.contains(id) || arrivals.areAmongThoseOf(tenant.committed());
+  }
+
+  /** A host at a new attachment would be let in as whichever tenant the switch last had there. */
+  private boolean keepsItsPlaces(SwitchId id) {
+    Slice before = tenant.committed().sliceOn(id);
+    return before.attachmentCount() > 0
+        && result.sliceOn(id).attachments().stream()
+            .allMatch(each -> before.hasAttachment(each.port(), each.vlan()));
+  }
+}
