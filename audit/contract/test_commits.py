@@ -13,6 +13,7 @@ class Commits(Case):
         wanted = {"tenant": self.tenant, "requestId": "r-17", "version": 1, "pendingSwitches": []}
         self.assertEqual((200, wanted), (answer.status, {k: answer.body[k] for k in wanted}))
         self.assertIn(answer.body["state"], ["IN_FORCE", "COLLECTED"])
+        self.assertNotIn("inForceElsewhere", answer.body)
 
     def test_the_answer_is_at_least_as_far_as_was_waited_for(self):
         states = ["COMMITTED", "IN_FORCE", "COLLECTED"]

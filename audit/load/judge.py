@@ -156,6 +156,7 @@ class Judge:
             self.maker[tenant, version], self.won[tenant, v["requestId"]] = request, (version, request["n"])
         self.counts["versions"] = len(self.maker)
         seen = {state: collections.defaultdict(list) for state in ("COMMITTED", "IN_FORCE", "COLLECTED")}
+        self.elsewhere = collections.defaultdict(list)  # (time, version, the edges that it excepts)
         self.snapshots = []  # (call, tenant, the latest version that it shows)
         for c in self.ok("commit", "lookup", "cancel", "tenant", "history", "diff", "list", "plan", "watch"):
             b, what = c["body"], c["what"]
@@ -168,6 +169,8 @@ class Judge:
                     self.snapshots.append((c, tenant, version))
             for state in ("IN_FORCE", "COLLECTED")[:{"IN_FORCE": 1, "COLLECTED": 2}.get(b.get("state"), 0)]:
                 seen[state][c["tenant"]].append((c["t1"], b["version"]))
+            if b.get("inForceElsewhere"):
+                self.elsewhere[c["tenant"]].append((c["t1"], b["version"], b["pendingSwitches"]))
             "inForceVersion" in b and seen["IN_FORCE"][c["tenant"]].append((c["t1"], b["inForceVersion"]))
         for c in self.calls["commit"]:
             for version in re.findall(r"(?:is at version|Version) (\d+)", c["body"].get("message", "")):
@@ -447,8 +450,9 @@ class Judge:
     def follow(self, tenant, entry, probes, forward):
         """One port's probes are stamped in the order in which they were sent, so their versions may only rise."""
         mine, low, lost, passed = model.mac(tenant, 0)[:6], 0, [], 0
+        elsewhere = Floor([(t, version) for t, version, pending in self.elsewhere[tenant] if entry[0] not in pending])
         for t, *arrivals in probes:
-            floor = self.in_force[tenant](t)
+            floor = max(self.in_force[tenant](t), elsewhere(t))
             if not arrivals or not arrivals[0][1][3].startswith(mine):
                 lost.append((t, max(low, floor), passed))
                 continue

@@ -63,6 +63,19 @@ class ProbesTest {
   }
 
   @Test
+  void anAnswerThatIsInForceElsewhereHoldsEveryEdgeThatItDoesNotName() {
+    inForceExceptAt("east").wentNorth(190).wentNorth(201).finds(OUT_OF_TIME);
+    inForceExceptAt(IN.switchId()).wentNorth(201).wentSouth(300).isClean();
+  }
+
+  private static Scene inForceExceptAt(String pending) {
+    return new Scene()
+        .submit("r", 100, MOVE_SOUTH, Expectation.EITHER)
+        .answer("r", 200, Outcome.COMMITTED, 2)
+        .record(new Event.InForceElsewhere("acme", Scene.nanos(200), 2, List.of(pending)));
+  }
+
+  @Test
   void newVersionBeforeItsSubmissionIsOutOfOrder() {
     moved.wentSouth(50).finds(OUT_OF_TIME);
   }

@@ -46,6 +46,10 @@ public sealed interface Event {
       String tenant, String requestId, long nanos, Outcome outcome, long version, String detail)
       implements OfTenant {}
 
+  /** An answer which said that the version was in force at every edge but the pending ones. */
+  record InForceElsewhere(String tenant, long nanos, long version, List<String> pending)
+      implements OfTenant {}
+
   /** What the cluster says of a request once the run has settled. */
   record LookedUp(String tenant, String requestId, long nanos, Outcome outcome, long version)
       implements OfTenant {}

@@ -82,6 +82,7 @@ final class EventReader implements Closeable {
       case ANSWERED ->
           new Event.Answered(
               name(), name(), wide(), choice(Event.Outcome.values()), wide(), name());
+      case IN_FORCE_ELSEWHERE -> new Event.InForceElsewhere(name(), wide(), wide(), switches());
       case LOOKED_UP ->
           new Event.LookedUp(name(), name(), wide(), choice(Event.Outcome.values()), wide());
       case VERSION_READ -> new Event.VersionRead(name(), wide(), wide(), wide());
@@ -106,6 +107,14 @@ final class EventReader implements Closeable {
       case TABLES_READ -> new Event.TablesRead(name());
       case END -> throw new AssertionError("the end is not an event");
     };
+  }
+
+  private List<String> switches() throws IOException {
+    var ids = new ArrayList<String>();
+    for (int left = number(); left > 0; left--) {
+      ids.add(name());
+    }
+    return shared(ids);
   }
 
   private List<Event.Hop> hops() throws IOException {

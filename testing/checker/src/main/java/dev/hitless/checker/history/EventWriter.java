@@ -71,6 +71,13 @@ final class EventWriter implements Closeable {
         choice(EventTag.ANSWERED).name(e.tenant()).name(e.requestId()).numbers(e.nanos());
         choice(e.outcome()).numbers(e.version()).name(e.detail());
       }
+      case Event.InForceElsewhere e -> {
+        choice(EventTag.IN_FORCE_ELSEWHERE).name(e.tenant());
+        numbers(e.nanos(), e.version(), e.pending().size());
+        for (String id : e.pending()) {
+          name(id);
+        }
+      }
       case Event.LookedUp e -> {
         choice(EventTag.LOOKED_UP).name(e.tenant()).name(e.requestId()).numbers(e.nanos());
         choice(e.outcome()).numbers(e.version());

@@ -32,7 +32,7 @@ final class CommitOrder {
       verdict.countCommit(request.committed(), request.refused() && !request.committed());
       request.first(Outcome::committed).ifPresent(word -> place(request, word));
     }
-    var lineage = new Lineage(loadedVersion, makers);
+    var lineage = new Lineage(loadedVersion, makers, dossier.all(Event.InForceElsewhere.class));
     for (int version = loadedVersion + 1; version <= lineage.lastVersion(); version++) {
       checkPlace(version, lineage);
     }

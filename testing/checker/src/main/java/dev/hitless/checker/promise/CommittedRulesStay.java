@@ -66,7 +66,7 @@ final class CommittedRulesStay {
     int oldest =
         entry instanceof Rule
             ? tenant.lineage().committedBefore(nanos)
-            : tenant.lineage().inForceBefore(nanos);
+            : tenant.lineage().inForceBefore(nanos, entry.switchId());
     int newest = Math.max(oldest, tenant.lineage().newestPossibleAt(latestNanos));
     if (IntStream.rangeClosed(oldest, newest)
             .allMatch(version -> tenant.policy().needsFlow(entry, version))

@@ -1,7 +1,11 @@
 package dev.hitless.checker.promise;
 
+import dev.hitless.checker.history.Event.InForceElsewhere;
 import dev.hitless.checker.history.Event.Outcome;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +22,15 @@ final class Lineage {
   private final long[] committedBy;
   private final long[] inForceBy;
 
+  private final List<InForceElsewhere> elsewhere;
+
+  /** As {@link #inForceBy}, for the edges that have been asked about. */
+  private final Map<String, long[]> inForceByEdge = new ConcurrentHashMap<>();
+
   /** The loaded version is 1 if the tenant was there before the clock started, and otherwise 0. */
-  Lineage(int loadedVersion, NavigableMap<Integer, Request> makers) {
+  Lineage(
+      int loadedVersion, NavigableMap<Integer, Request> makers, List<InForceElsewhere> elsewhere) {
+    this.elsewhere = elsewhere;
     this.makers = makers;
     this.loadedVersion = loadedVersion;
     int last = makers.isEmpty() ? loadedVersion : makers.lastKey();
@@ -77,6 +88,27 @@ final class Lineage {
 
   int inForceBefore(long nanos) {
     return lastBefore(inForceBy, nanos);
+  }
+
+  /** The same at one edge, which is also held to the answers that didn't name it as pending. */
+  int inForceBefore(long nanos, String edge) {
+    return elsewhere.isEmpty()
+        ? inForceBefore(nanos)
+        : lastBefore(inForceByEdge.computeIfAbsent(edge, this::inForceAt), nanos);
+  }
+
+  private long[] inForceAt(String edge) {
+    long[] times = inForceBy.clone();
+    for (InForceElsewhere answer : elsewhere) {
+      if (answer.version() < times.length && !answer.pending().contains(edge)) {
+        int version = (int) answer.version();
+        times[version] = Math.min(times[version], answer.nanos());
+      }
+    }
+    for (int version = times.length - 2; version >= 0; version--) {
+      times[version] = Math.min(times[version], times[version + 1]);
+    }
+    return times;
   }
 
   /** The versions that may have been the tenant's current one at that time. */

@@ -52,7 +52,7 @@ final class OneVersionPerPacket {
     var candidates = new ArrayList<Candidate>();
     boolean mayBeVacant = true;
     for (Tenant tenant : holders) {
-      int oldest = tenant.lineage().inForceBefore(probe.sentNanos());
+      int oldest = tenant.lineage().inForceBefore(probe.sentNanos(), probe.entry().switchId());
       int newest = tenant.lineage().newestPossibleAt(probe.endedNanos());
       boolean mayLackIt = false;
       List<Boolean> isReply =

@@ -38,6 +38,7 @@ class DiskHistoryTest {
               Event.Expectation.REFUSE,
               -1),
           new Event.Answered("acme", "a", 3, Event.Outcome.REFUSED, 4, "TABLE_FULL"),
+          new Event.InForceElsewhere("acme", 3, 4, List.of("east", "west")),
           new Event.LookedUp("acme", "a", 5, Event.Outcome.NOT_FOUND, 6),
           new Event.VersionRead("acme", 7, 8, 9),
           new Event.Probe("acme", IN, PACKET, 1, 2, true, HOPS, new Ending.Delivered(OUT, 7)),

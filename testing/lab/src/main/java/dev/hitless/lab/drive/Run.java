@@ -131,7 +131,13 @@ public final class Run {
           new CommitDriver(
               setup.traffic().commits(),
               new Submission.Context(
-                  clients, new JsonCommits(setup.lab()), recorder, activity, polls, startNanos),
+                  clients,
+                  new JsonCommits(setup.lab()),
+                  recorder,
+                  activity,
+                  polls,
+                  Absences.planned(setup.faults().schedule()),
+                  startNanos),
               setup.faults().schedule(),
               setup.mostUnanswered());
       Tap tap = setup.faults().inFrontOf(observer.tap());
@@ -142,14 +148,15 @@ public final class Run {
       noting(() -> moves = movesSince(before));
       Witnesses witnesses = completeHistory(commits.submissions(), before.getLevel());
       troubles.addAll(setup.supervisor().crashes());
+      Absences absences = Absences.logged(setup.faults().log(), startWallNanos);
       return new Measurements(
           span,
           moves,
           load,
-          commits.submissions().stream().map(Submission::timing).toList(),
+          commits.submissions().stream().map(one -> one.timing(absences)).toList(),
           commits.submissions().stream()
               .filter(Submission::demandsCollection)
-              .map(Submission::timing)
+              .map(one -> one.timing(absences))
               .toList(),
           requestTimings,
           forgotten,

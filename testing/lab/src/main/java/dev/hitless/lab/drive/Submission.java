@@ -12,6 +12,7 @@ import dev.hitless.wire.api.CommitState;
 import dev.hitless.wire.api.CommitStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -26,7 +27,14 @@ final class Submission {
       Recorder recorder,
       Activity activity,
       CollectionPolls polls,
+      Absences planned,
       long startNanos) {}
+
+  /** An answer which said that it was in force at all edges but those. */
+  private record Elsewhere(double atMs, List<String> pending) {}
+
+  /** Such an answer comes at once, so asking again soon would be a load of its own. */
+  private static final long MIN_ASKING_GAP_MS = 500;
 
   private static final Executor AFTER_A_BREATH =
       CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS, Runnable::run);
@@ -45,6 +53,8 @@ final class Submission {
   private volatile double inForceMs = CommitTiming.NEVER;
   private volatile double collectedMs = CommitTiming.NEVER;
   private volatile List<CommitTiming.ClientCall> calls = List.of();
+  private final List<Elsewhere> elsewhere = new CopyOnWriteArrayList<>();
+  private volatile boolean isLanded;
   private volatile int edges;
   private volatile boolean committed;
   private volatile boolean over;
@@ -85,14 +95,21 @@ final class Submission {
     return Math.max(line.switches(), edges);
   }
 
-  CommitTiming timing() {
+  CommitTiming timing(Absences absences) {
+    double excusedMs =
+        elsewhere.stream()
+            .filter(answer -> absences.excuse(answer.pending(), answer.atMs()))
+            .mapToDouble(Elsewhere::atMs)
+            .findFirst()
+            .orElse(CommitTiming.NEVER);
     return new CommitTiming(
         requestId,
         line.label(),
         line.expectation(),
         line.atMs(),
         sentMs,
-        answeredMs,
+        Math.min(answeredMs, excusedMs),
+        Math.min(inForceMs, excusedMs),
         inForceMs,
         collectedMs,
         committed,
@@ -149,7 +166,17 @@ final class Submission {
     if ((kind.inForce() || kind == Event.Outcome.REFUSED) && answeredMs == CommitTiming.NEVER) {
       answeredMs = nowMs;
       inForceMs = kind.inForce() ? nowMs : CommitTiming.NEVER;
-      context.activity().onAnswered(line.tenant());
+      land();
+    }
+    if (outcome instanceof Outcome.Committed made && made.isInForceElsewhere()) {
+      List<String> pending = made.status().getPendingSwitchesList();
+      elsewhere.add(new Elsewhere(nowMs, pending));
+      land();
+      double waitMs = context.planned().backAtMs(pending, nowMs) - nowMs;
+      CompletableFuture.delayedExecutor(
+              (long) Math.max(MIN_ASKING_GAP_MS, waitMs), TimeUnit.MILLISECONDS, Runnable::run)
+          .execute(() -> await(CommitState.IN_FORCE));
+      return;
     }
     switch (kind) {
       case COLLECTED -> {
@@ -160,6 +187,13 @@ final class Submission {
       case IN_FORCE -> followCollection();
       case COMMITTED -> AFTER_A_BREATH.execute(() -> await(CommitState.IN_FORCE));
       case UNKNOWN, NOT_FOUND -> AFTER_A_BREATH.execute(askAgain);
+    }
+  }
+
+  private void land() {
+    if (!isLanded) {
+      isLanded = true;
+      context.activity().onAnswered(line.tenant());
     }
   }
 
@@ -183,6 +217,14 @@ final class Submission {
       context.recorder().learn(status.getTenantNumber(), line.tenant());
       committed = true;
       edges = Math.max(edges, status.getEdgeCount());
+      if (status.getInForceElsewhere()) {
+        List<String> pending = List.copyOf(status.getPendingSwitchesList());
+        context
+            .recorder()
+            .recordSoon(
+                () ->
+                    new Event.InForceElsewhere(line.tenant(), nanos, status.getVersion(), pending));
+      }
     }
     context
         .recorder()

@@ -10,6 +10,8 @@ import java.util.List;
  *
  * @param atMs when it was due to be submitted
  * @param answeredMs when it was refused or in force
+ * @param inForceMs when it was in force, except at switches that a fault had down or cut off
+ * @param everywhereMs when it was in force at those too
  * @param committed whether any answer said so
  */
 public record CommitTiming(
@@ -20,6 +22,7 @@ public record CommitTiming(
     double sentMs,
     double answeredMs,
     double inForceMs,
+    double everywhereMs,
     double collectedMs,
     boolean committed,
     String tenant,
@@ -59,6 +62,6 @@ public record CommitTiming(
   }
 
   double collectionMs() {
-    return collectedMs == NEVER ? NEVER : collectedMs - inForceMs;
+    return collectedMs == NEVER ? NEVER : collectedMs - everywhereMs;
   }
 }

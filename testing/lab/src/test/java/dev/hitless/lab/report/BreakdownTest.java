@@ -38,6 +38,7 @@ class BreakdownTest {
             1_005,
             1_505,
             1_505,
+            1_505,
             2_000,
             true,
             "acme",

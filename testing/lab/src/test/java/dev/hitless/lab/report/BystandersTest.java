@@ -50,6 +50,7 @@ class BystandersTest {
         doneMs,
         doneMs,
         doneMs,
+        doneMs,
         true,
         "acme",
         List.of());

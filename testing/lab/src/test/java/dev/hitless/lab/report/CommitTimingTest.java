@@ -12,10 +12,21 @@ class CommitTimingTest {
   void latencyRunsFromTheScheduleAndARefusalIsInfinitelyLate() {
     var inForce =
         new CommitTiming(
-            "r-1", "", Expectation.COMMIT, 100, 101, 130, 130, 640, true, "acme", List.of());
+            "r-1", "", Expectation.COMMIT, 100, 101, 130, 130, 130, 640, true, "acme", List.of());
     var refused =
         new CommitTiming(
-            "r-2", "", Expectation.COMMIT, 100, 101, 105, NEVER, NEVER, false, "acme", List.of());
+            "r-2",
+            "",
+            Expectation.COMMIT,
+            100,
+            101,
+            105,
+            NEVER,
+            NEVER,
+            NEVER,
+            false,
+            "acme",
+            List.of());
 
     assertThat(inForce.latencyMs()).isEqualTo(30);
     assertThat(inForce.collectionMs()).isEqualTo(510);

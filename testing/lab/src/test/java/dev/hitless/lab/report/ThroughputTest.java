@@ -24,6 +24,7 @@ class ThroughputTest {
                       doneMs,
                       doneMs,
                       doneMs,
+                      doneMs,
                       true,
                       "acme",
                       List.of());
