@@ -552,6 +552,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [`trace` called packets lost that all arrived (3-T81)](bugs/trace-took-bfd-for-a-cut.md)
 - [Collecting a switch's last tracked version dropped packets (3-R5)](bugs/tracker-fixtures-went-early.md)
 - [The user-space tracker loses some allowed datagrams in fragments (3-N7)](bugs/tracker-loses-fragments.md)
+- [Tracking that began cut the connections of open rules (4-T1)](bugs/tracking-cut-connections.md)
 - [Another tenant took the room of a rollback's IPv6 twins (3-R8)](bugs/twins-took-the-way-back.md)
 - [Two failures that the check had by luck](bugs/two-races-in-the-check.md)
 - [Two seeds that failed once the fixes of 0.3.0 met](bugs/two-seeds-after-the-merge.md)

@@ -69,6 +69,9 @@ public enum Feature {
    * judge an ICMP error by the connection that it quotes.
    */
   ONLY_KNOWN_OPENERS(FormatLevel.SEVENTH_RELEASE),
+
+  /** A network file that begins to track its tenant keeps the connections of open rules. */
+  EARLIER_CONNECTIONS(FormatLevel.EIGHTH_RELEASE),
   ;
 
   private final int since;

@@ -50,7 +50,9 @@ public record FileCommit(Change policy, Version base, String source, List<String
   public static FileCommit overwriting(
       String text, Network network, Fabric fabric, PathLimits limits, TenantState tenant) {
     boolean unchanged = CopyMark.areAlike(text, tenant.file());
-    Change policy = Compiler.compile(network, fabric, tenant.policy(), limits);
+    Change policy =
+        Compiler.compile(
+            EarlierConnections.keptBy(network, tenant), fabric, tenant.policy(), limits);
     var warnings = new ArrayList<>(network.warnings());
     policy.edits().entrySet().stream()
         .filter(each -> Drains.areUsedBy(each.getValue().put(), fabric.require(each.getKey())))

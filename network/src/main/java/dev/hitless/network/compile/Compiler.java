@@ -69,6 +69,13 @@ public final class Compiler {
         .filter(_ -> rule.match().stage() < FIRST_TURNING_STAGE);
   }
 
+  /** Whether it was compiled from a network that {@link Network#learnsOpenConnections}. */
+  public static boolean learnsOpenConnections(Policy policy) {
+    return policy.switches().stream()
+        .flatMap(id -> policy.sliceOn(id).rulesAboutConnections())
+        .anyMatch(TurningRules::learnsOpenConnections);
+  }
+
   public static boolean leadsToWaypoint(Rule transitRule) {
     return transitRule.priority() == Priorities.TO_WAYPOINT;
   }

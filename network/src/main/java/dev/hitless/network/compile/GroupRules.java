@@ -76,7 +76,7 @@ final class GroupRules {
       parts.removeLast();
     }
     turning = new TurningRules(plan, parts, senders, policy);
-    errorRules = plan.isLevel10 ? Optional.of(new ErrorRules(parts)) : Optional.empty();
+    errorRules = plan.network.isLevel10() ? Optional.of(new ErrorRules(parts)) : Optional.empty();
   }
 
   static void add(

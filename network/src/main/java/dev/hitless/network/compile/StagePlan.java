@@ -86,17 +86,17 @@ final class StagePlan {
   private final Effort effort;
   private final List<Part> parts = new ArrayList<>();
 
-  final boolean isLevel10;
+  final Network network;
 
-  private StagePlan(Regions regions, boolean isLevel10, Effort effort) {
-    this.isLevel10 = isLevel10;
+  private StagePlan(Network network, Regions regions, Effort effort) {
+    this.network = network;
     this.regions = regions;
     this.effort = effort;
   }
 
   /** Empty if there are too few stages for a file that can do without. */
   static Optional<StagePlan> of(Network network, IpVersion version, Effort effort) {
-    var plan = new StagePlan(new Regions(network, version, effort), network.isLevel10(), effort);
+    var plan = new StagePlan(network, new Regions(network, version, effort), effort);
     plan.add(trackedReplies(network.clauses()), Kind.TRACKED_REPLIES);
     plan.add(requests(network.clauses()), Kind.REQUESTS);
     plan.add(replies(network.clauses()), Kind.STATELESS_REPLIES);

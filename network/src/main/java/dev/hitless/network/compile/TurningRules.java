@@ -5,6 +5,8 @@ import static dev.hitless.policy.Action.NextStage.KEEP;
 import dev.hitless.network.compile.StagePlan.Kind;
 import dev.hitless.network.compile.StagePlan.Part;
 import dev.hitless.network.compile.StagePlan.Step;
+import dev.hitless.network.source.Network;
+import dev.hitless.network.source.Network.Clause;
 import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.network.source.Service;
 import dev.hitless.policy.Action;
@@ -34,6 +36,8 @@ final class TurningRules {
   private static final Match TCP_REQUEST =
       Match.of(
           List.of(Condition.of(MatchField.IP_PROTO, Match.TCP), Condition.of(MatchField.REPLY, 0)));
+  private static final Match FROM_A_CLIENTS_PORT =
+      TCP_REQUEST.and(List.of(ofClient(MatchField.SRC_PORT)));
   private static final List<Condition> PORTS_OF_A_REPLY =
       List.of(ofServer(MatchField.SRC_PORT), ofClient(MatchField.DST_PORT));
   private static final Action TURN = new NextStage(StagePlan.LAST_STAGE, KEEP, KEEP, true);
@@ -53,14 +57,16 @@ final class TurningRules {
   private final int stageOfOpenRequests;
 
   private final boolean hasOpenReplies;
-  private final boolean mayVouch;
+  private final Network network;
+  private final List<Part> parts;
 
   /** The part that judges the replies of open rules again, as requests. */
   private final Optional<Part> doubting;
 
   TurningRules(StagePlan plan, List<Part> parts, List<Endpoint> senders, Entries policy) {
     regions = plan.regions();
-    mayVouch = plan.isLevel10;
+    network = plan.network;
+    this.parts = parts;
     this.senders = senders;
     this.policy = policy;
     senders.stream()
@@ -138,7 +144,7 @@ final class TurningRules {
     requests.stream()
         .filter(Step::namesServer)
         .map(step -> step.clause().service())
-        .filter(service -> mayVouch && service.protocol() == Match.TCP)
+        .filter(service -> network.isLevel10() && service.protocol() == Match.TCP)
         .flatMap(TurningRules::portsOfRequests)
         .distinct()
         .forEach(
@@ -160,6 +166,9 @@ final class TurningRules {
     put(Priorities.DESTINATION_GROUPS - 2, stage, Match.ALL, PASS);
     Match opening = mistaken(Match.TCP).and(List.of(Condition.of(MatchField.OPENS_CONNECTION, 1)));
     put(Priorities.UNDECIDED + 1, stage, opening, TURN);
+    if (network.learnsOpenConnections()) {
+      addLearning(stage);
+    }
     if (!moving.intersects(targets)) {
       return;
     }
@@ -171,6 +180,44 @@ final class TurningRules {
         .filter(address -> targets.get(regions.of(address)))
         .forEach(
             address -> put(Priorities.UNDECIDED - 1, stage, boundFor(address, MISTAKEN), TURN));
+  }
+
+  /**
+   * A segment from a client's port is a client's, unless a rule allows connections to that port.
+   */
+  private void addLearning(int stage) {
+    put(Priorities.UNDECIDED + 1, stage, FROM_A_CLIENTS_PORT, TURN);
+    var own = new BitSet();
+    senders.forEach(each -> own.set(regions.of(each.address()), regions.endOf(each.address())));
+    network.clauses().stream()
+        .filter(each -> each.allow() && !each.reply() && each.service().coversHighTcpPorts())
+        .filter(each -> regions.of(each.to()).intersects(own))
+        .filter(each -> regions.anyEndpointHas(each.from()))
+        .flatMap(each -> each.reversed(each.tracked()).stream())
+        .map(
+            back ->
+                sidesIfKnown(back)
+                    .and(back.service().conditions())
+                    .and(List.of(Condition.of(MatchField.REPLY, 0))))
+        .distinct()
+        .forEach(servers -> put(Priorities.UNDECIDED + 2, stage, servers, PASS));
+  }
+
+  /** A request still has the groups of a clause about replies only if all parts share theirs. */
+  private Match sidesIfKnown(Clause back) {
+    return parts.stream()
+        .filter(_ -> parts.getFirst().sources() == parts.getLast().sources())
+        .filter(part -> part.steps().stream().anyMatch(step -> step.clause().equals(back)))
+        .findFirst()
+        .map(part -> part.sidesOf(back, regions.version()))
+        .orElse(Match.ALL);
+  }
+
+  /** Whether it is the rule by which a network {@link Network#learnsOpenConnections}. */
+  static boolean learnsOpenConnections(Rule rule) {
+    Match match = rule.match();
+    return rule.action().equals(TURN)
+        && match.equals(GroupRules.at(match.stage(), FROM_A_CLIENTS_PORT).in(match.version()));
   }
 
   /** Such a reply passes either way. It turns if the first rule that covers it names its port. */

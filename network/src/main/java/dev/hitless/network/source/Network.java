@@ -20,8 +20,9 @@ import java.util.stream.Stream;
  * @param warnings what is allowed, but likely not what was meant
  * @param needOfStages where a rule first has a group, a prefix, a range, an ICMP type or a port of
  *     SCTP, or where addresses nest on one port
- * @param isLevel6 whether it may compile to what needs that format level
- * @param isLevel10 likewise
+ * @param level the highest format level whose rules it may compile to
+ * @param learnsOpenConnections whether its edges learn a TCP connection from its client's segments
+ *     even where no rule names the server's port
  */
 public record Network(
     TenantId tenant,
@@ -33,11 +34,25 @@ public record Network(
     List<String> warnings,
     SourceLocation start,
     Optional<SourceLocation> needOfStages,
-    boolean isLevel6,
-    boolean isLevel10) {
+    int level,
+    boolean learnsOpenConnections) {
+  static final int LATEST_LEVEL = 11;
+
+  public boolean isLevel6() {
+    return level >= 6;
+  }
+
+  public boolean isLevel10() {
+    return level >= 10;
+  }
+
+  public boolean isLevel11() {
+    return level >= 11;
+  }
+
   /** Whether its paths are left to the underlay, which can't avoid a switch for one tenant. */
   public boolean usesUnderlay() {
-    return isLevel6 && avoid.isEmpty() && !asksForExplicitPaths;
+    return isLevel6() && avoid.isEmpty() && !asksForExplicitPaths;
   }
 
   /** Rules can then name no ICMP type, and all of ICMP would be too much to let in instead. */
@@ -74,12 +89,25 @@ public record Network(
         more,
         start,
         needOfStages,
-        false,
+        5,
         false);
   }
 
   /** Its rules then vouch for no opener, and judge ICMP errors by their two sides alone. */
   public Network belowLevel10() {
+    return with(Math.min(level, 9), false);
+  }
+
+  /** As release 0.7.0 compiles it. */
+  public Network belowLevel11() {
+    return with(Math.min(level, 10), false);
+  }
+
+  public Network learningOpenConnections() {
+    return with(level, true);
+  }
+
+  private Network with(int level, boolean learnsOpenConnections) {
     return new Network(
         tenant,
         endpoints,
@@ -90,8 +118,8 @@ public record Network(
         warnings,
         start,
         needOfStages,
-        isLevel6,
-        false);
+        level,
+        learnsOpenConnections);
   }
 
   static Optional<Endpoint> firstWithoutMac(Stream<Endpoint> endpoints) {
@@ -115,8 +143,8 @@ public record Network(
         warnings,
         start,
         needOfStages,
-        isLevel6,
-        isLevel10);
+        level,
+        learnsOpenConnections);
   }
 
   /** The versions of IP that its endpoints use. */
@@ -136,8 +164,8 @@ public record Network(
         warnings,
         start,
         needOfStages,
-        isLevel6,
-        isLevel10);
+        level,
+        learnsOpenConnections);
   }
 
   /** Addresses behind an attachment. Where endpoints' addresses nest, the longest prefix wins. */

@@ -73,8 +73,8 @@ public final class NetworkReader {
                         .filter(each -> each.address().isIpv6())
                         .map(Endpoint::line)
                         .findFirst()),
-        true,
-        true);
+        Network.LATEST_LEVEL,
+        false);
   }
 
   /**

@@ -136,6 +136,12 @@ public record Service(int protocol, int srcPort, int dstPort, int morePorts) {
     return dstPort + morePorts >= Match.FIRST_PORT_OF_CLIENTS;
   }
 
+  /** Whether it covers TCP to a server whose port could be taken for a client's. */
+  public boolean coversHighTcpPorts() {
+    return protocol == ANY
+        || (protocol == Match.TCP && (!namesHeader() || sharesPortsWithClients()));
+  }
+
   public List<Condition> conditions() {
     var conditions = new ArrayList<Condition>();
     boolean isIcmp = isIcmp();

@@ -10,7 +10,10 @@ import static org.awaitility.Awaitility.await;
 
 import dev.hitless.agent.Examples;
 import dev.hitless.agent.server.process.FakeController.Peer;
-import dev.hitless.network.compile.Compiler;
+import dev.hitless.network.apply.FileCommit;
+import dev.hitless.network.apply.TenantState;
+import dev.hitless.network.compile.PathLimits;
+import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.openflow.flow.Bits;
 import dev.hitless.openflow.flow.Field;
@@ -41,6 +44,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -63,6 +67,7 @@ final class Edge implements AutoCloseable {
   private AgentServer agent;
   private Peer peer;
   private int version;
+  private TenantState tenant = TenantState.NEW;
 
   Edge(Path folder) throws Exception {
     this(folder, FormatLevel.SUPPORTED);
@@ -245,9 +250,12 @@ final class Edge implements AutoCloseable {
     var builder = new Fabric.Builder();
     builder.add(Site.ID, 100, false);
     Fabric fabric = builder.build();
-    Change change = Compiler.compile(NetworkReader.read("net.yaml", file), fabric, Policy.NONE);
+    Network network = NetworkReader.read("net.yaml", file);
+    Change change =
+        FileCommit.of(file, network, fabric, PathLimits.strict(Set.of()), tenant).policy();
     Policy policy =
         Policy.NONE.after(Validation.check(fabric, Policy.NONE, change), new Version(1));
+    tenant = new TenantState(policy, file, policy, false);
     commit(policy.sliceOn(Site.ID).asFlows());
   }
 

@@ -155,6 +155,48 @@ class GuessedConnectionsTest {
     KnownBug.shows("4-T1", "the reply", () -> assertThat(passed).as("the reply").isTrue());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5432, 50_051})
+  void anOpenRulesConnectionGoesOnWhenTrackingBegins(int port) throws IOException {
+    serverPort = port;
+    String ssh = OUTWARDS.replace("}}", ", ports: 22}}");
+    apply(tcp(ssh, "stateless"), tcp(INWARDS, "stateless"));
+    assertThat(clientSends(SYN) && serverSends(SYN | ACK) && goesOn()).isTrue();
+
+    apply(tcp(ssh, "true"), tcp(INWARDS, "true"));
+    apply(tcp(ssh, "true"), tcp(INWARDS, "true"));
+
+    assertThat(goesOn()).isTrue();
+    clientPort++;
+    assertThat(serverSends(ACK)).as("a stray segment").isFalse();
+    clientPort--;
+    apply(tcp(OUTWARDS, "true"));
+    assertThat(serverSends(ACK)).isTrue();
+    assertThat(clientSends(ACK)).as("without its rule").isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5432, false", "5432, true", "50051, false", "50051, true"})
+  void trackingThatBeginsLetsNoConnectionOutliveItsRule(int port, boolean atOnce)
+      throws IOException {
+    serverPort = port;
+    apply(tcp(INWARDS, "stateless"), tcp(OUTWARDS, "stateless"));
+    assertThat(goesOn()).isTrue();
+    if (!atOnce) {
+      apply(tcp(INWARDS, "true"), tcp(OUTWARDS, "true"));
+      pickUp();
+    }
+
+    apply(tcp(OUTWARDS, "true"));
+
+    assertThat(serverSends(ACK)).isTrue();
+    assertThat(clientSends(ACK)).isFalse();
+  }
+
+  private static String tcp(String rule, String replies) {
+    return rule.replace("}}", ", protocol: tcp, replies: " + replies + "}}");
+  }
+
   @Test
   void connectionsFromLevel9GoOnAfterTheRaise(@TempDir Path folder) throws Exception {
     edge.close();

@@ -77,6 +77,8 @@ public final class NetworkCompiler {
           how.getAgain() ? NetworkReader.readStored(name, text) : NetworkReader.read(name, text);
       if (!Feature.ONLY_KNOWN_OPENERS.isOnAt(level)) {
         network = network.belowLevel10();
+      } else if (!Feature.EARLIER_CONNECTIONS.isOnAt(level)) {
+        network = network.belowLevel11();
       }
       if (!network.tenant().equals(tenant.id())) {
         throw network
