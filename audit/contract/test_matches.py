@@ -53,7 +53,7 @@ class Matches(Case):
     def test_the_audit_knows_every_field(self) -> None:
         message = _PROTO.read_text().partition("message MatchSpec {")[2].partition("\n}")[0]
         names = [re.sub(r"_(.)", lambda part: part[1].upper(), name) for name in re.findall(r"(\w+) = \d+", message)]
-        tracked = ["reply", "related", "connectionProto", "connectionPort", "connectionPortRange"]
+        tracked = ["reply", "related", "connectionProto", "connectionPort", "connectionPortRange", "connectionEnd"]
         self.assertCountEqual(names, [*_FIELDS, "srcGroup", "dstGroup", *tracked, "ipVersion"])
 
     def test_a_rule_is_for_one_version_of_ip(self) -> None:

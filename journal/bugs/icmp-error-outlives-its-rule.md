@@ -39,6 +39,26 @@ so each revalidation found the cached flow too wide, and deleted it. On a bare b
 
 **The fix.** One fixture copies a related packet's protocol and port to registers (`TrackerFixtures.ADMITTING_AN_ERROR`), and rules match those. A first attempt copied only the protocol, but Open vSwitch then leaves `ct_tp_dst` out when it lists its entries. A second used `move`, which in user space does nothing for a packet that is only `related`, so the copy goes by the stack. Dropping the protocol from the rules would have let errors pass by any rule with the same port.
 
+## The connection's address
+
+At level 10 a rule looked at the error's own addresses. Any router behind a gateway may send an error, so a rule that named a prefix took errors from every source, and so about connections to every address.
+
+| option | outcome |
+|---|---|
+| Look the groups up by the connection's address | It doubles a gateway's entries for groups, and a rule for ICMP from a router would see the wrong groups |
+| Swap the error's source in a fixture, and swap it back on the way out | Blocks and the check of forged sources would see the wrong address, and rules in JSON would change their meaning |
+| A first pass with the swapped source, in stages of its own | A rule without a stage matches in every stage, so it would send the swapped packet |
+| A dry run that notes its verdict | It needs fixtures at both exits, and calls that return in the built-in switch |
+| **A field, `connectionEnd`, which the error's rule matches in place of a group** | Chosen. The others were only worked out on paper |
+
+From level 11, on a switch with a gateway, `ConnectionEnds` gives each rule that names prefixes one entry for each of them, in place of the one for any source. So a rule for one prefix takes no more than before. Denials get the same. On a switch without a gateway, no router can send, and the rule goes by its sides. Files that name no prefix compile as before.
+
+The entries match Open vSwitch's `ct_nw_src` and its three siblings directly. Unlike `ct_nw_proto`, they lie in the third stage of a lookup, which only a related packet reaches. For earlier built-in switches the error's own source stands in.
+
+A drain keeps the form that it finds, and the alarm about outdated policies names the tenants with the old one. Both tell the forms apart by compiling the file.
+
 ## What is left
 
-The rule looks at the error's own addresses, and not at the connection's. Any router behind a gateway may send an error, so a rule that names a prefix takes errors from every source. While one such rule allows a protocol and port, errors pass about the machine's connections with that protocol and port to other addresses. `aRuleForAnotherAddressBehindTheGatewayLetsNoErrorPass` is expected to fail. The cure is to find the groups by the connection's addresses, which doubles the entries for groups, and needs prefixes in a wide condition.
+A rule that names endpoints still goes by the error's source. So a machine that it allows can make up an error about a third party's connection with the same protocol and port, if it guesses the other port. So can a machine on the same switch as a gateway, about a connection that a rule for a prefix allows. `anAllowedMachineCannotForgeAnErrorAboutAnothersConnection` is expected to fail. OpenFlow can't compare two fields, so the cure takes one more entry for each machine of every tracked tenant.
+
+A side of over 256 prefixes keeps the rule of level 10, since its entries would multiply with the rule's ports.

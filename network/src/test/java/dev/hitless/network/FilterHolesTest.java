@@ -11,7 +11,10 @@ import dev.hitless.network.trace.Handshake;
 import dev.hitless.network.trace.Packet;
 import dev.hitless.network.trace.PacketPath;
 import dev.hitless.policy.Match;
+import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.SwitchId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -99,11 +102,19 @@ class FilterHolesTest {
   void anyRouterBehindTheGatewayMayReportAnErrorAboutAConnection() {
     Policy policy = Clos.compile(TRACKED.replace("to: internet", "to: 198.51.100.7"), Clos.WHOLE);
 
-    assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 443, WEB, 40_000).as(RELATED_REPLY)))
+    assertThat(arrives(policy, "leaf-3", 10, tcp(0xc6336407, 443, WEB, 40_000).as(RELATED_REPLY)))
         .isTrue();
+    assertThat(policy.sliceOn(new SwitchId("leaf-3")).rulesAboutConnections().map(Rule::match))
+        .filteredOn(match -> match.valueOf(MatchField.RELATED) == 1)
+        .as("no rule for errors looks at their source")
+        .isNotEmpty()
+        .noneMatch(match -> match.ipSrc().length() > 0 || match.names(MatchField.SRC_GROUP));
+    assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 443, WEB, 40_000).as(RELATED_REPLY)))
+        .as("about a connection to another address")
+        .isFalse();
     assertThat(arrives(policy, "leaf-1", 10, tcp(WEB, 40_000, 0xc6336407, 443).as(RELATED)))
         .isTrue();
-    assertThat(arrives(policy, "leaf-3", 10, tcp(OUTSIDER, 443, DB, 40_000).as(RELATED_REPLY)))
+    assertThat(arrives(policy, "leaf-3", 10, tcp(0xc6336407, 443, DB, 40_000).as(RELATED_REPLY)))
         .isFalse();
   }
 

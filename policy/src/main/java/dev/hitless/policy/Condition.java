@@ -61,7 +61,7 @@ public record Condition(MatchField field, long first, long last, @Nullable Prefi
   }
 
   boolean admitsAll() {
-    return first == 0 && last == field.highest();
+    return ipv6 != null ? ipv6.length() == 0 : first == 0 && last == field.highest();
   }
 
   /** Whether one value and one mask say it, as a flow entry must. */
@@ -81,6 +81,9 @@ public record Condition(MatchField field, long first, long last, @Nullable Prefi
 
   /** The fewest blocks that make it up, in rising order. A range of ports has 30 at most. */
   public List<Condition> blocks() {
+    if (ipv6 != null) {
+      return List.of(this);
+    }
     var blocks = new ArrayList<Condition>();
     for (long next = first; next <= last; next = blocks.getLast().last + 1) {
       long size = Long.lowestOneBit(next | Long.highestOneBit(last - next + 1));

@@ -14,7 +14,8 @@ import java.util.List;
  * value words are for what a put replaces, such as an action or an attachment's addresses.
  *
  * <p>A rule of IPv6 is the exception: its three words name no address, and its identity words begin
- * with the length and the two halves of each of its prefixes.
+ * with the length and the two halves of each of its prefixes. A wide condition on an IPv6 prefix
+ * has that form too.
  */
 final class Extension {
   static final Extension NONE = new Extension(new long[0], 0);
@@ -55,11 +56,13 @@ final class Extension {
             [identityWords + (rule.action() instanceof Action.NextStage ? NEXT_STAGE_WORDS : 0)];
     int at = 0;
     for (Prefix prefix : ipv6) {
-      words[at++] = prefix.length() << Byte.SIZE | MatchField.IP_VERSION.ordinal();
-      words[at++] = prefix.high();
-      words[at++] = prefix.low();
+      at = write(words, at, MatchField.IP_VERSION, prefix);
     }
     for (Condition condition : rule.match().wide()) {
+      if (condition.ipv6() instanceof Prefix prefix) {
+        at = write(words, at, condition.field(), prefix);
+        continue;
+      }
       words[at++] = condition.field().ordinal();
       words[at++] = condition.first();
       words[at++] = condition.last();
@@ -74,6 +77,13 @@ final class Extension {
       }
     }
     return new Extension(words, identityWords);
+  }
+
+  private static int write(long[] words, int at, MatchField field, Prefix ipv6) {
+    words[at] = ipv6.length() << Byte.SIZE | field.ordinal();
+    words[at + 1] = ipv6.high();
+    words[at + 2] = ipv6.low();
+    return at + WORDS_PER_CONDITION;
   }
 
   /** The entry of which that is the first three words, and this the rest. */
@@ -147,7 +157,7 @@ final class Extension {
     for (int at = firstCondition();
         at + WORDS_PER_CONDITION <= identityWords;
         at += WORDS_PER_CONDITION) {
-      if (words[at + 1] != words[at + 2]) {
+      if (words[at + 1] != words[at + 2] || words[at] == MatchField.CONNECTION_END.ordinal()) {
         return true;
       }
     }
@@ -187,6 +197,10 @@ final class Extension {
     for (int at = firstCondition();
         at + WORDS_PER_CONDITION <= identityWords;
         at += WORDS_PER_CONDITION) {
+      if (isIpv6Rule() && (words[at] & 0xff) == MatchField.CONNECTION_END.ordinal()) {
+        conditions.add(Condition.of(MatchField.CONNECTION_END, prefixAt(at)));
+        continue;
+      }
       InvalidPolicyException.requireRange(
           "a packed field", words[at], 0, MatchField.ALL.size() - 1);
       conditions.add(

@@ -81,6 +81,11 @@ public record Match(
     for (int i = 0; i < wide.size(); i++) {
       MatchField field = wide.get(i).field();
       laterFragment = given(field, field.isInTransportHeader(), ipProto, laterFragment);
+      if (field == MatchField.CONNECTION_END && wide.get(i).prefix().version() != ipSrc.version()) {
+        throw new InvalidPolicyException(
+            "%s needs ipVersion %d"
+                .formatted(wide.get(i), wide.get(i).prefix().version().number()));
+      }
       if ((field == MatchField.ICMP_TYPE || field == MatchField.ICMP_CODE)
           && ipProto != ipSrc.version().icmp()) {
         throw new InvalidPolicyException(
@@ -251,6 +256,11 @@ public record Match(
       }
     }
     return ANY;
+  }
+
+  /** Whether it has a wide condition on that field. */
+  public boolean names(MatchField field) {
+    return wide.stream().anyMatch(each -> each.field() == field);
   }
 
   /** Whether it asks for one source port or one destination port. */

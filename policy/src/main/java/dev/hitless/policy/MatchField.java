@@ -35,7 +35,9 @@ public enum MatchField {
   /** Of the connection that an ICMP error is about. */
   CONNECTION_PROTO("connectionProto", 10, Form.NUMBER, 0, 255),
   /** The port to which that connection was opened. */
-  CONNECTION_PORT("connectionPort", 10, Form.NUMBER_OR_RANGE, 0, 65_535);
+  CONNECTION_PORT("connectionPort", 10, Form.NUMBER_OR_RANGE, 0, 65_535),
+  /** The address of that connection's end on the error's side. A router's error has another. */
+  CONNECTION_END("connectionEnd", 11, Form.PREFIX, 0, 0xffff_ffffL);
 
   public static final List<MatchField> ALL = List.of(values());
 

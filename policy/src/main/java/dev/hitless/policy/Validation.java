@@ -249,6 +249,12 @@ public final class Validation {
     if (match.valueOf(MatchField.CONNECTION_PORT) != Match.ANY && !Match.hasPorts(protocol)) {
       throw invalid(on, rule, "needs connectionProto 6, 17 or 132 for connectionPort");
     }
+    if (match.names(MatchField.CONNECTION_END)
+        && (match.valueOf(MatchField.RELATED) != 1
+            || match.valueOf(MatchField.REPLY) == Match.ANY
+            || match.ipSrc().length() > 0)) {
+      throw invalid(on, rule, "needs \"related\": true, \"reply\" and no ipSrc for connectionEnd");
+    }
   }
 
   private static void checkCopy(Fabric.Switch on, Rule rule) {

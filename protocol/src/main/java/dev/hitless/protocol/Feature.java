@@ -70,8 +70,11 @@ public enum Feature {
    */
   ONLY_KNOWN_OPENERS(FormatLevel.SEVENTH_RELEASE),
 
-  /** A network file that begins to track its tenant keeps the connections of open rules. */
-  EARLIER_CONNECTIONS(FormatLevel.EIGHTH_RELEASE),
+  /**
+   * A network file that begins to track its tenant keeps the connections of open rules, and its
+   * rules for prefixes judge an ICMP error by its connection's address.
+   */
+  EXACT_CONNECTIONS(FormatLevel.EIGHTH_RELEASE),
   ;
 
   private final int since;

@@ -43,7 +43,8 @@ public final class GuardSpecs {
           MatchField.REPLY,
           MatchField.RELATED,
           MatchField.CONNECTION_PROTO,
-          MatchField.CONNECTION_PORT);
+          MatchField.CONNECTION_PORT,
+          MatchField.CONNECTION_END);
 
   private GuardSpecs() {}
 

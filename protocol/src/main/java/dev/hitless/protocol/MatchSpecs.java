@@ -41,6 +41,7 @@ final class MatchSpecs {
                 field,
                 Integer.toUnsignedLong(range.getFirst()),
                 Integer.toUnsignedLong(range.getLast()));
+        case String prefix -> Condition.of(field, Prefix.parse(prefix));
         case Boolean truth -> Condition.of(field, truth ? 1 : 0);
         case Object number -> Condition.of(field, Integer.toUnsignedLong((Integer) number));
       };
@@ -48,7 +49,9 @@ final class MatchSpecs {
 
     Object valueOf(Condition condition) {
       int first = (int) condition.first();
-      if (isRange) {
+      if (field.form() == MatchField.Form.PREFIX) {
+        return condition.prefix().toString();
+      } else if (isRange) {
         return PortRange.newBuilder().setFirst(first).setLast((int) condition.last()).build();
       }
       return field.form() == MatchField.Form.TRUTH ? (Object) (first == 1) : (Object) first;
@@ -149,7 +152,9 @@ final class MatchSpecs {
     }
     for (Condition condition : match.wide()) {
       for (WideField each : WIDE_FIELDS) {
-        if (each.field() == condition.field() && each.isRange() != condition.isSingle()) {
+        boolean isRange =
+            !condition.isSingle() && condition.field().form() != MatchField.Form.PREFIX;
+        if (each.field() == condition.field() && each.isRange() == isRange) {
           spec.setField(each.descriptor(), each.valueOf(condition));
         }
       }

@@ -128,7 +128,7 @@ final class PolicyWalk {
       case DST_PORT, ICMP_CODE -> inRange(asked, HeaderField.DST_PORT, header);
       // No header says what an error quotes, so the walk takes it to be about an allowed
       // connection.
-      case CONNECTION_PROTO, CONNECTION_PORT -> allIf(true);
+      case CONNECTION_PROTO, CONNECTION_PORT, CONNECTION_END -> allIf(true);
       case LATER_FRAGMENT -> inRange(asked, HeaderField.LATER_FRAGMENT, header);
       case OPENS_CONNECTION -> sets.of(BranchRules.OPENING);
       case DSCP ->

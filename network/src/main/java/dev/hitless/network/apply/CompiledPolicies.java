@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** Tells the rules that a file compiles to from those that only claim it as their source. */
 public final class CompiledPolicies {
@@ -25,6 +26,7 @@ public final class CompiledPolicies {
   private static final List<UnaryOperator<Network>> FORMS =
       List.of(
           UnaryOperator.identity(),
+          Network::belowLevel11,
           Network::belowLevel10,
           Network::withoutTracking,
           Network::belowLevel6);
@@ -32,8 +34,58 @@ public final class CompiledPolicies {
   private CompiledPolicies() {}
 
   /** The network as it compiles at the format level at which that tracking policy was compiled. */
-  static Network inFormOf(Policy policy, Network network) {
-    return passesErrorsBySides(policy) ? network.belowLevel10() : network;
+  static Network inFormOf(Policy policy, Network network, Fabric fabric) {
+    if (passesErrorsBySides(policy)) {
+      return network.belowLevel10();
+    }
+    return hasErrorRulesOfLevel10(policy, network, fabric) ? network.belowLevel11() : network;
+  }
+
+  /** Only those of prefixes differ from the latest, and they depend on no path. */
+  private static boolean hasErrorRulesOfLevel10(Policy policy, Network network, Fabric fabric) {
+    if (network.clauses().stream()
+        .noneMatch(each -> each.from().namesPrefixes() || each.to().namesPrefixes())) {
+      return false;
+    }
+    return Compiler.compile(network, fabric, policy, PathLimits.lenient(Set.of(), policy))
+        .edits()
+        .entrySet()
+        .stream()
+        .anyMatch(
+            edit ->
+                !errorsIn(edit.getValue().put()).equals(errorsIn(policy.sliceOn(edit.getKey()))));
+  }
+
+  private static Set<Match> errorsIn(Slice slice) {
+    return slice
+        .rulesAboutConnections()
+        .filter(rule -> !Compiler.isBlock(rule))
+        .map(Rule::match)
+        .filter(match -> match.valueOf(MatchField.RELATED) == 1)
+        .collect(Collectors.toSet());
+  }
+
+  /** Whether rules of format level 10 let errors pass about other addresses than they name. */
+  public static boolean passErrorsOfOtherAddresses(TenantState tenant, Fabric fabric) {
+    if (tenant.file().isEmpty() || !hasErrorsFromAnySource(tenant.compiled())) {
+      return false;
+    }
+    try {
+      Network network = NetworkReader.readStored("the last file", tenant.file());
+      return hasErrorRulesOfLevel10(tenant.compiled(), network, fabric);
+    } catch (NetworkException _) {
+      return true;
+    }
+  }
+
+  private static boolean hasErrorsFromAnySource(Policy policy) {
+    return policy.switches().stream()
+        .flatMap(id -> errorsIn(policy.sliceOn(id)).stream())
+        .anyMatch(
+            match ->
+                match.ipSrc().length() == 0
+                    && !match.names(MatchField.SRC_GROUP)
+                    && !match.names(MatchField.CONNECTION_END));
   }
 
   /** So do all tracked files that were compiled below format level 10. */

@@ -66,7 +66,7 @@ public final class Drains {
       Network read = NetworkReader.readStored("the last file", then.file());
       Network network =
           CompiledPolicies.tracks(policy)
-              ? CompiledPolicies.inFormOf(policy, read)
+              ? CompiledPolicies.inFormOf(policy, read, fabric)
               : read.withoutTracking();
       var unhurried = new TenantState(policy, then.file(), then.compiled(), false);
       return Optional.of(FileCommit.of(then.file(), network, fabric, limits, unhurried).policy())

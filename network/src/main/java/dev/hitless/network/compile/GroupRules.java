@@ -38,6 +38,8 @@ final class GroupRules {
   private static final int STEPS_TO_KEEP = 100;
 
   private final Regions regions;
+  private final ConnectionEnds ends;
+  private final boolean isLevel11;
   private final TurningRules turning;
   private final Entries policy;
 
@@ -75,6 +77,8 @@ final class GroupRules {
     while (!parts.isEmpty() && allowedBy(List.of(parts.getLast())).isEmpty()) {
       parts.removeLast();
     }
+    isLevel11 = plan.network.isLevel11();
+    ends = new ConnectionEnds(regions, senders, own, effort);
     turning = new TurningRules(plan, parts, senders, policy);
     errorRules = plan.network.isLevel10() ? Optional.of(new ErrorRules(parts)) : Optional.empty();
   }
@@ -269,7 +273,8 @@ final class GroupRules {
     Service service = clause.service();
     if (part.kind() == Kind.TRACKED_REPLIES) {
       sides = sides.and(List.of(Condition.of(MatchField.REPLY, 1)));
-      if (errorRules.isPresent() && service.isIcmp()) {
+      boolean hasOwnErrorRules = service.protocol() == ANY && endsOf(clause).isPresent();
+      if (errorRules.isPresent() && (service.isIcmp() || (clause.allow() && hasOwnErrorRules))) {
         // An error is ICMP too, whatever its connection is.
         sides = sides.and(List.of(Condition.of(MatchField.RELATED, 0)));
       }
@@ -298,20 +303,43 @@ final class GroupRules {
     int rise = priorities.getFirst() < Priorities.CLAUSES + half ? half : 0;
     for (int index = 0; index < priorities.size(); index++) {
       Step step = part.steps().get(index);
-      Match sides =
-          step.clause().allow() ? reporters(part, step.clause()) : sidesOf(part, step.clause());
       int priority = priorities.get(index) + rise;
       errorRules
           .get()
           .of(step)
-          .ifPresent(errors -> put(priority, sides.and(errors), actionOf(part, step)));
+          .ifPresent(
+              errors ->
+                  sidesOfErrors(part, step.clause())
+                      .forEach(sides -> put(priority, sides.and(errors), actionOf(part, step))));
     }
+  }
+
+  private List<Match> sidesOfErrors(Part part, Clause clause) {
+    Optional<List<Prefix>> prefixes = endsOf(clause);
+    if (prefixes.isPresent()) {
+      Match receivers = reporters(part, clause).in(regions.version());
+      return prefixes.get().stream()
+          .map(
+              end ->
+                  end.length() == 0
+                      ? receivers
+                      : receivers.and(List.of(Condition.of(MatchField.CONNECTION_END, end))))
+          .toList();
+    }
+    boolean hasAnySource = clause.allow() && (!isLevel11 || ends.mayHaveRouters());
+    return List.of(hasAnySource ? reporters(part, clause) : sidesOf(part, clause));
+  }
+
+  /** Empty if the clause's errors are not told by their connections' addresses. */
+  private Optional<List<Prefix>> endsOf(Clause clause) {
+    return isLevel11 && ends.mayHaveRouters() && clause.from().namesPrefixes()
+        ? ends.of(clause.from())
+        : Optional.empty();
   }
 
   /** Behind a gateway, the router that reports an error need not be among the named addresses. */
   private Match reporters(Part part, Clause clause) {
-    return clause.from().included().prefixes().isEmpty()
-            && clause.from().excepted().prefixes().isEmpty()
+    return !clause.from().namesPrefixes()
         ? sidesOf(part, clause)
         : at(
             clausesStageOf(part),

@@ -54,6 +54,10 @@ public final class Selection {
     return excepted;
   }
 
+  public boolean namesPrefixes() {
+    return !included.prefixes().isEmpty() || !excepted.prefixes().isEmpty();
+  }
+
   /** For an address, and the endpoint that has it. */
   public boolean has(Endpoint holder, Prefix address) {
     return included.has(holder, address) && !excepted.has(holder, address);

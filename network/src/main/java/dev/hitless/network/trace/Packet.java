@@ -133,7 +133,7 @@ public record Packet(
       case SRC_GROUP -> lookup.srcGroups().has((int) asked.first()) ? asked.first() : Match.ANY;
       case DST_GROUP -> lookup.dstGroups().has((int) asked.first()) ? asked.first() : Match.ANY;
       case IP_VERSION -> version().number();
-      case IP_SRC -> asked.prefix().contains(ipSrc) ? asked.first() : Match.ANY;
+      case IP_SRC, CONNECTION_END -> asked.prefix().contains(ipSrc) ? asked.first() : Match.ANY;
       case IP_DST -> asked.prefix().contains(ipDst) ? asked.first() : Match.ANY;
       case IP_PROTO ->
           state.isRelated()

@@ -43,6 +43,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.projectfloodlight.openflow.protocol.OFAggregateStatsReply;
 import org.projectfloodlight.openflow.protocol.OFControllerRole;
 import org.projectfloodlight.openflow.protocol.OFDescStatsReply;
@@ -67,7 +69,8 @@ public final class SwitchClient implements AutoCloseable {
   private volatile boolean offersIpv6;
   private volatile boolean offersMarks;
   private volatile boolean offersConnections;
-  private volatile boolean lacksConnections;
+  private volatile boolean offersEnds;
+  private volatile @Nullable UnaryOperator<FlowMod> standIn;
   private final Exchanges exchanges;
 
   private SwitchClient(Channel channel, Exchanges exchanges) {
@@ -146,7 +149,8 @@ public final class SwitchClient implements AutoCloseable {
 
   /** Like its other fields, these are known once its tables' limits have been asked for. */
   private List<FlowMod> inItsTerms(List<FlowMod> mods) {
-    return lacksConnections ? mods.stream().map(ConnectionStandIn::written).toList() : mods;
+    UnaryOperator<FlowMod> change = standIn;
+    return change == null ? mods : mods.stream().map(change).toList();
   }
 
   public CompletableFuture<Void> deleteForeign(ForeignFlow flow) {
@@ -347,9 +351,18 @@ public final class SwitchClient implements AutoCloseable {
                   offersMarks || TableFeaturesCodec.offers(part.duplicate(), Field.CT_MARK);
               offersConnections =
                   offersConnections || TableFeaturesCodec.offers(part.duplicate(), Field.CT_PROTO);
+              offersEnds = offersEnds || TableFeaturesCodec.offers(part.duplicate(), Field.CT_END);
               limits.putAll(TableFeaturesCodec.readLimits(part));
             })
-        .thenRun(() -> lacksConnections = !offersConnections)
+        .thenRun(
+            () -> {
+              if (!offersEnds) {
+                standIn =
+                    offersConnections
+                        ? ConnectionStandIn::writtenWithoutEnd
+                        : ConnectionStandIn::written;
+              }
+            })
         .thenApply(_ -> limits);
   }
 

@@ -64,12 +64,20 @@ public enum Field {
   CT_PROTO(18, 16, 8, 13, Layer.ANY),
   CT_DST_PORT(18, 0, 16, 14, Layer.ANY),
   /**
+   * The address of that connection's end on the error's side. The number is that of Open vSwitch's
+   * field for the opener, and a match on replies takes the next. It lies in a later stage of a
+   * lookup than {@link #CT_STATE}, and so in no mask of another packet.
+   */
+  CT_END(18, 32, 32, 120, Layer.IPV4),
+  /**
    * On the wire, each of these halves is one field with the half after it. IPv6's rows come last.
    */
   IPV6_SRC(10, 0, 64, 26, Layer.IPV6),
   IPV6_SRC_LOW(11, 0, 64, 26, Layer.IPV6),
   IPV6_DST(12, 0, 64, 27, Layer.IPV6),
   IPV6_DST_LOW(13, 0, 64, 27, Layer.IPV6),
+  CT_IPV6_END(19, 0, 64, 122, Layer.IPV6),
+  CT_IPV6_END_LOW(20, 0, 64, 122, Layer.IPV6),
   ND_TARGET(14, 0, 64, 31, Layer.SOLICITATION),
   ND_TARGET_LOW(15, 0, 64, 31, Layer.SOLICITATION),
   /** The Ethernet address in the option of a neighbour solicitation. */
@@ -142,11 +150,14 @@ public enum Field {
 
   /** Whether it is the first half of an IPv6 address. */
   public boolean hasLowHalf() {
-    return this == IPV6_SRC || this == IPV6_DST || this == ND_TARGET;
+    return this == IPV6_SRC || this == IPV6_DST || this == ND_TARGET || this == CT_IPV6_END;
   }
 
   public boolean isLowHalf() {
-    return this == IPV6_SRC_LOW || this == IPV6_DST_LOW || this == ND_TARGET_LOW;
+    return this == IPV6_SRC_LOW
+        || this == IPV6_DST_LOW
+        || this == ND_TARGET_LOW
+        || this == CT_IPV6_END_LOW;
   }
 
   public Field lowHalf() {
@@ -168,7 +179,7 @@ public enum Field {
     return switch (this) {
       case IN_PORT, REG11, REG12, CT_STATE, CT_MARK, CT_PROTO, CT_DST_PORT -> Integer.BYTES;
       case ARP_OP -> Short.BYTES;
-      case IPV6_SRC, IPV6_DST, ND_TARGET -> 2 * Long.BYTES;
+      case IPV6_SRC, IPV6_DST, ND_TARGET, CT_IPV6_END -> 2 * Long.BYTES;
       default -> Math.ceilDiv(width, Byte.SIZE);
     };
   }
@@ -212,7 +223,8 @@ public enum Field {
           "%016x".formatted(value);
       case ETH_DST, ETH_SRC, ND_SLL, ND_TLL ->
           "%012x".formatted(value).replaceAll("(..)(?!$)", "$1:");
-      case IPV4_SRC, IPV4_DST ->
+      case CT_IPV6_END, CT_IPV6_END_LOW -> "%016x".formatted(value);
+      case IPV4_SRC, IPV4_DST, CT_END ->
           "%d.%d.%d.%d".formatted(value >> 24, value >> 16 & 255, value >> 8 & 255, value & 255);
       default -> Long.toString(value);
     };

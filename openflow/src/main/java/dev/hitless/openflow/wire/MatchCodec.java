@@ -36,6 +36,7 @@ final class MatchCodec {
               Field.LAST_ERSPAN_INDEX,
               Field.IPV6_SRC_LOW,
               Field.IPV6_DST_LOW,
+              Field.CT_IPV6_END_LOW,
               Field.ND_TARGET_LOW));
 
   /** The numbers of each one's two ports follow those of the one before. */
@@ -49,6 +50,9 @@ final class MatchCodec {
   /** From the numbers of ICMP's fields to those of ICMPv6's. */
   private static final int TO_ICMPV6 = 10;
 
+  /** From the header of a connection's opener's address to that of its other one. */
+  private static final int TO_RESPONDER = 1 << 9;
+
   /** With the lowest bit of the class before the number. */
   private static final @Nullable Field[] BY_NUMBER = new Field[256];
 
@@ -57,6 +61,9 @@ final class MatchCodec {
       for (int ipProto : PROTOCOLS) {
         BY_NUMBER[header(field, ipProto, false) >>> 9 & 0xff] = field;
       }
+      if (isConnectionsEnd(field)) {
+        BY_NUMBER[header(field, 0, false) + TO_RESPONDER >>> 9 & 0xff] = field;
+      }
     }
   }
 
@@ -64,7 +71,6 @@ final class MatchCodec {
 
   static void write(ByteBuf out, FlowMatch match) {
     int start = Structures.begin(out, OXM_MATCH);
-    int ipProto = (int) match.value(Field.IP_PROTO);
     for (Field field : Field.allOf(match.value(Field.ETH_TYPE))) {
       long mask = match.has(field) ? match.mask(field) : 0;
       if (mask != 0 && field == Field.TCP_OPENING) {
@@ -75,7 +81,7 @@ final class MatchCodec {
         writeAddress(out, match, field);
       } else if (mask != 0 && !field.isLowHalf()) {
         boolean masked = mask != field.fullMask();
-        out.writeInt(header(field, ipProto, masked));
+        out.writeInt(headerIn(match.values(), field, masked));
         writeValue(out, field, match.value(field));
         if (masked) {
           writeValue(out, field, mask);
@@ -90,7 +96,7 @@ final class MatchCodec {
     Field low = high.lowHalf();
     if (match.has(high) || match.has(low)) {
       boolean masked = (match.mask(high) & match.mask(low)) != -1;
-      out.writeInt(header(high, 0, masked))
+      out.writeInt(headerIn(match.values(), high, masked))
           .writeLong(match.value(high))
           .writeLong(match.value(low));
       if (masked) {
@@ -135,10 +141,9 @@ final class MatchCodec {
       long value = readValue(oxms, field);
       long low = field.hasLowHalf() ? oxms.readLong() : 0;
       long mask = masked ? readValue(oxms, field) & field.fullMask() : field.fullMask();
-      int ipProto = (int) values.get(Field.IP_PROTO);
       OpenFlowError.BAD_PREREQUISITE.unless(
           new FlowMatch(values, masks).guarantees(field)
-              && header == header(field, ipProto, masked));
+              && header == headerIn(values, field, masked));
       OpenFlowError.BAD_VALUE.unless(field.holds(value));
       OpenFlowError.BAD_MASK.unless(!masked || field.maskable());
       OpenFlowError.BAD_WILDCARDS.unless((value & ~mask) == 0);
@@ -154,6 +159,17 @@ final class MatchCodec {
       }
     }
     return ConnectionStandIn.read(new FlowMatch(values, masks));
+  }
+
+  private static int headerIn(Bits values, Field field, boolean masked) {
+    boolean isResponders =
+        isConnectionsEnd(field) && (values.get(Field.CT_STATE) & Field.CT_REPLY) != 0;
+    return header(field, (int) values.get(Field.IP_PROTO), masked)
+        + (isResponders ? TO_RESPONDER : 0);
+  }
+
+  private static boolean isConnectionsEnd(Field field) {
+    return field == Field.CT_END || field == Field.CT_IPV6_END;
   }
 
   static int header(Field field, int ipProto, boolean masked) {
@@ -196,6 +212,7 @@ final class MatchCodec {
             || field == Field.CT_MARK
             || field == Field.CT_PROTO
             || field == Field.CT_DST_PORT
+            || isConnectionsEnd(field)
         ? NICIRA_CLASS
         : BASIC_CLASS;
   }

@@ -24,6 +24,28 @@ class ConnectionStandInTest {
   }
 
   @Test
+  void soDoesTheOneForAConnectionsAddress() {
+    FlowMatch ipv4 =
+        ERRORS.with(Field.ETH_TYPE, Field.ETH_TYPE_IPV4).with(Field.CT_END, 8, 0xfffffff8L);
+    FlowMatch ipv6 =
+        ERRORS
+            .with(Field.ETH_TYPE, Field.ETH_TYPE_IPV6)
+            .with(Field.CT_IPV6_END, 1)
+            .with(Field.CT_IPV6_END_LOW, 2);
+    for (FlowMatch meant : List.of(ipv4, ipv6, ipv4.with(Field.CT_PROTO, Field.IP_PROTO_UDP))) {
+      FlowMod mod = FlowMod.add(new Flow(5, 1, 7, meant, List.of()));
+      for (FlowMod written :
+          List.of(ConnectionStandIn.written(mod), ConnectionStandIn.writtenWithoutEnd(mod))) {
+        FlowMatch stored = ((FlowMod.Add) written).flow().match();
+
+        assertThat(List.of(Field.CT_END, Field.CT_IPV6_END, Field.CT_IPV6_END_LOW))
+            .noneMatch(stored::has);
+        assertThat(ConnectionStandIn.read(stored)).isEqualTo(meant);
+      }
+    }
+  }
+
+  @Test
   void anotherMatchOnTheSourceIsLeftAlone() {
     FlowMatch broadcast = ERRORS.with(Field.ETH_SRC, Field.ETH_SRC.fullMask());
 

@@ -102,6 +102,9 @@ public final class RuleFlows {
           match.mask(Field.CT_STATE) | bit);
     } else if (wide.field().form() == MatchField.Form.BIT) {
       return GroupRegisters.narrow(match, wide);
+    } else if (wide.field() == MatchField.CONNECTION_END) {
+      Prefix end = wide.prefix();
+      return narrow(match, end.isIpv6() ? Field.CT_IPV6_END : Field.CT_END, end);
     }
     Field field = Objects.requireNonNull(WIDE_FIELDS.get(wide.field()));
     return match.with(field, wide.first(), wide.mask() & field.fullMask());
@@ -236,6 +239,11 @@ public final class RuleFlows {
     if (!match.masks().rare().isZero()) {
       GroupRegisters.SOURCE.addConditionIn(match, conditions);
       GroupRegisters.DESTINATION.addConditionIn(match, conditions);
+      for (Field end : List.of(Field.CT_END, Field.CT_IPV6_END)) {
+        if (match.has(end)) {
+          conditions.add(Condition.of(MatchField.CONNECTION_END, prefix(match, end)));
+        }
+      }
     }
     STATE_BITS.forEach(
         (named, bit) -> {

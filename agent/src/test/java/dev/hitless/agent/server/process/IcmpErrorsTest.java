@@ -12,6 +12,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A network file's rules on a real tracker. The client has sent a datagram to the server's port 2.
@@ -20,6 +22,8 @@ import org.junit.jupiter.api.io.TempDir;
 class IcmpErrorsTest {
   private static final String ITS_OWN = allow("protocol: udp, ports: 2");
   private static final String DENIED = ITS_OWN.replace("allow", "deny");
+  private static final String OTHER =
+      "  other: {switch: %1$s, port: 3, vlan: 20, mac: '02:00:00:00:01:03', addresses: [10.0.0.3]}";
 
   private final Edge edge;
 
@@ -69,17 +73,63 @@ class IcmpErrorsTest {
     assertThat(serversErrorPasses()).isFalse();
   }
 
-  @Test
-  void aRuleForAnotherAddressBehindTheGatewayLetsNoErrorPass() throws IOException {
-    String file = GuessedConnectionsTest.FILE.replace("[10.0.0.2]", "[10.0.0.0/24]");
-    edge.apply(file.formatted(Site.ID, ITS_OWN.replace("server", "10.0.0.2")));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{allow: {from: client, to: 10.0.0.3, protocol: udp, ports: 2}}",
+        "{allow: {from: client, to: [10.0.0.3, 10.0.0.64/26], protocol: udp, ports: 2}}",
+        "{allow: {from: client, to: 10.0.0.64/26}}",
+        "{deny: {from: client, to: 10.0.0.2}}, {allow: {from: client, to: 10.0.0.0/24}}",
+        "{deny: {from: client, to: 10.0.0.2}}, {allow: {from: client, to: server}}"
+      })
+  void aRuleForAnotherAddressBehindTheGatewayLetsNoErrorPass(String others) throws IOException {
+    applyWithGateway(ITS_OWN.replace("server", "[10.0.0.2, 10.0.0.9]"));
     assertThat(edge.carried(1, 2, datagram(1, 2))).hasSize(1);
-    assertThat(edge.carried(2, 1, errorAbout(datagram(1, 2), 77, 1))).as("a router's").hasSize(1);
+    assertThat(routersErrorAbout(datagram(1, 2))).isTrue();
 
-    edge.apply(file.formatted(Site.ID, ITS_OWN.replace("server", "10.0.0.3")));
+    applyWithGateway(others);
 
-    boolean passed = serversErrorPasses();
+    assertThat(serversErrorPasses()).as("the server's").isFalse();
+    assertThat(routersErrorAbout(datagram(1, 2))).as("a router's").isFalse();
+  }
+
+  @Test
+  void norDoesOneForAnotherClientBehindIt() throws Exception {
+    String inwards = "{allow: {from: 10.0.0.2, to: client, protocol: udp, ports: 1}}";
+    applyWithGateway(inwards);
+    assertThat(edge.carried(2, 1, datagram(2, 1))).hasSize(1);
+    assertThat(edge.carried(1, 2, datagram(1, 2))).hasSize(1);
+    assertThat(routersErrorAbout(datagram(1, 2))).isTrue();
+    edge.replaceAgent();
+
+    applyWithGateway(inwards.replace("10.0.0.2", "10.0.0.64/26"));
+
+    assertThat(serversErrorPasses()).isFalse();
+    assertThat(routersErrorAbout(datagram(1, 2))).isFalse();
+    assertThat(edge.site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
+  }
+
+  @Test
+  void anAllowedMachineCannotForgeAnErrorAboutAnothersConnection() throws IOException {
+    String file = GuessedConnectionsTest.FILE.replace("rules:", OTHER + "\nrules:");
+    edge.apply(file.formatted(Site.ID, ITS_OWN));
+    assertThat(edge.carried(1, 2, datagram(1, 2))).hasSize(1);
+    edge.apply(file.formatted(Site.ID, ITS_OWN.replace("server", "other")));
+
+    boolean passed = !edge.carried(3, 1, errorAbout(datagram(1, 2), 3, 1)).isEmpty();
+
     KnownBug.shows("3-T24", "the error", () -> assertThat(passed).as("the error").isFalse());
+  }
+
+  private void applyWithGateway(String rules) {
+    edge.apply(
+        GuessedConnectionsTest.FILE
+            .replace("[10.0.0.2]", "[10.0.0.0/24]")
+            .formatted(Site.ID, rules));
+  }
+
+  private boolean routersErrorAbout(byte[] frame) throws IOException {
+    return !edge.carried(2, 1, errorAbout(frame, 77, 1)).isEmpty();
   }
 
   private void exchangeUnder(String rules) throws IOException {

@@ -197,6 +197,33 @@ class Ipv6HostsTest {
   }
 
   @Test
+  void anErrorPassesByItsConnectionsAddress() throws Exception {
+    one.send(datagram(1, 2, 5, 53));
+    byte[] request = two.receive();
+
+    commit(SLICE.with(Slice.of(droppingErrorsAbout("2001:db8::2/127"))));
+    two.send(tooBig(request));
+    two.send(datagram(2, 1, 53, 5));
+    assertThat(Headers.of(one.receive()).get(Field.DST_PORT)).isEqualTo(5);
+
+    agent.stop(Site.ID);
+    site.startAgent(ovs.openflow());
+    peer = site.surveyed(1, 100);
+    commit(SLICE.with(Slice.of(droppingErrorsAbout("2001:db8::/127"))));
+    two.send(tooBig(request));
+    assertThat(Headers.of(one.receive()).get(Field.ICMP_TYPE)).isEqualTo(2);
+    assertThat(site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
+  }
+
+  private static Rule droppingErrorsAbout(String end) {
+    var errors =
+        List.of(
+            Condition.of(MatchField.RELATED, 1),
+            Condition.of(MatchField.CONNECTION_END, Prefix.parse(end)));
+    return new Rule(4, where(MatchField.REPLY, 1).and(errors), Action.DROP);
+  }
+
+  @Test
   void anAttachmentWithoutAddressesAdmitsIpv6OnlyBesideARuleForIt() throws IOException {
     Slice plain =
         Slice.of(
@@ -215,6 +242,7 @@ class Ipv6HostsTest {
 
   @Test
   void savedFlowsAreRestoredWithoutMetersAndForwardNothing() throws Exception {
+    commit(SLICE.with(Slice.of(droppingErrorsAbout("2001:db8::2/127"))));
     agent.stop(Site.ID);
     String ofctl = "ovs-ofctl -OOpenFlow14 ";
     var restore =

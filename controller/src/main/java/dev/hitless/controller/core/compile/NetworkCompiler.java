@@ -77,7 +77,7 @@ public final class NetworkCompiler {
           how.getAgain() ? NetworkReader.readStored(name, text) : NetworkReader.read(name, text);
       if (!Feature.ONLY_KNOWN_OPENERS.isOnAt(level)) {
         network = network.belowLevel10();
-      } else if (!Feature.EARLIER_CONNECTIONS.isOnAt(level)) {
+      } else if (!Feature.EXACT_CONNECTIONS.isOnAt(level)) {
         network = network.belowLevel11();
       }
       if (!network.tenant().equals(tenant.id())) {

@@ -177,7 +177,7 @@ public final class OutdatedPolicyWatch implements Runnable {
     return outdated;
   }
 
-  private record Reading(Tenant tenant, Archive archive, Fabric fabric) {}
+  private record Reading(Tenant tenant, Archive archive, Fabric fabric, int level) {}
 
   private static boolean isOutdated(TenantId id, CoreQueries coreQueries) {
     Reading now =
@@ -186,10 +186,13 @@ public final class OutdatedPolicyWatch implements Runnable {
                 new Reading(
                     core.ledger().tenantOrUnborn(id),
                     core.ledger().archive(),
-                    core.ledger().fabric()));
+                    core.ledger().fabric(),
+                    core.ledger().ownership().level()));
     try {
-      return CompiledPolicies.areOutdated(
-          NetworkCompiler.stateOf(now.tenant(), now.archive()), now.fabric());
+      var state = NetworkCompiler.stateOf(now.tenant(), now.archive());
+      return CompiledPolicies.areOutdated(state, now.fabric())
+          || (Feature.EXACT_CONNECTIONS.isOnAt(now.level())
+              && CompiledPolicies.passErrorsOfOtherAddresses(state, now.fabric()));
     } catch (RuntimeException e) {
       // A snapshot may have replaced the store. No stored file must stop a controller either.
       LOG.debug("Can't tell whether the policy of {} is outdated", id, e);

@@ -178,7 +178,7 @@ final class EventReader implements Closeable {
             stage(),
             number(),
             number(),
-            new Details.Quoted(number(), number(), number()))
+            new Details.Quoted(number(), number(), number(), prefix()))
         : Details.NONE;
   }
 

@@ -206,7 +206,8 @@ final class EventWriter implements Closeable {
       numbers(details.lastSrcPort(), details.lastDstPort()).flag(details.opensConnection());
       numbers(details.icmpType(), details.icmpCode()).stage(details.stage());
       numbers(details.reply(), details.related(), details.quoted().protocol());
-      numbers(details.quoted().firstPort(), details.quoted().lastPort());
+      numbers(details.quoted().firstPort(), details.quoted().lastPort())
+          .prefix(details.quoted().end());
     }
   }
 

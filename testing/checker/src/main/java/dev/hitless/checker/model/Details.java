@@ -21,12 +21,21 @@ public record Details(
   public static final Details NONE =
       new Details(ANY, ANY, false, ANY, ANY, Stage.UNNAMED, ANY, ANY, Quoted.ANY_CONNECTION);
 
-  /** The connection that an ICMP error is about. One port is a range that ends where it begins. */
-  public record Quoted(int protocol, int firstPort, int lastPort) {
-    static final Quoted ANY_CONNECTION = new Quoted(ANY, ANY, ANY);
+  /**
+   * The connection that an ICMP error is about. One port is a range that ends where it begins.
+   *
+   * @param end {@link Prefix#ANY} for every address, of either version
+   */
+  public record Quoted(int protocol, int firstPort, int lastPort, Prefix end) {
+    static final Quoted ANY_CONNECTION = new Quoted(ANY, ANY, ANY, Prefix.ANY);
 
     public Quoted {
       lastPort = Math.max(firstPort, lastPort);
+      end = end.equals(Prefix.ANY_IPV6) ? Prefix.ANY : end;
+    }
+
+    boolean endMeets(Quoted other) {
+      return end.length() == 0 || other.end.length() == 0 || end.overlaps(other.end);
     }
   }
 
@@ -61,6 +70,6 @@ public record Details(
         stage,
         reply,
         related,
-        new Quoted(quoted.protocol, firstPort, lastPort));
+        new Quoted(quoted.protocol, firstPort, lastPort, quoted.end));
   }
 }

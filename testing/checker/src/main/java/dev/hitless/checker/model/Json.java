@@ -175,7 +175,8 @@ public final class Json {
         new Details.Quoted(
             number(match, "connectionProto"),
             firstPort(match, "connectionPort"),
-            number(match.path("connectionPortRange"), "last")));
+            number(match.path("connectionPortRange"), "last"),
+            prefix(match, "connectionEnd")));
   }
 
   private static Set<Integer> groups(JsonNode action, String field) {

@@ -104,6 +104,7 @@ public record Match(
         && agree(details.related(), other.details.related())
         && agree(details.quoted().protocol(), other.details.quoted().protocol())
         && quotedPorts().meets(other.quotedPorts())
+        && details.quoted().endMeets(other.details.quoted())
         && agree(ipProto, other.ipProto)
         && srcPorts().meets(other.srcPorts())
         && dstPorts().meets(other.dstPorts())

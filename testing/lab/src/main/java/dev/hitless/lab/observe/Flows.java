@@ -144,7 +144,8 @@ public final class Flows {
                 new Details.Quoted(
                     number(flow, Field.CT_PROTO),
                     number(flow, Field.CT_DST_PORT),
-                    lastOf(flow, Field.CT_DST_PORT))));
+                    lastOf(flow, Field.CT_DST_PORT),
+                    prefix(flow, Field.CT_END, Field.CT_IPV6_END))));
     return new Rule(switchId, flow.priority(), match, action(flow, labelled));
   }
 

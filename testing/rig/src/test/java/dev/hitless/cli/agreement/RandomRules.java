@@ -71,6 +71,10 @@ final class RandomRules {
     Match match = Match.ALL.in(draw.withIpv6() && draw.oneIn(2) ? IpVersion.V6 : IpVersion.V4);
     for (MatchField field : MatchField.ALL) {
       if ((field == MatchField.CONNECTION_PROTO && match.valueOf(MatchField.RELATED) != 1)
+          || (field == MatchField.CONNECTION_END
+              && (match.valueOf(MatchField.RELATED) != 1
+                  || match.valueOf(MatchField.REPLY) == Match.ANY
+                  || match.ipSrc().length() > 0))
           || (field == MatchField.CONNECTION_PORT
               && !Match.hasPorts(match.valueOf(MatchField.CONNECTION_PROTO)))) {
         continue;
@@ -90,7 +94,7 @@ final class RandomRules {
   private static Condition condition(Draw draw, MatchField field, IpVersion version) {
     return switch (field) {
       case IN_PORT -> Condition.of(field, draw.of(List.of(1, 2, 49, 50)));
-      case IP_SRC, IP_DST ->
+      case IP_SRC, IP_DST, CONNECTION_END ->
           Condition.of(
               field, draw.of(draw.prefixes().stream().filter(version.any()::contains).toList()));
       case IP_PROTO, CONNECTION_PROTO ->

@@ -200,6 +200,7 @@ public final class Flows {
           case ICMP_CODE -> Field.ICMP_CODE;
           case CONNECTION_PROTO -> Field.CT_PROTO;
           case CONNECTION_PORT -> Field.CT_DST_PORT;
+          case CONNECTION_END -> Field.CT_END;
         };
     if (named.form() == MatchField.Form.BIT && !flow.match().masks().rare().isZero()) {
       return groups(field, flow.match()::value).mapToObj(group -> Condition.of(named, group));

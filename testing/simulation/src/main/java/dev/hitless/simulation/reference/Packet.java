@@ -66,7 +66,7 @@ public record Packet(
       case IP_PROTO -> ipProto;
       case DSCP -> dscp;
       // Nothing is sent to the one source. ConnectionTrial has replies.
-      case REPLY, RELATED, CONNECTION_PROTO, CONNECTION_PORT -> 0;
+      case REPLY, RELATED, CONNECTION_PROTO, CONNECTION_PORT, CONNECTION_END -> 0;
       case LATER_FRAGMENT -> laterFragment ? 1 : 0;
       case SRC_PORT -> laterFragment ? ABSENT : SRC_PORT;
       case DST_PORT, ICMP_CODE -> laterFragment ? ABSENT : dstPort;

@@ -91,6 +91,7 @@ final class Packet {
     headers = headers.with(field, value);
     switch (field) {
       case CT_STATE, CT_MARK, CT_PROTO, CT_DST_PORT, IN_PORT -> {}
+      case CT_END, CT_IPV6_END, CT_IPV6_END_LOW -> {}
       case REG2, REG3, REG4, REG5, REG6, REG7, REG8, REG9, REG10, REG11, REG12 -> {}
       case ETH_DST -> Headers.write(frame, 0, ADDRESS_BYTES, value);
       case ETH_SRC -> Headers.write(frame, ADDRESS_BYTES, ADDRESS_BYTES, value);

@@ -193,6 +193,10 @@ public final class Pipeline {
             quoted -> {
               packet.set(Field.CT_PROTO, quoted.ipProto());
               packet.set(Field.CT_DST_PORT, Math.max(0, quoted.dstPort()));
+              boolean isReply = (packet.headers().get(Field.CT_STATE) & Field.CT_REPLY) != 0;
+              var end = isReply ? quoted.ipDst() : quoted.ipSrc();
+              packet.set(Field.CT_IPV6_END, end.high());
+              packet.set(quoted.isIpv6() ? Field.CT_IPV6_END_LOW : Field.CT_END, end.low());
             });
   }
 
