@@ -46,5 +46,22 @@ simulation's packets are fragments, and two planted bugs concern them.
 They reach a host that has another port of the same protocol open to their sender. We looked for a way to stop them, and built none.
 
 - Two datagrams of one sender, one to an allowed port and one to a denied one, can have later fragments that are equal in every bit, and those may come first. A switch that holds no fragment must treat both alike, so it passes both or breaks the allowed datagram. That covers every untracked tenant, the built-in switch, and a [banned](fragment-floods.md) sender.
-- Open vSwitch's user-space tracker does hold them, and a rule could ask for the port of the reassembled datagram. That takes two more entries for each port, one for a new connection and one for a known one, and a second form for every case above.
+- Open vSwitch's user-space tracker does hold them. We thought that a rule could then ask for the port of the reassembled datagram, and it can't, as the attempts below show.
 - It would deny the sender nothing. It may send the very same bytes as part of a datagram to the open port, and the host hands no program a datagram whose first fragment was dropped.
+
+### Three attempts on the user-space tracker
+
+Each ran as hand-written entries on a bare bridge of Open vSwitch 3.1.0, with UDP port 53 allowed and 54 denied. The numbers are the fragments that arrived, of a datagram's three.
+
+| attempt | allowed | denied | why it failed |
+|---|---|---|---|
+| As it is | 3 | 2 | |
+| Write the connection's port into the later fragments | | | The switch refuses the entry, since such a packet has no ports |
+| Match the connection's port, directly or through a register | 1 | 0 | A later fragment comes out of the tracker with its connection's addresses and protocol, and with ports of 0. The parser copies those only beside a transport header |
+| Send what the rules allow through the store a second time, and deliver only whole datagrams | 3 | 0 | It loses allowed datagrams that arrive today |
+
+The last does stop them, but makes every allowed fragment depend on the store at its receiver's edge. With a short fragment in its middle, 0 of 3 arrived where 3 do now. And a denied datagram's fragments stay in the store until they expire, so with a store of six, four denied datagrams stopped an allowed one altogether. All tenants share the real store's 1,000 places. That trades fragments which a host discards for lost packets, so it was not built.
+
+The connection's mark can't carry the port either, since a datagram's fragments leave the tracker together, before any rule has let its connection be committed. By our reading the kernel's tracker hands the rules the whole datagram, so that a tracked tenant there is spared already. That was not tried.
+
+`aDeniedDatagramsLaterFragmentsReachNoHost` is expected to fail.

@@ -121,6 +121,18 @@ class TrackedFragmentsTest {
   }
 
   @Test
+  void aDeniedDatagramsLaterFragmentsReachNoHost() throws IOException {
+    String toPort = "{allow: {from: client, to: server, protocol: udp, ports: %d}}";
+    edge.apply(GuessedConnectionsTest.FILE.formatted(Site.ID, toPort.formatted(2)));
+    assertThat(passing(1, 2, FULL, FULL, FULL)).as("allowed").isEqualTo(3);
+    edge.apply(GuessedConnectionsTest.FILE.formatted(Site.ID, toPort.formatted(3)));
+
+    int passed = passing(1, 2, FULL, FULL, FULL);
+
+    KnownBug.shows("5-F1", "fragments", () -> assertThat(passed).as("fragments").isZero());
+  }
+
+  @Test
   void suchAReplyLeavesNoFragmentBehind() throws IOException {
     edge.commit(allowingLaterFragmentsBack());
     edge.send(1, datagram(1, 2));
