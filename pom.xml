@@ -20,6 +20,7 @@
     <module>controller</module>
     <module>testing/softswitch</module>
     <module>agent</module>
+    <module>hub</module>
     <module>client</module>
     <module>testing/checker</module>
     <module>testing/lab</module>
@@ -122,6 +123,11 @@
       <dependency>
         <groupId>dev.hitless</groupId>
         <artifactId>hitless-agent</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.hitless</groupId>
+        <artifactId>hitless-hub</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

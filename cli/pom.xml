@@ -24,6 +24,10 @@
     </dependency>
     <dependency>
       <groupId>dev.hitless</groupId>
+      <artifactId>hitless-hub</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.hitless</groupId>
       <artifactId>hitless-client</artifactId>
     </dependency>
     <dependency>

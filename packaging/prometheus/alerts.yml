@@ -102,6 +102,13 @@ groups:
         annotations:
           summary: "A controller reaches some switches or controllers only through another. See: hitless cluster status"
           runbook: docs/runbook.md#hitlesspathcut
+      - alert: HitlessHubDown
+        expr: hitless_halls_short_of_hubs > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A controller hears fewer than two hubs of a hall. See: hitless cluster status"
+          runbook: docs/runbook.md#hitlesshubdown
       - alert: HitlessRepairsLag
         expr: hitless_repairs_queued > 0
         for: 30m
@@ -184,6 +191,13 @@ groups:
         annotations:
           summary: "An agent's certificate expires within 30 days."
           runbook: docs/runbook.md#hitlessagentcertificateexpiring
+      - alert: HitlessHubCertificateExpiring
+        expr: min(hitless_hub_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "A hub's certificate expires within 30 days."
+          runbook: docs/runbook.md#hitlesshubcertificateexpiring
       - alert: HitlessAuditEntriesLost
         expr: delta(hitless_audit_lost[15m]) > 0
         labels: {severity: warning}

@@ -11,7 +11,7 @@ from .job import Job
 
 # Cores and values: tests that use neither sockets nor the clock, and so can share a JVM.
 QUICK = re.compile(
-    r"dev\.hitless\.(policy|network|protocol|checker|knownbug|ledger\.(state|gate)|(controller|agent)\.core"
+    r"dev\.hitless\.(policy|network|protocol|checker|knownbug|ledger\.(state|gate)|(controller|agent|hub)\.core"
     r"|openflow\.(frame|wire)|softswitch\.table|simulation\.(check|planted|reference|run\.FrozenLedgerTest)|cli\.ModuleRulesTest)\b"
 )
 CLASSES_PER_JVM = 8

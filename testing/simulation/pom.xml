@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>dev.hitless</groupId>
+      <artifactId>hitless-hub</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.hitless</groupId>
       <artifactId>hitless-softswitch</artifactId>
     </dependency>
     <dependency>

@@ -34,6 +34,7 @@ import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.FailureHandler;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.controller.server.node.ControllerCommand;
+import dev.hitless.hub.server.HubCommand;
 import dev.hitless.protocol.Release;
 import dev.hitless.trust.CertsCommand;
 import java.io.PrintWriter;
@@ -111,6 +112,7 @@ public final class Hitless {
               entry("certs", CertsCommand.class),
               entry("controller", ControllerCommand.class),
               entry("agent", AgentCommand.class),
+              entry("hub", HubCommand.class),
               entry("cache", CacheCommand.class),
               entry("completion", CompletionCommand.class)));
 
@@ -143,7 +145,8 @@ public final class Hitless {
   }
 
   private static boolean usesTls(Class<?> command) {
-    return Stream.of(OperatorCommand.class, AgentCommand.class, ControllerCommand.class)
+    return Stream.of(
+            OperatorCommand.class, AgentCommand.class, HubCommand.class, ControllerCommand.class)
         .anyMatch(kind -> kind.isAssignableFrom(command));
   }
 

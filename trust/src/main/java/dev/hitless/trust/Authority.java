@@ -121,6 +121,10 @@ public final class Authority {
     switchIds.parallelStream().distinct().forEach(id -> issue(Identity.agent(id), List.of()));
   }
 
+  public void issueHub(String name, String hall) {
+    issue(Identity.hub(name, hall), List.of());
+  }
+
   private void issue(Identity identity, List<String> hosts) {
     requireOwnName(identity);
     try {
@@ -149,7 +153,7 @@ public final class Authority {
     }
   }
 
-  /** Controllers, agents and the authority share the folder's file names. */
+  /** Controllers, hubs, agents and the authority share the folder's file names. */
   void requireOwnName(Identity identity) {
     Path file = PemFiles.certificateFile(folder, identity.name());
     if (Files.exists(file)
@@ -201,7 +205,7 @@ public final class Authority {
   private static ExtendedKeyUsage purposes(Identity.Kind kind) {
     return switch (kind) {
       case AGENT -> new ExtendedKeyUsage(KeyPurposeId.id_kp_clientAuth);
-      case CONTROLLER ->
+      case CONTROLLER, HUB ->
           new ExtendedKeyUsage(
               new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth});
     };

@@ -45,6 +45,12 @@ public final class CertsCommand implements Callable<Integer> {
   @Option(names = "--agent", split = ",", paramLabel = "SWITCH", description = "Switches' agents.")
   private List<String> agents = new ArrayList<>();
 
+  @Option(names = "--hub", split = ",", paramLabel = "NAME", description = "Hubs, with --hall.")
+  private List<String> hubs = new ArrayList<>();
+
+  @Option(names = "--hall", paramLabel = "HALL", description = "The hall that those hubs serve.")
+  private String hall = "";
+
   @Option(names = "--days", description = "How long they last (default: ${DEFAULT-VALUE}).")
   private int days = Authority.DEFAULT_DAYS;
 
@@ -65,7 +71,8 @@ public final class CertsCommand implements Callable<Integer> {
   /** Their files are about to be overwritten, and with them the way to find these out. */
   private List<String> serialsOfExisting() {
     var lines = new ArrayList<String>();
-    for (String name : Stream.concat(controllers.stream(), agents.stream()).distinct().toList()) {
+    for (String name :
+        Stream.of(controllers, agents, hubs).flatMap(List::stream).distinct().toList()) {
       Path file = PemFiles.certificateFile(folder, name);
       if (Files.exists(file)) {
         lines.add("  " + SerialNumber.read(file) + "  the former certificate of " + name);
@@ -92,24 +99,35 @@ public final class CertsCommand implements Callable<Integer> {
     if (days < 1 || days > MAX_DAYS) {
       throw new IllegalArgumentException("--days must be from 1 to " + MAX_DAYS);
     }
+    if (hubs.isEmpty() != hall.isEmpty()) {
+      throw new IllegalArgumentException("--hub and --hall go together");
+    }
     boolean founded = !Files.exists(Authority.certificateFile(folder));
     Authority authority = Authority.in(folder, Duration.ofDays(days));
     // Before any key is overwritten, since a failure prints no former serial number.
     controllers.forEach(name -> authority.requireOwnName(Identity.controller(name)));
     agents.forEach(name -> authority.requireOwnName(Identity.agent(name)));
+    hubs.forEach(name -> authority.requireOwnName(Identity.hub(name, hall)));
+    if (hubs.stream().anyMatch(name -> controllers.contains(name) || agents.contains(name))) {
+      throw new IllegalArgumentException("a hub can't have the name of a controller or an agent");
+    }
     if (controllers.stream().anyMatch(agents::contains)) {
       throw new IllegalArgumentException("a controller and an agent can't have the same name");
     }
     List<String> replaced = serialsOfExisting();
     controllers.forEach(name -> issueController(authority, name));
     authority.issueAgents(agents);
+    hubs.forEach(name -> authority.issueHub(name, hall));
     if (newAdminToken) {
       AdminToken.create(folder);
     }
     var out = spec.commandLine().getOut();
     out.printf(
-        "Issued certificates in %s: %d for controllers, %d for agents.%n",
-        folder, controllers.size(), agents.size());
+        "Issued certificates in %s: %d for controllers, %d for agents%s.%n",
+        folder,
+        controllers.size(),
+        agents.size(),
+        hubs.isEmpty() ? "" : ", " + hubs.size() + " for hubs");
     if (!replaced.isEmpty()) {
       out.println(
           "These stay valid until they expire, or until hitless certificate revoke SERIAL:");

@@ -12,13 +12,17 @@ import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.ManagerFactoryParameters;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
+import javax.net.ssl.X509TrustManager;
 
 /**
  * One member's side of mutual TLS. New handshakes use the files that are in the folder at the time,
@@ -67,16 +71,28 @@ public final class Credentials {
   }
 
   public X509ExtendedTrustManager trusting(Identity.Kind kind) {
-    return new IdentityTrustManager(folder, kind, revocations);
+    return trusting(identity -> identity.kind() == kind, kind.toString());
+  }
+
+  private X509ExtendedTrustManager trusting(Predicate<Identity> isWanted, String wanted) {
+    return new IdentityTrustManager(folder, isWanted, wanted, revocations);
   }
 
   /** For a gRPC client. The handshake fails unless the server is a controller. */
   public SslContext forDialingControllers() {
-    SslContext context =
-        build(
-            SslContextBuilder.forClient()
-                .keyManager(keys)
-                .trustManager(trusting(Identity.Kind.CONTROLLER)));
+    return forDialing(trusting(Identity.Kind.CONTROLLER));
+  }
+
+  /** Likewise, unless the server is a hub of that hall. */
+  public SslContext forDialingHubsOf(String hall) {
+    return forDialing(
+        trusting(
+            identity -> identity.kind() == Identity.Kind.HUB && identity.hall().equals(hall),
+            "hub of hall " + hall));
+  }
+
+  private SslContext forDialing(X509TrustManager trust) {
+    SslContext context = build(SslContextBuilder.forClient().keyManager(keys).trustManager(trust));
     // A resumed session shows both ends the certificates of the first, though they were renewed.
     if (context.sessionContext() instanceof OpenSslSessionContext sessions) {
       sessions.setSessionCacheEnabled(false);
@@ -84,11 +100,13 @@ public final class Credentials {
     return context;
   }
 
-  /** For a gRPC server. The handshake fails unless the client is of this kind. */
-  public SslContext forAccepting(Identity.Kind kind) {
+  /** For a gRPC server. The handshake fails unless the client is of one of these kinds. */
+  public SslContext forAccepting(Identity.Kind... kinds) {
+    List<Identity.Kind> wanted = List.of(kinds);
+    String names = wanted.stream().map(String::valueOf).collect(Collectors.joining(" or "));
     return build(
         SslContextBuilder.forServer(keys)
-            .trustManager(trusting(kind))
+            .trustManager(trusting(identity -> wanted.contains(identity.kind()), names))
             .clientAuth(ClientAuth.REQUIRE));
   }
 

@@ -8,6 +8,7 @@ import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.Optional;
 import javax.net.ssl.X509KeyManager;
 import javax.net.ssl.X509TrustManager;
@@ -85,6 +86,11 @@ public final class Endorsement {
 
   private static String notRevoked(SerialNumber subject, long nonce) {
     return subject + " is not revoked at " + nonce;
+  }
+
+  /** The words for many nonces at once, which a hub has gathered. */
+  public static String notRevokedAtAll(SerialNumber subject, byte[] noncesDigest) {
+    return subject + " is not revoked at each of " + HexFormat.of().formatHex(noncesDigest);
   }
 
   /** Nothing that TLS has the same key sign begins so. */

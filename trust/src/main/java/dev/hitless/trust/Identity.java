@@ -2,6 +2,7 @@ package dev.hitless.trust;
 
 import java.security.cert.X509Certificate;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -9,16 +10,22 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import javax.security.auth.x500.X500Principal;
 
-/** Who a certificate says that its holder is: a named controller, or the agent of one switch. */
-public record Identity(Kind kind, String name) {
+/**
+ * Who a certificate says that its holder is: a named controller, the agent of one switch, or a hub.
+ *
+ * @param hall the one that a hub may speak for, and empty for all others
+ */
+public record Identity(Kind kind, String name, String hall) {
   private static final String NAME = "[a-z0-9][a-z0-9-]{0,62}";
   private static final Pattern VALID_NAME = Pattern.compile(NAME);
   private static final Pattern SUBJECT =
-      Pattern.compile("CN=(" + NAME + "),OU=(controller|agent),O=hitless");
+      Pattern.compile(
+          "CN=(" + NAME + "),(?:L=(" + NAME + "),)?OU=(controller|agent|hub),O=hitless");
 
   public enum Kind {
     CONTROLLER,
-    AGENT;
+    AGENT,
+    HUB;
 
     @Override
     public String toString() {
@@ -30,6 +37,9 @@ public record Identity(Kind kind, String name) {
     if (!VALID_NAME.matcher(name).matches()) {
       throw new IllegalArgumentException("the name '" + name + "' doesn't match " + NAME);
     }
+    if (kind == Kind.HUB ? !isName(hall) : !hall.isEmpty()) {
+      throw new IllegalArgumentException("the hall '" + hall + "' doesn't match " + NAME);
+    }
   }
 
   public static boolean isName(String text) {
@@ -37,11 +47,15 @@ public record Identity(Kind kind, String name) {
   }
 
   public static Identity controller(String name) {
-    return new Identity(Kind.CONTROLLER, name);
+    return new Identity(Kind.CONTROLLER, name, "");
   }
 
   public static Identity agent(String switchId) {
-    return new Identity(Kind.AGENT, switchId);
+    return new Identity(Kind.AGENT, switchId, "");
+  }
+
+  public static Identity hub(String name, String hall) {
+    return new Identity(Kind.HUB, name, hall);
   }
 
   /** Reads the subject only. Whether to believe it is the trust manager's business. */
@@ -50,8 +64,11 @@ public record Identity(Kind kind, String name) {
     if (!subject.matches()) {
       return Optional.empty();
     }
-    Kind kind = Kind.valueOf(subject.group(2).toUpperCase(Locale.ROOT));
-    return Optional.of(new Identity(kind, subject.group(1)));
+    Kind kind = Kind.valueOf(subject.group(3).toUpperCase(Locale.ROOT));
+    String hall = Objects.requireNonNullElse(subject.group(2), "");
+    return (kind == Kind.HUB) == hall.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Identity(kind, subject.group(1), hall));
   }
 
   /** The other end of a finished handshake. */
@@ -64,11 +81,12 @@ public record Identity(Kind kind, String name) {
   }
 
   X500Principal subject() {
-    return new X500Principal("CN=" + name + ",OU=" + kind + ",O=hitless");
+    return new X500Principal(
+        "CN=" + name + (hall.isEmpty() ? "" : ",L=" + hall) + ",OU=" + kind + ",O=hitless");
   }
 
   @Override
   public String toString() {
-    return kind + " " + name;
+    return kind + " " + name + (hall.isEmpty() ? "" : " of hall " + hall);
   }
 }

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
@@ -31,15 +32,21 @@ final class IdentityTrustManager extends X509ExtendedTrustManager {
 
   private long quietUntilNanos = System.nanoTime();
   private final ReloadingValue<X509TrustManager> authorities;
-  private final Identity.Kind kind;
+  private final Predicate<Identity> isWanted;
+  private final String wanted;
   private final Revocations revocations;
 
-  IdentityTrustManager(Path folder, Identity.Kind kind, Revocations revocations) {
+  /**
+   * @param wanted names that kind, for the error
+   */
+  IdentityTrustManager(
+      Path folder, Predicate<Identity> isWanted, String wanted, Revocations revocations) {
     this.revocations = revocations;
     // Not through Authority, whose library is signed, and would be verified at every start.
     Path file = PemFiles.certificateFile(folder, PemFiles.AUTHORITY);
     authorities = new ReloadingValue<>(List.of(file), () -> load(file));
-    this.kind = kind;
+    this.isWanted = isWanted;
+    this.wanted = wanted;
   }
 
   private static X509TrustManager load(Path file) {
@@ -69,8 +76,8 @@ final class IdentityTrustManager extends X509ExtendedTrustManager {
   }
 
   private void requireAcceptable(X509Certificate leaf) throws CertificateException {
-    if (Identity.of(leaf).filter(identity -> identity.kind() == kind).isEmpty()) {
-      throw new CertificateException(leaf.getSubjectX500Principal() + " is no " + kind);
+    if (Identity.of(leaf).filter(isWanted).isEmpty()) {
+      throw new CertificateException(leaf.getSubjectX500Principal() + " is no " + wanted);
     }
     if (revocations.refuses(SerialNumber.of(leaf))) {
       throw new CertificateRevokedException(

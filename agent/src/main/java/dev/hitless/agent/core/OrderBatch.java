@@ -173,7 +173,16 @@ final class OrderBatch {
       case SET_ROUTES -> driftRepair.routes().answer(order.getSetRoutes());
       case LIST_SLICES -> ReportBuilder.listed(order.getListSlices(), tables);
       case WRITE -> write(order.getWrite(), order.getMark());
-      case RELEASE, ADMIT, TURN_AWAY, NEIGHBOUR, DRAIN, COMMITS_HELD, KIND_NOT_SET ->
+      case RELEASE,
+          ADMIT,
+          TURN_AWAY,
+          NEIGHBOUR,
+          DRAIN,
+          COMMITS_HELD,
+          CARRIED,
+          HUB_OFFER,
+          HUB_COUNTERSIGNATURE,
+          KIND_NOT_SET ->
           throw new InvalidPolicyException("this agent doesn't know the order");
     };
   }

@@ -28,6 +28,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -140,14 +141,16 @@ public final class ClusterCommand extends AdminCommand {
 
   @Command(
       description = {
-        "Restart the controllers in turn and then the agents, on the release that you have installed.",
+        "Restart the controllers in turn, then any hubs and then the agents, on the release that you have installed.",
         "It goes on only while the whole cluster is well, and otherwise exits with 6. Run again, it"
             + " does what is left. A second one at the same time is refused."
       })
   void upgrade(@Mixin UpgradeOptions options) throws InterruptedException {
-    if (options.controllerCommand.isBlank() && options.agentCommand.isBlank()) {
+    if (Stream.of(options.controllerCommand, options.hubCommand, options.agentCommand)
+        .allMatch(String::isBlank)) {
       throw new CommandFailure(
-          Exit.USAGE, "error: give --restart-controller, --restart-agent or both");
+          Exit.USAGE,
+          "error: give --restart-controller, --restart-hub or --restart-agent, or several");
     }
     if (options.maxBatch < 1) {
       throw new CommandFailure(Exit.USAGE, "error: --batch must be at least 1");
@@ -290,7 +293,23 @@ public final class ClusterCommand extends AdminCommand {
                     .collect(Collectors.joining())
                 + cluster.getControllersList().stream()
                     .map(ClusterCommand::cuts)
-                    .collect(Collectors.joining()));
+                    .collect(Collectors.joining())
+                + (cluster.getHubsCount() == 0 ? "" : "\n" + hubs(cluster)));
+  }
+
+  private static Table hubs(ClusterStatus cluster) {
+    return Table.of(
+        "HUB HALL AGENTS CHANNELS RELEASE ADDRESS CERTIFICATE",
+        cluster.getHubsList(),
+        each ->
+            List.of(
+                each.getName(),
+                each.getHall(),
+                each.getAgents(),
+                each.getChannels(),
+                each.getRelease(),
+                each.getAddress(),
+                each.getCertificate()));
   }
 
   private static String cuts(ControllerStatus each) {

@@ -22,9 +22,10 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Restarts the controllers one by one, and then the agents in growing batches. Before and after
- * each step the whole cluster must be well. What is left to do is whatever doesn't run the release
- * yet, and what the {@link UpgradeNotes} say, so after a stop it can simply be run again.
+ * Restarts the controllers and the hubs one by one, and then the agents in growing batches. Before
+ * and after each step the whole cluster must be well. What is left to do is whatever doesn't run
+ * the release yet, and what the {@link UpgradeNotes} say, so after a stop it can simply be run
+ * again.
  *
  * <p>A controller whose machine is lost is left out, if the others can restart without it.
  */
@@ -52,7 +53,10 @@ final class RollingUpgrade {
     void sleep(long ms) throws InterruptedException;
   }
 
-  /** The controllers or the agents, as they were first heard, and those that were restarted. */
+  /**
+   * The controllers, the hubs or the agents, as they were first heard, and those that were
+   * restarted.
+   */
   private final class Group {
     final Function<ClusterSnapshot, List<Node>> in;
     final String command;
@@ -126,6 +130,7 @@ final class RollingUpgrade {
   private final boolean hasEarlierNotes;
   private final UpgradeNotes notes;
   private final Group controllers;
+  private final Group hubs;
   private final Group agents;
   private final KnownAlarms alarms;
 
@@ -142,6 +147,7 @@ final class RollingUpgrade {
       notes.keepOnlyRestartsOf(start.controllers());
     }
     controllers = new Group(ClusterSnapshot::controllers, options.controllerCommand);
+    hubs = new Group(now -> now.hubsSince(start), options.hubCommand);
     agents = new Group(ClusterSnapshot::agents, options.agentCommand);
     // An agent's start id also changes when its switch restarts.
     start.agents().stream()
@@ -162,7 +168,8 @@ final class RollingUpgrade {
         "To restart on release %s: %s and %s."
             .formatted(
                 options.release,
-                Phrases.count(controllers.due.size(), "controller"),
+                Phrases.count(controllers.due.size(), "controller")
+                    + (hubs.due.isEmpty() ? "" : ", " + Phrases.count(hubs.due.size(), "hub")),
                 Phrases.count(agents.due.size(), "agent")));
     if (options.dryRun) {
       return start;
@@ -194,6 +201,9 @@ final class RollingUpgrade {
 
   private ClusterSnapshot restartAll() throws InterruptedException {
     ClusterSnapshot now = restartControllers(awaitWell());
+    for (String hub : hubs.due) {
+      now = restart(hubs, List.of(hub), "Hubs");
+    }
     int count = agents.due.size();
     for (int size = 1;
         agents.restarted.size() < count;
@@ -247,6 +257,13 @@ final class RollingUpgrade {
           "with %s, a restart takes the majority. Add controllers, or restart them by hand"
               .formatted(Phrases.count(voters.size(), "voter")));
     }
+    start.loneHubs().stream()
+        .filter(hubs.due::contains)
+        .forEach(
+            hub ->
+                reasons.add(
+                    hub
+                        + " is the only hub of its hall, whose switches a restart would leave mute. Start the other first"));
     if (Release.isTooNewFor(options.release, cluster.getLevel())) {
       reasons.add(
           "release %s needs format level %d, and the cluster is at %d. Upgrade to 0.6.0 and raise the level first, as the changelog says"
@@ -351,6 +368,7 @@ final class RollingUpgrade {
   private List<String> troubles(ClusterSnapshot now) {
     ClusterStatus cluster = now.cluster();
     var troubles = new ArrayList<>(controllers.troubles(now));
+    troubles.addAll(hubs.troubles(now));
     troubles.addAll(agents.troubles(now));
     if (cluster.getLeader().isEmpty()) {
       troubles.add("there is no leader");
@@ -373,7 +391,8 @@ final class RollingUpgrade {
     if (troubles.isEmpty()) {
       return;
     }
-    boolean hasBegun = !controllers.restarted.isEmpty() || !agents.restarted.isEmpty();
+    boolean hasBegun =
+        Stream.of(controllers, hubs, agents).anyMatch(each -> !each.restarted.isEmpty());
     var text = new StringBuilder(hasBegun ? "stopped:" : "refused, and nothing was restarted:");
     troubles.stream().limit(SHOWN_TROUBLES).forEach(each -> text.append("\n  ").append(each));
     if (troubles.size() > SHOWN_TROUBLES) {
@@ -384,7 +403,8 @@ final class RollingUpgrade {
   }
 
   private String conclusion(ClusterSnapshot now) {
-    List<String> left = Stream.concat(controllers.left(now), agents.left(now)).toList();
+    List<String> left =
+        Stream.of(controllers, hubs, agents).flatMap(each -> each.left(now)).toList();
     if (!left.isEmpty()) {
       return "Not restarted on release %s, or unreachable: %s."
           .formatted(options.release, Phrases.some(left));

@@ -14,6 +14,12 @@ final class UpgradeOptions {
   String controllerCommand = "";
 
   @Option(
+      names = "--restart-hub",
+      paramLabel = "COMMAND",
+      description = "A shell command that restarts the hub named \"$1\".")
+  String hubCommand = "";
+
+  @Option(
       names = "--restart-agent",
       paramLabel = "COMMAND",
       description = "A shell command that starts a new agent beside that of the switch \"$1\".")

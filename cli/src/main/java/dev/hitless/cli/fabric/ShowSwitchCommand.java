@@ -57,7 +57,11 @@ final class ShowSwitchCommand extends OperatorCommand implements Runnable {
         "DATAPATH AGENT CERTIFICATE",
         List.of(status),
         each ->
-            Stream.of(each.getDatapathId(), each.getAgentAddress(), each.getCertificate())
+            Stream.of(
+                    each.getDatapathId(),
+                    each.getAgentAddress()
+                        + (each.getHub().isEmpty() ? "" : " through " + each.getHub()),
+                    each.getCertificate())
                 .map(text -> text.isEmpty() ? "-" : text)
                 .toList());
   }

@@ -51,7 +51,7 @@ class DebianPackagesIT {
             trap - EXIT
             $hitless lab down --dir lab >&2
             upgrade
-            packages --purge hitless hitless-agent hitless-controller
+            packages --purge hitless hitless-agent hitless-hub hitless-controller
             find root -name '*hitless*'
             """);
     script.environment().put("ROOT", System.getProperty("hitless.root"));

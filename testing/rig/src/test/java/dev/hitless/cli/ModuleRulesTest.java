@@ -29,6 +29,7 @@ class ModuleRulesTest {
           Map.entry("ledger", List.of("policy", "trust", "protocol")),
           Map.entry("controller", List.of("policy", "network", "trust", "protocol", "ledger")),
           Map.entry("agent", List.of("policy", "trust", "protocol", "openflow")),
+          Map.entry("hub", List.of("trust", "protocol", "agent")),
           Map.entry("softswitch", List.of("openflow")),
           Map.entry("client", List.of("protocol")),
           Map.entry("checker", List.of()),
@@ -53,6 +54,7 @@ class ModuleRulesTest {
                   "ledger",
                   "controller",
                   "agent",
+                  "hub",
                   "softswitch")));
 
   private static final String[] CORES =
@@ -63,6 +65,7 @@ class ModuleRulesTest {
               "ledger.gate",
               "controller.core",
               "agent.core",
+              "hub.core",
               "softswitch.table",
               "softswitch.pipeline"));
 

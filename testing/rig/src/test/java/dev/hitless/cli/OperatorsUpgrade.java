@@ -39,6 +39,7 @@ final class OperatorsUpgrade {
             "upgrade",
             "--timeout=5m",
             "--restart-controller=" + command,
+            "--restart-hub=" + command,
             "--restart-agent=" + command,
             "--lab=" + lab.site().dir().root());
     String[] line = Stream.concat(words, Stream.of(options)).toArray(String[]::new);
@@ -48,6 +49,12 @@ final class OperatorsUpgrade {
         if (isAskedFor(name)) {
           lab.site().supervisor().terminate(name).awaitDeath();
           lab.controllers().start(name, jvm);
+        }
+      }
+      for (String name : lab.hubs().names()) {
+        if (isAskedFor(name)) {
+          lab.site().supervisor().terminate(name).awaitDeath();
+          lab.hubs().start(name, jvm);
         }
       }
       for (String id : lab.site().layout().switchIds()) {

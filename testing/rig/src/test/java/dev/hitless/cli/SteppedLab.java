@@ -12,6 +12,7 @@ import dev.hitless.lab.deploy.Health;
 import dev.hitless.lab.deploy.Lab;
 import dev.hitless.lab.deploy.OwnLab;
 import dev.hitless.lab.deploy.Routes;
+import dev.hitless.lab.layout.Halls;
 import dev.hitless.lab.layout.LabFile;
 import dev.hitless.lab.layout.Layout;
 import dev.hitless.lab.layout.Site;
@@ -59,7 +60,11 @@ final class SteppedLab implements AutoCloseable {
 
   /** With the fabric, and the edge ports, of the workload in that folder. */
   SteppedLab(Path scratch, Dataplane dataplane, Path jars) {
-    prepared = new OwnLab(scratch.resolve("lab"), Workload.in(scratch), dataplane);
+    this(scratch, dataplane, jars, Halls.NONE);
+  }
+
+  SteppedLab(Path scratch, Dataplane dataplane, Path jars, Halls halls) {
+    prepared = new OwnLab(scratch.resolve("lab"), Workload.in(scratch), dataplane, 1, halls);
     Site plain = prepared.lab().site();
     Jvm jvm = jvmOf(jars);
     site = new Site(plain.dir(), plain.layout(), plain.fabric(), plain.supervisor(), jvm);

@@ -58,6 +58,11 @@ public final class RevokedFolder {
     }
   }
 
+  /** For a process that keeps nothing, and so runs none of the saving that this hands out. */
+  public static RevokedFolder absent() {
+    return new RevokedFolder(Path.of("/nonexistent/hitless"));
+  }
+
   public boolean contains(SerialNumber serial) {
     return revoked.containsKey(serial);
   }

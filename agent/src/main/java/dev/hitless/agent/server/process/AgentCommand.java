@@ -73,6 +73,25 @@ public final class AgentCommand implements Callable<Integer> {
       description = "The only addresses that this switch's agent dials.")
   private Map<String, String> controllersOf = Map.of();
 
+  @Option(
+      names = "--hub",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Where a hub of the hall listens. Name both, in place of the controllers.")
+  private List<String> hubs = List.of();
+
+  @Option(
+      names = "--hub-of",
+      paramLabel = "ID=HOST:PORT,...",
+      description = "The addresses at which this switch's agent dials them, if they differ.")
+  private Map<String, String> hubsOf = Map.of();
+
+  @Option(
+      names = "--hall",
+      paramLabel = "HALL",
+      description = "With --hub: the switches' hall. No hub of another is obeyed.")
+  private String hall = "";
+
   // Off by default. It gains no speed, and lets a cluster that has shrunk to one voter be obeyed.
   // It
   // is off because the agent then also obeys a stolen controller, until it hears a true one. Turn
@@ -186,7 +205,16 @@ public final class AgentCommand implements Callable<Integer> {
         throw new IllegalArgumentException(
             "--reread-period-ms must be at least " + SHORTEST_REREAD_PERIOD_MS);
       }
+      if (hubs.isEmpty() != hall.isEmpty() || (hubs.isEmpty() && !hubsOf.isEmpty())) {
+        throw new IllegalArgumentException("--hub and --hall go together, and --hub-of needs both");
+      }
+      if (!hubs.isEmpty()
+          && !(controllers.isEmpty() && controllersOf.isEmpty() && !loneController)) {
+        throw new IllegalArgumentException(
+            "an agent with --hub dials no controller. Give the options about controllers to the hubs");
+      }
       requireKnown("--controller-of", controllersOf.keySet());
+      requireKnown("--hub-of", hubsOf.keySet());
       requireKnown("--ovs-run-dir", ovsRunDirs.keySet());
       return switches.entrySet().parallelStream()
           .map(e -> assign(e.getKey(), e.getValue()))
@@ -206,17 +234,21 @@ public final class AgentCommand implements Callable<Integer> {
 
   private AgentSettings assign(String name, String openflow) {
     var id = new SwitchId(name);
-    String own = controllersOf.get(name);
-    List<String> addresses = own == null ? controllers : List.of(own.split(","));
+    String own = (hubs.isEmpty() ? controllersOf : hubsOf).get(name);
+    List<String> named =
+        own != null ? List.of(own.split(",")) : hubs.isEmpty() ? controllers : hubs;
+    List<ControllerAddress> addresses = named.stream().map(ControllerAddress::parse).toList();
     if (addresses.isEmpty()) {
-      throw new IllegalArgumentException("switch " + id + " needs at least one --controller");
+      throw new IllegalArgumentException(
+          "switch " + id + " needs at least one --controller or --hub");
     }
     Credentials credentials = Credentials.load(certificates, Identity.agent(name));
     return new AgentSettings(
         new SwitchAddress(id, Endpoint.parse(openflow), Optional.ofNullable(ovsRunDirs.get(name))),
-        new ControllerList(
-            addresses.stream().map(ControllerAddress::parse).toList(), own != null, loneController),
-        credentials.forDialingControllers(),
+        hubs.isEmpty()
+            ? new ControllerList(addresses, own != null, loneController)
+            : ControllerList.ofHubs(addresses),
+        hubs.isEmpty() ? credentials.forDialingControllers() : credentials.forDialingHubsOf(hall),
         credentials.trusting(Identity.Kind.CONTROLLER),
         new FenceFile(dataDir.resolve(name)),
         new RevokedFolder(dataDir.resolve(name).resolve("revoked")));

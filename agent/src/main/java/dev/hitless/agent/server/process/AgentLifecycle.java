@@ -149,7 +149,7 @@ final class AgentLifecycle {
   }
 
   private void succeedWhenReady(SwitchSession fresh) {
-    var linked = fresh.controllerConnections().connected(facilities.connectWait());
+    var linked = fresh.controllerStreams().connected(facilities.connectWait());
     CompletableFuture.allOf(linked, facilities.warmUp().get())
         .whenCompleteAsync(
             (_, _) -> takeoverQueue.enter(() -> takeOverIfHeard(fresh), fresh::replyCount), loop);
@@ -158,7 +158,7 @@ final class AgentLifecycle {
   /** An agent that hears no controller must not oust one that does. */
   private CompletableFuture<Void> takeOverIfHeard(SwitchSession fresh) {
     return fresh
-        .controllerConnections()
+        .controllerStreams()
         .hearsAny()
         .thenComposeAsync(
             hears -> {
@@ -265,14 +265,14 @@ final class AgentLifecycle {
     switch (end) {
       case SwitchSession.End.SwitchLost _ -> {
         state = State.STARTING;
-        assignment = assignment.with(old.controllerConnections().controllers());
+        assignment = assignment.with(old.controllerStreams().controllers());
         agent = agent.afterReconnect();
         eagerReconnects = savesFlows && agent.remembered().isPresent() ? EAGER_RECONNECTS : 0;
         reconnectSoon();
       }
       case SwitchSession.End.Replaced _ -> yieldSwitch();
       case SwitchSession.End.Failed(String whatToFix) -> {
-        assignment = assignment.with(old.controllerConnections().controllers());
+        assignment = assignment.with(old.controllerStreams().controllers());
         agent = agent.afterReconnect();
         fail(whatToFix);
       }

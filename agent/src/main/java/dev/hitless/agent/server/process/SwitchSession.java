@@ -13,7 +13,7 @@ import dev.hitless.agent.server.disk.HandoverSocket;
 import dev.hitless.agent.server.metrics.Sample;
 import dev.hitless.agent.server.metrics.SessionMeters;
 import dev.hitless.agent.server.stream.ConnectionContext;
-import dev.hitless.agent.server.stream.ControllerConnections;
+import dev.hitless.agent.server.stream.ControllerStreams;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.FlowFilter;
 import dev.hitless.openflow.flow.Role;
@@ -73,7 +73,7 @@ final class SwitchSession {
   private final Agent agent;
   private final CoreRunner core;
   private final Device device;
-  private final ControllerConnections controllerConnections;
+  private final ControllerStreams controllerStreams;
   private final ScheduledFuture<?> rereads;
   private final ScheduledFuture<?> checks;
   private final RepairLog repairs;
@@ -118,7 +118,7 @@ final class SwitchSession {
     core = new CoreRunner(loop, workers, agent::mayTakeLong, this::carryOutAll);
     var dialer =
         new ConnectionContext(
-            assignment.id(),
+            assignment.id().value(),
             assignment.tls(),
             assignment.trust(),
             loop,
@@ -127,8 +127,8 @@ final class SwitchSession {
             facilities.hostResolver(),
             assignment.revoked(),
             facilities.disk());
-    controllerConnections =
-        new ControllerConnections(
+    controllerStreams =
+        ControllerStreams.open(
             dialer,
             assignment.controllers(),
             event -> CompletableFuture.completedFuture(event).thenComposeAsync(this::handle, loop),
@@ -150,8 +150,8 @@ final class SwitchSession {
     device.closed().thenRunAsync(() -> end(new End.SwitchLost()), loop);
   }
 
-  ControllerConnections controllerConnections() {
-    return controllerConnections;
+  ControllerStreams controllerStreams() {
+    return controllerStreams;
   }
 
   /** On the loop, if it comes to that. */
@@ -316,7 +316,7 @@ final class SwitchSession {
       case Effect.AwaitFlowCache(long number) ->
           device.awaitFlowCache(number).whenCompleteAsync(this::finish, loop);
       case Effect.Send(long stream, List<Report> reports) ->
-          controllerConnections.send(stream, reports);
+          controllerStreams.send(stream, reports);
       case Effect.TellSuccessor(var copy) -> wantedCopy.complete(copy);
       case Effect.RunBfd plan -> device.runBfd(plan);
       case Effect.RunTicks _ -> device.runTicks();
@@ -325,7 +325,7 @@ final class SwitchSession {
       case Effect.SendFrames(List<PortFrame> frames) -> device.send(frames);
       case Effect.EndStream(long stream, String why) -> {
         log.debug("{} ends a stream: {}", assignment.id(), why);
-        controllerConnections.end(stream);
+        controllerStreams.end(stream);
       }
       case Effect.Stalled(String why) ->
           log.warn(
@@ -412,7 +412,7 @@ final class SwitchSession {
         answeringSuccessors =
             List.of(
                 handover.serve(this::copyTables),
-                assignment.fence().hearingSocket().serve(controllerConnections::hearsAny));
+                assignment.fence().hearingSocket().serve(controllerStreams::hearsAny));
         device.pinDatapathId();
         device.watchCarriers(event -> loop.execute(() -> handle(event)));
       }
@@ -454,9 +454,9 @@ final class SwitchSession {
     checks.cancel(false);
     answeringSuccessors.forEach(Thread::interrupt);
     if (linger.isZero()) {
-      controllerConnections.close();
+      controllerStreams.close();
     } else {
-      loop.schedule(controllerConnections::close, linger.toMillis(), TimeUnit.MILLISECONDS);
+      loop.schedule(controllerStreams::close, linger.toMillis(), TimeUnit.MILLISECONDS);
     }
     if (foundPortsShut && !linger.isZero()) {
       device.closeAndOpenPorts(loop, assignment.address());

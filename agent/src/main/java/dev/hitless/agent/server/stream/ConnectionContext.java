@@ -1,7 +1,6 @@
 package dev.hitless.agent.server.stream;
 
 import dev.hitless.agent.server.disk.RevokedFolder;
-import dev.hitless.policy.SwitchId;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
 import io.netty.channel.ChannelOption;
@@ -15,9 +14,11 @@ import javax.net.ssl.X509TrustManager;
 /**
  * What one agent's links have in common: its certificate, whom it refuses, its threads and the
  * process's pacing.
+ *
+ * @param id the agent's switch or the hub's name, for the log
  */
 public record ConnectionContext(
-    SwitchId id,
+    String id,
     SslContext tls,
     X509TrustManager trust,
     EventLoop loop,

@@ -1,13 +1,10 @@
 package dev.hitless.agent.server.stream;
 
 import dev.hitless.agent.core.Event;
-import dev.hitless.agent.server.disk.WitnessFiles;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Orders;
-import dev.hitless.wire.agent.Receipt;
 import dev.hitless.wire.agent.Reports;
-import dev.hitless.wire.agent.Revoked;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
@@ -16,10 +13,8 @@ import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a stream to one controller. Confined to its dialer's loop.
+ * Keeps a stream to one controller, or to one hub. Confined to its dialer's loop.
  *
  * <p>A silent stream may lead into a black hole, or to a controller that is only paused. So it is
  * kept until a new connection works: a pause costs no handshakes, and a dead path is replaced.
@@ -67,8 +62,7 @@ final class ControllerConnection implements ControllerStream.Listener {
   private @Nullable SerialNumber certificate;
   private @Nullable SerialNumber lastRefused;
   private List<ControllerAddress> named = List.of();
-  private final Set<SerialNumber> namedRevoked = new HashSet<>();
-  private long revokedRevision;
+  private ListedRevocations listedRevocations = new ListedRevocations();
 
   ControllerConnection(
       ControllerAddress address,
@@ -110,17 +104,17 @@ final class ControllerConnection implements ControllerStream.Listener {
     named = addresses;
   }
 
-  void noteRevoked(Revoked list, Set<SerialNumber> serials) {
-    if (list.getWhole() || list.getAsks()) {
-      namedRevoked.clear();
-    }
-    namedRevoked.addAll(serials);
-    revokedRevision = list.getRevision();
+  /** Of the stream in use. */
+  Optional<ListedRevocations> listedRevocations() {
+    return inUse().map(_ -> listedRevocations);
   }
 
-  /** The certificates that the stream in use calls revoked, if its list is of a later revision. */
-  Set<SerialNumber> revokedAfter(long revision) {
-    return current != null && revokedRevision > revision ? namedRevoked : Set.of();
+  long stream() {
+    return stream;
+  }
+
+  private String peer() {
+    return (controllerConnections.controllers().areHubs() ? "hub " : "controller ") + address;
   }
 
   ControllerAddress address() {
@@ -142,11 +136,7 @@ final class ControllerConnection implements ControllerStream.Listener {
     }
     if (!serial.equals(lastRefused)) {
       lastRefused = serial;
-      log.warn(
-          "{} refuses controller {}, whose certificate {} is revoked",
-          dialer.id(),
-          address,
-          serial);
+      log.warn("{} refuses {}, whose certificate {} is revoked", dialer.id(), peer(), serial);
     }
     return true;
   }
@@ -207,11 +197,21 @@ final class ControllerConnection implements ControllerStream.Listener {
     }
     redialIfNeeded();
     challengeIfNeeded();
-    beatsNotObeyed = hasWaiting() && isHealthy() && needsChallenge() ? beatsNotObeyed + 1 : 0;
-    if (beatsNotObeyed == BEATS_BEFORE_WARNING) {
+    // A hub that has no controller can get nobody's word, which says nothing against it.
+    boolean isIdleHub =
+        controllerConnections.controllers().areHubs()
+            && clearance().filter(EndorsementGate::offersControllers).isEmpty();
+    beatsNotObeyed =
+        hasWaiting() && isHealthy() && !isIdleHub && needsChallenge() ? beatsNotObeyed + 1 : 0;
+    if (beatsNotObeyed == BEATS_BEFORE_WARNING && controllerConnections.controllers().areHubs()) {
+      log.warn(
+          "{} doesn't obey {}, since neither a controller nor another hub vouches for it",
+          dialer.id(),
+          peer());
+    } else if (beatsNotObeyed == BEATS_BEFORE_WARNING) {
       log.warn(
           "{} doesn't obey controller {}, since no other vouches for it. If the cluster now has only"
-              + " that one, start this agent with --lone-controller",
+              + " that one, start this process with --lone-controller",
           dialer.id(),
           address);
     }
@@ -225,7 +225,10 @@ final class ControllerConnection implements ControllerStream.Listener {
 
   /** Controllers say nothing until the agent has, and then usually vouch for each other. */
   private void challengeIfNeeded() {
-    boolean isInUse = hasWaiting() || inUse().filter(ControllerStream::hasReported).isPresent();
+    boolean isInUse =
+        hasWaiting()
+            || controllerConnections.controllers().areHubs()
+            || inUse().filter(ControllerStream::hasReported).isPresent();
     if (isInUse && isHealthy() && needsChallenge()) {
       clearance().ifPresent(EndorsementGate::challenge);
     }
@@ -258,35 +261,13 @@ final class ControllerConnection implements ControllerStream.Listener {
     hasChallengedEarly = false;
     certificate = call.certificate();
     named = List.of();
-    namedRevoked.clear();
+    listedRevocations = new ListedRevocations();
     heard = false;
     call.sendSignOfLife(Reports.getDefaultInstance());
-    // Before the hello, which ends a controller's doubt of its ledger.
-    show(dialer.revoked().receiptsInForce(), call);
+    if (!controllerConnections.controllers().areHubs()) {
+      new ReceiptExchange(dialer, call::send).showLatest();
+    }
     stream = controllerConnections.open(call.controller());
-  }
-
-  private static void show(List<Receipt> receipts, ControllerStream to) {
-    if (!receipts.isEmpty()) {
-      to.send(Reports.newBuilder().addAllReceipts(receipts).build());
-    }
-  }
-
-  private void keep(Receipt receipt, ControllerStream from) {
-    Reports kept = Reports.newBuilder().setKept(receipt.getSeal()).build();
-    WitnessFiles witnessFiles = dialer.revoked().witnessed();
-    boolean isSealed = receipt.getMark().getSeal() != 0;
-    if (isSealed) {
-      witnessFiles.raise(receipt.getMark(), dialer.disk());
-    }
-    dialer
-        .disk()
-        .execute(
-            () -> {
-              if (dialer.revoked().receipts().keep(receipt) && (!isSealed || witnessFiles.sync())) {
-                dialer.loop().execute(() -> from.send(kept));
-              }
-            });
   }
 
   @Override
@@ -302,7 +283,8 @@ final class ControllerConnection implements ControllerStream.Listener {
     if (own == null) {
       return done;
     }
-    if (isSignOfLife(orders) || orders.getOrdersList().stream().anyMatch(Order::hasWrite)) {
+    if (isSignOfLife(orders)
+        || orders.getOrdersList().stream().anyMatch(ControllerConnection::comesWithSign)) {
       own.setCutOff(orders.getCutOff());
     }
     if (orders.hasCountersignature()) {
@@ -315,6 +297,10 @@ final class ControllerConnection implements ControllerStream.Listener {
     done = obeyWhatWaits();
     controllerConnections.obeyWhatWaits();
     return done;
+  }
+
+  private static boolean comesWithSign(Order order) {
+    return order.hasWrite() || order.hasCarried();
   }
 
   private static boolean isSignOfLife(Orders orders) {
@@ -347,13 +333,8 @@ final class ControllerConnection implements ControllerStream.Listener {
     if (orders.hasRevoked() && certificate != null) {
       controllerConnections.onRevoked(orders.getRevoked(), this, certificate);
     }
-    if (orders.hasKeep() && current != null) {
-      keep(orders.getKeep(), current);
-    }
-    if (orders.hasReceiptsBefore() && current != null) {
-      long seal = orders.getReceiptsBefore();
-      show(dialer.revoked().receiptsInForceBefore(seal), current);
-      current.send(Reports.newBuilder().setKept(seal).build());
+    if (current != null) {
+      new ReceiptExchange(dialer, current::send).obey(orders);
     }
     if (orders.getControllersCount() > 0) {
       controllerConnections.follow(this, orders.getControllersList());
@@ -406,7 +387,7 @@ final class ControllerConnection implements ControllerStream.Listener {
             || (status.getCode() == Status.Code.UNAVAILABLE && mayBeAway && !why.contains("ssl"));
     if (!routine && !why.equals(complaint)) {
       complaint = why;
-      log.warn("{} has no stream to controller {}: {}", dialer.id(), address, why);
+      log.warn("{} has no stream to {}: {}", dialer.id(), peer(), why);
     }
   }
 

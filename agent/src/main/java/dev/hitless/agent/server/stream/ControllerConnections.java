@@ -1,21 +1,18 @@
 package dev.hitless.agent.server.stream;
 
-import com.google.protobuf.ByteString;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.RelayChoice;
 import dev.hitless.agent.core.StallDetector;
 import dev.hitless.agent.server.disk.WitnessFiles;
-import dev.hitless.trust.PackedSerials;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Reports;
 import dev.hitless.wire.agent.Revoked;
-import java.math.BigInteger;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,13 +26,23 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One agent's streams to all controllers. Any thread may call the public methods. */
-public final class ControllerConnections implements AutoCloseable {
+/**
+ * The streams that an agent or a hub dials: one to each controller, or one to each hub of an
+ * agent's hall. Any thread may call the public methods.
+ */
+public final class ControllerConnections implements ControllerStreams {
+  /**
+   * The far end of a stream.
+   *
+   * @param certificate of whoever was dialled, which for a relayed stream is the one that relays
+   * @param isCurrent whether it would have told of a revocation by now
+   */
+  public record Peer(long stream, SerialNumber certificate, Duration silence, boolean isCurrent) {}
+
   private record Listed(ControllerAddress via, List<ControllerAddress> named) {}
 
   private static final Logger log = LoggerFactory.getLogger(ControllerConnections.class);
@@ -186,9 +193,13 @@ public final class ControllerConnections implements AutoCloseable {
 
   /** Tells the core of a new stream, and gives its number. */
   long open(String controller) {
-    long stream = STREAM_NUMBERS.incrementAndGet();
+    long stream = nextStreamNumber();
     emit(new Event.StreamOpened(stream, controller));
     return stream;
+  }
+
+  static long nextStreamNumber() {
+    return STREAM_NUMBERS.incrementAndGet();
   }
 
   /** That controller is not to blame, so it gets the time to be dialled again. */
@@ -197,45 +208,72 @@ public final class ControllerConnections implements AutoCloseable {
     call.hangUp();
   }
 
-  /** Completes once each controller has answered, is away, or has been waited for long enough. */
+  @Override
   public CompletableFuture<Void> connected(ConnectWait wait) {
-    return wait.await(
-        dialer.loop(),
-        () -> (int) links.values().stream().filter(ControllerConnection::isMissing).count(),
-        this::isAnyHeard);
+    return wait.await(dialer.loop(), this::missingCount, this::isAnyHeard);
   }
 
+  int missingCount() {
+    return (int) links.values().stream().filter(ControllerConnection::isMissing).count();
+  }
+
+  @Override
   public CompletableFuture<Boolean> hearsAny() {
     return CompletableFuture.supplyAsync(this::isAnyHeard, dialer.loop());
   }
 
-  private boolean isAnyHeard() {
+  boolean isAnyHeard() {
     return links.values().stream().anyMatch(ControllerConnection::isHeard);
   }
 
-  /** Those given at the start, as the controllers' lists have changed them. */
+  /** On the dialer's loop: the streams whose far ends are obeyed now. */
+  public List<Peer> obeyedPeers() {
+    var peers = new ArrayList<Peer>();
+    for (ControllerConnection link : links.values()) {
+      link.clearance()
+          .filter(endorsementPolicy::obeys)
+          .ifPresent(
+              gate ->
+                  peers.add(
+                      new Peer(
+                          link.stream(),
+                          gate.certificate(),
+                          gate.call().silence(),
+                          !gate.isCutOff())));
+    }
+    relays.forEach(relay -> relay.asPeer().ifPresent(peers::add));
+    return peers;
+  }
+
+  @Override
   public ControllerList controllers() {
     return controllers;
   }
 
+  @Override
   public void send(long stream, List<Report> reports) {
-    Reports.Builder batch = Reports.newBuilder().addAllReports(reports);
     withCall(
         stream,
         call -> {
-          if (!reports.isEmpty() && reports.getFirst().hasHello()) {
-            batch
-                .getReportsBuilder(0)
-                .getHelloBuilder()
-                .setLoneController(controllers.lone())
-                .setWitnessed(witnessed().get());
-          }
-          call.send(batch.build());
+          call.send(batchOf(reports));
           obeyWhatWaits();
         });
   }
 
-  /** The link then dials again. */
+  /** A hello is given what only this side of the core knows. */
+  Reports batchOf(List<Report> reports) {
+    Reports.Builder batch = Reports.newBuilder().addAllReports(reports);
+    if (!reports.isEmpty() && reports.getFirst().hasHello()) {
+      batch
+          .getReportsBuilder(0)
+          .getHelloBuilder()
+          .setLoneController(controllers.lone())
+          .setWitnessed(witnessed().get());
+    }
+    return batch.build();
+  }
+
+  @Override
   public void end(long stream) {
     withCall(stream, this::hangUp);
   }
@@ -259,57 +297,38 @@ public final class ControllerConnections implements AutoCloseable {
 
   /** What a controller that is obeyed has sent, on a direct stream or a relayed one. */
   CompletableFuture<Void> deliver(long stream, Orders orders) {
+    witness(orders);
+    return orders.getOrdersCount() == 0
+        ? CompletableFuture.completedFuture(null)
+        : emit(new Event.Received(stream, orders.getOrdersList()));
+  }
+
+  void witness(Orders orders) {
     if (orders.hasWitness()) {
       witnessed().raise(orders.getWitness(), dialer.disk());
     }
     orders.getOrdersList().forEach(order -> witnessed().onOrder(order, dialer.disk()));
-    return orders.getOrdersCount() == 0
-        ? CompletableFuture.completedFuture(null)
-        : emit(new Event.Received(stream, orders.getOrdersList()));
   }
 
   private WitnessFiles witnessed() {
     return dialer.revoked().witnessed();
   }
 
-  /**
-   * What a controller says of its own certificate doesn't count. A thief wouldn't say it, and one
-   * that has been reinstated may not know yet.
-   */
   void onRevoked(Revoked list, ControllerConnection from, SerialNumber own) {
     if (beat.isCancelled()) {
       return;
     }
-    Set<SerialNumber> serials =
-        list.getSerialsList().stream()
-            .map(ControllerConnections::serialOf)
-            .filter(each -> !each.equals(own))
-            .collect(Collectors.toSet());
-    from.noteRevoked(list, serials);
-    list.getReinstatedList()
-        .forEach(
-            each -> dialer.revoked().reinstate(serialOf(each.getSerial()), each.getRevision()));
-    // One that lags may be between a certificate's reinstatement and its next revocation.
-    var kept = new HashSet<>(serials);
-    if (list.getWhole() || list.getAsks()) {
-      links
-          .values()
-          .forEach(
-              controllerConnection ->
-                  kept.addAll(controllerConnection.revokedAfter(list.getRevision())));
-    }
-    dialer.revoked().learn(list.getRevision(), kept, list.getWhole(), dialer.disk());
-    links.values().forEach(ControllerConnection::endIfRevoked);
-    relays.forEach(RelayedConnection::endIfRevoked);
-    if (list.getAsks()) {
-      byte[] others = PackedSerials.pack(dialer.revoked().besides(serials));
-      Reports answer = Reports.newBuilder().setRemembered(ByteString.copyFrom(others)).build();
-      from.inUse().ifPresent(call -> call.send(answer));
-    }
+    List<ListedRevocations> all =
+        links.values().stream().flatMap(link -> link.listedRevocations().stream()).toList();
+    Optional<Reports> answer =
+        from.listedRevocations().flatMap(listed -> listed.take(list, Set.of(own), all, dialer));
+    endRevoked();
+    answer.ifPresent(reports -> from.inUse().ifPresent(call -> call.send(reports)));
   }
 
-  static SerialNumber serialOf(ByteString bytes) {
-    return new SerialNumber(new BigInteger(1, bytes.toByteArray()));
+  void endRevoked() {
+    links.values().forEach(ControllerConnection::endIfRevoked);
+    relays.forEach(RelayedConnection::endIfRevoked);
   }
 
   void follow(ControllerConnection from, List<String> named) {

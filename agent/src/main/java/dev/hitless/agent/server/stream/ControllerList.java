@@ -11,12 +11,26 @@ import java.util.stream.Stream;
  * @param pinned whether to keep to these even if a controller names others
  * @param lone whether an operator says that the cluster has one voter, for which nobody can vouch
  * @param given those that the agent was started with
+ * @param areHubs whether the addresses are those of its hall's hubs instead
  */
 public record ControllerList(
     List<ControllerAddress> addresses,
     boolean pinned,
     boolean lone,
-    List<ControllerAddress> given) {
+    List<ControllerAddress> given,
+    boolean areHubs) {
+  public static ControllerList ofHubs(List<ControllerAddress> hubs) {
+    return new ControllerList(hubs, true, false, hubs, true);
+  }
+
+  public ControllerList(
+      List<ControllerAddress> addresses,
+      boolean pinned,
+      boolean lone,
+      List<ControllerAddress> given) {
+    this(addresses, pinned, lone, given, false);
+  }
+
   public ControllerList(List<ControllerAddress> addresses, boolean pinned, boolean lone) {
     this(addresses, pinned, lone, addresses);
   }

@@ -2,16 +2,19 @@ package dev.hitless.agent.server.stream;
 
 import static dev.hitless.trust.Endorsement.LEASE;
 
+import dev.hitless.protocol.ChannelSteps;
 import dev.hitless.trust.Endorsement;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Challenge;
 import dev.hitless.wire.agent.Countersignature;
+import dev.hitless.wire.agent.HubOffer;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Reports;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -34,6 +37,9 @@ final class EndorsementGate {
   private boolean hasListed;
   private boolean isCutOff;
 
+  /** The latest, if there is a hub at the end of this stream. */
+  private HubOffer hubOffer = HubOffer.getDefaultInstance();
+
   private long vouchedNanos = System.nanoTime() - LEASE.toNanos();
   private OptionalLong nonce = OptionalLong.empty();
   private long challengedNanos;
@@ -51,6 +57,9 @@ final class EndorsementGate {
   /** False if that leaves more waiting than is allowed. */
   boolean add(Orders orders) {
     hasListed |= orders.hasRevoked();
+    if (orders.getOrdersCount() == 1 && orders.getOrders(0).hasHubOffer()) {
+      hubOffer = orders.getOrders(0).getHubOffer();
+    }
     waiting.add(orders);
     waitingBytes += BYTES_PER_MESSAGE + orders.getSerializedSize();
     return waiting.size() == 1 || waitingBytes <= MAX_WAITING_BYTES;
@@ -58,6 +67,18 @@ final class EndorsementGate {
 
   void setCutOff(boolean cutOff) {
     isCutOff = cutOff;
+  }
+
+  boolean offersControllers() {
+    return hubOffer.getControllersCount() > 0;
+  }
+
+  boolean isCutOff() {
+    return isCutOff;
+  }
+
+  SerialNumber certificate() {
+    return certificate;
   }
 
   boolean hasWaiting() {
@@ -81,17 +102,18 @@ final class EndorsementGate {
 
   /** A controller that has sent its list tells of any change within a second, or falls silent. */
   void renewBy(EndorsementGate other) {
-    if (other.hasListed
-        && !other.isCutOff
-        && !other.call.controller().equals(call.controller())
-        && other.waiting.stream().noneMatch(this::isRevokedBy)) {
+    boolean vouches =
+        other.hasListed
+            ? !other.isCutOff && other.waiting.stream().noneMatch(this::isRevokedBy)
+            : other.hubOffer.getUnrevokedList().contains(certificate.toString());
+    if (vouches && !other.call.controller().equals(call.controller())) {
       renewAsOf(System.nanoTime() - other.call.silence().toNanos());
     }
   }
 
   private boolean isRevokedBy(Orders orders) {
     return orders.getRevoked().getSerialsList().stream()
-        .map(ControllerConnections::serialOf)
+        .map(ListedRevocations::serialOf)
         .anyMatch(certificate::equals);
   }
 
@@ -113,14 +135,22 @@ final class EndorsementGate {
   void onCountersigned(Countersignature given) {
     if (isDue()
         && nonce.equals(OptionalLong.of(given.getNonce()))
-        && new Endorsement(
-                given.getCertificates().toByteArray(), given.getSignature().toByteArray())
-            .signer(certificate, given.getNonce(), dialer.trust())
+        && signerOf(given)
             .filter(signer -> !signer.name().equals(call.controller()))
             .filter(signer -> !dialer.revoked().contains(signer.certificate()))
             .isPresent()) {
       nonce = OptionalLong.empty();
       renewAsOf(challengedNanos);
     }
+  }
+
+  private Optional<Endorsement.Signer> signerOf(Countersignature given) {
+    var endorsement =
+        new Endorsement(given.getCertificates().toByteArray(), given.getSignature().toByteArray());
+    if (!given.getNoncesList().contains(given.getNonce())) {
+      return endorsement.signer(certificate, given.getNonce(), dialer.trust());
+    }
+    byte[] digest = ChannelSteps.digestOf(given.getNoncesList()).toByteArray();
+    return endorsement.signer(Endorsement.notRevokedAtAll(certificate, digest), dialer.trust());
   }
 }

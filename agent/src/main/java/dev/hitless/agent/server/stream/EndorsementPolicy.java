@@ -7,8 +7,9 @@ import java.util.function.Supplier;
 /**
  * Decides which controllers are obeyed. An agent may have missed a revocation, so it takes no
  * controller's word alone. That stops no honest one, which has a majority with it whenever it may
- * write. Only an operator can say that the cluster has one voter, since a thief would say so too.
- * Confined to its dialer's loop.
+ * write. Only an operator can say that the cluster has one voter, since a thief would say so too. A
+ * hub is obeyed likewise, while a controller or the other hub vouches for it. Confined to its
+ * dialer's loop.
  */
 final class EndorsementPolicy {
   private final ConnectionContext dialer;
@@ -24,7 +25,7 @@ final class EndorsementPolicy {
     this.dialer = dialer;
     this.streams = streams;
     isLone = controllers.lone();
-    hasOneAddress = controllers.given().size() == 1;
+    hasOneAddress = controllers.given().size() == 1 && !controllers.areHubs();
     severalVotersFile = dialer.revoked().severalVoters();
   }
 

@@ -63,6 +63,11 @@ final class RelayedConnection implements ControllerStream.Listener {
     return stream == 0 || ended ? Optional.empty() : Optional.of(call);
   }
 
+  Optional<ControllerConnections.Peer> asPeer() {
+    return inUse()
+        .map(_ -> new ControllerConnections.Peer(stream, viaCertificate, call.silence(), false));
+  }
+
   Optional<ControllerStream> carrying(long wanted) {
     return inUse().filter(_ -> stream == wanted);
   }

@@ -387,7 +387,7 @@ class AgentServerTest {
     var controllerConnections =
         new ControllerConnections(
             new ConnectionContext(
-                Site.ID,
+                Site.ID.value(),
                 tls,
                 site.trust(),
                 loops.next(),
@@ -465,7 +465,7 @@ class AgentServerTest {
     var controllerConnections =
         new ControllerConnections(
             new ConnectionContext(
-                Site.ID,
+                Site.ID.value(),
                 tls,
                 site.trust(),
                 loops.next(),

@@ -557,7 +557,7 @@ class StolenControllerTest {
     links.complete(
         new ControllerConnections(
             new ConnectionContext(
-                Site.ID,
+                Site.ID.value(),
                 tls,
                 site.trust(),
                 loops.next(),

@@ -41,6 +41,12 @@ final class ClaimRefusals {
           "%s is not in the fabric. Add it with hitless fabric add, or stop its agent"
               .formatted(id));
     }
+    String hubHall = claimant.claim.getHubHall();
+    Optional<String> otherHall =
+        hubHall.isEmpty() ? Optional.empty() : HallCheck.against(hubHall, id, ledger.fabric());
+    if (otherHall.isPresent()) {
+      return refuse(Reason.HUB_OF_ANOTHER_HALL, otherHall.get());
+    }
     if (claimant.hasAnothersTables) {
       return refuse(
           Reason.TABLES_OF_ANOTHER_SWITCH,

@@ -13,6 +13,7 @@ import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.controller.server.loop.HealthLoop;
 import dev.hitless.controller.server.metrics.CommitTimes;
 import dev.hitless.controller.server.metrics.HealthMeters;
+import dev.hitless.controller.server.metrics.HubMeters;
 import dev.hitless.controller.server.metrics.MetricsPage;
 import dev.hitless.controller.server.service.AuditRecovery;
 import dev.hitless.controller.server.service.AuditReplication;
@@ -205,7 +206,9 @@ public final class ControllerServer implements AutoCloseable {
             readiness::whyNotReady,
             readiness::restrictions,
             metricsPage::text);
-    streams = new AgentStreamService(agents, parts.peers(), readiness::routes);
+    streams =
+        new AgentStreamService(
+            agents, parts.peers(), readiness::routes, parts.localQueries()::countersign);
     members = new MemberWatch(coreLoop, parts, settings.members());
     when(log.whenVoting(), "peer-port", this::openPeerPort);
     beforeApi.run();
@@ -324,6 +327,7 @@ public final class ControllerServer implements AutoCloseable {
       Thread.sleep(10);
     }
     parts.agents().listen(settings.listening().agents(), credentials, streams);
+    every(Duration.ofMillis(500), new HubMeters(parts.agents(), metricsPage)::renew);
     every(ConnectedAgents.PART_PERIOD, parts.agents()::checkPart);
     if (parts.log().wasStartedByForce()) {
       coreLoop.execute(ledgerListener::oweHoldIfNotAutomatic);

@@ -24,7 +24,19 @@ public record CertificateExpiries(ServiceContext parts) {
 
   List<String> alarms() {
     Instant horizon = Instant.now().plus(NOTICE);
-    return Stream.concat(ofControllers(horizon).stream(), ofAgents(horizon).stream()).toList();
+    return Stream.of(ofControllers(horizon), ofHubs(horizon), ofAgents(horizon))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private List<String> ofHubs(Instant horizon) {
+    return parts.agents().newestHubs().stream()
+        .filter(hub -> hub.expiry().filter(horizon::isAfter).isPresent())
+        .map(
+            hub ->
+                "the certificate of hub %s expires at %s. Renew it with hitless certs, and restart the hub"
+                    .formatted(hub.name(), hub.expiry().orElseThrow()))
+        .toList();
   }
 
   private List<String> ofControllers(Instant horizon) {

@@ -58,6 +58,7 @@ final class ClusterHandler {
     var rollCall = parts.log().members();
     Ownership ownership = parts.coreQueries().read(Ledger::ownership);
     LogStatus log = parts.log().status();
+    var hubs = new HubStatuses(parts.agents().newestHubs());
     var status =
         ClusterStatus.newBuilder()
             .setEpoch((int) ownership.epoch().value())
@@ -67,6 +68,8 @@ final class ClusterHandler {
             .setTerm((int) log.term())
             .addAllAlarms(parts.readiness().alarms(reader))
             .addAllAlarms(parts.log().alarms())
+            .addAllHubs(hubs.all())
+            .addAllAlarms(hubs.alarms())
             .addAllAlarms(new CertificateExpiries(parts).alarms())
             .addAllAlarms(new PortStatuses(parts.agents()).alarms(reader))
             .addAllAlarms(

@@ -49,6 +49,9 @@ record LevelRaise(ServiceContext parts) {
         older.add("the agent of " + each.id());
       }
     }
+    parts.agents().newestHubs().stream()
+        .filter(hub -> hub.state().getLevel() < level)
+        .forEach(hub -> older.add("hub " + hub.name()));
     if (!older.isEmpty()) {
       throw new ProblemException(
           Problem.Reason.CONFLICT,

@@ -228,8 +228,14 @@ public final class LocalQueries extends PeerQueriesGrpc.PeerQueriesImplBase {
     if (isRevoked(serial)) {
       throw new ProblemException(Problem.Reason.FORBIDDEN, "that certificate is revoked");
     }
-    var endorsement = Endorsement.of(serial, challenge.getNonce(), credentials.keys());
+    ByteString digest = challenge.getNoncesDigest();
+    var endorsement =
+        digest.isEmpty()
+            ? Endorsement.of(serial, challenge.getNonce(), credentials.keys())
+            : Endorsement.of(
+                Endorsement.notRevokedAtAll(serial, digest.toByteArray()), credentials.keys());
     return Countersignature.newBuilder()
+        .setNoncesDigest(digest)
         .setNonce(challenge.getNonce())
         .setCertificates(ByteString.copyFrom(endorsement.certificates()))
         .setSignature(ByteString.copyFrom(endorsement.signature()))

@@ -17,7 +17,7 @@ record LoneControllerFlags(ServiceContext parts) {
     if (voters.size() == 2 && voters.contains(name) && !lacking.isEmpty()) {
       throw new ProblemException(
           Problem.Reason.CONFLICT,
-          "that would leave one voter, and %d of the agents, such as that of %s, obey no controller alone. Restart them with --lone-controller first"
+          "that would leave one voter, and %d of the agents, such as that of %s, obey no controller alone. Restart them, or their hubs, with --lone-controller first"
               .formatted(lacking.size(), lacking.getFirst()));
     }
   }
@@ -28,7 +28,7 @@ record LoneControllerFlags(ServiceContext parts) {
     return flagged.isEmpty() || parts.log().status().voters().size() <= 2
         ? Optional.empty()
         : Optional.of(
-            "%d of the agents, such as that of %s, would obey a stolen controller. Restart them without --lone-controller"
+            "%d of the agents, such as that of %s, would obey a stolen controller. Restart them, or their hubs, without --lone-controller"
                 .formatted(flagged.size(), flagged.getFirst()));
   }
 

@@ -34,6 +34,9 @@ record ReceiptPublisher(ServiceContext parts) {
   /** Until then, another controller may vouch by the list that it has yet to replace. */
   private static final Duration TELLING = Duration.ofMillis(1_500);
 
+  /** A hub may go on vouching for another until it notices that it hears no controller. */
+  private static final Duration TELLING_BY_HUBS = Duration.ofSeconds(4);
+
   private static final Duration POLL = Duration.ofMillis(5);
 
   /** For a revocation that the ledger has. Throws unless an agent has stored it. */
@@ -43,14 +46,17 @@ record ReceiptPublisher(ServiceContext parts) {
 
   /** Likewise, and returns only once no agent that has missed it still obeys the holder. */
   void handOutAndOutwait(Receipt.Builder subject) {
-    long lastNanos = System.nanoTime() + Endorsement.LEASE.plus(TELLING).toNanos();
+    long beganNanos = System.nanoTime();
     Optional<Receipt> receipt = parts.coreQueries().read(ledger -> receiptIn(ledger, subject));
     if (receipt.isEmpty()) {
       return;
     }
     Set<SwitchId> told = awaitCopies(receipt.get());
     List<SwitchId> all = parts.coreQueries().read(ReceiptPublisher::switchesWithAgents);
-    boolean isLeased = parts.log().status().voters().size() > 1;
+    boolean hasHalls = parts.coreQueries().read(ReceiptPublisher::hasHalls);
+    boolean isLeased = hasHalls || parts.log().status().voters().size() > 1;
+    long lastNanos =
+        beganNanos + Endorsement.LEASE.plus(hasHalls ? TELLING_BY_HUBS : TELLING).toNanos();
     while (isLeased && !told.containsAll(all) && System.nanoTime() - lastNanos < 0) {
       CoreQueries.pause(POLL);
     }
@@ -67,6 +73,10 @@ record ReceiptPublisher(ServiceContext parts) {
       CoreAnswers.administer(parts.coreQueries(), AdminRecord.newBuilder().setSetting(note));
       offer(List.of(Receipt.newBuilder()));
     }
+  }
+
+  private static boolean hasHalls(Ledger ledger) {
+    return ledger.fabric().switches().stream().anyMatch(each -> !each.hall().isEmpty());
   }
 
   private static List<SwitchId> switchesWithAgents(Ledger ledger) {

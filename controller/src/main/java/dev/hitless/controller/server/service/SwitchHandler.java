@@ -227,6 +227,7 @@ final class SwitchHandler {
                     .map(agentConnection -> agentConnection.certificate().toString())
                     .orElse(""))
             .setAgentAddress(agents.find(id).map(AgentConnection::address).orElse(""))
+            .setHub(agents.find(id).map(AgentConnection::hub).orElse(""))
             .putAllRelayed(agents.find(id).map(AgentConnection::relays).orElse(Map.of()))
             .setStartId(agents.find(id).map(AgentConnection::startId).orElse(0))
             .setRelease(agents.find(id).map(AgentConnection::release).orElse(""));

@@ -1,16 +1,12 @@
 package dev.hitless.controller.server.stream;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.BytesValue;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.core.event.StreamId;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
-import dev.hitless.protocol.OrderPieces;
-import dev.hitless.trust.Identity;
+import dev.hitless.protocol.RawReports;
 import dev.hitless.trust.PackedSerials;
-import dev.hitless.trust.SerialNumber;
-import dev.hitless.wire.agent.Challenge;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
@@ -21,11 +17,8 @@ import dev.hitless.wire.agent.Reports;
 import dev.hitless.wire.agent.TurnAway;
 import dev.hitless.wire.api.PortStatus;
 import io.grpc.Status;
-import io.grpc.stub.ServerCallStreamObserver;
-import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -34,39 +27,21 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
 
-/** One stream from an agent, whose certificate names its switch. Any thread may call. */
-public final class AgentConnection implements StreamObserver<BytesValue> {
+/** One stream or channel from an agent, whose certificate names its switch. Any thread may call. */
+public final class AgentConnection extends Conversation {
   /** Orders from here up are the API's own questions, and their answers bypass the core. */
   private static final long FIRST_QUESTION = 1L << 62;
 
   /** Of reports that wait for the deciding thread. */
   private static final long MAX_WAITING_BYTES = 16 << 20;
 
-  /** A wide commit reaches hundreds of streams at once, and their next signs must drift apart. */
-  private static final long MIN_SIGN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(950);
-
-  private static final long MAX_SIGN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(1_025);
-
-  private static final int MAX_SILENT_CHECKS = 3;
   private static final Duration MIN_WITNESS_GAP = Duration.ofSeconds(5);
-  private static final int MAX_RELAYS = 8;
-  private static final int MAX_CHALLENGE_BYTES = 64;
-  private static final Duration MIN_CHALLENGE_GAP = Duration.ofMillis(500);
-
-  final Runnable onRevoked =
-      () -> end(Status.PERMISSION_DENIED.withDescription("its certificate is revoked"));
-  private final ConnectedAgents connectedAgents;
   private final StreamId id;
   private final SwitchId switchId;
-  private final MutualTlsServer.Caller caller;
-  private final List<String> via;
-  private final InboundWindow inboundWindow;
-  private final OutboundQueue<Orders> outboundQueue;
+  private final Optional<HubConnection> hub;
   private final AtomicLong waitingBytes = new AtomicLong();
   private final AtomicLong unanswered = new AtomicLong();
   private final AtomicLong lastQuestion = new AtomicLong(FIRST_QUESTION);
@@ -79,35 +54,28 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
   private volatile String release = "";
   private volatile int startId;
   private volatile Optional<Boolean> isLone = Optional.empty();
-  private volatile Map<String, String> relays = Map.of();
   private volatile List<PortStatus> edgePorts = List.of();
   private volatile List<TenantNumber> fullTrackers = List.of();
   private volatile ByteString remembered = ByteString.EMPTY;
-  private volatile long signDueNanos =
-      System.nanoTime() + ThreadLocalRandom.current().nextLong(MIN_SIGN_GAP_NANOS);
-  private RevocationUpdate told = RevocationUpdate.NONE;
-  private long nextChallengeNanos = System.nanoTime();
   private Mark witnessed = Mark.getDefaultInstance();
   private long nextWitnessNanos = System.nanoTime();
   private boolean claimed;
   private boolean greeted;
-  private boolean ended;
 
+  /**
+   * @param hub the one that carries it, if any
+   */
   AgentConnection(
       ConnectedAgents connectedAgents,
       StreamId id,
       MutualTlsServer.Caller caller,
       List<String> via,
-      ServerCallStreamObserver<Orders> stream) {
-    this.connectedAgents = connectedAgents;
+      Optional<HubConnection> hub,
+      Carrier carrier) {
+    super(connectedAgents, caller, via, carrier);
     this.id = id;
-    this.caller = caller;
-    this.via = via;
+    this.hub = hub;
     switchId = new SwitchId(caller.name());
-    stream.setOnCancelHandler(() -> end(Status.CANCELLED));
-    inboundWindow = new InboundWindow(stream, connectedAgents.coreLoop());
-    outboundQueue = OutboundQueue.paced(stream, () -> connectedAgents.maxQueuedBytes(switchId));
-    outboundQueue.send(Orders.getDefaultInstance());
   }
 
   public SwitchId switchId() {
@@ -123,36 +91,21 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
     return startId;
   }
 
-  /** Whether it was started with {@code --lone-controller}. An agent of 0.6.0 doesn't say. */
+  /**
+   * Whether it, or else its hub, was started with {@code --lone-controller}. An agent of 0.6.0
+   * doesn't say.
+   */
   public Optional<Boolean> isLone() {
-    return isLone;
+    return hub.map(each -> each.state().getLoneController()).or(() -> isLone);
   }
 
   public String release() {
     return release;
   }
 
-  public SerialNumber certificate() {
-    return caller.certificate();
-  }
-
-  /** Of its certificate, unless the stream is relayed. */
-  public Optional<Instant> expiry() {
-    return caller.expiry();
-  }
-
-  public String address() {
-    return caller.address();
-  }
-
-  /** Whether this stream comes through another controller. */
-  public boolean isRelayed() {
-    return !via.isEmpty();
-  }
-
-  /** The controllers that the agent last said it is cut from, each with the one that relays. */
-  public Map<String, String> relays() {
-    return relays;
+  /** The name of the hub that carries it, or else empty. */
+  public String hub() {
+    return hub.map(HubConnection::name).orElse("");
   }
 
   /** As the agent has last described them. They are shown, and decide nothing. */
@@ -214,33 +167,31 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
   /** Writes carry the sign of life. An agent that awaits admission takes nothing beside that. */
   void sendWithSign(Orders.Builder orders) {
     if (orders.getOrders(0).hasWrite()) {
-      orders.mergeFrom(connectedAgents.signOfLife());
-      putOffNextSign();
+      carrier.addSignOfLife(orders);
     }
     send(orders.build());
   }
 
+  @Override
   void send(Orders orders) {
     unanswered.addAndGet(orders.getOrdersList().stream().filter(each -> each.getId() != 0).count());
     if (!isSurveyed && orders.getOrdersList().stream().anyMatch(Order::hasSurvey)) {
       isSurveyed = true;
     }
 
-    if (!outboundQueue.sendAll(OrderPieces.split(orders))) {
-      end(Status.RESOURCE_EXHAUSTED.withDescription("the agent doesn't keep up"));
-    }
+    super.send(orders);
   }
 
   @Override
-  public void onNext(BytesValue raw) {
+  void onReports(ByteString raw) {
     try {
-      long bytes = RawReports.weigh(raw.getValue());
+      long bytes = RawReports.weigh(raw);
       if (waitingBytes.get() + bytes > MAX_WAITING_BYTES) {
         end(
             Status.RESOURCE_EXHAUSTED.withDescription(
                 "the agent reports more than can be taken in"));
       } else {
-        take(RawReports.parse(raw.getValue()), bytes);
+        take(RawReports.parse(raw), bytes);
       }
     } catch (IOException e) {
       end(Status.INVALID_ARGUMENT.withDescription(e.getMessage()));
@@ -249,7 +200,8 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
 
   private synchronized void take(Reports reports, long bytes) {
     if (reports.hasRemembered()) {
-      boolean isDue = told.asks() && reports.getRemembered().size() <= PackedSerials.MAX_BYTES;
+      boolean isDue =
+          isAskedForRevocations() && reports.getRemembered().size() <= PackedSerials.MAX_BYTES;
       remembered = isDue ? reports.getRemembered() : ByteString.EMPTY;
     } else if (reports.hasChallenge()) {
       onChallenge(reports.getChallenge());
@@ -258,16 +210,12 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
     } else if (reports.getReceiptsCount() > 0) {
       connectedAgents.receipts().add(reports.getReceiptsList(), this);
     } else if (reports.getReportsCount() == 0) {
-      relays =
-          reports.getRelaysMap().entrySet().stream()
-              .filter(each -> Identity.isName(each.getKey()) && Identity.isName(each.getValue()))
-              .limit(MAX_RELAYS)
-              .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
+      onSignOfLife(reports);
     }
     List<Event.AgentSaid> events = new ArrayList<>(reports.getReportsCount());
     var sinceAnswer = EnumSet.noneOf(Report.KindCase.class);
     for (Report report : reports.getReportsList()) {
-      if (ended || !isInTurn(report)) {
+      if (isEnded() || !isInTurn(report)) {
         return;
       }
       if (report.hasEdgePorts()) {
@@ -286,17 +234,17 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
         events.removeLast();
       }
       if (report.getId() < FIRST_QUESTION) {
-        events.add(new Event.AgentSaid(id, RawReports.shortened(report)));
+        events.add(new Event.AgentSaid(id, withHubHall(RawReports.shortened(report))));
       } else {
         Optional.ofNullable(questions.get(report.getId()))
             .ifPresent(answer -> answer.complete(Optional.of(report)));
       }
     }
     if (events.isEmpty()) {
-      inboundWindow.skip();
+      carrier.skip();
     } else {
       waitingBytes.addAndGet(bytes);
-      inboundWindow.handOn(
+      carrier.handOn(
           () -> {
             events.forEach(connectedAgents::deliver);
             waitingBytes.addAndGet(-bytes);
@@ -304,13 +252,15 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
     }
   }
 
-  /** Each costs the other controllers a read of the ledger and a signature. */
-  private void onChallenge(Challenge challenge) {
-    if (System.nanoTime() - nextChallengeNanos >= 0
-        && challenge.getSerializedSize() <= MAX_CHALLENGE_BYTES) {
-      nextChallengeNanos = System.nanoTime() + MIN_CHALLENGE_GAP.toNanos();
-      connectedAgents.countersign(challenge, this);
+  /** Whatever the agent or its hub has put there is replaced. */
+  private Report withHubHall(Report report) {
+    if (hub.isEmpty() || !(report.hasHello() || report.hasClaim())) {
+      return report;
     }
+    Report.Builder stamped = report.toBuilder();
+    (report.hasHello() ? stamped.getHelloBuilder().getClaimBuilder() : stamped.getClaimBuilder())
+        .setHubHall(hub.get().hall());
+    return stamped.build();
   }
 
   /** An order has one answer, and saying anything else twice in a row adds nothing. */
@@ -344,7 +294,7 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
     } else if (opens) {
       open(report);
     }
-    return !ended;
+    return !isEnded();
   }
 
   private void open(Report report) {
@@ -363,24 +313,16 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
     }
   }
 
-  /** The controller that relays a stream tells the agent itself. */
+  @Override
   public synchronized void tellOfRevocations() {
-    RevocationUpdate revocationUpdate = connectedAgents.revoked();
-    if (!isRelayed()) {
-      revocationUpdate.since(told).ifPresent(this::send);
-      remembered = revocationUpdate.asks() ? remembered : ByteString.EMPTY;
-      told = revocationUpdate;
-    }
+    super.tellOfRevocations();
+    remembered = isAskedForRevocations() ? remembered : ByteString.EMPTY;
   }
 
-  /** Called every {@link ConnectedAgents#CHECK_PERIOD}. */
+  @Override
   synchronized void check() {
-    if (inboundWindow.checkSilence() > MAX_SILENT_CHECKS) {
-      end(Status.DEADLINE_EXCEEDED.withDescription("the agent has fallen silent"));
-    } else {
-      tellOfRevocations();
-      tellOfMissedCommit();
-    }
+    tellOfRevocations();
+    tellOfMissedCommit();
   }
 
   /**
@@ -395,37 +337,9 @@ public final class AgentConnection implements StreamObserver<BytesValue> {
     }
   }
 
-  boolean isSignDue(long nowNanos) {
-    return signDueNanos - nowNanos <= 0;
-  }
-
-  private void putOffNextSign() {
-    signDueNanos =
-        System.nanoTime()
-            + ThreadLocalRandom.current().nextLong(MIN_SIGN_GAP_NANOS, MAX_SIGN_GAP_NANOS);
-  }
-
-  void sendSignOfLife() {
-    putOffNextSign();
-    outboundQueue.sendUnlessBehind(connectedAgents.signOfLife());
-  }
-
   @Override
-  public void onError(Throwable failure) {
-    end(Status.CANCELLED);
-  }
-
-  @Override
-  public void onCompleted() {
-    end(Status.CANCELLED);
-  }
-
-  synchronized void end(Status why) {
-    if (!ended) {
-      ended = true;
-      outboundQueue.end(why.asRuntimeException());
-      questions.values().forEach(answer -> answer.complete(Optional.empty()));
-      connectedAgents.ended(this, why);
-    }
+  void onEnded(Status why) {
+    questions.values().forEach(answer -> answer.complete(Optional.empty()));
+    connectedAgents.ended(this, why);
   }
 }

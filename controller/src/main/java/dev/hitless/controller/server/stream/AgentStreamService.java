@@ -2,8 +2,8 @@ package dev.hitless.controller.server.stream;
 
 import com.google.protobuf.BytesValue;
 import dev.hitless.controller.core.cluster.PeerRoutes;
-import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.Problems;
+import dev.hitless.protocol.RawReports;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.AgentStreamGrpc;
 import dev.hitless.wire.agent.Challenge;
@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,9 +42,17 @@ public final class AgentStreamService {
   private final ConnectedAgents agents;
   private final PeerStreams peers;
   private final Supplier<PeerRoutes> routes;
+  private final BiConsumer<Challenge, StreamObserver<Countersignature>> signer;
 
+  /**
+   * @param signer gives this controller's own countersignature, on another thread
+   */
   public AgentStreamService(
-      ConnectedAgents agents, PeerStreams peers, Supplier<PeerRoutes> routes) {
+      ConnectedAgents agents,
+      PeerStreams peers,
+      Supplier<PeerRoutes> routes,
+      BiConsumer<Challenge, StreamObserver<Countersignature>> signer) {
+    this.signer = signer;
     this.agents = agents;
     this.peers = peers;
     this.routes = routes;
@@ -63,7 +72,8 @@ public final class AgentStreamService {
                       .setController(asked.get().getController())
                       .setSwitch(agent.name())
                       .setCertificate(agent.certificate().toString())
-                      .setAddress(agent.address()));
+                      .setAddress(agent.address())
+                      .setHall(agent.hall()));
         });
   }
 
@@ -106,6 +116,26 @@ public final class AgentStreamService {
         .forEach(peer -> peer.countersign(challenge, answers));
   }
 
+  /** A hub is no controller, so this one's word for it is as good as any. */
+  void vouchForHub(Challenge challenge, Consumer<Countersignature> then) {
+    signer.accept(
+        challenge,
+        new StreamObserver<>() {
+          @Override
+          public void onNext(Countersignature given) {
+            then.accept(given);
+          }
+
+          @Override
+          public void onError(Throwable failure) {
+            // The agents ask again.
+          }
+
+          @Override
+          public void onCompleted() {}
+        });
+  }
+
   public BindableService fromPeers() {
     return service(
         stream -> {
@@ -128,7 +158,8 @@ public final class AgentStreamService {
             header.getSwitch(),
             SerialNumber.parse(header.getCertificate()),
             header.getAddress(),
-            Optional.empty());
+            Optional.empty(),
+            header.getHall());
     return agents.open(stream, agent, header.getViaList());
   }
 
@@ -171,9 +202,9 @@ public final class AgentStreamService {
           stream, Status.UNAVAILABLE.withDescription("that controller can't be reached from here"));
     }
     header.addVia(now.self().value()).setAddedAt(peers.ownAddedAt());
-    var switchId = new SwitchId(header.getSwitch());
+    Relay relay = header.build();
     return StreamRelay.open(
-        stream, header.build(), onwards.get(), () -> agents.maxQueuedBytes(switchId));
+        stream, relay, onwards.get(), agents.maxQueuedBytes(relay.getSwitch(), relay.getHall()));
   }
 
   private static BindableService service(

@@ -13,6 +13,8 @@ import dev.hitless.trust.Identity;
 import dev.hitless.trust.Revocations;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Challenge;
+import dev.hitless.wire.agent.Countersignature;
+import dev.hitless.wire.agent.HubOffer;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.TurnAway;
@@ -29,14 +31,19 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
-/** The streams of all agents. */
+/** The streams of all agents and hubs. */
 public final class ConnectedAgents implements AutoCloseable {
   static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
 
@@ -64,6 +71,13 @@ public final class ConnectedAgents implements AutoCloseable {
   private final ClaimRateLimit claims = new ClaimRateLimit();
   private final AtomicLong lastStream = new AtomicLong();
   private final Map<StreamId, AgentConnection> streams = new ConcurrentHashMap<>();
+
+  /** The oldest first. */
+  private final List<HubConnection> hubs = new CopyOnWriteArrayList<>();
+
+  /** Only these have signs of life. A hub watches over the agents whose channels it carries. */
+  private final Map<Conversation, DialledStream> dialled = new ConcurrentHashMap<>();
+
   private final Map<SwitchId, AgentConnection> bySwitch = new ConcurrentHashMap<>();
   private final Map<AgentConnection, TurnAway> turnedAway = new ConcurrentHashMap<>();
   private final Set<SerialNumber> everShared = ConcurrentHashMap.newKeySet();
@@ -88,7 +102,7 @@ public final class ConnectedAgents implements AutoCloseable {
     this.revocations = revocations;
     this.coreLoop = coreLoop;
     this.meters = meters;
-    sender = new OrderSender(streams, coreLoop::fail);
+    sender = new OrderSender(streams, this::gathering, coreLoop::fail);
   }
 
   public void listen(InetSocketAddress address, Credentials credentials, AgentStreamService service)
@@ -102,20 +116,87 @@ public final class ConnectedAgents implements AutoCloseable {
   /**
    * @param via the controllers that relay the stream, if any
    */
-  AgentConnection open(
-      ServerCallStreamObserver<Orders> orders, MutualTlsServer.Caller agent, List<String> via) {
+  DialledStream open(
+      ServerCallStreamObserver<Orders> orders, MutualTlsServer.Caller caller, List<String> via) {
     var id = new StreamId(lastStream.incrementAndGet());
-    var agentConnection = new AgentConnection(this, id, agent, via, orders);
-    streams.put(id, agentConnection);
-    if (agentConnection.isRelayed()) {
-      // If only this controller's timer was late, the agent hears this first and needs no relay.
-      find(agentConnection.switchId()).ifPresent(AgentConnection::sendSignOfLife);
-      // The connection is the relaying controller's, so no revocation would close it.
-      if (!revocations.watch(agent.certificate(), agentConnection.onRevoked)) {
-        agentConnection.onRevoked.run();
-      }
+    var stream =
+        new DialledStream(
+            this,
+            id.value(),
+            orders,
+            maxQueuedBytes(caller.name(), caller.hall()),
+            carrier ->
+                caller.isHub()
+                    ? new HubConnection(this, caller, via, carrier)
+                    : new AgentConnection(this, id, caller, via, Optional.empty(), carrier));
+    Conversation conversation = stream.conversation();
+    switch (conversation) {
+      case AgentConnection agentConnection -> streams.put(id, agentConnection);
+      case HubConnection hub -> hubs.add(hub);
     }
-    return agentConnection;
+    dialled.put(conversation, stream);
+    if (conversation.isRelayed()) {
+      // If only this controller's timer was late, the caller hears this first and needs no relay.
+      Stream<? extends Conversation> direct =
+          caller.isHub()
+              ? hubs.stream().filter(hub -> hub.name().equals(caller.name()) && !hub.isRelayed())
+              : find(new SwitchId(caller.name())).stream();
+      direct.map(dialled::get).filter(Objects::nonNull).forEach(DialledStream::sendSignOfLife);
+      endWhenRevoked(conversation);
+    }
+    return stream;
+  }
+
+  /**
+   * @param register is given the conversation before that can end
+   */
+  void openChannel(
+      MutualTlsServer.Caller agent,
+      HubConnection hub,
+      Carrier channel,
+      Consumer<AgentConnection> register) {
+    var id = new StreamId(lastStream.incrementAndGet());
+    var agentConnection =
+        new AgentConnection(this, id, agent, List.of(), Optional.of(hub), channel);
+    register.accept(agentConnection);
+    streams.put(id, agentConnection);
+    endWhenRevoked(agentConnection);
+    // This tells the agent that it has got through.
+    channel.send(Orders.getDefaultInstance());
+  }
+
+  /** The connection is a hub's or a relaying controller's, so no revocation would close it. */
+  private void endWhenRevoked(Conversation conversation) {
+    if (!revocations.watch(conversation.certificate(), conversation.onRevoked)) {
+      conversation.onRevoked.run();
+    }
+  }
+
+  /** The latest stream of each hub that has said what it is, by hall and name. */
+  public List<HubConnection> newestHubs() {
+    var newest = new TreeMap<String, HubConnection>();
+    hubs.stream()
+        .filter(hub -> hub.state().getLevel() != 0)
+        .forEach(hub -> newest.put(hub.hall() + " " + hub.name(), hub));
+    return List.copyOf(newest.values());
+  }
+
+  List<HubConnection> hubsOf(String hall) {
+    return hubs.stream().filter(hub -> hub.hall().equals(hall)).toList();
+  }
+
+  HubOffer unrevokedHubsOf(String hall) {
+    Set<SerialNumber> refused = revocations.list().serials();
+    return HubOffer.newBuilder()
+        .addAllUnrevoked(
+            hubsOf(hall).stream()
+                .flatMap(hub -> hub.certificates().stream())
+                .filter(serial -> !refused.contains(serial))
+                .map(SerialNumber::toString)
+                .distinct()
+                .sorted()
+                .toList())
+        .build();
   }
 
   /**
@@ -185,9 +266,19 @@ public final class ConnectedAgents implements AutoCloseable {
   }
 
   /** A slice has one write on its way at most, so the switch's size bounds an honest backlog. */
-  long maxQueuedBytes(SwitchId switchId) {
-    long capacity = fabric.find(switchId).map(Fabric.Switch::capacity).orElse(0);
-    return Math.min(MAX_QUEUED_BYTES, SPARE_QUEUED_BYTES + capacity * QUEUED_BYTES_PER_CAPACITY);
+  LongSupplier maxQueuedBytes(String caller, String hall) {
+    if (!hall.isEmpty()) {
+      return () -> MAX_QUEUED_BYTES;
+    }
+    var switchId = new SwitchId(caller);
+    return () -> {
+      long capacity = fabric.find(switchId).map(Fabric.Switch::capacity).orElse(0);
+      return Math.min(MAX_QUEUED_BYTES, SPARE_QUEUED_BYTES + capacity * QUEUED_BYTES_PER_CAPACITY);
+    };
+  }
+
+  public Fabric fabric() {
+    return fabric;
   }
 
   boolean allowsClaim(SwitchId switchId) {
@@ -211,7 +302,7 @@ public final class ConnectedAgents implements AutoCloseable {
   public void announce(List<String> addresses) {
     if (!addresses.equals(controllers)) {
       controllers = addresses;
-      streams.values().forEach(this::announceTo);
+      announceToAll();
     }
   }
 
@@ -219,23 +310,32 @@ public final class ConnectedAgents implements AutoCloseable {
   public void announceVoters(int count) {
     if (count != voters && count > 0 && !revoked.equals(RevocationUpdate.NONE)) {
       voters = count;
-      streams.values().forEach(this::announceTo);
+      announceToAll();
     }
   }
 
-  void announceTo(AgentConnection agentConnection) {
+  private void announceToAll() {
+    hubs.forEach(this::announceTo);
+    gathering(() -> streams.values().forEach(this::announceTo));
+  }
+
+  void announceTo(Conversation conversation) {
     if (!controllers.isEmpty() || voters > 0) {
-      agentConnection.send(
+      conversation.send(
           Orders.newBuilder().addAllControllers(controllers).setVoters(voters).build());
     }
   }
 
-  void countersign(Challenge challenge, AgentConnection agentConnection) {
+  void countersign(Challenge challenge, Conversation conversation) {
     Objects.requireNonNull(service)
         .collectCountersignatures(
             challenge,
-            each -> agentConnection.send(Orders.newBuilder().setCountersignature(each).build()),
+            each -> conversation.send(Orders.newBuilder().setCountersignature(each).build()),
             this::onUnvouched);
+  }
+
+  void vouchForHub(Challenge challenge, Consumer<Countersignature> then) {
+    Objects.requireNonNull(service).vouchForHub(challenge, then);
   }
 
   /** Nobody can vouch for the only voter. */
@@ -249,15 +349,26 @@ public final class ConnectedAgents implements AutoCloseable {
   public void checkPart() {
     long part = checkedParts++ % PARTS;
     long nowNanos = System.nanoTime();
-    for (AgentConnection agentConnection : streams.values()) {
-      if (agentConnection.id().value() % PARTS == part) {
-        agentConnection.check();
+    for (DialledStream stream : dialled.values()) {
+      if (stream.number() % PARTS == part) {
+        stream.check();
       }
-      if (agentConnection.isSignDue(nowNanos)) {
+      if (stream.isSignDue(nowNanos)) {
         // The sign may vouch for another controller, by the list that the agent has.
-        agentConnection.tellOfRevocations();
-        agentConnection.sendSignOfLife();
+        stream.conversation().tellOfRevocations();
+        stream.sendSignOfLife();
       }
+    }
+  }
+
+  /** What that sends through one hub shares a message. */
+  private void gathering(Runnable sending) {
+    List<HubConnection> all = List.copyOf(hubs);
+    all.forEach(hub -> hub.queues().beginGathering());
+    try {
+      sending.run();
+    } finally {
+      all.forEach(hub -> hub.queues().endGathering());
     }
   }
 
@@ -317,7 +428,19 @@ public final class ConnectedAgents implements AutoCloseable {
     }
   }
 
+  void ended(HubConnection hub, Status why) {
+    dialled.remove(hub);
+    hubs.remove(hub);
+    revocations.forget(hub.onRevoked);
+    LOG.info(
+        "the stream of hub {} has ended: {} {}",
+        hub.name(),
+        why.getCode(),
+        Objects.toString(why.getDescription(), ""));
+  }
+
   void ended(AgentConnection agentConnection, Status why) {
+    dialled.remove(agentConnection);
     streams.remove(agentConnection.id());
     revocations.forget(agentConnection.onRevoked);
     receipts.onEnded(agentConnection);

@@ -33,18 +33,28 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A gRPC port for holders of one kind of certificate. Calls run on the network's threads, and
- * handshakes on a few threads apart, so a crowd that reconnects can't delay those who are
- * connected. An agent's relayed stream has threads apart too: parsing what an agent chooses to send
- * would otherwise delay the controllers' heartbeats.
+ * A gRPC port for holders of one kind of certificate. The agents' also takes hubs. Calls run on the
+ * network's threads, and handshakes on a few threads apart, so a crowd that reconnects can't delay
+ * those who are connected. An agent's relayed stream has threads apart too: parsing what an agent
+ * chooses to send would otherwise delay the controllers' heartbeats.
  */
 final class MutualTlsServer implements AutoCloseable {
   /**
    * Who has made a call: the name in its certificate, that certificate, and from where.
    *
    * @param expiry of that certificate. Only the controller that has the connection knows it
+   * @param hall empty unless it is a hub
    */
-  record Caller(String name, SerialNumber certificate, String address, Optional<Instant> expiry) {}
+  record Caller(
+      String name,
+      SerialNumber certificate,
+      String address,
+      Optional<Instant> expiry,
+      String hall) {
+    boolean isHub() {
+      return !hall.isEmpty();
+    }
+  }
 
   static final int MAX_MESSAGE_BYTES = 64 << 20;
 
@@ -83,7 +93,10 @@ final class MutualTlsServer implements AutoCloseable {
                     credentials.revocations()))
             .bossEventLoopGroup(loops)
             .workerEventLoopGroup(loops)
-            .sslContext(credentials.forAccepting(kind))
+            .sslContext(
+                kind == Identity.Kind.AGENT
+                    ? credentials.forAccepting(kind, Identity.Kind.HUB)
+                    : credentials.forAccepting(kind))
             .executor(handshakes)
             .callExecutor(new CallThreads(kind, relayed))
             .intercept(new NameCaller())
@@ -142,12 +155,14 @@ final class MutualTlsServer implements AutoCloseable {
         ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
       Attributes from = call.getAttributes();
       var session = Objects.requireNonNull(from.get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
+      Identity identity = Identity.ofPeer(session).orElseThrow();
       var caller =
           new Caller(
-              Identity.ofPeer(session).orElseThrow().name(),
+              identity.name(),
               SerialNumber.ofPeer(session),
               String.valueOf(from.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)).replaceFirst(".*/", ""),
-              Optional.of(Expiry.ofPeer(session)));
+              Optional.of(Expiry.ofPeer(session)),
+              identity.hall());
       return Contexts.interceptCall(
           Context.current().withValues(CALLER, caller, HEADERS, headers), call, headers, next);
     }

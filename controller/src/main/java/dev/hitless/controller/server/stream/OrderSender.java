@@ -28,6 +28,10 @@ final class OrderSender {
   }
 
   private final Map<StreamId, AgentConnection> streams;
+
+  /** Runs some sending, so that all which goes through one hub shares a message. */
+  private final Consumer<Runnable> gathering;
+
   private final BlockingQueue<List<Effect.TellAgent>> flushed = new LinkedBlockingQueue<>();
 
   /** It ends by itself when it is idle. */
@@ -35,7 +39,11 @@ final class OrderSender {
 
   private List<Effect.TellAgent> added = new ArrayList<>();
 
-  OrderSender(Map<StreamId, AgentConnection> streams, Consumer<Throwable> onFailure) {
+  OrderSender(
+      Map<StreamId, AgentConnection> streams,
+      Consumer<Runnable> gathering,
+      Consumer<Throwable> onFailure) {
+    this.gathering = gathering;
     this.streams = streams;
     thread =
         new ThreadPoolExecutor(
@@ -61,7 +69,7 @@ final class OrderSender {
     if (!added.isEmpty()) {
       flushed.add(added);
       added = new ArrayList<>();
-      thread.execute(this::sendFlushed);
+      thread.execute(() -> gathering.accept(this::sendFlushed));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.stream;
 
+import dev.hitless.protocol.OutboundQueue;
 import dev.hitless.wire.peer.PeerMessages;
 import dev.hitless.wire.peer.PeerStreamGrpc;
 import io.grpc.Channel;

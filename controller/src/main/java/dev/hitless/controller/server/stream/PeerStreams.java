@@ -8,6 +8,7 @@ import dev.hitless.controller.server.loop.HealthLoop;
 import dev.hitless.ledger.raft.Member;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.protocol.HostAndPort;
+import dev.hitless.protocol.OutboundQueue;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.SerialNumber;

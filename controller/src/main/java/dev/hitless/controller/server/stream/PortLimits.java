@@ -16,7 +16,7 @@ record PortLimits(
    */
   static PortLimits of(Identity.Kind kind) {
     return switch (kind) {
-      case AGENT ->
+      case AGENT, HUB ->
           new PortLimits(
               ConnectionBudgets.of(6_000, 250_000, 4).leavingFilesOver(), 5, 4 << 20, 2_000);
       case CONTROLLER ->

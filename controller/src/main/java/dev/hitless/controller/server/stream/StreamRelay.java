@@ -2,6 +2,8 @@ package dev.hitless.controller.server.stream;
 
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Message;
+import dev.hitless.protocol.OutboundQueue;
+import dev.hitless.protocol.RawReports;
 import dev.hitless.protocol.RelayHeader;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Relay;

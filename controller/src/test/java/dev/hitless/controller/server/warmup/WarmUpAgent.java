@@ -79,6 +79,9 @@ public final class WarmUpAgent implements StreamObserver<Orders> {
           NEIGHBOUR,
           DRAIN,
           COMMITS_HELD,
+          CARRIED,
+          HUB_OFFER,
+          HUB_COUNTERSIGNATURE,
           KIND_NOT_SET ->
           report.setEchoed(Echoed.getDefaultInstance());
     };

@@ -6,6 +6,7 @@ import dev.hitless.lab.Parallel;
 import dev.hitless.lab.Progress;
 import dev.hitless.lab.Waiting;
 import dev.hitless.lab.dataplane.Switches;
+import dev.hitless.lab.layout.Layout;
 import dev.hitless.lab.layout.Layout.SwitchGroup;
 import dev.hitless.lab.layout.Site;
 import dev.hitless.lab.process.Folders;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /**
@@ -42,6 +44,11 @@ public final class Agents {
 
   private final Map<String, AgentProcess> outgoing = new HashMap<>();
   private final Set<String> dead = new HashSet<>();
+  private final Map<String, String> hallBySwitch;
+
+  /** The halls whose next agents dial the controllers, though they have hubs. */
+  private final Set<String> withoutHubs = new HashSet<>();
+
   private Jvm jvm;
   private int lastNumber;
 
@@ -50,6 +57,7 @@ public final class Agents {
     this.switches = switches;
     this.routes = routes;
     jvm = site.jvm();
+    hallBySwitch = site.layout().hallBySwitch();
     lastNumber = site.layout().groups().size();
   }
 
@@ -135,6 +143,26 @@ public final class Agents {
     }
   }
 
+  /**
+   * Replaces the agents of a hall by ones that dial its hubs, or by ones that dial the controllers.
+   */
+  public List<String> move(String hall, boolean toHubs) {
+    Jvm same;
+    synchronized (this) {
+      withoutHubs.remove(hall);
+      withoutHubs.addAll(toHubs ? Set.of() : Set.of(hall));
+      same = jvm;
+    }
+    List<Layout.SwitchGroup> groups =
+        site.layout().groups().stream().filter(group -> group.hall().equals(hall)).toList();
+    groups.forEach(group -> upgrade(group.switches(), same));
+    return groups.stream().flatMap(group -> group.switches().stream()).toList();
+  }
+
+  private String hallOf(String switchId) {
+    return hallBySwitch.getOrDefault(switchId, "");
+  }
+
   // An upgrade replaces agents that serve: started beside one that doesn't, either might win.
   private synchronized boolean beginUpgrade(List<String> switchIds, Jvm next) {
     if (switchIds.stream().anyMatch(id -> dead.contains(id) || outgoing.containsKey(id))
@@ -144,7 +172,12 @@ public final class Agents {
     jvm = next;
     switchIds.forEach(id -> outgoing.put(id, requireNonNull(current.get(id))));
     switchIds.stream()
-        .gather(Gatherers.windowFixed(site.layout().switchesPerProcess()))
+        .collect(Collectors.groupingBy(this::hallOf, LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .flatMap(
+            ofHall ->
+                ofHall.stream().gather(Gatherers.windowFixed(site.layout().switchesPerProcess())))
         .forEach(ids -> launch(++lastNumber, ids));
     return true;
   }
@@ -207,12 +240,24 @@ public final class Agents {
     arguments.add("--data-dir=" + site.dir().agentDisks());
     arguments.add("--witness=" + site.dir().witnesses().resolve(name));
     arguments.add("--control-socket=" + control);
-    site.layout().controllers().forEach(one -> arguments.add("--controller=" + one.agents()));
+    String hall = hallOf(switchIds.getFirst());
+    boolean hasHubs = !hall.isEmpty() && !withoutHubs.contains(hall);
+    if (hasHubs) {
+      arguments.add("--hall=" + hall);
+      site.layout().hubsOf(hall).forEach(hub -> arguments.add("--hub=" + hub.address()));
+    } else {
+      site.layout().controllers().forEach(one -> arguments.add("--controller=" + one.agents()));
+    }
     for (String id : switchIds) {
       arguments.add(SWITCH_OPTION + id + "=" + switches.openflow(id));
-      routes
-          .detourFrom(id)
-          .ifPresent(via -> arguments.add("--controller-of=" + id + "=" + String.join(",", via)));
+      (hasHubs ? routes.detourToHubs(id) : routes.detourFrom(id))
+          .ifPresent(
+              via ->
+                  arguments.add(
+                      (hasHubs ? "--hub-of=" : "--controller-of=")
+                          + id
+                          + "="
+                          + String.join(",", via)));
     }
     Pid pid =
         site.supervisor().start(name, jvm.command(Role.AGENT, site.load(switchIds), arguments));

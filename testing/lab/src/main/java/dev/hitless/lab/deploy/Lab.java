@@ -17,11 +17,15 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The processes of one lab. */
-public record Lab(Site site, Controllers controllers, Switches switches, Agents agents) {
+public record Lab(Site site, Controllers controllers, Hubs hubs, Switches switches, Agents agents) {
   public static Lab at(Site site, Routes routes) {
     Switches switches = Dataplane.named(site.layout().dataplane()).switches(site, routes.cables());
     return new Lab(
-        site, new Controllers(site, routes), switches, new Agents(site, switches, routes));
+        site,
+        new Controllers(site, routes),
+        new Hubs(site, routes),
+        switches,
+        new Agents(site, switches, routes));
   }
 
   /** Starts a lab that lies wholly on this machine, and returns once its controllers are ready. */
@@ -46,6 +50,9 @@ public record Lab(Site site, Controllers controllers, Switches switches, Agents 
     List<ControllerSite> own =
         layout.controllers().stream().filter(one -> one.host().equals(host)).toList();
     own.forEach(one -> controllers.start(one.name(), site.jvm()));
+    List<Layout.HubSite> ownHubs =
+        layout.hubs().stream().filter(hub -> hub.host().equals(host)).toList();
+    ownHubs.forEach(hub -> hubs.start(hub.name(), site.jvm()));
     List<SwitchGroup> groups =
         layout.groups().stream().filter(group -> group.host().equals(host)).toList();
     if (!groups.isEmpty()) {
@@ -53,7 +60,7 @@ public record Lab(Site site, Controllers controllers, Switches switches, Agents 
       agents.start(groups);
       WitnessServers.start(site, host);
     }
-    return own.size() + 2 * groups.size();
+    return own.size() + ownHubs.size() + 2 * groups.size();
   }
 
   public LabFile describe() {
@@ -73,11 +80,18 @@ public record Lab(Site site, Controllers controllers, Switches switches, Agents 
                 number(agents.pid(id)),
                 switches.openflow(id),
                 switches.frames(id),
-                layout.edgePortsOf(id)));
+                layout.edgePortsOf(id),
+                group.hall()));
       }
     }
     return new LabFile(
         controllerEntries,
+        layout.hubs().stream()
+            .map(
+                hub ->
+                    new LabFile.Hub(
+                        hub.name(), number(site.supervisor().find(hub.name())), hub.hall()))
+            .toList(),
         switchEntries,
         site.dir().ca().toString(),
         AdminToken.read(site.dir().certificates()),

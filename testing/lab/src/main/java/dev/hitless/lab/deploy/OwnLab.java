@@ -1,6 +1,7 @@
 package dev.hitless.lab.deploy;
 
 import dev.hitless.lab.dataplane.Dataplane;
+import dev.hitless.lab.layout.Halls;
 import dev.hitless.lab.layout.LabDir;
 import dev.hitless.lab.layout.Layout;
 import dev.hitless.lab.layout.Shape;
@@ -28,13 +29,19 @@ public final class OwnLab implements AutoCloseable {
   }
 
   public OwnLab(Path folder, Workload workload, Dataplane dataplane, int switchesPerProcess) {
+    this(folder, workload, dataplane, switchesPerProcess, Halls.NONE);
+  }
+
+  public OwnLab(
+      Path folder, Workload workload, Dataplane dataplane, int switchesPerProcess, Halls halls) {
     var dir = new LabDir(folder);
     Layout layout =
         new Shape(
                 CONTROLLERS,
                 dataplane.toString(),
                 OptionalInt.of(switchesPerProcess),
-                dataplane.edgePorts(workload))
+                dataplane.edgePorts(workload),
+                halls)
             .onThisMachine(dir, workload.fabric());
     Preparation.prepare(dir, layout, workload);
     var supervisor = new Supervisor(dir.root(), Supervisor.Lifetime.BOUND);

@@ -30,6 +30,7 @@ public final class Preparation {
     }
     Authority authority = Authority.in(dir.certificates());
     layout.controllers().forEach(one -> authority.issueController(one.name(), List.of(one.host())));
+    layout.hubs().forEach(hub -> authority.issueHub(hub.name(), hub.hall()));
     authority.issueAgents(layout.switchIds());
     Folders.copy(Authority.certificateFile(dir.certificates()), dir.ca());
   }

@@ -13,6 +13,16 @@ public interface Routes {
     return Optional.empty();
   }
 
+  /** The addresses of its hall's hubs for this switch's agent, if not their own. */
+  default Optional<List<String>> detourToHubs(String switchId) {
+    return Optional.empty();
+  }
+
+  /** The controllers' addresses for this hub, if not their own. */
+  default Optional<List<String>> detourFromHub(String hub) {
+    return Optional.empty();
+  }
+
   /** What carries the frames between Open vSwitches, if they don't dial each other. */
   default Optional<Cables> cables() {
     return Optional.empty();

@@ -20,9 +20,12 @@ import dev.hitless.wire.api.TenantSummary;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** A lab's controllers, as the public API shows them to any operator. */
 public final class Cluster implements AutoCloseable {
@@ -32,11 +35,16 @@ public final class Cluster implements AutoCloseable {
   private static final int TENANTS_PER_PAGE = 10_000;
 
   private final HitlessClient client;
+  private final Map<String, String> halls;
   private volatile String lastLeader;
   private volatile boolean heardOfLeader;
 
   public Cluster(LabFile lab) {
     client = lab.client();
+    halls =
+        lab.switches().stream()
+            .filter(one -> !one.hall().isEmpty())
+            .collect(Collectors.toMap(LabFile.Switch::id, LabFile.Switch::hall));
     lastLeader = lab.controllers().getFirst().name();
   }
 
@@ -52,6 +60,9 @@ public final class Cluster implements AutoCloseable {
     } catch (InvalidProtocolBufferException e) {
       throw new LabException("can't read fabric.json", e);
     }
+    request
+        .getSwitchesBuilderList()
+        .forEach(one -> Optional.ofNullable(halls.get(one.getId())).ifPresent(one::setHall));
     Waiting.require(PATIENCE, () -> tryToPut(request.build()), () -> "the fabric is not taken");
     Waiting.require(
         PATIENCE, () -> unreachable().isEmpty(), () -> "no agent reports for " + unreachable());

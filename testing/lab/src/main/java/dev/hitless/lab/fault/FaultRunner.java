@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 final class FaultRunner {
   private final ControllerFaults controllers;
   private final SwitchFaults switches;
+  private final HubFaults hubs;
   private final LevelRaiser levels;
 
   FaultRunner(
@@ -22,6 +23,7 @@ final class FaultRunner {
       Supplier<String> leader) {
     controllers = new ControllerFaults(lab, network, log, leader);
     switches = new SwitchFaults(lab, network, observer, log);
+    hubs = new HubFaults(lab, network);
     levels = new LevelRaiser(lab);
   }
 
@@ -41,6 +43,11 @@ final class FaultRunner {
       case Fault.CutBetween fault -> controllers.cutBetween(fault, early);
       case Fault.CutFromSwitches fault -> controllers.cutFromSwitches(fault, early);
       case Fault.UpgradeControllers fault -> controllers.upgrade(fault, next, early);
+      case Fault.KillHubs fault -> hubs.kill(fault, early);
+      case Fault.PauseHubs fault -> hubs.pause(fault, early);
+      case Fault.CutHubs fault -> hubs.cut(fault, early);
+      case Fault.UpgradeHubs fault -> hubs.upgrade(fault, next, early);
+      case Fault.MoveHall fault -> hubs.move(fault);
       case Fault.RaiseLevel fault -> levels.raise(fault, early);
       case Fault.KillAgents fault -> switches.killAgents(fault, early);
       case Fault.UpgradeAgents fault -> switches.upgradeAgents(fault, next, early);

@@ -2,6 +2,7 @@ package dev.hitless.lab.fault;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.hitless.lab.dataplane.Cables;
 import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.deploy.Routes;
@@ -35,13 +36,22 @@ public final class Network implements Routes, AutoCloseable {
    * The way to the controllers for switches that the very same faults name. A connection runs over
    * the one wire, and then over its controller's.
    */
-  private record Detour(Wire wire, Map<String, Wire> toController, List<String> addresses) {}
+  private record Detour(
+      Wire wire,
+      Map<String, Wire> toController,
+      List<String> addresses,
+      List<String> hubAddresses) {}
 
-  private record Place(int site, List<Fault> faults) {}
+  /** A hub's wires: the one that all its agents share, and one to each controller. */
+  private record HubWires(
+      Wire fromAgents, Map<String, Wire> toController, List<String> addresses) {}
+
+  private record Place(int site, String hall, List<Fault> faults) {}
 
   private final Site site;
   private final List<Relay> relays = new ArrayList<>();
   private final Map<String, Detour> detours = new HashMap<>();
+  private final Map<String, HubWires> hubWires = new HashMap<>();
   private final Map<String, Wire> controllerWires = new HashMap<>();
   private final Map<Set<String>, Wire> pairWires = new ConcurrentHashMap<>();
   private final Map<Integer, Integer> relayPorts = new HashMap<>();
@@ -62,14 +72,22 @@ public final class Network implements Routes, AutoCloseable {
       }
     }
     Geography geography = site.layout().geography();
+    boolean relaysHubs =
+        !site.layout().hubs().isEmpty()
+            && (geography.sites() > 1 || faults.stream().anyMatch(Network::partsHubs));
+    if (relaysHubs) {
+      site.layout().hubs().forEach(this::relayFromHub);
+    }
     Map<Place, Detour> shared = new HashMap<>();
     for (Layout.SwitchGroup group : site.layout().groups()) {
       for (String id : group.switches()) {
         var place =
             new Place(
-                geography.siteOf(group.number() - 1), faultsBySwitch.getOrDefault(id, List.of()));
-        if (geography.sites() > 1 || !place.faults().isEmpty()) {
-          detours.put(id, shared.computeIfAbsent(place, _ -> detour(place.site())));
+                geography.siteOf(group.number() - 1),
+                group.hall(),
+                faultsBySwitch.getOrDefault(id, List.of()));
+        if (geography.sites() > 1 || relaysHubs || !place.faults().isEmpty()) {
+          detours.put(id, shared.computeIfAbsent(place, _ -> detour(place.site(), place.hall())));
         }
       }
     }
@@ -86,6 +104,7 @@ public final class Network implements Routes, AutoCloseable {
   static Network forAnyFault(Site site) {
     List<Fault> faults = new ArrayList<>();
     faults.add(new Fault.IsolateController(Fault.Target.ALL, Duration.ZERO));
+    faults.add(new Fault.CutHubs(List.of(), Fault.Side.BOTH, Duration.ZERO));
     site.layout()
         .switchIds()
         .forEach(id -> faults.add(new Fault.CutControl(List.of(id), Duration.ZERO)));
@@ -96,7 +115,29 @@ public final class Network implements Routes, AutoCloseable {
   RelayAddresses addresses() {
     Map<String, List<String>> bySwitch = new HashMap<>();
     detours.forEach((id, detour) -> bySwitch.put(id, detour.addresses()));
-    return new RelayAddresses(bySwitch, relayPorts);
+    return new RelayAddresses(
+        bySwitch,
+        Map.copyOf(Maps.transformValues(detours, Detour::hubAddresses)),
+        Map.copyOf(Maps.transformValues(hubWires, HubWires::addresses)),
+        relayPorts);
+  }
+
+  @Override
+  public Optional<List<String>> detourToHubs(String switchId) {
+    return Optional.ofNullable(detours.get(switchId)).map(Detour::hubAddresses);
+  }
+
+  @Override
+  public Optional<List<String>> detourFromHub(String hub) {
+    return Optional.ofNullable(hubWires.get(hub)).map(HubWires::addresses);
+  }
+
+  List<Wire> hubWires(String hub, Fault.Side side) {
+    HubWires wires = requireNonNull(hubWires.get(hub));
+    List<Wire> all = new ArrayList<>();
+    all.addAll(side == Fault.Side.CONTROLLERS ? List.of() : List.of(wires.fromAgents()));
+    all.addAll(side == Fault.Side.AGENTS ? List.of() : wires.toController().values());
+    return all;
   }
 
   @Override
@@ -134,10 +175,17 @@ public final class Network implements Routes, AutoCloseable {
     return requireNonNull(controllerWires.get(name));
   }
 
-  /** Carries what these switches exchange with these controllers, and nothing else. */
+  /**
+   * Carries what these switches exchange with these controllers. With hubs, so it does for all of
+   * their halls.
+   */
   List<Wire> controlWires(Collection<String> switchIds, List<String> controllers) {
-    return switchIds.stream()
-        .map(id -> requireNonNull(detours.get(id)).toController())
+    Map<String, String> halls = site.layout().hallBySwitch();
+    return Stream.concat(
+            switchIds.stream().map(id -> requireNonNull(detours.get(id)).toController()),
+            switchIds.stream()
+                .flatMap(id -> site.layout().hubsOf(requireNonNull(halls.get(id))).stream())
+                .map(hub -> requireNonNull(hubWires.get(hub.name())).toController()))
         .flatMap(wires -> controllers.stream().map(name -> requireNonNull(wires.get(name))))
         .distinct()
         .toList();
@@ -155,9 +203,37 @@ public final class Network implements Routes, AutoCloseable {
     return wire;
   }
 
-  private Detour detour(int fromSite) {
+  private int siteOf(Layout.HubSite hub) {
+    return site.layout().geography().siteOf(site.layout().hubs().indexOf(hub));
+  }
+
+  private void relayFromHub(Layout.HubSite hub) {
+    Map<String, Wire> toController = new HashMap<>();
+    List<String> addresses = relayToControllers(siteOf(hub), new Wire(), toController);
+    hubWires.put(hub.name(), new HubWires(new Wire(), toController, addresses));
+  }
+
+  private Detour detour(int fromSite, String hall) {
     var wire = new Wire();
     Map<String, Wire> toController = new HashMap<>();
+    List<String> hubAddresses = new ArrayList<>();
+    for (Layout.HubSite hub : site.layout().hubsOf(hall)) {
+      var distance = new Wire();
+      distance.slow(site.layout().geography().delayBetween(fromSite, siteOf(hub)));
+      Wire last =
+          Optional.ofNullable(hubWires.get(hub.name()))
+              .map(HubWires::fromAgents)
+              .orElseGet(Wire::new);
+      var relay = new Relay(local(hub.port()), (_, _) -> List.of(wire, distance, last));
+      relays.add(relay);
+      hubAddresses.add(Layout.LOOPBACK + ":" + relay.port());
+    }
+    return new Detour(
+        wire, toController, relayToControllers(fromSite, wire, toController), hubAddresses);
+  }
+
+  /** Notes the last wire to each controller in the map, and returns the relays' addresses. */
+  private List<String> relayToControllers(int fromSite, Wire wire, Map<String, Wire> toController) {
     List<String> addresses = new ArrayList<>();
     for (ControllerSite one : site.layout().controllers()) {
       var last = wireTo(one.name(), fromSite);
@@ -166,7 +242,7 @@ public final class Network implements Routes, AutoCloseable {
       relays.add(relay);
       addresses.add(Layout.LOOPBACK + ":" + relay.port());
     }
-    return new Detour(wire, toController, addresses);
+    return addresses;
   }
 
   private void relayAmongControllers(String callee, int port) {
@@ -207,7 +283,11 @@ public final class Network implements Routes, AutoCloseable {
   }
 
   static boolean needsRelays(Fault fault) {
-    return partsSwitches(fault) || partsControllers(fault);
+    return partsSwitches(fault) || partsControllers(fault) || partsHubs(fault);
+  }
+
+  private static boolean partsHubs(Fault fault) {
+    return fault instanceof Fault.CutHubs || fault instanceof Fault.CutFromSwitches;
   }
 
   private static boolean partsSwitches(Fault fault) {

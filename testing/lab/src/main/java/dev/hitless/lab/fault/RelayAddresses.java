@@ -10,12 +10,26 @@ import java.util.Optional;
  *
  * @param relayPorts by the controller's port that each leads to
  */
-record RelayAddresses(Map<String, List<String>> bySwitch, Map<Integer, Integer> relayPorts)
+record RelayAddresses(
+    Map<String, List<String>> bySwitch,
+    Map<String, List<String>> ofHubsBySwitch,
+    Map<String, List<String>> byHub,
+    Map<Integer, Integer> relayPorts)
     implements Routes {
 
   @Override
   public Optional<List<String>> detourFrom(String switchId) {
     return Optional.ofNullable(bySwitch.get(switchId));
+  }
+
+  @Override
+  public Optional<List<String>> detourToHubs(String switchId) {
+    return Optional.ofNullable(ofHubsBySwitch.get(switchId));
+  }
+
+  @Override
+  public Optional<List<String>> detourFromHub(String hub) {
+    return Optional.ofNullable(byHub.get(hub));
   }
 
   @Override

@@ -20,12 +20,15 @@ import org.jspecify.annotations.Nullable;
  */
 public record LabFile(
     List<Controller> controllers,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<Hub> hubs,
     List<Switch> switches,
     String ca,
     String token,
     String dataplane) {
 
   public record Controller(String name, @Nullable Long pid, String url) {}
+
+  public record Hub(String name, @Nullable Long pid, String hall) {}
 
   /**
    * @param frames where to send and receive the frames of its edge ports
@@ -38,7 +41,9 @@ public record LabFile(
       String openflow,
       String frames,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-          List<Integer> edgePorts) {}
+          List<Integer> edgePorts,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          String hall) {}
 
   public static LabFile read(Path file) {
     return JsonFiles.read(file, LabFile.class);
@@ -63,7 +68,7 @@ public record LabFile(
   public LabFile foundIn(LabDir dir) {
     return Files.exists(Path.of(ca))
         ? this
-        : new LabFile(controllers, switches, dir.ca().toString(), token, dataplane);
+        : new LabFile(controllers, hubs, switches, dir.ca().toString(), token, dataplane);
   }
 
   public LabFile withControllerPid(String name, long pid) {
@@ -71,6 +76,6 @@ public record LabFile(
         controllers.stream()
             .map(one -> one.name().equals(name) ? new Controller(name, pid, one.url()) : one)
             .toList();
-    return new LabFile(updated, switches, ca, token, dataplane);
+    return new LabFile(updated, hubs, switches, ca, token, dataplane);
   }
 }

@@ -1,5 +1,8 @@
 package dev.hitless.lab.layout;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -10,6 +13,7 @@ import java.util.Map;
  */
 public record Layout(
     List<ControllerSite> controllers,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<HubSite> hubs,
     List<SwitchGroup> groups,
     String dataplane,
     int switchesPerProcess,
@@ -30,15 +34,38 @@ public record Layout(
     }
   }
 
+  public record HubSite(String name, String hall, String host, int port) {
+    /** Where agents dial it. */
+    public String address() {
+      return host + ":" + port;
+    }
+  }
+
   /**
    * Switches that share a process, and whose agents share another.
    *
    * @param port 0 for unix sockets; otherwise the process's own, with one after it for each switch
+   * @param hall empty if the lab has no hubs
    */
-  public record SwitchGroup(int number, String host, int port, List<String> switches) {}
+  public record SwitchGroup(
+      int number,
+      String host,
+      int port,
+      List<String> switches,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) String hall) {}
+
+  public List<HubSite> hubsOf(String hall) {
+    return hubs.stream().filter(hub -> hub.hall().equals(hall)).toList();
+  }
+
+  public Map<String, String> hallBySwitch() {
+    Map<String, String> halls = new HashMap<>();
+    groups.forEach(group -> group.switches().forEach(id -> halls.put(id, group.hall())));
+    return halls;
+  }
 
   public Layout spreadOver(Geography other) {
-    return new Layout(controllers, groups, dataplane, switchesPerProcess, edgePorts, other);
+    return new Layout(controllers, hubs, groups, dataplane, switchesPerProcess, edgePorts, other);
   }
 
   public int siteOf(String controller) {

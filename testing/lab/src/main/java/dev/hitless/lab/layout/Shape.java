@@ -3,6 +3,7 @@ package dev.hitless.lab.layout;
 import dev.hitless.checker.model.Fabric;
 import dev.hitless.lab.LabException;
 import dev.hitless.lab.layout.Layout.ControllerSite;
+import dev.hitless.lab.layout.Layout.HubSite;
 import dev.hitless.lab.layout.Layout.SwitchGroup;
 import dev.hitless.lab.process.Ports;
 import dev.hitless.lab.process.Role;
@@ -12,10 +13,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -28,7 +31,8 @@ public record Shape(
     int controllers,
     String dataplane,
     OptionalInt switchesPerProcess,
-    Map<String, List<Integer>> edgePorts) {
+    Map<String, List<Integer>> edgePorts,
+    Halls halls) {
   private static final int PORTS_PER_CONTROLLER = 4;
   private static final long MEBIBYTE = 1 << 20;
   private static final long BYTES_PER_PROCESS_PAIR = 200 * MEBIBYTE;
@@ -51,17 +55,27 @@ public record Shape(
     }
   }
 
+  public Shape(
+      int controllers,
+      String dataplane,
+      OptionalInt switchesPerProcess,
+      Map<String, List<Integer>> edgePorts) {
+    this(controllers, dataplane, switchesPerProcess, edgePorts, Halls.NONE);
+  }
+
   public Layout onThisMachine(LabDir dir, Fabric fabric) {
     Iterator<Integer> ports =
-        Ports.claim(dir.root(), PORTS_PER_CONTROLLER * controllers).iterator();
+        Ports.claim(dir.root(), PORTS_PER_CONTROLLER * controllers + halls.hubCount()).iterator();
     int perProcess = perProcess(fabric.capacities().size());
     List<SwitchGroup> groups = new ArrayList<>();
     for (List<String> ids : split(fabric, perProcess)) {
-      groups.add(new SwitchGroup(groups.size() + 1, Layout.LOOPBACK, 0, ids));
+      groups.add(
+          new SwitchGroup(groups.size() + 1, Layout.LOOPBACK, 0, ids, halls.of(ids.getFirst())));
     }
     List<String> hosts = Stream.generate(() -> Layout.LOOPBACK).limit(controllers).toList();
     return new Layout(
         sites(hosts, _ -> ports.next()),
+        hubs(groups, _ -> ports.next()),
         groups,
         dataplane,
         perProcess,
@@ -72,9 +86,9 @@ public record Shape(
   /** The hosts decide the number of controllers. */
   public Layout across(Hosts hosts, Fabric fabric) {
     Map<String, Integer> used = new HashMap<>();
-    List<ControllerSite> sites =
-        sites(
-            hosts.controllers(), host -> hosts.firstPort() + used.merge(host, 1, Integer::sum) - 1);
+    ToIntFunction<String> nextPort =
+        host -> hosts.firstPort() + used.merge(host, 1, Integer::sum) - 1;
+    List<ControllerSite> sites = sites(hosts.controllers(), nextPort);
     int perProcess = perProcess(Math.ceilDiv(fabric.capacities().size(), hosts.switches().size()));
     List<List<String>> parts = split(fabric, perProcess);
     List<SwitchGroup> groups = new ArrayList<>();
@@ -82,9 +96,16 @@ public record Shape(
       String host = hosts.switches().get(groups.size() * hosts.switches().size() / parts.size());
       int port = hosts.firstPort() + used.getOrDefault(host, 0);
       used.merge(host, 1 + ids.size(), Integer::sum);
-      groups.add(new SwitchGroup(groups.size() + 1, host, port, ids));
+      groups.add(new SwitchGroup(groups.size() + 1, host, port, ids, halls.of(ids.getFirst())));
     }
-    return new Layout(sites, groups, dataplane, perProcess, edgePorts, Geography.ONE_SITE);
+    return new Layout(
+        sites,
+        hubs(groups, nextPort),
+        groups,
+        dataplane,
+        perProcess,
+        edgePorts,
+        Geography.ONE_SITE);
   }
 
   private int perProcess(int switches) {
@@ -108,9 +129,37 @@ public record Shape(
     return sites;
   }
 
+  /** A hall's hubs run on the hosts of its switches, in turn. */
+  private List<HubSite> hubs(List<SwitchGroup> groups, ToIntFunction<String> nextPort) {
+    List<HubSite> hubs = new ArrayList<>();
+    for (String hall : groups.stream().map(SwitchGroup::hall).distinct().toList()) {
+      List<String> hosts =
+          groups.stream()
+              .filter(group -> group.hall().equals(hall))
+              .map(SwitchGroup::host)
+              .distinct()
+              .toList();
+      for (int place = 0; place < halls.hubs(); place++) {
+        String host = hosts.get(place % hosts.size());
+        hubs.add(
+            new HubSite(
+                Role.HUB.processName(hubs.size() + 1), hall, host, nextPort.applyAsInt(host)));
+      }
+    }
+    return hubs;
+  }
+
+  private List<List<String>> split(Fabric fabric, int size) {
+    return fabric.capacities().keySet().stream()
+        .collect(Collectors.groupingBy(halls::of, LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .flatMap(ids -> deal(ids, size).stream())
+        .toList();
+  }
+
   /** Deals them out like cards, so that no process gets all the busy switches of one tier. */
-  private static List<List<String>> split(Fabric fabric, int size) {
-    List<String> ids = List.copyOf(fabric.capacities().keySet());
+  private static List<List<String>> deal(List<String> ids, int size) {
     int parts = Math.ceilDiv(ids.size(), size);
     return IntStream.range(0, parts)
         .mapToObj(

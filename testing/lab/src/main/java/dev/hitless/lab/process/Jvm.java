@@ -70,10 +70,11 @@ public record Jvm(
     command.addAll(
         switch (role) {
           case CONTROLLER -> List.of();
+          case HUB -> shipped("hub");
           case AGENT -> agentFlags(load);
           case SWITCH -> switchFlags(load);
         });
-    if (role != Role.CONTROLLER && load.switches() > FEW_AGENTS) {
+    if (role != Role.CONTROLLER && role != Role.HUB && load.switches() > FEW_AGENTS) {
       command.addAll(SHORT_PAUSES);
     }
     if (cached && Files.exists(build.cache(role))) {

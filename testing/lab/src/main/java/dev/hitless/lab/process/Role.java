@@ -5,6 +5,7 @@ import java.util.stream.Stream;
 /** The kinds of process that a lab starts. */
 public enum Role {
   CONTROLLER("c", "controllers"),
+  HUB("hub-", "hubs"),
   AGENT("agents-", "agents"),
   SWITCH("switches-", "switches");
 

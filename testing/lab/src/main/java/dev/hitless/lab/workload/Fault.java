@@ -73,6 +73,34 @@ public sealed interface Fault {
     }
   }
 
+  /** A fault that names hubs. It excuses nothing. */
+  sealed interface OnHubs extends Fault {
+    List<String> hubs();
+  }
+
+  /** Whom a hub is cut off from. */
+  enum Side {
+    AGENTS,
+    CONTROLLERS,
+    BOTH
+  }
+
+  record KillHubs(List<String> hubs, Duration length) implements OnHubs {}
+
+  record PauseHubs(List<String> hubs, Duration length) implements OnHubs {}
+
+  record CutHubs(List<String> hubs, Side side, Duration length) implements OnHubs {}
+
+  record UpgradeHubs() implements Fault {}
+
+  /** What a hall's agents dial. */
+  enum Dialled {
+    HUBS,
+    CONTROLLERS
+  }
+
+  record MoveHall(String hall, Dialled to) implements Fault {}
+
   record UpgradeControllers() implements Fault {}
 
   /** The last step of an upgrade. It excuses nothing. */
@@ -115,6 +143,17 @@ public sealed interface Fault {
       case "slowDisk" -> new SlowDisk(target(line), length(line), delay(line));
       case "cutBetween" -> cutBetween(line);
       case "upgradeControllers" -> new UpgradeControllers();
+      case "killHubs" -> new KillHubs(names(line, "hubs"), length(line));
+      case "pauseHubs" -> new PauseHubs(names(line, "hubs"), length(line));
+      case "cutHubs" ->
+          new CutHubs(
+              names(line, "hubs"),
+              choice(Side.class, line.path("side").asText("both")),
+              length(line));
+      case "upgradeHubs" -> new UpgradeHubs();
+      case "moveHall" ->
+          new MoveHall(
+              line.required("hall").asText(), choice(Dialled.class, line.required("to").asText()));
       case "raiseLevel" -> new RaiseLevel();
       case "killAgents" -> new KillAgents(switches(line), length(line));
       case "upgradeAgents" -> new UpgradeAgents(number(line, "batch", 1));
@@ -153,10 +192,14 @@ public sealed interface Fault {
   }
 
   private static List<String> switches(JsonNode line) {
-    if (!line.required("switches").isArray()) {
-      throw new IllegalArgumentException("switches must be a list of ids");
+    return names(line, "switches");
+  }
+
+  private static List<String> names(JsonNode line, String field) {
+    if (!line.required(field).isArray()) {
+      throw new IllegalArgumentException(field + " must be a list of ids");
     }
-    return line.get("switches").valueStream().map(JsonNode::asText).distinct().toList();
+    return line.get(field).valueStream().map(JsonNode::asText).distinct().toList();
   }
 
   private static int number(JsonNode line, String field, int least) {

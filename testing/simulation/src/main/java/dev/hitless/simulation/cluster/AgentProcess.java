@@ -41,6 +41,10 @@ public final class AgentProcess {
   private final boolean rereads;
 
   private final RelayChoice relays;
+
+  /** Absent if it dials the controllers. */
+  private final Optional<HubLinks> hubLinks;
+
   private Agent core;
   private SwitchConnection connection;
   private long lastStream;
@@ -58,6 +62,11 @@ public final class AgentProcess {
     paused = new Trouble(engine);
     rereads = engine.networkDice().percent(50);
     relays = new RelayChoice(nowMs());
+    // So switches move to the hubs and back, as their agents restart.
+    hubLinks =
+        cluster.hubs().isEmpty() || engine.networkDice().percent(15)
+            ? Optional.empty()
+            : Optional.of(new HubLinks(cluster, this, claimed));
     core = new Agent(claimed);
     connection = new SwitchConnection(cluster, this, switchNode.roles());
   }
@@ -155,6 +164,7 @@ public final class AgentProcess {
     successor = null;
     streams.keySet().forEach(AgentStream::closeAtAgent);
     streams.clear();
+    hubLinks.ifPresent(HubLinks::closeAll);
     connection.close();
   }
 
@@ -170,6 +180,10 @@ public final class AgentProcess {
 
   /** Opens a second stream to a controller, soon after the first has stalled for that long. */
   public void redial(ControllerNode controller, long micros) {
+    if (hubLinks.isPresent()) {
+      hubLinks.get().stallOne(micros);
+      return;
+    }
     streams.keySet().stream()
         .filter(stream -> stream.controllerNode() == controller)
         .forEach(stream -> stream.stalled().lastFor(micros));
@@ -194,10 +208,12 @@ public final class AgentProcess {
       reconnect();
     }
     switchWasHeard |= connection.isAnswering();
+    hubLinks.ifPresent(HubLinks::tick);
     for (ControllerNode controller : cluster.controllers()) {
-      if (streams.keySet().stream()
-          .noneMatch(
-              stream -> stream.controllerNode() == controller && !stream.path().isRelayed())) {
+      if (hubLinks.isEmpty()
+          && streams.keySet().stream()
+              .noneMatch(
+                  stream -> stream.controllerNode() == controller && !stream.path().isRelayed())) {
         dial(controller);
       }
     }
@@ -261,10 +277,14 @@ public final class AgentProcess {
     Long id = streams.get(stream);
     if (id != null) {
       noteHeard(stream);
-      switchNode.cache().onOrder(order);
-      switchNode.heldAnswers().onOrder(order, engine.nowMicros());
-      deliver(new Event.Received(id, List.of(order)), engine.nowMicros());
+      receive(id, order);
     }
+  }
+
+  void receive(long stream, Order order) {
+    switchNode.cache().onOrder(order);
+    switchNode.heldAnswers().onOrder(order, engine.nowMicros());
+    deliver(new Event.Received(stream, List.of(order)), engine.nowMicros());
   }
 
   void lose(AgentStream stream) {
@@ -295,6 +315,7 @@ public final class AgentProcess {
           connection.saidHello();
         }
         find(id).ifPresent(stream -> reports.forEach(each -> stream.report(each, decidedMicros)));
+        hubLinks.ifPresent(links -> reports.forEach(each -> links.report(id, each, decidedMicros)));
       }
       case Effect.AwaitFlowCache(long number) -> connection.awaitFlowCache(number, decidedMicros);
       case Effect.RunBfd _, Effect.RunTicks _, Effect.RenewLeases _, Effect.PermitRestart _ -> {}
@@ -303,7 +324,10 @@ public final class AgentProcess {
         successor = null;
       }
       case Effect.SendFrames(var frames) -> connection.sendFrames(frames);
-      case Effect.EndStream(long id, _) -> find(id).ifPresent(this::end);
+      case Effect.EndStream(long id, _) -> {
+        find(id).ifPresent(this::end);
+        hubLinks.ifPresent(links -> links.end(id));
+      }
       case Effect.Replaced() -> {
         engine.reach(RarePath.AGENT_DEMOTED);
         die();

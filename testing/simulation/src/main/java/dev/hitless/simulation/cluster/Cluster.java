@@ -5,6 +5,7 @@ import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.scenario.Scenario;
+import dev.hitless.wire.agent.Order;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +17,8 @@ public final class Cluster {
   private final List<ControllerNode> controllers = new ArrayList<>();
   private final List<ControllerNode> members = new ArrayList<>();
   private final List<SwitchNode> sites = new ArrayList<>();
+  private final List<HubNode> hubs = new ArrayList<>();
+  private final List<Order> carriedOrders = new ArrayList<>();
   private final Tripwire tripwire = new Tripwire();
   private final Costs costs = new Costs();
   private final Set<Port> unplugged = new HashSet<>();
@@ -45,6 +48,21 @@ public final class Cluster {
   public void start() {
     controllers.forEach(ControllerNode::start);
     sites.forEach(SwitchNode::start);
+  }
+
+  /** Before the start. All switches are then in one hall. */
+  public void addHubs() {
+    hubs.addAll(List.of(new HubNode(this, "hub-a"), new HubNode(this, "hub-b")));
+    hubs.forEach(HubNode::start);
+  }
+
+  public List<HubNode> hubs() {
+    return hubs;
+  }
+
+  /** As their controllers sent them, so that the judges don't take a hub's word for that. */
+  List<Order> carriedOrders() {
+    return carriedOrders;
   }
 
   boolean hasCarrier(Port end) {

@@ -34,7 +34,7 @@ public final class ControllerProcess {
   private static final long TICK_MICROS = 10 * MILLISECOND;
   private static final long WALL_CLOCK_MS = 1_800_000_000_000L;
 
-  private final Map<Long, AgentStream> streams = new TreeMap<>();
+  private final Map<Long, AgentLine> streams = new TreeMap<>();
   private final Map<CallId, Consumer<Answer>> callers = new HashMap<>();
   private final Queue<Effect> effects = new ArrayDeque<>();
   private final Cluster cluster;
@@ -148,7 +148,7 @@ public final class ControllerProcess {
         });
   }
 
-  StreamId accept(AgentStream stream) {
+  StreamId accept(AgentLine stream) {
     streams.put(++lastId, stream);
     return new StreamId(lastId);
   }
@@ -227,7 +227,7 @@ public final class ControllerProcess {
       case Effect.Append(var record, _) -> propose(record);
       case Effect.ReadLedger(long id) -> replica.read(id);
       case Effect.TellAgent(var id, var order) -> withStream(id, stream -> stream.order(order));
-      case Effect.CloseStream(var id) -> withStream(id, AgentStream::closeAtController);
+      case Effect.CloseStream(var id) -> withStream(id, AgentLine::closeAtController);
       case Effect.TellPeer tell -> tell(tell);
       case Effect.Compute job -> compute(job);
       case Effect.Reply(var id, var answer) -> reply(id, answer);
@@ -252,8 +252,8 @@ public final class ControllerProcess {
         });
   }
 
-  private void withStream(StreamId id, Consumer<AgentStream> action) {
-    AgentStream stream = streams.get(id.value());
+  private void withStream(StreamId id, Consumer<AgentLine> action) {
+    AgentLine stream = streams.get(id.value());
     if (stream != null) {
       action.accept(stream);
     }

@@ -40,6 +40,8 @@ public enum Check {
   COMMITS_PASS_A_LAGGING_EDGE,
   /** A cut that leaves another path delays a commit by 3 s at most, and none once it is known. */
   CUT_IS_WORKED_AROUND,
+  /** The loss of one hub delays a commit by 4 s at most, and that of both takes no switch out. */
+  HUB_IS_DISPENSABLE,
   /** No tenant number, and no version of a tenant, is given out again after a restore. */
   NUMBERS_ARE_USED_ONCE,
   /** When a restore ends its hold, every trusted switch holds the ledger's policies and no more. */

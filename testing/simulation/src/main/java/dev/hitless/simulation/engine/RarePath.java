@@ -43,6 +43,8 @@ public enum RarePath {
   REBOOT_DURING_OPEN_WAVE,
   STALE_WRITE_REJECTED,
   STREAM_SUPERSEDED,
+  /** It had waited in a hub, or on the way from one. */
+  ORDER_OF_AN_ENDED_CHANNEL,
   STREAM_RELAYED,
   /** The controller that the agent reached was cut from the one that it wanted. */
   STREAM_RELAYED_TWICE,

@@ -123,7 +123,7 @@ record PartialCut(Finale finale, Cluster cluster) {
     }
   }
 
-  private static boolean isDone(Answer answer) {
+  static boolean isDone(Answer answer) {
     return answer.getCommitted().getStage() != Stage.COMMITTED || Finale.isTableFull(answer);
   }
 }

@@ -129,6 +129,7 @@ public final class Simulation {
       case UNPROVEN_STARTS ->
           new Simulation(scripted.apply(-seed), FormatLevel.SUPPORTED).playWithUnprovenStarts();
       case LAGGING_EDGES -> withRoom(scripted.apply(-seed)).playWithALaggingEdge(turn % 3 == 0);
+      case HUBS -> new Simulation(counted.apply(-seed), FormatLevel.SUPPORTED).playWithHubs();
       case QUEUE -> new QueueTrial(counted.apply(seed)).play();
     }
   }
@@ -185,6 +186,7 @@ public final class Simulation {
     paths.expect(Fault.values());
     paths.expect(Tripwire.Moment.values());
     paths.expect(Finale.Kind.values());
+    paths.expect(HubTrial.Kind.values());
     paths.expect(PartialCut.Kind.values());
     paths.expect(HealthTrial.Kind.values());
     paths.expect(
@@ -327,6 +329,30 @@ public final class Simulation {
     administrator.stopWatching();
     trial.startBesideASilentSwitch();
     trial.startFromOldDisks();
+    cluster.controllers().forEach(ControllerNode::crash);
+  }
+
+  /**
+   * The same storm, in which most agents dial two hubs that fail too, and then each such fault
+   * alone.
+   */
+  private void playWithHubs() {
+    engine.note("hub trial", scenario::toString);
+    var settling = new Settling(cluster, referee, operators);
+    cluster.addHubs();
+    cluster.start();
+    administrator.putFirstFabric();
+    new Traffic(cluster, referee).start();
+    var trial = new HubTrial(cluster);
+    trial.strikeDuringTheStorm();
+    RestoreWatch.Backup backup = storm();
+    engine.runFor(trial.remainingMicros());
+    settling.awaitAfterTheStorm();
+    administrator.putWholeFabric();
+    operators.lookUpEveryCommit();
+    settling.await("after every switch was put back in the fabric");
+    operators.beginNothingUnasked();
+    trial.playAlone(new Finale(cluster, referee, operators, administrator, settling, backup));
     cluster.controllers().forEach(ControllerNode::crash);
   }
 

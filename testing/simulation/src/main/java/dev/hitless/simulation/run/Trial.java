@@ -19,6 +19,7 @@ enum Trial {
   GUARDS(10, 2),
   UNPROVEN_STARTS(10, 4),
   LAGGING_EDGES(10, 6),
+  HUBS(5, 4),
   QUEUE(5, 0);
 
   private final int every;

@@ -1,7 +1,6 @@
-package dev.hitless.controller.server.stream;
+package dev.hitless.protocol;
 
 import com.google.protobuf.Message;
-import dev.hitless.protocol.OrderPieces;
 import dev.hitless.wire.agent.Orders;
 import io.grpc.stub.CallStreamObserver;
 import java.util.ArrayDeque;
@@ -10,7 +9,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 
 /** What goes out on one stream. gRPC would queue any amount for a slow reader; this won't. */
-final class OutboundQueue<T extends Message> {
+public final class OutboundQueue<T extends Message> {
   private static final long PACED_BYTES = 1 << 20;
 
   private final CallStreamObserver<T> stream;
@@ -24,7 +23,7 @@ final class OutboundQueue<T extends Message> {
 
   private boolean ended;
 
-  OutboundQueue(CallStreamObserver<T> stream, long mostQueuedBytes) {
+  public OutboundQueue(CallStreamObserver<T> stream, long mostQueuedBytes) {
     this(stream, () -> mostQueuedBytes, Long.MAX_VALUE);
   }
 
@@ -39,15 +38,35 @@ final class OutboundQueue<T extends Message> {
    * For a reader that may be behind for long. It keeps the backlog itself, so that what has left
    * stops counting. The call must not have begun.
    */
-  static <T extends Message> OutboundQueue<T> paced(
+  public static <T extends Message> OutboundQueue<T> paced(
       CallStreamObserver<T> stream, LongSupplier mostQueuedBytes) {
+    return paced(stream, mostQueuedBytes, () -> {});
+  }
+
+  /** Likewise, and runs {@code onRoom} whenever the reader has caught up somewhat. */
+  public static <T extends Message> OutboundQueue<T> paced(
+      CallStreamObserver<T> stream, LongSupplier mostQueuedBytes, Runnable onRoom) {
     var outboundQueue = new OutboundQueue<>(stream, mostQueuedBytes, PACED_BYTES);
-    stream.setOnReadyHandler(outboundQueue::handOn);
+    stream.setOnReadyHandler(
+        () -> {
+          outboundQueue.handOn();
+          onRoom.run();
+        });
     return outboundQueue;
   }
 
+  /** Whether a message would leave at once. */
+  public synchronized boolean isIdle() {
+    return !ended && held.isEmpty() && stream.isReady();
+  }
+
+  /** At most this much has yet to leave. */
+  public synchronized long backlogBytes() {
+    return heldBytes + (stream.isReady() ? 0 : handedBytes);
+  }
+
   /** Sends them with nothing in between, and is false as {@link #send} is. */
-  synchronized boolean sendAll(List<T> messages) {
+  public synchronized boolean sendAll(List<T> messages) {
     return messages.stream().allMatch(this::send);
   }
 
@@ -55,7 +74,7 @@ final class OutboundQueue<T extends Message> {
    * False if the reader is too far behind, or the stream has ended. Nothing is sent then. A batch
    * that has been begun is finished, or one that is larger than the limit could never arrive.
    */
-  synchronized boolean send(T message) {
+  public synchronized boolean send(T message) {
     if (stream.isReady()) {
       handedBytes = 0;
     }
@@ -84,13 +103,13 @@ final class OutboundQueue<T extends Message> {
   }
 
   /** For a sign of life, which is of no use behind other messages. */
-  synchronized void sendUnlessBehind(T sign) {
-    if (!ended && held.isEmpty() && stream.isReady()) {
+  public synchronized void sendUnlessBehind(T sign) {
+    if (isIdle()) {
       stream.onNext(sign);
     }
   }
 
-  synchronized void end(Throwable why) {
+  public synchronized void end(Throwable why) {
     if (!ended) {
       ended = true;
       held.clear();

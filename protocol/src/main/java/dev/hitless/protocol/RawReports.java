@@ -1,4 +1,4 @@
-package dev.hitless.controller.server.stream;
+package dev.hitless.protocol;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
@@ -21,8 +21,8 @@ import java.util.List;
  * An agent's reports as they came. Parsed carelessly, they can take a hundred times their size. So
  * a relay doesn't parse them, and the controller that they are for weighs them first.
  */
-final class RawReports {
-  static final MethodDescriptor<BytesValue, Orders> CONNECT =
+public final class RawReports {
+  public static final MethodDescriptor<BytesValue, Orders> CONNECT =
       AgentStreamGrpc.getConnectMethod().toBuilder(
               new Unparsed(), AgentStreamGrpc.getConnectMethod().getResponseMarshaller())
           .build();
@@ -45,14 +45,14 @@ final class RawReports {
   private RawReports() {}
 
   /** They are kept for as long as the stream lasts, and repeated to operators. */
-  static List<PortStatus> edgePorts(Report report) {
+  public static List<PortStatus> edgePorts(Report report) {
     return report.getEdgePorts().getPortsList().stream()
         .filter(port -> port.getSerializedSize() <= MAX_PORT_BYTES)
         .limit(MAX_EDGE_PORTS)
         .toList();
   }
 
-  static List<TenantNumber> fullTrackers(Report report) {
+  public static List<TenantNumber> fullTrackers(Report report) {
     return report.getFullTrackers().getTenantsList().stream()
         .filter(number -> number > 0)
         .limit(MAX_FULL_TRACKERS)
@@ -61,7 +61,7 @@ final class RawReports {
   }
 
   /** About how much memory they will take. */
-  static long weigh(ByteString raw) throws IOException {
+  public static long weigh(ByteString raw) throws IOException {
     long bytes = raw.size();
     CodedInputStream in = raw.newCodedInput();
     while (!in.isAtEnd() && in.skipField(in.readTag())) {
@@ -71,19 +71,19 @@ final class RawReports {
   }
 
   /** Leaves out the fields that this release doesn't know, and throws at what no agent sends. */
-  static Reports parse(ByteString raw) throws IOException {
+  public static Reports parse(ByteString raw) throws IOException {
     Reports reports = PARSER.parseFrom(raw);
     for (Report report : reports.getReportsList()) {
       if (report.hasSliceList()
           ? report.getSliceList().getStampsCount() > report.getSliceList().getDigestsCount()
-          : report.getSerializedSize() > MAX_REPORT_BYTES) {
+          : !report.hasCarried() && report.getSerializedSize() > MAX_REPORT_BYTES) {
         throw new IOException("a report is too large");
       }
     }
     return reports;
   }
 
-  static Report shortened(Report report) {
+  public static Report shortened(Report report) {
     if (report.getDeclined().getDetail().length() <= MAX_DETAIL_LENGTH) {
       return report;
     }

@@ -1,8 +1,7 @@
-package dev.hitless.controller.server.stream;
+package dev.hitless.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hitless.protocol.OrderPieces;
 import dev.hitless.wire.agent.Orders;
 import io.grpc.stub.CallStreamObserver;
 import java.util.ArrayList;

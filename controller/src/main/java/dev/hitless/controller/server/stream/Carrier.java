@@ -1,0 +1,21 @@
+package dev.hitless.controller.server.stream;
+
+import dev.hitless.wire.agent.Orders;
+import io.grpc.Status;
+
+/** What a {@link Conversation} travels on: a stream of its own, or a channel in a hub's. */
+interface Carrier {
+  /** False if the reader is too far behind, or it has ended. Nothing is sent then. */
+  boolean send(Orders orders);
+
+  /** Lets these orders stand for the next sign of life, if it has such signs. */
+  void addSignOfLife(Orders.Builder orders);
+
+  /** The message that has just come holds nothing for the deciding thread. */
+  void skip();
+
+  /** The message that has just come is delivered so, on the deciding thread. */
+  void handOn(Runnable delivery);
+
+  void end(Status why);
+}
