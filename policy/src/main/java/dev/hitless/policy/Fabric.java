@@ -1,12 +1,15 @@
 package dev.hitless.policy;
 
-import java.util.ArrayDeque;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,11 +18,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The switches and the links between them. Immutable. */
+/** The switches and the links between them. Immutable; an edit shares what it leaves alone. */
 public final class Fabric {
-  public static final Fabric EMPTY = new Builder().build();
+  public static final Fabric EMPTY = new Fabric(List.of(), Adjacency.EMPTY, SwitchLabels.NONE);
 
   /**
    * One switch.
@@ -39,28 +43,44 @@ public final class Fabric {
   /** A link as seen from one of its ports. */
   public record LinkEnd(Port peer, boolean draining) {}
 
-  private final Map<SwitchId, Switch> switches;
-
+  private final List<Switch> switches;
+  private final Adjacency adjacency;
   private final SwitchLabels labels;
 
-  /** For each switch, the first that links lead to from there. Absent until it is asked for. */
-  private volatile @Nullable Map<SwitchId, SwitchId> pieces;
+  /** For each place, the first that links lead to from there. */
+  private final Supplier<int[]> pieces;
 
   /** Absent until it is asked for. */
   private volatile @Nullable UndrainedPieces undrainedPieces;
 
-  private Fabric(Map<SwitchId, Switch> switches, SwitchLabels labels) {
+  private Fabric(List<Switch> switches, Adjacency adjacency, SwitchLabels labels) {
+    this.adjacency = adjacency;
+    pieces = Suppliers.memoize(() -> adjacency.pieces(adjacency::peersAt, _ -> true));
     this.labels = labels;
     this.switches = switches;
   }
 
   /** In the order of their ids. */
-  public Collection<Switch> switches() {
-    return switches.values();
+  public List<Switch> switches() {
+    return switches;
+  }
+
+  public Adjacency adjacency() {
+    return adjacency;
+  }
+
+  public int linkCount() {
+    return adjacency.linkCount();
   }
 
   public Optional<Switch> find(SwitchId id) {
-    return Optional.ofNullable(switches.get(id));
+    int place = adjacency.find(id);
+    return place == Adjacency.ABSENT ? Optional.empty() : Optional.of(switches.get(place));
+  }
+
+  /** Those of them that it has. */
+  public List<Switch> findAll(Collection<SwitchId> ids) {
+    return ids.stream().flatMap(id -> find(id).stream()).toList();
   }
 
   public Switch require(SwitchId id) {
@@ -76,30 +96,39 @@ public final class Fabric {
   /** A new set of those switches, and of all to which they have a link here. */
   public Set<SwitchId> withNeighbours(Collection<SwitchId> ids) {
     var all = new LinkedHashSet<>(ids);
-    ids.stream()
-        .flatMap(id -> find(id).stream())
+    findAll(ids)
         .forEach(each -> each.links().values().forEach(link -> all.add(link.peer().switchId())));
     return all;
   }
 
+  /**
+   * In order, the switches that only one of the two fabrics has, or that differ, be it in a link.
+   * It passes quickly over those that an edit has shared.
+   */
+  public List<SwitchId> differingFrom(Fabric other) {
+    var differing = new ArrayList<SwitchId>();
+    PeekingIterator<Switch> theirs = Iterators.peekingIterator(other.switches.iterator());
+    for (Switch own : switches) {
+      while (theirs.hasNext() && theirs.peek().id().compareTo(own.id()) < 0) {
+        differing.add(theirs.next().id());
+      }
+      boolean isInBoth = theirs.hasNext() && theirs.peek().id().equals(own.id());
+      if (!isInBoth || !Objects.equals(own, theirs.next())) {
+        differing.add(own.id());
+      }
+    }
+    theirs.forEachRemaining(each -> differing.add(each.id()));
+    return differing;
+  }
+
   /** Whether links lead from the one to the other. */
   public boolean joins(SwitchId one, SwitchId other) {
-    Map<SwitchId, SwitchId> known = pieces;
-    if (known == null) {
-      known = new HashMap<>();
-      for (SwitchId first : switches.keySet()) {
-        for (var next = new ArrayDeque<>(List.of(first)); !next.isEmpty(); ) {
-          SwitchId at = next.remove();
-          if (known.putIfAbsent(at, first) == null) {
-            for (LinkEnd link : require(at).links().values()) {
-              next.add(link.peer().switchId());
-            }
-          }
-        }
-      }
-      pieces = known;
-    }
-    return Objects.equals(known.get(one), known.get(other));
+    return pieceOf(one) == pieceOf(other);
+  }
+
+  private int pieceOf(SwitchId id) {
+    int place = adjacency.find(id);
+    return place == Adjacency.ABSENT ? place : pieces.get()[place];
   }
 
   UndrainedPieces undrainedPieces() {
@@ -118,7 +147,7 @@ public final class Fabric {
 
   /** With those labels, and new ones for the switches that they lack. */
   public Fabric labelled(SwitchLabels known) {
-    return new Fabric(switches, known.covering(this));
+    return new Fabric(switches, adjacency, known.covering(this));
   }
 
   /** The same switches and links, with none of them draining. */
@@ -128,40 +157,51 @@ public final class Fabric {
       if (each.draining()) {
         result.put(each.id(), each.capacity(), false, each.datapath());
       }
-      each.links()
-          .forEach(
-              (number, link) -> {
-                if (link.draining()) {
-                  var end = new Port(each.id(), number);
-                  result.unlink(end).link(end, link.peer(), false);
-                }
-              });
+      if (adjacency.hasDrainingLinkAt(adjacency.placeOf(each.id()))) {
+        each.links()
+            .forEach(
+                (number, link) -> {
+                  if (link.draining()) {
+                    var end = new Port(each.id(), number);
+                    result.unlink(end).link(end, link.peer(), false);
+                  }
+                });
+      }
     }
     return result.build();
   }
 
   public Builder toBuilder() {
     var builder = new Builder();
-    builder.switches.putAll(switches);
-    builder.labels = labels;
+    builder.base = this;
     return builder;
   }
 
   /** Collects switches, then links. */
   public static final class Builder {
-    // Mostly in order already, which makes sorting it cheap.
-    private final Map<SwitchId, Switch> switches = new LinkedHashMap<>();
-    // Of the switches whose links have changed here. The others stay as they are.
+    private Fabric base = EMPTY;
+
+    /** What differs from the base, apart from links. A switch that has been removed is empty. */
+    private final Map<SwitchId, Optional<Switch>> changed = new HashMap<>();
+
+    /** Of the switches whose links have changed here. The others stay as they are. */
     private final Map<SwitchId, SortedMap<Integer, LinkEnd>> changedLinks = new HashMap<>();
 
-    private SwitchLabels labels = SwitchLabels.NONE;
+    private @Nullable Switch get(SwitchId id) {
+      Optional<Switch> own = changed.get(id);
+      return (own == null ? base.find(id) : own).orElse(null);
+    }
+
+    private void set(Switch next) {
+      changed.put(next.id(), Optional.of(next));
+    }
 
     public Builder add(SwitchId id, int capacity, boolean draining) {
       return add(id, capacity, draining, DatapathId.NONE);
     }
 
     public Builder add(SwitchId id, int capacity, boolean draining, DatapathId datapath) {
-      if (switches.containsKey(id)) {
+      if (get(id) != null) {
         throw new InvalidPolicyException("switch " + id + " is listed twice");
       }
       return put(id, capacity, draining, datapath);
@@ -171,9 +211,8 @@ public final class Fabric {
     public Builder put(SwitchId id, int capacity, boolean draining, DatapathId datapath) {
       InvalidPolicyException.requireRange(
           "the capacity of " + id, Integer.toUnsignedLong(capacity), 1, Integer.MAX_VALUE);
-      Switch old = switches.get(id);
-      switches.put(
-          id,
+      Switch old = get(id);
+      set(
           old == null
               ? new Switch(id, capacity, draining, datapath, "", Collections.emptySortedMap())
               : new Switch(old.id(), capacity, draining, datapath, old.hall(), old.links()));
@@ -182,13 +221,12 @@ public final class Fabric {
 
     /** For a switch that is there already. An empty name takes it out of its hall. */
     public Builder setHall(SwitchId id, String hall) {
-      Switch old = Objects.requireNonNull(switches.get(id));
+      Switch old = Objects.requireNonNull(get(id));
       if (!hall.equals(old.hall())) {
         if (!hall.isEmpty()) {
           InvalidPolicyException.requireId("hall", hall);
         }
-        switches.put(
-            id,
+        set(
             new Switch(
                 old.id(),
                 old.capacity(),
@@ -203,7 +241,7 @@ public final class Fabric {
     /** Its links go with it. */
     public Builder remove(SwitchId id) {
       List.copyOf(linksOf(id).keySet()).forEach(port -> unlink(new Port(id, port)));
-      switches.remove(id);
+      changed.put(id, Optional.empty());
       changedLinks.remove(id);
       return this;
     }
@@ -223,7 +261,7 @@ public final class Fabric {
     }
 
     private void plug(Port port, LinkEnd end) {
-      if (!switches.containsKey(port.switchId())) {
+      if (get(port.switchId()) == null) {
         throw new InvalidPolicyException(
             "the link from %s to %s names a switch that is not in the fabric"
                 .formatted(port, end.peer()));
@@ -234,7 +272,7 @@ public final class Fabric {
     }
 
     private SortedMap<Integer, LinkEnd> linksOf(SwitchId id) {
-      Switch owner = switches.get(id);
+      Switch owner = get(id);
       if (owner == null) {
         throw new InvalidPolicyException("switch " + id + " is not in the fabric");
       }
@@ -242,11 +280,55 @@ public final class Fabric {
     }
 
     public Fabric build() {
-      var frozen = new LinkedHashMap<SwitchId, Switch>();
+      changedLinks.forEach(
+          (id, links) -> {
+            Switch old = Objects.requireNonNull(get(id));
+            var frozen = ImmutableSortedMap.copyOfSorted(links);
+            set(
+                new Switch(
+                    old.id(), old.capacity(), old.draining(), old.datapath(), old.hall(), frozen));
+          });
+      var switches = new ArrayList<>(base.switches);
+      var relinked = new ArrayList<Switch>();
+      var removed = new HashSet<SwitchId>();
+      boolean givesDatapaths = false;
+      for (var change : changed.entrySet()) {
+        Switch old = base.find(change.getKey()).orElse(null);
+        Switch next = change.getValue().orElse(null);
+        if (next == null) {
+          removed.add(change.getKey());
+          continue;
+        } else if (old == null) {
+          switches.add(next);
+        } else {
+          switches.set(base.adjacency.placeOf(old.id()), next);
+        }
+        givesDatapaths |= !next.datapath().equals(old == null ? DatapathId.NONE : old.datapath());
+        if (old == null || !old.links().equals(next.links())) {
+          relinked.add(next);
+        }
+      }
+      boolean hasNewPlaces = switches.size() > base.switches.size() || !removed.isEmpty();
+      if (hasNewPlaces) {
+        switches.removeIf(each -> removed.contains(each.id()));
+        switches.sort(Comparator.comparing(Switch::id));
+      }
+      if (givesDatapaths) {
+        requireDistinctDatapaths(switches);
+      }
+      Adjacency places = hasNewPlaces ? base.adjacency.renumbered(switches) : base.adjacency;
+      var built =
+          new Fabric(
+              Collections.unmodifiableList(switches), places.relinked(relinked), base.labels);
+      base = hasNewPlaces && !base.labels.isEmpty() ? built.labelled(base.labels) : built;
+      changed.clear();
+      changedLinks.clear();
+      return base;
+    }
+
+    private static void requireDistinctDatapaths(List<Switch> switches) {
       var byDatapath = new HashMap<DatapathId, SwitchId>();
-      var sorted = new ArrayList<>(switches.values());
-      sorted.sort(Comparator.comparing(Switch::id));
-      for (Switch each : sorted) {
+      for (Switch each : switches) {
         DatapathId datapath = each.datapath();
         SwitchId other =
             datapath.equals(DatapathId.NONE) ? null : byDatapath.put(datapath, each.id());
@@ -255,24 +337,7 @@ public final class Fabric {
               "switches %s and %s are both given datapath id %s"
                   .formatted(other, each.id(), datapath));
         }
-        SortedMap<Integer, LinkEnd> links = changedLinks.get(each.id());
-        frozen.put(
-            each.id(),
-            links == null
-                ? each
-                : new Switch(
-                    each.id(),
-                    each.capacity(),
-                    each.draining(),
-                    datapath,
-                    each.hall(),
-                    Collections.unmodifiableSortedMap(links)));
       }
-      // What was built now has those maps, so a later change must copy them.
-      switches.putAll(frozen);
-      changedLinks.clear();
-      var built = new Fabric(Collections.unmodifiableMap(frozen), labels);
-      return labels.isEmpty() ? built : built.labelled(labels);
     }
   }
 }

@@ -21,13 +21,17 @@ public final class InvalidPolicyException extends RuntimeException {
   }
 
   /** Checks the shape that the ids of switches and tenants share. */
-  static void requireId(String kind, String id) {
+  static boolean isId(String id) {
     boolean valid = !id.isEmpty() && id.length() <= 63 && id.charAt(0) != '-';
     for (int i = 0; valid && i < id.length(); i++) {
       char c = id.charAt(i);
       valid = (c >= 'a' && c <= 'z') || (c >= '0' && c <= '9') || c == '-';
     }
-    if (!valid) {
+    return valid;
+  }
+
+  static void requireId(String kind, String id) {
+    if (!isId(id)) {
       throw new InvalidPolicyException(
           "%s id \"%.80s\" must match [a-z0-9][a-z0-9-]{0,62}".formatted(kind, id));
     }

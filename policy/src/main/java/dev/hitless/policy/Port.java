@@ -5,7 +5,9 @@ public record Port(SwitchId switchId, int number) implements Comparable<Port> {
   public static final int HIGHEST = 65_000;
 
   public Port {
-    InvalidPolicyException.requireRange("a port of " + switchId, number, 1, HIGHEST);
+    if (number < 1 || number > HIGHEST) {
+      InvalidPolicyException.requireRange("a port of " + switchId, number, 1, HIGHEST);
+    }
   }
 
   /**

@@ -23,6 +23,10 @@ public final class SwitchId implements Comparable<SwitchId> {
     second = pack(value, CHARACTERS_PER_WORD);
   }
 
+  public static boolean isValid(String name) {
+    return InvalidPolicyException.isId(name);
+  }
+
   private static long pack(String name, int from) {
     long word = 0;
     for (int at = from; at < from + CHARACTERS_PER_WORD; at++) {

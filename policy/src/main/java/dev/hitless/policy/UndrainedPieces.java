@@ -1,15 +1,11 @@
 package dev.hitless.policy;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -19,35 +15,41 @@ import java.util.stream.Stream;
 final class UndrainedPieces {
   private final Fabric fabric;
 
-  /** A piece is named after its first switch. */
-  private final Map<SwitchId, SwitchId> pieces = new HashMap<>();
+  /** By place. A piece is named after the place of its first switch. */
+  private final int[] pieces;
 
-  private final Map<SwitchId, List<SwitchId>> members = new HashMap<>();
-  private final Set<SwitchId> bordering = new HashSet<>();
-  private final Optional<SwitchId> largest;
+  private final BitSet bordering = new BitSet();
+
+  /** {@link Adjacency#ABSENT} unless one is larger than every other. */
+  private final int largest;
 
   UndrainedPieces(Fabric fabric) {
     this.fabric = fabric;
-    for (Fabric.Switch first : fabric.switches()) {
-      for (var next = new ArrayDeque<>(List.of(first.id())); !next.isEmpty(); ) {
-        SwitchId at = next.remove();
-        if (pieces.putIfAbsent(at, first.id()) == null) {
-          members.computeIfAbsent(first.id(), _ -> new ArrayList<>()).add(at);
-          if (fabric.require(at).links().values().stream()
-              .anyMatch(
-                  link -> first.draining() || link.draining() || !stays(link.peer().switchId()))) {
-            bordering.add(first.id());
-          }
-          if (!first.draining()) {
-            neighbours(at).filter(this::stays).forEach(next::add);
-          }
+    Adjacency adjacency = fabric.adjacency();
+    List<Fabric.Switch> switches = fabric.switches();
+    pieces = adjacency.pieces(this::undrainedPeersAt, place -> !switches.get(place).draining());
+    int[] sizes = new int[pieces.length];
+    for (int place = 0; place < pieces.length; place++) {
+      sizes[pieces[place]]++;
+      if (switches.get(place).draining()) {
+        for (int peer : adjacency.peersAt(place)) {
+          bordering.set(pieces[place]);
+          bordering.set(pieces[peer]);
         }
+      } else if (adjacency.hasDrainingLinkAt(place)) {
+        bordering.set(pieces[place]);
       }
     }
-    int most = members.values().stream().mapToInt(List::size).max().orElse(0);
-    List<SwitchId> ofThatSize =
-        members.keySet().stream().filter(id -> switchesWith(id).size() == most).toList();
-    largest = ofThatSize.size() == 1 ? Optional.of(ofThatSize.getFirst()) : Optional.empty();
+    int most = Arrays.stream(sizes).max().orElse(0);
+    int[] ofThatSize = IntStream.range(0, sizes.length).filter(at -> sizes[at] == most).toArray();
+    largest = ofThatSize.length == 1 ? ofThatSize[0] : Adjacency.ABSENT;
+  }
+
+  private int[] undrainedPeersAt(int place) {
+    Adjacency adjacency = fabric.adjacency();
+    return adjacency.hasDrainingLinkAt(place)
+        ? neighbours(idAt(place)).mapToInt(adjacency::placeOf).toArray()
+        : adjacency.peersAt(place);
   }
 
   /** Whether links lead from the one to the other, but only by way of something that drains. */
@@ -59,33 +61,43 @@ final class UndrainedPieces {
   }
 
   boolean shareAPiece(SwitchId one, SwitchId other) {
-    return Objects.equals(pieces.get(one), pieces.get(other));
+    return pieceOf(one) == pieceOf(other);
   }
 
-  private SwitchId pieceOf(SwitchId id) {
-    return Objects.requireNonNull(pieces.get(id));
+  private int pieceOf(SwitchId id) {
+    int place = fabric.adjacency().find(id);
+    return place == Adjacency.ABSENT ? place : pieces[place];
   }
 
   /** Whether its piece is larger than every other. */
   boolean isInLargest(SwitchId id) {
-    return largest.filter(pieceOf(id)::equals).isPresent();
+    return pieces[fabric.adjacency().placeOf(id)] == largest;
   }
 
   Optional<SwitchId> oneOfLargest() {
-    return largest;
+    return largest == Adjacency.ABSENT ? Optional.empty() : Optional.of(idAt(largest));
   }
 
   /** False for a switch that the fabric lacks. */
   boolean bordersOnDraining(SwitchId id) {
-    return bordering.contains(pieces.get(id));
+    int piece = pieceOf(id);
+    return piece != Adjacency.ABSENT && bordering.get(piece);
   }
 
   /** Those of its piece. */
   List<SwitchId> switchesWith(SwitchId id) {
-    return Objects.requireNonNull(members.get(pieceOf(id)));
+    int piece = pieceOf(id);
+    return IntStream.range(piece, pieces.length)
+        .filter(place -> pieces[place] == piece)
+        .mapToObj(this::idAt)
+        .toList();
   }
 
-  private List<SwitchId> reachedFrom(SwitchId id) {
+  private SwitchId idAt(int place) {
+    return fabric.switches().get(place).id();
+  }
+
+  private List<Integer> reachedFrom(SwitchId id) {
     return stays(id)
         ? List.of(pieceOf(id))
         : neighbours(id).filter(this::stays).map(this::pieceOf).toList();

@@ -5,8 +5,11 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.api.LinkSpec;
 import dev.hitless.wire.api.SwitchSpec;
 import dev.hitless.wire.ledger.FabricPatch;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** The difference between two fabrics, so that an edit costs the ledger only what it changes. */
 public final class FabricPatches {
@@ -14,13 +17,14 @@ public final class FabricPatches {
 
   public static FabricPatch between(Fabric before, Fabric after) {
     var patch = FabricPatch.newBuilder();
-    for (Fabric.Switch old : before.switches()) {
+    List<SwitchId> differing = before.differingFrom(after);
+    for (Fabric.Switch old : before.findAll(differing)) {
       if (after.find(old.id()).isEmpty()) {
         patch.addRemovedSwitches(old.id().value());
       }
       linksMissingFrom(after, old, patch::addRemovedLinks);
     }
-    for (Fabric.Switch next : after.switches()) {
+    for (Fabric.Switch next : after.findAll(differing)) {
       var spec = FabricSpecs.write(next).build();
       if (before
           .find(next.id())
@@ -51,16 +55,18 @@ public final class FabricPatches {
   /** The switches that it doesn't touch are shared with the fabric before. */
   public static Fabric apply(Fabric before, FabricPatch patch) {
     Fabric.Builder fabric = before.toBuilder();
+    var ids = new HashMap<String, SwitchId>();
+    Function<String, SwitchId> shared = name -> ids.computeIfAbsent(name, SwitchId::new);
     patch
         .getRemovedLinksList()
         .forEach(link -> fabric.unlink(FabricSpecs.read(link.getA(), SwitchId::new)));
     patch.getRemovedSwitchesList().forEach(id -> fabric.remove(new SwitchId(id)));
     for (SwitchSpec each : patch.getSwitchesList()) {
-      var id = new SwitchId(each.getId());
+      SwitchId id = shared.apply(each.getId());
       fabric.put(id, each.getCapacity(), each.getDraining(), FabricSpecs.datapathOf(each));
       fabric.setHall(id, each.getHall());
     }
-    patch.getLinksList().forEach(link -> FabricSpecs.add(link, fabric, SwitchId::new));
+    patch.getLinksList().forEach(link -> FabricSpecs.add(link, fabric, shared));
     return fabric.build();
   }
 }

@@ -1,6 +1,7 @@
 package dev.hitless.protocol;
 
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.api.FabricSpec;
 import dev.hitless.wire.api.LinkSpec;
 import dev.hitless.wire.api.PortSpec;
@@ -17,12 +18,13 @@ public record FabricPlan(Map<String, String> before, Map<String, String> after) 
   private static final String HALL = ", hall ";
 
   public static FabricPlan between(Fabric before, Fabric after) {
-    return new FabricPlan(parts(before), parts(after));
+    List<SwitchId> differing = before.differingFrom(after);
+    return new FabricPlan(parts(before.findAll(differing)), parts(after.findAll(differing)));
   }
 
   /** The settings of each switch and link, by its name. */
-  private static Map<String, String> parts(Fabric fabric) {
-    FabricSpec spec = FabricSpecs.write(fabric);
+  private static Map<String, String> parts(List<Fabric.Switch> switches) {
+    FabricSpec spec = FabricSpecs.write(switches);
     var parts = new LinkedHashMap<String, String>();
     for (SwitchSpec each : spec.getSwitchesList()) {
       parts.put(

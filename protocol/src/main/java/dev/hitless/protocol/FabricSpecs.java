@@ -9,6 +9,7 @@ import dev.hitless.wire.api.LinkSpec;
 import dev.hitless.wire.api.PortSpec;
 import dev.hitless.wire.api.SwitchSpec;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -47,13 +48,24 @@ public final class FabricSpecs {
   }
 
   public static FabricSpec write(Fabric fabric) {
+    return write(fabric.switches());
+  }
+
+  /** Those switches, each with the links that a whole fabric lists under it. */
+  public static FabricSpec write(List<Fabric.Switch> switches) {
     var spec = FabricSpec.newBuilder();
-    for (Fabric.Switch each : fabric.switches()) {
+    for (Fabric.Switch each : switches) {
       spec.addSwitches(write(each));
       each.links()
           .forEach((port, end) -> writeOnce(each.id(), port, end).ifPresent(spec::addLinks));
     }
     return spec.build();
+  }
+
+  /** The same from either end. */
+  public static LinkSpec write(Port end, Fabric.LinkEnd link) {
+    return writeOnce(end.switchId(), end.number(), link)
+        .orElseGet(() -> write(link.peer(), new Fabric.LinkEnd(end, link.draining())));
   }
 
   /** Empty at the later of the link's two ends. */
@@ -69,7 +81,7 @@ public final class FabricSpecs {
         : Optional.empty();
   }
 
-  static SwitchSpec.Builder write(Fabric.Switch each) {
+  public static SwitchSpec.Builder write(Fabric.Switch each) {
     var spec =
         SwitchSpec.newBuilder()
             .setId(each.id().value())

@@ -1,5 +1,6 @@
 package dev.hitless.ledger.state;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.DatapathId;
@@ -41,6 +42,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** What administrators decide: the fabric, evictions and settings. */
 final class AdminState {
@@ -83,6 +85,10 @@ final class AdminState {
   private final Set<Port> keptClosed = new LinkedHashSet<>();
   private final SortedMap<String, ByteString> settings = new TreeMap<>();
   private final List<Reinstatement> reinstatements;
+
+  // Every commit asks for these. Each is made at most once after a change.
+  private @Nullable Set<SwitchId> evictedCopy;
+  private @Nullable Set<SwitchId> unreadyCopy;
 
   AdminState(Store store, IntSupplier level) {
     this.store = store;
@@ -170,6 +176,20 @@ final class AdminState {
 
   SortedSet<SwitchId> evicted() {
     return evicted;
+  }
+
+  Set<SwitchId> evictedCopy() {
+    if (evictedCopy == null) {
+      evictedCopy = ImmutableSet.copyOf(evicted);
+    }
+    return evictedCopy;
+  }
+
+  Set<SwitchId> unreadyCopy() {
+    if (unreadyCopy == null) {
+      unreadyCopy = ImmutableSet.copyOf(unready.switches());
+    }
+    return unreadyCopy;
   }
 
   /** Whether the level was raised without a look at its mark, which it has not shown since. */
@@ -301,6 +321,8 @@ final class AdminState {
   }
 
   private void save() {
+    evictedCopy = null;
+    unreadyCopy = null;
     var stored = StoredAdmin.newBuilder().setRevision(revision).setFabricRevision(fabricRevision);
     evicted.forEach(each -> stored.addEvicted(each.value()));
     evictedAtRaise.forEach(each -> stored.addEvictedAtRaise(each.value()));
@@ -500,7 +522,7 @@ final class AdminState {
       }
       setFabric(change.after());
       var concerned = new LinkedHashSet<>(change.touched());
-      concerned.addAll(fabric.withNeighbours(bindings.follow(fabric)));
+      concerned.addAll(fabric.withNeighbours(bindings.follow(fabric, change.touched())));
       concerned.addAll(witnessesBeside(change.entered()));
       wrongSwitches.follow(fabric);
       fabricRevision++;

@@ -13,6 +13,7 @@ import dev.hitless.wire.ledger.Refusal;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,21 +24,41 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The step from one fabric to the next, and what the tenants' live versions have against it. */
+/**
+ * The step from one fabric to the next, and what the tenants' live versions have against it.
+ *
+ * @param touched in order, the switches that come, go or change, and those that have a named port
+ */
 record FabricChange(
-    Fabric before, Fabric after, Map<SwitchId, Set<Integer>> namedPorts, Tenants tenants) {
+    Fabric before,
+    Fabric after,
+    Map<SwitchId, Set<Integer>> namedPorts,
+    List<SwitchId> touched,
+    Tenants tenants) {
   private static final int MAX_NAMED = 10;
 
+  FabricChange(
+      Fabric before, Fabric after, Map<SwitchId, Set<Integer>> namedPorts, Tenants tenants) {
+    this(
+        before,
+        after,
+        namedPorts,
+        Stream.concat(before.differingFrom(after).stream(), namedPorts.keySet().stream())
+            .sorted()
+            .distinct()
+            .toList(),
+        tenants);
+  }
+
   static FabricChange of(Fabric before, FabricPatch patch, Tenants tenants) {
-    var ports = new HashMap<SwitchId, Set<Integer>>();
+    var ports = new HashMap<String, Set<Integer>>();
     Stream.concat(patch.getRemovedLinksList().stream(), patch.getLinksList().stream())
         .flatMap(link -> Stream.of(link.getA(), link.getB()))
         .forEach(
-            end ->
-                ports
-                    .computeIfAbsent(new SwitchId(end.getSwitch()), _ -> new TreeSet<>())
-                    .add(end.getPort()));
-    return new FabricChange(before, FabricPatches.apply(before, patch), ports, tenants);
+            end -> ports.computeIfAbsent(end.getSwitch(), _ -> new HashSet<>()).add(end.getPort()));
+    var named = new HashMap<SwitchId, Set<Integer>>();
+    ports.forEach((name, numbers) -> named.put(new SwitchId(name), numbers));
+    return new FabricChange(before, FabricPatches.apply(before, patch), named, tenants);
   }
 
   static FabricPatch patchOf(Fabric before, PutFabric put) {
@@ -53,17 +74,12 @@ record FabricChange(
     return ports;
   }
 
-  /** The switches that come, go or change, and both ends of each link that does. */
-  List<SwitchId> touched() {
-    return Stream.concat(before.switches().stream(), after.switches().stream())
-        .map(Fabric.Switch::id)
-        .filter(id -> !before.find(id).equals(after.find(id)))
-        .distinct()
-        .toList();
+  private Stream<Fabric.Switch> touchedIn(Fabric fabric) {
+    return fabric.findAll(touched).stream();
   }
 
   Set<SwitchId> removed() {
-    return before.switches().stream()
+    return touchedIn(before)
         .map(Fabric.Switch::id)
         .filter(id -> after.find(id).isEmpty())
         .collect(Collectors.toCollection(TreeSet::new));
@@ -71,7 +87,7 @@ record FabricChange(
 
   /** The switches that stay, and have lost a link, even if another has taken its port. */
   List<SwitchId> unlinked() {
-    return after.switches().stream()
+    return touchedIn(after)
         .filter(next -> before.find(next.id()).filter(old -> losesALink(old, next)).isPresent())
         .map(Fabric.Switch::id)
         .toList();
@@ -84,23 +100,20 @@ record FabricChange(
   }
 
   List<SwitchId> entered() {
-    return after.switches().stream()
-        .map(Fabric.Switch::id)
-        .filter(id -> before.find(id).isEmpty())
-        .toList();
+    return touchedIn(after).map(Fabric.Switch::id).filter(id -> before.find(id).isEmpty()).toList();
   }
 
   /** The new links of the switches that stay, which must hear of them before anything uses them. */
   Map<SwitchId, Set<Integer>> rewired() {
-    return before.switches().stream()
+    return touchedIn(before)
         .filter(old -> after.find(old.id()).isPresent() && !linked(old).isEmpty())
         .collect(Collectors.toMap(Fabric.Switch::id, this::linked));
   }
 
   /** The ports that led to one of those switches, and now lead elsewhere. */
   List<Port> takenFrom(Set<SwitchId> switches) {
-    return switches.stream()
-        .flatMap(id -> before.find(id).stream())
+    return touchedIn(before)
+        .filter(old -> switches.contains(old.id()))
         .flatMap(old -> old.links().values().stream())
         .map(Fabric.LinkEnd::peer)
         .filter(port -> peerIn(after, port).isPresent())
@@ -117,7 +130,7 @@ record FabricChange(
    *     dropped
    */
   Optional<Blocker> obstacle(boolean mayCut) {
-    return before.switches().stream()
+    return touchedIn(before)
         .flatMap(old -> problem(old, mayCut).stream())
         .findFirst()
         .map(message -> Blocker.lasting(Refusal.Reason.CONFLICT, message));
@@ -126,7 +139,7 @@ record FabricChange(
   /** The switches at which it clashes with what tenants have there. */
   List<SwitchId> obstructed() {
     boolean splits = splitsUnderlay();
-    return before.switches().stream()
+    return (splits ? before.switches().stream() : touchedIn(before))
         .filter(
             old ->
                 problem(old, false).isPresent() || (splits && !targetsCutFrom(old.id()).isEmpty()))
@@ -186,7 +199,7 @@ record FabricChange(
   }
 
   Optional<Blocker> obstacleOfTwins() {
-    return after.switches().stream()
+    return touchedIn(after)
         .filter(
             next ->
                 before.find(next.id()).filter(old -> next.capacity() < old.capacity()).isPresent())
@@ -255,7 +268,7 @@ record FabricChange(
 
   private boolean splitsUnderlay() {
     return !before.labels().isEmpty()
-        && before.switches().stream()
+        && touchedIn(before)
             .filter(old -> after.find(old.id()).filter(next -> !losesALink(old, next)).isEmpty())
             .anyMatch(
                 old ->
@@ -329,7 +342,7 @@ record FabricChange(
 
   /** What the rollbacks of unconfirmed commits have against it. */
   Optional<Blocker> obstacleOfRollbacks(boolean mayCut) {
-    return before.switches().stream()
+    return touchedIn(before)
         .flatMap(old -> rollbacksHarmedOn(old, mayCut).map(tenant -> keptFor(tenant, old, mayCut)))
         .min(Comparator.naturalOrder())
         .map(message -> Blocker.lasting(Refusal.Reason.CONFLICT, message));

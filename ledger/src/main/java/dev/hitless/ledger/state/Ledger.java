@@ -51,7 +51,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -938,7 +937,7 @@ public final class Ledger {
 
   /** Switches whose pins keep no version live, until they are heard from again. */
   public Set<SwitchId> evicted() {
-    return copyOf(administration.evicted());
+    return administration.evictedCopy();
   }
 
   /** A live view. */
@@ -979,7 +978,15 @@ public final class Ledger {
 
   /** Switches that have not yet confirmed their new links. Commits that would use them wait. */
   public Set<SwitchId> unready() {
-    return copyOf(administration.unready().switches());
+    return administration.unreadyCopy();
+  }
+
+  /** Includes those that are among these switches or their neighbours, and costs no more. */
+  public Collection<SwitchId> unreadyAround(Collection<SwitchId> switches) {
+    Set<SwitchId> unready = unready();
+    return unready.size() <= switches.size()
+        ? unready
+        : fabric().withNeighbours(switches).stream().filter(unready::contains).toList();
   }
 
   public boolean isUnready(SwitchId switchId) {
@@ -1024,9 +1031,5 @@ public final class Ledger {
 
   public SortedMap<String, ByteString> settings() {
     return new TreeMap<>(administration.settings());
-  }
-
-  private static Set<SwitchId> copyOf(SortedSet<SwitchId> switches) {
-    return switches.isEmpty() ? Set.of() : new TreeSet<>(switches);
   }
 }

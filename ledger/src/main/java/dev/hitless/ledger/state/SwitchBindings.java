@@ -111,12 +111,12 @@ public final class SwitchBindings {
    * A switch that has left the fabric loses its binding, and what the fabric gives prevails.
    * Returns those of the fabric whose bindings that changes.
    */
-  List<SwitchId> follow(Fabric fabric) {
+  List<SwitchId> follow(Fabric fabric, List<SwitchId> touched) {
     var changed = new ArrayList<SwitchId>();
-    List.copyOf(bySwitch.keySet()).stream()
-        .filter(id -> fabric.find(id).isEmpty())
+    touched.stream()
+        .filter(id -> bySwitch.containsKey(id) && fabric.find(id).isEmpty())
         .forEach(this::remove);
-    for (Fabric.Switch each : fabric.switches()) {
+    for (Fabric.Switch each : fabric.findAll(touched)) {
       DatapathId given = each.datapath();
       if (!given.equals(DatapathId.NONE) && !given.equals(of(each.id()).datapath())) {
         Optional<SwitchId> other = otherHolder(given, each.id());

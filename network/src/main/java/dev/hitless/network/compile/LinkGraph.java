@@ -1,14 +1,13 @@
 package dev.hitless.network.compile;
 
+import com.google.common.base.Suppliers;
 import dev.hitless.network.compile.Routes.Hop;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.function.Supplier;
 
 /**
  * A fabric with its switches numbered, which makes a search of 2,400 switches take 0.2 ms and not
@@ -25,17 +24,21 @@ final class LinkGraph {
 
   /**
    * @param peers the numbers of the switches that its links lead to
+   * @param lazyLinks most switches of a large fabric are on no file's paths
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Node(Fabric.Switch spec, List<Link> links, int[] peers, boolean hasDrainingLink) {}
+  record Node(
+      Fabric.Switch spec, Supplier<List<Link>> lazyLinks, int[] peers, boolean hasDrainingLink) {
+    List<Link> links() {
+      return lazyLinks.get();
+    }
+  }
 
   private final Fabric fabric;
-  private final Map<SwitchId, Integer> numbers = new HashMap<>();
   private final List<Node> nodes;
 
   private LinkGraph(Fabric fabric) {
     this.fabric = fabric;
-    fabric.switches().forEach(each -> numbers.put(each.id(), numbers.size()));
     nodes = fabric.switches().stream().map(this::nodeOf).toList();
   }
 
@@ -50,6 +53,15 @@ final class LinkGraph {
   }
 
   private Node nodeOf(Fabric.Switch spec) {
+    int number = numberOf(spec.id());
+    return new Node(
+        spec,
+        Suppliers.memoize(() -> linksOf(spec)),
+        fabric.adjacency().peersAt(number),
+        fabric.adjacency().hasDrainingLinkAt(number));
+  }
+
+  private static List<Link> linksOf(Fabric.Switch spec) {
     var links = new ArrayList<Link>();
     spec.links()
         .forEach(
@@ -57,15 +69,11 @@ final class LinkGraph {
               var out = new Port(spec.id(), number);
               links.add(new Link(new Hop(out, end.peer()), out.toString(), end.draining()));
             });
-    return new Node(
-        spec,
-        links,
-        links.stream().mapToInt(link -> numberOf(link.hop().in().switchId())).toArray(),
-        links.stream().anyMatch(Link::draining));
+    return links;
   }
 
   int numberOf(SwitchId id) {
-    return Objects.requireNonNull(numbers.get(id));
+    return fabric.adjacency().placeOf(id);
   }
 
   List<Node> nodes() {

@@ -383,7 +383,7 @@ final class Admission {
     needed.addAll(sessions.restartingUnder(result));
     needed.addAll(sessions.cablingReports().closedTo(tenant.committed(), difference));
     needed.addAll(sessions.witnesses().awaitedFor(tenant));
-    for (SwitchId unready : replica.ledger().unready()) {
+    for (SwitchId unready : replica.ledger().unreadyAround(difference.edits().keySet())) {
       if (replica.ledger().goesOnWithout(unready)) {
         continue;
       }

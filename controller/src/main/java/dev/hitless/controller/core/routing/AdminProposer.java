@@ -199,7 +199,7 @@ public final class AdminProposer {
       Ledger ledger = replica.ledger();
       Stream.of(ledger.unready(), ledger.evicted(), ledger.isolatedSwitches().closing())
           .flatMap(Set::stream)
-          .filter(this::isAwaited)
+          .filter(id -> sessions.isOpen(id) && isAwaited(id))
           .forEach(sessions::surveyAgain);
     }
   }

@@ -4,6 +4,7 @@ import dev.hitless.controller.server.api.LargeResponseLimit;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.FabricPatches;
 import dev.hitless.protocol.FabricPlan;
 import dev.hitless.protocol.FabricSpecs;
@@ -17,8 +18,10 @@ import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.PutFabricRequest;
 import dev.hitless.wire.api.SwitchSpec;
 import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.FabricPatch;
 import dev.hitless.wire.ledger.PutFabric;
-import java.util.function.UnaryOperator;
+import java.util.List;
+import java.util.function.Function;
 
 /** Reads and changes the fabric. */
 final class FabricHandler {
@@ -27,7 +30,24 @@ final class FabricHandler {
 
   private record Snapshot(Fabric fabric, int revision) {}
 
+  /** A fabric, and the length of its description. */
+  private record Measured(Fabric fabric, long bytes) {
+    Measured changedTo(Fabric next) {
+      List<SwitchId> differing = fabric.differingFrom(next);
+      return new Measured(next, bytes - bytesOf(fabric, differing) + bytesOf(next, differing));
+    }
+
+    private static long bytesOf(Fabric fabric, List<SwitchId> ids) {
+      return fabric.findAll(ids).stream()
+          .mapToLong(each -> FabricSpecs.write(List.of(each)).getSerializedSize())
+          .sum();
+    }
+  }
+
   private final CoreQueries coreQueries;
+
+  /** The last that was edited here, from which the next mostly differs little. */
+  private volatile Measured measured = new Measured(Fabric.EMPTY, 0);
 
   FabricHandler(CoreQueries coreQueries) {
     this.coreQueries = coreQueries;
@@ -50,19 +70,36 @@ final class FabricHandler {
             .addAllSwitches(request.getSwitchesList())
             .addAllLinks(request.getLinksList())
             .build();
-    return call.once(
-        FabricRevision.parser(),
-        () ->
-            request.hasRevision()
-                ? replace(call, tidy(spec), request.getRevision(), snapshot(), false)
-                : change(
-                    call,
-                    before -> request.getUndoNothing() ? undoingNothing(before, spec) : spec,
-                    false));
+    return call.once(FabricRevision.parser(), () -> put(call, request, FabricSpecs.read(spec)));
   }
 
-  private static FabricSpec undoingNothing(FabricSpec before, FabricSpec after) {
-    if (FabricPlan.between(FabricSpecs.read(before), FabricSpecs.read(after)).undoesSomething()) {
+  private FabricRevision put(AdminCall call, PutFabricRequest request, Fabric wanted) {
+    if (!request.hasRevision()) {
+      return change(
+          call,
+          before ->
+              FabricPatches.between(
+                  before, request.getUndoNothing() ? undoingNothing(before, wanted) : wanted),
+          false);
+    }
+    Snapshot now = snapshot();
+    int base = request.getRevision();
+    if (base == now.revision) {
+      return make(call, now, FabricPatches.between(now.fabric, wanted), false);
+    }
+    // The ledger refuses any base but its own revision, which may yet rise to a later one.
+    var put = PutFabric.newBuilder().setBaseRevision(Integer.toUnsignedLong(base));
+    if (Integer.compareUnsigned(base, now.revision) < 0) {
+      put.setPatch(FabricPatch.getDefaultInstance());
+    } else {
+      put.setFabric(FabricSpecs.write(wanted));
+      requireAllowed(put.getFabric().getSwitchesList(), put.getFabric().getSerializedSize());
+    }
+    return call.make(AdminRecord.newBuilder().setPutFabric(put), revision(wanted, base + 1));
+  }
+
+  private static Fabric undoingNothing(Fabric before, Fabric after) {
+    if (FabricPlan.between(before, after).undoesSomething()) {
       throw new ProblemException(
           Problem.Reason.CONFLICT,
           "as the fabric is now, this would remove switches, links or halls, or end a drain. See: hitless fabric plan. If that is meant, add --yes, and give no request id or a new one");
@@ -73,22 +110,21 @@ final class FabricHandler {
   FabricRevision edit(AdminCall call, EditFabricRequest request) {
     return call.once(
         FabricRevision.parser(),
-        () -> change(call, fabric -> FabricEdit.apply(fabric, request), request.getPoweredOff()));
+        () -> change(call, fabric -> FabricEdit.patchOf(fabric, request), request.getPoweredOff()));
   }
 
   /**
    * Starts again if somebody else changes the fabric meanwhile. Changing nothing makes no revision.
    */
   private FabricRevision change(
-      AdminCall call, UnaryOperator<FabricSpec> change, boolean poweredOff) {
+      AdminCall call, Function<Fabric, FabricPatch> change, boolean poweredOff) {
     Snapshot base = snapshot();
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-      FabricSpec before = FabricSpecs.write(base.fabric);
-      FabricSpec after = tidy(change.apply(before));
+      FabricPatch patch = change.apply(base.fabric);
       try {
-        return after.equals(before)
-            ? revision(after, base.revision)
-            : replace(call, after, base.revision, base, poweredOff);
+        return patch.equals(FabricPatch.getDefaultInstance())
+            ? revision(base.fabric, base.revision)
+            : make(call, base, patch, poweredOff);
       } catch (ProblemException refused) {
         Snapshot now = snapshot();
         // After an unknown outcome, the new revision may be this very change.
@@ -102,42 +138,39 @@ final class FabricHandler {
     throw ProblemException.askLater("others keep changing the fabric");
   }
 
-  /** Also checks it, which spares the deciding threads a fabric that makes no sense. */
-  private static FabricSpec tidy(FabricSpec spec) {
-    FabricSpec tidy = FabricSpecs.write(FabricSpecs.read(spec));
-    if (tidy.getSerializedSize() > MAX_BYTES) {
-      throw ProblemException.invalid("a fabric may take " + (MAX_BYTES >> 20) + " MiB at most");
-    }
-    return tidy;
+  /** Applying the patch here spares the deciding threads one that makes no sense. */
+  private FabricRevision make(
+      AdminCall call, Snapshot base, FabricPatch patch, boolean poweredOff) {
+    PackedChanges.requireWithinLimit(patch.getSerializedSize());
+    Fabric after = FabricPatches.apply(base.fabric, patch);
+    Measured before = measured.changedTo(base.fabric);
+    measured = before;
+    requireAllowed(patch.getSwitchesList(), before.changedTo(after).bytes);
+    var put =
+        PutFabric.newBuilder()
+            .setBaseRevision(Integer.toUnsignedLong(base.revision))
+            .setPoweredOff(poweredOff)
+            .setPatch(patch);
+    return call.make(
+        AdminRecord.newBuilder().setPutFabric(put), revision(after, base.revision + 1));
   }
 
-  /** The ledger refuses any base but its own revision, and so hardly ever reads a whole fabric. */
-  private FabricRevision replace(
-      AdminCall call, FabricSpec spec, int base, Snapshot known, boolean poweredOff) {
-    if (spec.getSwitchesList().stream().anyMatch(SwitchSpec::hasHall)
+  private void requireAllowed(List<SwitchSpec> put, long fabricBytes) {
+    if (fabricBytes > MAX_BYTES) {
+      throw ProblemException.invalid("a fabric may take " + (MAX_BYTES >> 20) + " MiB at most");
+    } else if (put.stream().anyMatch(SwitchSpec::hasHall)
         && !coreQueries.read(ledger -> ledger.has(Feature.HUBS))) {
       throw ProblemException.invalid(
           "a hall needs format level %d. Run hitless cluster raise-level first"
               .formatted(Feature.HUBS.since()));
     }
-    var put =
-        PutFabric.newBuilder()
-            .setBaseRevision(Integer.toUnsignedLong(base))
-            .setPoweredOff(poweredOff);
-    if (known.revision == base) {
-      put.setPatch(FabricPatches.between(known.fabric, FabricSpecs.read(spec)));
-      PackedChanges.requireWithinLimit(put.getPatch().getSerializedSize());
-    } else {
-      put.setFabric(spec);
-    }
-    return call.make(AdminRecord.newBuilder().setPutFabric(put), revision(spec, base + 1));
   }
 
-  private static FabricRevision revision(FabricSpec spec, int revision) {
+  private static FabricRevision revision(Fabric fabric, int revision) {
     return FabricRevision.newBuilder()
         .setRevision(revision)
-        .setSwitchCount(spec.getSwitchesCount())
-        .setLinkCount(spec.getLinksCount())
+        .setSwitchCount(fabric.switches().size())
+        .setLinkCount(fabric.linkCount())
         .build();
   }
 
