@@ -12,6 +12,9 @@ public enum Feature {
   /** An edit of the fabric, an isolation or a return is news only for the switches it concerns. */
   SURVEYS_BY_SWITCH(FormatLevel.EIGHTH_RELEASE),
 
+  /** A controller that has just started doesn't wait for evicted or distrusted switches' agents. */
+  NO_WAIT_FOR_EVICTED(FormatLevel.EIGHTH_RELEASE),
+
   /** A plain change confirms an unconfirmed commit only if it names that version as its base. */
   STATED_CONFIRMATIONS(FormatLevel.SEVENTH_RELEASE),
 

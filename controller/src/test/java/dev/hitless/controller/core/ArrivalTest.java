@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import java.util.List;
@@ -79,7 +81,24 @@ class ArrivalTest {
     assertThat(commit().hasCommitted()).isTrue();
   }
 
+  @Test
+  void aSwitchThatHasBeenEvictedIsNotWaitedFor() {
+    var away = new SwitchId("away");
+    var two = new Bench(Bench.oneSwitch().toBuilder().add(away, 100, false).build());
+    two.disconnect(away);
+    two.await(two.administer(AdminRecord.newBuilder().setEvict(away.value())));
+    List.copyOf(two.controllers.keySet()).forEach(two::restart);
+    two.connect(LEAF);
+    two.run(500);
+
+    assertThat(commit(two).hasCommitted()).isTrue();
+  }
+
   private Answer commit() {
+    return commit(bench);
+  }
+
+  private static Answer commit(Bench bench) {
     var call = Call.newBuilder().setTenant("acme").setRequestId("r").setTimeoutMs(1_000);
     return bench.await(bench.call(bench.controllers.firstKey(), call));
   }

@@ -19,6 +19,7 @@ import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.SliceList;
 import dev.hitless.wire.agent.Write;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -32,7 +33,7 @@ import java.util.stream.IntStream;
 /**
  * Compares digests: per switch and shard, then per tenant where those differ. It reads back no
  * rule. A slice that differs goes to its tenant's rollout, under the repair rate; or, if its switch
- * has lost most of its slices, which is an outage, under the refill rate.
+ * lacks most of its slices or many, which is an outage, under the refill rate.
  */
 public final class Reconciler {
   /** Listing waits while this many repairs are queued. */
@@ -43,16 +44,30 @@ public final class Reconciler {
   /** Of slices that a switch lists and should not have. The others are found by a later listing. */
   private static final int MAX_STRAYS_AT_ONCE = 5_000;
 
+  /** So many missing slices are an outage too, as when a refill has been broken off. */
+  private static final int MANY_SLICES = 32;
+
+  /**
+   * A switch that is being listed or refilled. To list those shards again would double the work.
+   */
+  private static final class Visit {
+    final Set<Integer> shards = new HashSet<>();
+    int listings;
+
+    /** A survey's findings have been passed over, so it is surveyed again afterwards. */
+    boolean owesSurvey;
+  }
+
   private final LedgerReplica replica;
   private final AgentSessions sessions;
   private final Outbox out;
   private final Rollouts rollouts;
   private final LinkedHashMap<SwitchId, List<Integer>> toList = new LinkedHashMap<>();
-  private final Set<SwitchId> listing = new HashSet<>();
+  private final Map<SwitchId, Visit> visits = new LinkedHashMap<>();
   private final Set<SwitchId> withMoreStrays = new TreeSet<>();
   private final Map<SwitchId, Integer> unansweredRemovals = new HashMap<>();
   private final RepairQueue repairs;
-  private final RepairQueue repairQueue;
+  private final RepairQueue refills;
   private long lastFlushMs;
 
   public Reconciler(
@@ -66,15 +81,15 @@ public final class Reconciler {
     this.out = out;
     this.rollouts = rollouts;
     repairs = new RepairQueue(coreSettings.repairEntriesPerSecond());
-    repairQueue = new RepairQueue(coreSettings.refillEntriesPerSecond());
+    refills = new RepairQueue(coreSettings.refillEntriesPerSecond());
   }
 
   public int queuedRepairs() {
-    return repairs.size() + repairQueue.size();
+    return repairs.size() + refills.size();
   }
 
   public int differingSwitches() {
-    return toList.size() + listing.size() + repairs.switchCount() + repairQueue.switchCount();
+    return toList.size() + visits.size() + repairs.switchCount();
   }
 
   public void onFindings(SurveyScheduler.Findings findings) {
@@ -86,9 +101,15 @@ public final class Reconciler {
             .boxed()
             .toList();
     sessions.suspectSlices().onSurveyed(id, ofAnyOwner);
-    List<Integer> differing = ofAnyOwner.stream().filter(replica::owns).toList();
+    var differing = new ArrayList<>(ofAnyOwner.stream().filter(replica::owns).toList());
+    if (visits.get(id) instanceof Visit visit) {
+      visit.owesSurvey |= differing.removeAll(visit.shards);
+    }
     if (differing.isEmpty()) {
       toList.remove(id);
+    } else if (sessions.suspectSlices().hasFirmSign(id)) {
+      // Most others differ only by a write that is on its way.
+      toList.putFirst(id, differing);
     } else {
       toList.put(id, differing);
     }
@@ -109,15 +130,24 @@ public final class Reconciler {
     if (queuedRepairs() > 0) {
       double share =
           Math.max(1.0, replica.ownedShards().size()) / replica.ledger().ownership().shardCount();
-      repairQueue.release(elapsedMs, share, this::start);
+      refills.release(elapsedMs, share, this::start);
       repairs.release(elapsedMs, share, this::start);
     }
+    visits.entrySet().removeIf(each -> endIfOver(each.getKey(), each.getValue()));
     for (SwitchId id : List.copyOf(withMoreStrays)) {
       if (repairsUnderWay(id) == 0) {
         withMoreStrays.remove(id);
         sessions.surveyAgain(id);
       }
     }
+  }
+
+  private boolean endIfOver(SwitchId id, Visit visit) {
+    boolean isOver = visit.listings == 0 && refills.sizeOf(id) == 0;
+    if (isOver && visit.owesSurvey) {
+      sessions.surveyAgain(id);
+    }
+    return isOver;
   }
 
   private int repairsUnderWay(SwitchId id) {
@@ -129,7 +159,9 @@ public final class Reconciler {
     if (!sessions.reaches(id)) {
       return;
     }
-    listing.add(id);
+    Visit visit = visits.computeIfAbsent(id, _ -> new Visit());
+    visit.shards.addAll(shards);
+    visit.listings++;
     out.count(CoreCounters.Name.SHARDS_LISTED, shards.size());
     var order =
         Order.newBuilder()
@@ -142,7 +174,7 @@ public final class Reconciler {
         id,
         order,
         answer -> {
-          listing.remove(id);
+          visit.listings--;
           boolean isExplained = mayDiffer(id);
           answer
               .filter(Report::hasSliceList)
@@ -169,7 +201,7 @@ public final class Reconciler {
     int shardCount = ledger.ownership().shardCount();
     // A switch that keeps listing differences would otherwise be first in line for ever.
     repairs.sendToBack(id);
-    repairQueue.sendToBack(id);
+    refills.sendToBack(id);
     int straysAllowed = MAX_STRAYS_AT_ONCE - repairsUnderWay(id);
     for (int i = 0; i < Math.min(list.getTenantsCount(), list.getDigestsCount()); i++) {
       var number = new TenantNumber(list.getTenants(i));
@@ -194,7 +226,8 @@ public final class Reconciler {
                 number -> !listed.containsKey(number) && shards.contains(number.shard(shardCount)))
             .toList();
     // Commits may have put a few slices on a blank switch before it was listed.
-    RepairQueue queue = 2 * missing.size() > owned.size() ? repairQueue : repairs;
+    RepairQueue queue =
+        2 * missing.size() > owned.size() || missing.size() >= MANY_SLICES ? refills : repairs;
     missing.forEach(number -> enqueue(queue, id, new Repair(number, true)));
     sessions
         .suspectSlices()

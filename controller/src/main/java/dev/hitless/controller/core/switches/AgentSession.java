@@ -44,6 +44,9 @@ final class AgentSession {
   Epoch surveyedEpoch = Epoch.NONE;
   long surveyedRevision;
 
+  /** Unlike the one above, it stays when the survey is to be repeated. */
+  Epoch lastSurveyEpoch = Epoch.NONE;
+
   /** In a row. */
   int declinedSurveys;
 

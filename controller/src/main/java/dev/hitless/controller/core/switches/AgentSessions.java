@@ -5,6 +5,7 @@ import static dev.hitless.controller.core.switches.SwitchState.Consequence.BLOCK
 import static dev.hitless.controller.core.switches.SwitchState.Consequence.CONFIRMS_NOTHING;
 import static dev.hitless.controller.core.switches.SwitchState.Consequence.NO_ORDERS;
 
+import com.google.common.collect.Sets;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.Effect;
@@ -16,6 +17,7 @@ import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.Feature;
 import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.agent.Echo;
 import dev.hitless.wire.agent.Fenced;
@@ -76,6 +78,7 @@ public final class AgentSessions {
   /** The same wait, for writes. It begins again after a silence of the ledger. */
   private AgentArrivalBarrier agentArrivalBarrier = new AgentArrivalBarrier(Integer.MAX_VALUE);
 
+  private boolean isVouchedFor;
   private long allDialledMs = Long.MAX_VALUE;
   private long lastLedgerNewsMs;
   private int openLines;
@@ -113,7 +116,7 @@ public final class AgentSessions {
             this,
             underlay,
             id -> Optional.ofNullable(lines.get(id)).filter(agentSession -> agentSession.open));
-    surveys = new SurveyScheduler(replica, out, this::send, linkStates, onFindings);
+    surveys = new SurveyScheduler(replica, out, this::send, linkStates, suspectSlices, onFindings);
   }
 
   public SwitchState stateOf(SwitchId switchId) {
@@ -196,6 +199,7 @@ public final class AgentSessions {
 
   /** Another controller has heard the agents, so this one needn't wait for a dead one. */
   public void onVouched() {
+    isVouchedFor = true;
     if (doubtsLedger() && replica.isInTouch()) {
       agentArrivalBarrier.end();
       changes++;
@@ -660,8 +664,8 @@ public final class AgentSessions {
       boolean doubted = doubtsLedger();
       boolean awaited = awaitsAgents();
       int heard = openLines + quarantines.count();
-      int switches = replica.ledger().fabric().switches().size();
-      sinceStart.observe(heard, switches, out.nowMs(), replica.lagMs());
+      int switches = replica.ledger().fabric().switches().size() - givenUpCount();
+      sinceStart.observe(heard, Math.min(switches, heardByPeers()), out.nowMs(), replica.lagMs());
       agentArrivalBarrier.observe(heard, switches, out.nowMs(), replica.lagMs());
       changes += doubted == doubtsLedger() ? 0 : 1;
       if (awaited && !awaitsAgents()) {
@@ -681,6 +685,27 @@ public final class AgentSessions {
     } else {
       restoreDrains.flush();
     }
+  }
+
+  /** The absent switches that not even an unproven start would wait for. */
+  private int givenUpCount() {
+    Ledger ledger = replica.ledger();
+    return !ledger.has(Feature.NO_WAIT_FOR_EVICTED)
+        ? 0
+        : (int)
+            Sets.union(ledger.unready(), ledger.evicted()).stream()
+                .filter(id -> !isOpen(id) && !UnprovenStartCheck.mustBeHeard(id, ledger))
+                .count();
+  }
+
+  /** The most agents that another controller reaches, once one has finished waiting for them. */
+  private int heardByPeers() {
+    return replica.ledger().ownership().members().keySet().stream()
+        .filter(peer -> isVouchedFor && !peer.equals(replica.self()))
+        .mapToInt(peer -> replica.verdict().of(peer).said().getSwitches())
+        .filter(count -> count > 0)
+        .max()
+        .orElse(Integer.MAX_VALUE);
   }
 
   private void surveyIfStale(AgentSession agentSession) {

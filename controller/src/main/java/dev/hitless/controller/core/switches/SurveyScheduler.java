@@ -73,6 +73,7 @@ public final class SurveyScheduler {
   private final Outbox out;
   private final Sender sender;
   private final LinkStates links;
+  private final SuspectSlices suspectSlices;
   private final Consumer<Findings> onFindings;
   private final LinkedHashSet<AgentSession> due = new LinkedHashSet<>();
   private final LinkedHashSet<AgentSession> declined = new LinkedHashSet<>();
@@ -97,8 +98,10 @@ public final class SurveyScheduler {
       Outbox out,
       Sender sender,
       LinkStates links,
+      SuspectSlices suspectSlices,
       Consumer<Findings> onFindings) {
     this.links = links;
+    this.suspectSlices = suspectSlices;
     this.out = out;
     this.replica = replica;
     this.sender = sender;
@@ -143,7 +146,7 @@ public final class SurveyScheduler {
    * closed, however briefly, so no survey from before then counts.
    */
   void follow(AgentSession agentSession) {
-    if (agentSession.open && isAwaited(agentSession)) {
+    if (agentSession.open && (isAwaited(agentSession) || isWrong(agentSession))) {
       due.addFirst(agentSession);
     } else if (agentSession.open) {
       due.add(agentSession);
@@ -160,6 +163,15 @@ public final class SurveyScheduler {
     SwitchId id = agentSession.switchId;
     return !ledger.surveyRevisions().isCurrent(id, agentSession.surveyedRevision)
         && (ledger.isUnready(id) || ledger.isolatedSwitches().closing().contains(id));
+  }
+
+  /**
+   * Its repair begins with the survey, and packets are lost until then. Only the first of an epoch
+   * goes ahead, so that a switch which stays wrong can't keep the others waiting.
+   */
+  private boolean isWrong(AgentSession agentSession) {
+    return !agentSession.lastSurveyEpoch.equals(replica.ledger().ownership().epoch())
+        && suspectSlices.hasFirmSign(agentSession.switchId);
   }
 
   /** Queues a survey even if the switch has heard all that there is. */
@@ -230,6 +242,7 @@ public final class SurveyScheduler {
       return;
     }
     agentSession.surveyedEpoch = epoch;
+    agentSession.lastSurveyEpoch = epoch;
     agentSession.surveyedRevision = revision;
     agentSession.everSurveyed = true;
     due.remove(agentSession);

@@ -42,7 +42,7 @@ public final class UnprovenStartCheck {
    * The links of a distrusted switch are closed until it has been compared. An evicted one has been
    * given up by an operator. When either returns, some others get a mark that older disks lack.
    */
-  private static boolean mustBeHeard(SwitchId id, Ledger ledger) {
+  static boolean mustBeHeard(SwitchId id, Ledger ledger) {
     return !ledger.distrusts(id) && !ledger.evicted().contains(id);
   }
 
