@@ -14,6 +14,17 @@ import org.junit.jupiter.api.Test;
 
 /** A leaf has restarted blank, and its hosts can send nothing until it has routes. */
 class BlankLeafTest extends TwoSpines {
+  /** Its stream stays open, so the rounds wait for it. */
+  private Runnable silence = () -> bench.pause(EAST, 60_000);
+
+  @Test
+  void itHasItsTurnAndDrawsTrafficThoughAnotherAgentIsAbsent() {
+    silence = () -> bench.disconnect(EAST);
+
+    assertHasItsRoutesToEast(returnBlankAfter(() -> {}));
+    assertThat(bench.agent(WEST).awaitsMoreRoutes).isFalse();
+  }
+
   @Test
   void itsRoutesDoNotWaitForAnotherSwitchThatHasFallenSilent() {
     RouteTable before = returnBlankAfter(() -> {});
@@ -60,6 +71,7 @@ class BlankLeafTest extends TwoSpines {
 
   @Test
   void norDoTheRoutesToItOverALinkThatWasDownBefore() {
+    silence = () -> bench.disconnect(EAST);
     say(CORE, Cabling.newBuilder().addBfdDown(1));
     bench.run(5_000);
     int west = bench.ledger().fabric().labels().of(WEST);
@@ -72,7 +84,7 @@ class BlankLeafTest extends TwoSpines {
     bench.run(2_500);
 
     List<Integer> ports = bench.agent(CORE).routes.portsOf(west);
-    KnownBug.shows("3-T79", "the way", () -> assertThat(ports).as("the way").contains(1));
+    assertThat(ports).contains(1);
     bench.run(30_000);
     assertThat(bench.agent(CORE).routes.portsOf(west)).contains(1);
   }
@@ -96,7 +108,7 @@ class BlankLeafTest extends TwoSpines {
     say(SPINE, Cabling.newBuilder().addBfdDown(1));
     bench.run(5_000);
 
-    bench.disconnect(EAST);
+    silence.run();
     bench.agent(WEST).routes = RouteTable.NONE;
     bench.agent(WEST).awaitsMoreRoutes = true;
     bench.connect(WEST);

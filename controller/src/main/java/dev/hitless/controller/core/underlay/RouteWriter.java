@@ -36,6 +36,9 @@ final class RouteWriter {
   /** Longer than an agent takes to restart. */
   private static final long PATIENCE_MS = 3_000;
 
+  /** With an agent that has no stream, while other switches wait for routes. */
+  private static final long PATIENCE_WITH_ABSENT_MS = 200;
+
   private static final long STALLED_AFTER_MS = 1_000;
   private static final long FILL_EARLY_AFTER_MS = 200;
   private static final long DECLINED_RETRY_MS = 30_000;
@@ -134,6 +137,13 @@ final class RouteWriter {
         && Collections.disjoint(awaited, unwritable.keySet());
   }
 
+  /** Whether some switch's hosts are cut off, or the rounds stand still, until the next plan. */
+  boolean needsPlanSoon() {
+    return !Collections.disjoint(awaited, unwritable.keySet())
+        || targets.entrySet().stream()
+            .anyMatch(each -> each.getValue().awaitsMore && isWritable.test(each.getKey()));
+  }
+
   void follow(RoutePlan next) {
     plan = next;
     targets.keySet().retainAll(next.bySwitch().keySet());
@@ -189,6 +199,13 @@ final class RouteWriter {
       if (out.nowMs() - progressMs >= FILL_EARLY_AFTER_MS && !awaited.isEmpty()) {
         fillBlankSwitches(labels);
       }
+      if (out.nowMs() - progressMs >= PATIENCE_WITH_ABSENT_MS
+          && awaited.stream().anyMatch(this::isAbsent)
+          && othersAwaitRoutes()) {
+        // Also those of later rounds, so that one new plan goes around them all.
+        Fabric fabric = plan.topology().fabric();
+        behind.keySet().stream().filter(this::isAbsent).forEach(id -> giveUp(id, fabric));
+      }
       if (out.nowMs() - progressMs > PATIENCE_MS) {
         progressMs = out.nowMs();
         Fabric fabric = plan.topology().fabric();
@@ -226,6 +243,22 @@ final class RouteWriter {
             }
           }
         });
+  }
+
+  private boolean isAbsent(SwitchId id) {
+    return !isWritable.test(id) && !sessions.upgrades().includes(id);
+  }
+
+  /** If none do, as after a takeover, going around an agent that restarts would be idle work. */
+  private boolean othersAwaitRoutes() {
+    return behind.entrySet().stream()
+        .anyMatch(
+            each -> {
+              Target target = target(each.getKey());
+              return isWritable.test(each.getKey())
+                  && (target.awaitsMore
+                      || target.digest.orElse(each.getValue().digest()) != each.getValue().digest());
+            });
   }
 
   private void giveUp(SwitchId id, Fabric fabric) {

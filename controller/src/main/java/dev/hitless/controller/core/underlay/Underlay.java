@@ -45,6 +45,7 @@ public final class Underlay {
   private static final long SHORTEST_GAP_MS = 50;
 
   private static final long LONGEST_GAP_MS = 1_600;
+  private static final long URGENT_GAP_MS = 100;
 
   /** A look takes the deciding thread about a microsecond for each link that is down. */
   private static final int DOWN_LINKS_PER_MS = 50;
@@ -153,7 +154,7 @@ public final class Underlay {
       followLinks(ledger);
       nextLookMs = out.nowMs() + SHORTEST_GAP_MS + down.size() / DOWN_LINKS_PER_MS;
       isPlanOverdue = writer != null && writer.isGettingOn();
-      if (writer != null && !isPlanning && !isPlanOverdue && out.nowMs() >= plannedMs + gapMs) {
+      if (writer != null && !isPlanning && !isPlanOverdue && isGapOver(writer)) {
         planIfChanged(writer, ledger.fabric());
       }
     }
@@ -162,6 +163,11 @@ public final class Underlay {
     }
     boolean isFollowed = isSettled() && !servesRestore && unplannedFailures.isEmpty();
     sweeps.flush(latest.filter(_ -> isFollowed), this::stalledLinks);
+  }
+
+  private boolean isGapOver(RouteWriter current) {
+    long passedMs = out.nowMs() - plannedMs;
+    return passedMs >= gapMs || (passedMs >= URGENT_GAP_MS && current.needsPlanSoon());
   }
 
   private Set<Port> stalledLinks() {
