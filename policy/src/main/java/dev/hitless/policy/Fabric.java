@@ -2,8 +2,6 @@ package dev.hitless.policy;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableSortedMap;
-import com.google.common.collect.Iterators;
-import com.google.common.collect.PeekingIterator;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -107,17 +105,18 @@ public final class Fabric {
    */
   public List<SwitchId> differingFrom(Fabric other) {
     var differing = new ArrayList<SwitchId>();
-    PeekingIterator<Switch> theirs = Iterators.peekingIterator(other.switches.iterator());
+    List<Switch> theirs = other.switches;
+    int next = 0;
     for (Switch own : switches) {
-      while (theirs.hasNext() && theirs.peek().id().compareTo(own.id()) < 0) {
-        differing.add(theirs.next().id());
+      while (next < theirs.size() && theirs.get(next).id().compareTo(own.id()) < 0) {
+        differing.add(theirs.get(next++).id());
       }
-      boolean isInBoth = theirs.hasNext() && theirs.peek().id().equals(own.id());
-      if (!isInBoth || !Objects.equals(own, theirs.next())) {
+      boolean isInBoth = next < theirs.size() && theirs.get(next).id().equals(own.id());
+      if (!isInBoth || !Objects.equals(own, theirs.get(next++))) {
         differing.add(own.id());
       }
     }
-    theirs.forEachRemaining(each -> differing.add(each.id()));
+    theirs.subList(next, theirs.size()).forEach(each -> differing.add(each.id()));
     return differing;
   }
 

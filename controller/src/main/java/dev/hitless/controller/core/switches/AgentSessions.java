@@ -154,6 +154,11 @@ public final class AgentSessions {
     return upgrades;
   }
 
+  /** Whether no agent of it has said hello here, and none is about to. */
+  public boolean hasNoAgent(SwitchId switchId) {
+    return !lines.containsKey(switchId) && !upgrades.includes(switchId);
+  }
+
   /** Whether it would be reachable but for the hold, through which only a restore may send. */
   public boolean isOpen(SwitchId switchId) {
     AgentSession agentSession = lines.get(switchId);

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 
 /**
  * A {@link Topology} in arrays. A node is a label, and an arc is one direction of a link that is
@@ -77,25 +76,9 @@ final class LinkGraph {
     return Arrays.stream(head, firstArc[node], firstArc[node + 1]).distinct().toArray();
   }
 
-  /** A bit for each of the 64 labels from that one on. */
-  long targetsFrom(int base) {
-    return Arrays.stream(targets.get(base, base + Long.SIZE).toLongArray()).sum();
-  }
-
-  /** For each arc of an unwritable node, which of the 64 keys from that one on may take it. */
-  long[] fixedChoices(int node, int firstKey) {
-    long[] choices = new long[firstArc[node + 1] - firstArc[node]];
-    int lastKey = firstKey + Long.SIZE - 1;
-    for (RouteTable.Run run : Objects.requireNonNull(fixedRoutes.get(node)).runs()) {
-      if (run.first() <= lastKey && run.last() >= firstKey) {
-        long keys = PlannedRoutes.bitsOf(run.first(), run.last(), firstKey);
-        run.ports().stream()
-            .mapToInt(number -> arcAt(node, number))
-            .filter(arc -> arc >= 0)
-            .forEach(arc -> choices[arc - firstArc[node]] |= keys);
-      }
-    }
-    return choices;
+  /** For an unwritable node. */
+  RouteTable fixedRoutesOf(int node) {
+    return Objects.requireNonNull(fixedRoutes.get(node));
   }
 
   int arcAt(int node, int number) {
@@ -109,30 +92,5 @@ final class LinkGraph {
       node++;
     }
     return node;
-  }
-
-  /** The nodes whose arcs a search would find to be otherwise, in a graph with the same labels. */
-  BitSet differingFrom(LinkGraph other) {
-    var nodes = new BitSet();
-    for (int node = 1; node < nodeCount(); node++) {
-      nodes.set(
-          node,
-          !Arrays.equals(arcsOf(node), other.arcsOf(node))
-              || !Objects.equals(fixedRoutes.get(node), other.fixedRoutes.get(node)));
-    }
-    return nodes;
-  }
-
-  private long[] arcsOf(int node) {
-    return IntStream.range(firstArc[node], firstArc[node + 1])
-        .mapToLong(
-            arc ->
-                (long) head[arc] << Integer.SIZE
-                    | (long) port[arc] << 4
-                    | (drainingArcs.get(arc) ? 1 : 0)
-                    | (flappingArcs.get(arc) ? 2 : 0)
-                    | (drainingNodes.get(head[arc]) ? 4 : 0)
-                    | (unwritableNodes.get(head[arc]) ? 8 : 0))
-        .toArray();
   }
 }

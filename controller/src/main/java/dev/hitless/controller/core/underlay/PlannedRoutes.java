@@ -196,21 +196,4 @@ public final class PlannedRoutes {
         .mapToInt(route -> last(route) - first(route) + 1)
         .sum();
   }
-
-  /** Of the 64 keys from that one on, a bit for each that gets its route in that round. */
-  long keysIn(int round, int base) {
-    int found = Arrays.binarySearch(routes, pack(base + Long.SIZE, 0, 0));
-    long keys = 0;
-    for (int at = -2 - found; at >= 0 && last(routes[at]) >= base; at--) {
-      if (round(routes[at]) == round) {
-        keys |= bitsOf(first(routes[at]), last(routes[at]), base);
-      }
-    }
-    return keys;
-  }
-
-  /** Of the 64 keys from the base on, those of a range that meets them. */
-  static long bitsOf(int first, int last, int base) {
-    return -1L << Math.max(0, first - base) & -1L >>> Math.max(0, base + Long.SIZE - 1 - last);
-  }
 }

@@ -3,17 +3,15 @@ package dev.hitless.controller.core.underlay;
 import static dev.hitless.policy.RouteTable.KEYS_PER_LAYER;
 import static dev.hitless.policy.RouteTable.LAYERS;
 
+import com.google.common.collect.Lists;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchLabels;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -40,8 +38,8 @@ public final class RoutePlan {
   private final PlannedRoutes[] byLabel;
   private final SortedMap<SwitchId, PlannedRoutes> bySwitch = new TreeMap<>();
 
-  /** How each search went, by its first key. */
-  private final Map<Integer, List<RouteSearch.Step>> courses = new HashMap<>();
+  /** By layer, those of the longest search. */
+  private final int[] steps = new int[LAYERS];
 
   private RoutePlan(Topology topology) {
     this.topology = topology;
@@ -51,84 +49,34 @@ public final class RoutePlan {
   }
 
   public static RoutePlan of(Topology topology) {
+    return of(topology, TargetGroup::in, PlannedRoutes::new);
+  }
+
+  static RoutePlan of(
+      Topology topology,
+      Function<LinkGraph, List<TargetGroup>> grouping,
+      IntFunction<PlannedRoutes> earlier) {
     var plan = new RoutePlan(topology);
-    plan.bases().forEach(plan::search);
-    plan.finish(PlannedRoutes::new);
+    Lists.partition(grouping.apply(plan.graph), Long.SIZE).forEach(plan::search);
+    plan.finish(earlier);
     return plan;
   }
 
-  /**
-   * The same as {@link #of} makes. But a search is repeated only at the switches whose links have
-   * changed, unless that shows that others would find something else.
-   */
+  /** The same as {@link #of} makes, but it shares the routes of the switches that keep theirs. */
   public RoutePlan changedTo(Topology next) {
-    if (!hasLabelsOf(next)) {
-      return of(next);
-    }
-    var plan = new RoutePlan(next);
-    BitSet changed = plan.graph.differingFrom(graph);
-    var region = new RouteSearch.Region(plan.graph, changed);
-    var searched = new BitSet();
-    plan.bases()
-        .forEach(
-            base -> {
-              if (!plan.replay(base, this, region)) {
-                plan.search(base);
-                searched.set(base, base + Long.SIZE);
-              }
-            });
-    IntStream.range(0, byLabel.length)
-        .filter(node -> !changed.get(node))
-        .forEach(node -> plan.byLabel[node].addAllBut(searched, byLabel[node]));
-    plan.finish(this::routesOf);
-    return plan;
+    return hasLabelsOf(next) ? of(next, TargetGroup::in, this::routesOf) : of(next);
   }
 
   boolean hasLabelsOf(Topology other) {
     return other.fabric().labels().names().equals(topology.fabric().labels().names());
   }
 
-  private IntStream bases() {
-    return IntStream.iterate(0, base -> base < byLabel.length, base -> base + Long.SIZE);
-  }
-
-  private void search(int base) {
-    long[] onlyChoices = new long[graph.targetsFrom(base) == 0 ? 0 : graph.head.length];
+  private void search(List<TargetGroup> groups) {
+    long[] onlyChoices = new long[graph.head.length];
     for (int layer = 0; layer < LAYERS; layer++) {
-      courses.put(
-          layer * KEYS_PER_LAYER + base,
-          new RouteSearch(graph, base, layer).run(onlyChoices, sinkOf(layer)));
+      int taken = new RouteSearch(graph, groups, layer).run(onlyChoices, sinkOf(layer));
+      steps[layer] = Math.max(steps[layer], taken);
     }
-  }
-
-  private boolean replay(int base, RoutePlan before, RouteSearch.Region region) {
-    var found = new ArrayList<Runnable>();
-    region.forgetOnlyChoices();
-    boolean holds =
-        IntStream.range(0, LAYERS)
-            .allMatch(
-                layer -> {
-                  int key = layer * KEYS_PER_LAYER + base;
-                  List<RouteSearch.Step> course = Objects.requireNonNull(before.courses.get(key));
-
-                  var search = new RouteSearch(graph, base, layer);
-                  if (search.startsAs(new RouteSearch(before.graph, base, layer))) {
-                    search
-                        .replay(
-                            course,
-                            (node, step) -> before.byLabel[node].keysIn(roundOf(layer, step), key),
-                            region,
-                            (node, step, first, last, ports) ->
-                                found.add(
-                                    () -> sinkOf(layer).accept(node, step, first, last, ports)))
-                        .ifPresent(same -> courses.put(key, same));
-                  }
-                  return courses.containsKey(key);
-                });
-    if (holds) {
-      found.forEach(Runnable::run);
-    }
-    return holds;
   }
 
   private RouteSearch.Sink sinkOf(int layer) {
@@ -201,17 +149,11 @@ public final class RoutePlan {
 
   /** Those of the other layers are the first so many. */
   int detourRounds() {
-    return courses.entrySet().stream()
-        .filter(each -> each.getKey() >= KEYS_PER_LAYER)
-        .mapToInt(each -> each.getValue().size())
-        .max()
-        .orElse(0);
+    return Arrays.stream(steps, 1, LAYERS).max().orElseThrow();
   }
 
   /** Those of the first layer, in order. */
   List<Integer> shortestRounds() {
-    int steps =
-        bases().map(base -> Objects.requireNonNull(courses.get(base)).size()).max().orElse(0);
-    return IntStream.range(0, steps).mapToObj(step -> roundOf(0, step)).toList();
+    return IntStream.range(0, steps[0]).mapToObj(step -> roundOf(0, step)).toList();
   }
 }

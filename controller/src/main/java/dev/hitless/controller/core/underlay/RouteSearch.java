@@ -1,19 +1,21 @@
 package dev.hitless.controller.core.underlay;
 
+import java.util.stream.Stream;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.hitless.policy.RouteTable;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * Finds the routes of one layer to 64 consecutive labels at once, with a bit for each. It grows the
- * set of switches that have a route outwards from the targets, a step at a time, and takes a worse
- * {@link Grade} of link only when no better one leads further.
+ * Finds the routes of one layer to 64 {@linkplain TargetGroup groups} of targets at once, with a
+ * bit for each. It grows the set of switches that have a route outwards from the targets, a step at
+ * a time, and takes a worse {@link Grade} of link only when no better one leads further.
  *
  * <p>Layer 0 has all shortest paths. Layer 1 stays away from one half of the target's neighbours.
  * Layer 2 stays away from the other half, and from each link that is layer 1's only choice.
@@ -38,51 +40,9 @@ final class RouteSearch {
     void accept(int node, int step, int firstLabel, int lastLabel, List<Integer> ports);
   }
 
-  /** One step of a search: the worst links that it took, and how many switches found routes. */
-  record Step(Grade worst, int finders) {}
-
-  /** The targets to which a switch found its routes in one step of an earlier search. */
-  interface Findings {
-    long at(int node, int step);
-  }
-
-  /** The switches whose links have changed, and the others that those lead to. */
-  static final class Region {
-    private final LinkGraph graph;
-    private final int[] changed;
-    private final int[] border;
-
-    /** The changed ones on which some other's routes may depend. */
-    private final BitSet exposed = new BitSet();
-
-    private final long[] onlyChoices;
-
-    Region(LinkGraph graph, BitSet nodes) {
-      this.graph = graph;
-      changed = nodes.stream().toArray();
-      var others = new BitSet();
-      for (int node : changed) {
-        for (int neighbour : graph.neighboursOf(node)) {
-          if (!nodes.get(neighbour)) {
-            others.set(neighbour);
-            exposed.set(node);
-          }
-        }
-      }
-      border = others.stream().toArray();
-      onlyChoices = new long[graph.head.length];
-    }
-
-    void forgetOnlyChoices() {
-      for (int node : changed) {
-        Arrays.fill(onlyChoices, graph.firstArc[node], graph.firstArc[node + 1], 0);
-      }
-    }
-  }
-
   private final LinkGraph graph;
-  private final int base;
-  private final int firstKey;
+  private final List<TargetGroup> groups;
+  private final int layer;
   private final Map<Integer, long[]> fixedChoices = new HashMap<>();
   private final boolean notesOnlyChoices;
 
@@ -95,85 +55,73 @@ final class RouteSearch {
   private final long[] reached;
   private final long[] avoidedNodes;
   private final long[] forks;
+
+  /** By node, the bit of the group whose first it is. The search is for that one. */
+  private final long[] sought;
+
+  /** By node, the groups of several that it is in or next to. It tells their targets apart. */
+  private final long[] nearby;
+
+  /** The groups whose labels don't go on in the next. */
+  private long beforeGaps = Long.MIN_VALUE;
+
   private long[] onlyChoices = {};
   private long targets;
   private long[] taken = {};
 
-  RouteSearch(LinkGraph graph, int base, int layer) {
+  /** While a node reports: for the first bit of each of its routes, the arcs. */
+  private final IntList[] chosen =
+      Stream.generate(IntArrayList::new).limit(Long.SIZE).toArray(IntList[]::new);
+
+  RouteSearch(LinkGraph graph, List<TargetGroup> groups, int layer) {
     this.graph = graph;
-    this.base = base;
-    firstKey = layer * RouteTable.KEYS_PER_LAYER + base;
+    this.groups = groups;
+    this.layer = layer;
     notesOnlyChoices = layer == 1;
     ofFlappingLinks = layer == 0 ? Grade.FLAPPING : Grade.DRAINING;
     ofUnwritableNodes = layer == 0 ? Grade.UNWRITABLE : Grade.GOOD;
-    reached = new long[graph.targetsFrom(base) == 0 ? 0 : graph.nodeCount()];
+    reached = new long[graph.nodeCount()];
     avoidedNodes = new long[reached.length];
     forks = new long[reached.length];
-    graph.targets.get(base, base + Long.SIZE).stream().forEach(bit -> startAt(bit, layer));
+    sought = new long[reached.length];
+    nearby = new long[reached.length];
+    IntStream.range(0, groups.size()).forEach(this::startAt);
   }
 
   /**
+   * Returns the number of steps.
+   *
    * @param choices by arc. It must be clear before layer 0, and is filled in by layer 1
    */
-  List<Step> run(long[] choices, Sink sink) {
+  int run(long[] choices, Sink sink) {
     onlyChoices = choices;
-    int[] nodes = IntStream.range(0, reached.length).toArray();
-    var course = new ArrayList<Step>();
-    for (int grade = 0; grade < GRADES.length && course.size() < RoutePlan.MAX_STEPS; grade++) {
-      long[] fresh = step(nodes, GRADES[grade], course.size(), sink);
-      int finders = (int) Arrays.stream(fresh).filter(found -> found != 0).count();
-      if (finders > 0) {
-        course.add(new Step(GRADES[grade], finders));
+    int steps = 0;
+    for (int grade = 0; grade < GRADES.length && steps < RoutePlan.MAX_STEPS; grade++) {
+      if (step(GRADES[grade], steps, sink)) {
+        steps++;
         grade = -1;
       }
     }
-    return course;
+    return steps;
   }
 
-  boolean startsAs(RouteSearch other) {
-    return targets == other.targets
-        && Arrays.equals(avoidedNodes, other.avoidedNodes)
-        && Arrays.equals(forks, other.forks);
-  }
-
-  /**
-   * Searches only in the region, and takes the other switches to find what they did before.
-   *
-   * @return empty if they might not
-   */
-  Optional<List<Step>> replay(List<Step> earlier, Findings before, Region region, Sink sink) {
-    onlyChoices = region.onlyChoices;
-    var course = new ArrayList<Step>();
-    for (int grade = 0; targets != 0 && grade < GRADES.length; grade++) {
-      int step = course.size();
-      boolean wasTaken = step < earlier.size() && earlier.get(step).worst() == GRADES[grade];
-      int finders = wasTaken ? earlier.get(step).finders() : 0;
-      long[] fresh = step(region.changed, GRADES[grade], step, sink);
-      for (int i = 0; i < fresh.length; i++) {
-        long found = wasTaken ? before.at(region.changed[i], step) : 0;
-        if (fresh[i] != found && region.exposed.get(region.changed[i])) {
-          return Optional.empty();
-        }
-        finders += (fresh[i] == 0 ? 0 : 1) - (found == 0 ? 0 : 1);
-      }
-      if (wasTaken != (finders > 0)) {
-        return Optional.empty();
-      } else if (wasTaken) {
-        for (int node : region.border) {
-          reached[node] |= before.at(node, step);
-        }
-        course.add(new Step(GRADES[grade], finders));
-        grade = -1;
-      }
+  private void startAt(int index) {
+    TargetGroup group = groups.get(index);
+    long bit = 1L << index;
+    targets |= bit;
+    reached[group.first()] = bit;
+    sought[group.first()] = bit;
+    if (index + 1 == groups.size() || groups.get(index + 1).first() != group.last() + 1) {
+      beforeGaps |= bit;
     }
-    return Optional.of(course);
-  }
-
-  private void startAt(int bit, int layer) {
-    targets |= 1L << bit;
-    reached[base + bit] = 1L << bit;
+    if (group.last() > group.first()) {
+      IntStream.concat(
+              IntStream.rangeClosed(group.first(), group.last()),
+              Arrays.stream(graph.neighboursOf(group.first())))
+          .forEach(node -> nearby[node] |= bit);
+    }
     if (layer > 0) {
-      avoidHalf(base + bit, 1L << bit, layer % 2);
+      avoidHalf(group.first(), bit, layer % 2);
     }
   }
 
@@ -198,20 +146,22 @@ final class RouteSearch {
         .toArray();
   }
 
-  /** Returns the targets to which each of those nodes has found its routes. */
-  private long[] step(int[] nodes, Grade worst, int step, Sink sink) {
-    long[] fresh = new long[nodes.length];
-    for (int i = 0; i < nodes.length; i++) {
-      long missing = targets & ~reached[nodes[i]];
-      fresh[i] = missing == 0 ? 0 : extend(nodes[i], missing, worst);
-      if (fresh[i] != 0) {
-        report(nodes[i], step, fresh[i], sink);
+  /** Returns whether any node has found routes. */
+  private boolean step(Grade worst, int step, Sink sink) {
+    long[] fresh = new long[reached.length];
+    boolean hasFound = false;
+    for (int node = 0; node < reached.length; node++) {
+      long missing = targets & ~reached[node];
+      fresh[node] = missing == 0 ? 0 : extend(node, missing, worst);
+      if (fresh[node] != 0) {
+        hasFound = true;
+        report(node, step, fresh[node], sink);
       }
     }
-    for (int i = 0; i < nodes.length; i++) {
-      reached[nodes[i]] |= fresh[i];
+    for (int node = 0; node < reached.length; node++) {
+      reached[node] |= fresh[node];
     }
-    return fresh;
+    return hasFound;
   }
 
   /** Leaves in {@link #taken} the targets of each of the node's arcs, and returns them all. */
@@ -224,7 +174,7 @@ final class RouteSearch {
       taken[i] = offered == 0 ? 0 : offered & allowed(node, first + i, worst);
     }
     if (graph.unwritableNodes.get(node)) {
-      keepTo(fixedChoices.computeIfAbsent(node, _ -> graph.fixedChoices(node, firstKey)));
+      keepTo(fixedChoices.computeIfAbsent(node, this::fixedChoicesOf));
     }
     long once = 0;
     long twice = 0;
@@ -236,6 +186,22 @@ final class RouteSearch {
       onlyChoices[first + i] |= taken[i] & ~twice;
     }
     return once;
+  }
+
+  /** For each arc of an unwritable node, the targets that it may send there. */
+  private long[] fixedChoicesOf(int node) {
+    int first = graph.firstArc[node];
+    long[] choices = new long[graph.firstArc[node + 1] - first];
+    for (int index = 0; index < groups.size(); index++) {
+      int key = layer * RouteTable.KEYS_PER_LAYER + groups.get(index).first();
+      for (int port : graph.fixedRoutesOf(node).portsOf(key)) {
+        int arc = graph.arcAt(node, port);
+        if (arc >= 0) {
+          choices[arc - first] |= 1L << index;
+        }
+      }
+    }
+    return choices;
   }
 
   /** A switch whose choices can't be changed has all of them for a target, or no route to it. */
@@ -251,7 +217,7 @@ final class RouteSearch {
 
   private long allowed(int node, int arc, Grade worst) {
     int next = graph.head[arc];
-    long toItself = next >= base && next < base + Long.SIZE ? 1L << (next - base) : 0;
+    long toItself = sought[next];
     long allowed =
         worst.compareTo(ofUnwritableNodes) < 0 && graph.unwritableNodes.get(next) ? toItself : -1L;
     if (worst.compareTo(ofFlappingLinks) < 0 && graph.flappingArcs.get(arc)) {
@@ -270,24 +236,80 @@ final class RouteSearch {
   }
 
   private void report(int node, int step, long found, Sink sink) {
-    int first = graph.firstArc[node];
-    int count = graph.firstArc[node + 1] - first;
-    int most = graph.unwritableNodes.get(node) ? count : RouteTable.MAX_PORTS;
-    long ends = Long.MIN_VALUE;
+    int count = graph.firstArc[node + 1] - graph.firstArc[node];
+    long ends = beforeGaps | nearby[node] | nearby[node] >>> 1;
     for (int i = 0; i < count; i++) {
       ends |= taken[i] ^ taken[i] >>> 1;
     }
-    for (long rest = found; rest != 0; ) {
+    long starts = found & (ends << 1 | 1);
+    choose(node, starts);
+    for (long rest = starts; rest != 0; rest &= rest - 1) {
       int from = Long.numberOfTrailingZeros(rest);
       int to = from + Long.numberOfTrailingZeros(ends >>> from);
-      var ports = new ArrayList<Integer>();
-      for (int i = 0; i < count && ports.size() < most; i++) {
-        if ((taken[i] >>> from & 1) != 0) {
-          ports.add(graph.port[first + i]);
-        }
+      TargetGroup group = groups.get(from);
+      int[] arcs = chosen[from].toIntArray();
+      chosen[from].clear();
+      if ((nearby[node] >>> from & 1) == 0) {
+        sink.accept(node, step, group.first(), groups.get(to).last(), portsOf(node, arcs));
+      } else if (group.includes(node)) {
+        reportForMember(node, step, group, arcs, sink);
+      } else {
+        reportForNeighbour(node, step, group, arcs, sink);
       }
-      sink.accept(node, step, base + from, base + to, ports);
-      rest &= -2L << to;
     }
+  }
+
+  /** A route has few ports. But a swap may bring a later arc among them, so then all count. */
+  private void choose(int node, long starts) {
+    int most = mostPortsAt(node);
+    long open = starts;
+    for (int i = 0; open != 0 && i < graph.firstArc[node + 1] - graph.firstArc[node]; i++) {
+      for (long rest = taken[i] & open; rest != 0; rest &= rest - 1) {
+        IntList arcs = chosen[Long.numberOfTrailingZeros(rest)];
+        arcs.add(i);
+        open &= arcs.size() < most ? -1L : ~Long.lowestOneBit(rest) | nearby[node];
+      }
+    }
+  }
+
+  private int mostPortsAt(int node) {
+    return graph.unwritableNodes.get(node) ? Integer.MAX_VALUE : RouteTable.MAX_PORTS;
+  }
+
+  /** It gets to the others as to the first, which goes the same ways as the second. */
+  private void reportForMember(int node, int step, TargetGroup group, int[] arcs, Sink sink) {
+    List<Integer> ports = portsOf(node, arcs);
+    sink.accept(node, step, group.first(), node - 1, ports);
+    if (node < group.last()) {
+      sink.accept(node, step, node + 1, group.last(), ports);
+    }
+    if (node == group.first() + 1) {
+      sink.accept(group.first(), step, node, group.last(), portsOf(group.first(), arcs));
+    }
+  }
+
+  /** For each target, its link to that one and its link to the first swap their parts. */
+  private void reportForNeighbour(int node, int step, TargetGroup group, int[] arcs, Sink sink) {
+    int[] toTargets = new int[group.last() - group.first() + 1];
+    for (int arc = graph.firstArc[node]; arc < graph.firstArc[node + 1]; arc++) {
+      if (group.includes(graph.head[arc])) {
+        toTargets[graph.head[arc] - group.first()] = arc - graph.firstArc[node];
+      }
+    }
+    for (int target = group.first(); target <= group.last(); target++) {
+      int own = toTargets[target - group.first()];
+      int[] swapped = new int[arcs.length];
+      Arrays.setAll(
+          swapped, at -> arcs[at] == own ? toTargets[0] : arcs[at] == toTargets[0] ? own : arcs[at]);
+      Arrays.sort(swapped);
+      sink.accept(node, step, target, target, portsOf(node, swapped));
+    }
+  }
+
+  /** The arcs are in order, and numbered from the node's first. */
+  private List<Integer> portsOf(int node, int[] arcs) {
+    int[] ports = new int[Math.min(arcs.length, mostPortsAt(node))];
+    Arrays.setAll(ports, at -> graph.port[graph.firstArc[node] + arcs[at]]);
+    return IntArrayList.wrap(ports);
   }
 }

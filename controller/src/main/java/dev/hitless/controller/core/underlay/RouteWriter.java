@@ -200,11 +200,11 @@ final class RouteWriter {
         fillBlankSwitches(labels);
       }
       if (out.nowMs() - progressMs >= PATIENCE_WITH_ABSENT_MS
-          && awaited.stream().anyMatch(this::isAbsent)
+          && awaited.stream().anyMatch(sessions::hasNoAgent)
           && othersAwaitRoutes()) {
         // Also those of later rounds, so that one new plan goes around them all.
         Fabric fabric = plan.topology().fabric();
-        behind.keySet().stream().filter(this::isAbsent).forEach(id -> giveUp(id, fabric));
+        behind.keySet().stream().filter(sessions::hasNoAgent).forEach(id -> giveUp(id, fabric));
       }
       if (out.nowMs() - progressMs > PATIENCE_MS) {
         progressMs = out.nowMs();
@@ -245,10 +245,6 @@ final class RouteWriter {
         });
   }
 
-  private boolean isAbsent(SwitchId id) {
-    return !isWritable.test(id) && !sessions.upgrades().includes(id);
-  }
-
   /** If none do, as after a takeover, going around an agent that restarts would be idle work. */
   private boolean othersAwaitRoutes() {
     return behind.entrySet().stream()
@@ -257,7 +253,8 @@ final class RouteWriter {
               Target target = target(each.getKey());
               return isWritable.test(each.getKey())
                   && (target.awaitsMore
-                      || target.digest.orElse(each.getValue().digest()) != each.getValue().digest());
+                      || target.digest.orElse(each.getValue().digest())
+                          != each.getValue().digest());
             });
   }
 

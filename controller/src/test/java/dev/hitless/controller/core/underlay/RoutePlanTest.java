@@ -229,14 +229,17 @@ class RoutePlanTest {
   }
 
   @Test
-  void aPlanThatFollowsAChangeIsTheSameAsOneMadeAfresh() {
+  void aPlanThatFollowsAChangeIsAsOneMadeAfreshAndHasTheRoutesOfASearchForEachTarget() {
     var random = new Random(1);
     for (Fabric whole :
         List.of(
             Topologies.clos(8, 20, 4, 3),
             Topologies.torus(9),
             Topologies.ring(40),
-            Topologies.random(150, 200, 1))) {
+            Topologies.random(150, 200, 1),
+            Topologies.clos(1, 9, 3, 0),
+            Topologies.clos(1, 5, 1, 0),
+            Topologies.clos(1, 3, 70, 0))) {
       List<Port> ports = ports(whole).toList();
       RoutePlan plan = RoutePlan.of(Topologies.whole(whole));
       for (int change = 0; change < 100; change++) {
@@ -248,8 +251,35 @@ class RoutePlanTest {
         plan = plan.changedTo(next);
 
         assertThat(byRound(plan)).isEqualTo(byRound(RoutePlan.of(next)));
+        assertThat(tablesOf(plan)).isEqualTo(tablesOf(searchingForEachTarget(next)));
       }
     }
+  }
+
+  @Test
+  void theLeavesOfAPodShareASearchUnlessTheyDiffer() {
+    Fabric clos = Topologies.clos(3, 5, 2, 2);
+    var end = new Port(new SwitchId("leaf-0"), 1);
+
+    assertThat(sharedSearches(Topologies.whole(clos))).contains(5, 5, 5);
+    assertThat(sharedSearches(Topologies.without(Set.of(end), clos))).contains(4);
+  }
+
+  private static List<Integer> sharedSearches(Topology topology) {
+    return TargetGroup.in(new LinkGraph(topology)).stream()
+        .map(group -> group.last() - group.first() + 1)
+        .toList();
+  }
+
+  private static RoutePlan searchingForEachTarget(Topology topology) {
+    return RoutePlan.of(
+        topology,
+        graph -> graph.targets.stream().mapToObj(label -> new TargetGroup(label, label)).toList(),
+        PlannedRoutes::new);
+  }
+
+  private static List<RouteTable> tablesOf(RoutePlan plan) {
+    return plan.bySwitch().values().stream().map(PlannedRoutes::table).toList();
   }
 
   private static Topology changed(Topology before, Port at, int how) {
