@@ -114,6 +114,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A link that comes back is avoided until the far agent says that it has routes](decisions/blank-spine-drew-traffic.md)
 - [Commits wait while Open vSwitch restarts under them](decisions/commits-wait-for-a-restart.md)
 - [Replies are tracked, and the tracker is not trusted with fragments](decisions/connection-tracking.md)
+- [An edit of the fabric costs what it changes](decisions/fabric-patches.md)
 - [Open vSwitch's flow cache lags behind a bundle](decisions/flow-cache-lag.md)
 - [Laying slices out as flows, so that the tables are the agent's memory](decisions/flow-layout.md)
 - [Learning of foreign writes](decisions/foreign-writes.md)

@@ -17,3 +17,12 @@ Now it gets those to the targets that it had, and to those that its committed ru
 Writing those out of turn could make loops for frames that now arrive. `BlankLeafTest.norDoTheRoutesToItOverALinkThatWasDownBefore` is expected to fail.
 
 **The tests** are `BlankLeafTest`, and the load's fault `blank-leaf`.
+
+## What was left, mended in 0.8.0
+
+Nothing is written out of turn. The turns come sooner instead. When a round has stood still for 200 ms for a switch whose agent has no stream, and some other switch is waiting for routes, all such switches are given up together.
+One new plan then goes around them, and it doesn't wait for the gap between plans, which is 1.6 s in a restless fabric. If nobody waits, as after a takeover, an agent that restarts still has its 3 s and changes no route.
+
+We first meant not to wait for leaves at all, since no shortest path leads through one. But detours do.
+
+An agent that keeps its stream and doesn't answer is still given 3 s, during which a blank leaf is filled early as above. The first tests of `BlankLeafTest` now use such an agent.

@@ -73,3 +73,14 @@ We found no wait to take out, so **U7 stays open**.
 **The control,** at `a963ec6e`. The same command on six cores that were 42% idle passed, with no probe dropped. Its five agents served after 0.7 to 0.9 s, had their first rules 0.1 to 0.2 s later, and a dump found each switch whole after 1.1 to 1.8 s.
 In [four runs with overlapping faults](../runs/failed-runs-again.md), which had all failed by U7, none of 36 refills was late. The slowest had a working cluster for 3.0 s where the cores were 40% idle, and for 4.4 s where five switches started together on busier ones.
 So in these labs late rules come from a lack of CPU for starting JVMs. Late *routes* were the product's doing, and are [mended](blank-leaf-waited-for-others.md). When hundreds of full switches reboot, it is [how fast new agents take rules](../decisions/refilling-tables.md).
+
+## The controllers' own part, found for 0.8.0
+
+Full-size days [dropped probes at rebooted leaves](../runs/cloud-baseline.md), mostly while controllers or agents were being upgraded. We read the refill for what an upgrade does to it, and `RebootedLeafTest` shows each of these on a stepped clock.
+
+| cause | before | now |
+|---|---|---|
+| A refill had its own rate only while the switch lacked *most* of a controller's slices. After its agent restarted, or a shard moved, the rest went at the repair rate, which is a tenth, behind all other repairs | 372 and 555 of 600 slices, when all were due | 32 missing slices are a refill too |
+| Every survey during a refill had the switch listed again, and what was on its way queued again. Controllers survey such a switch several times a second | 913 slices were written for 600 | Shards that are being listed or refilled are passed over, and surveyed once afterwards |
+| A new owner surveys all switches, two in a millisecond, and a rebooted one was last | Up to 1.2 s at full size, by that rate | A switch that is known to be wrong is surveyed and listed first |
+| With over 1% of the agents away, a controller that had just started always waited 3 s for more. So did the routes, even if the other controllers ran | 3 s | It waits for no evicted or distrusted switch, and routes wait only for as many agents as another controller has |

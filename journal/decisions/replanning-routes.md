@@ -24,3 +24,30 @@ If the changed switches find their routes in the same steps as before, or only o
 
 We had expected 2 s. Searching is now a seventh of the time. The rest is copying, comparing and hashing the switches' routes, and in a Clos most of them do change: when a leaf loses a link, every other leaf must leave out that plane for it.
 A new owner of shard 0, and an edit that adds a switch, still plan afresh.
+
+## One search for a pod replaces the replay
+
+The replay was last in `a9b126d8`. It did nothing for a new owner of shard 0 or a new switch, which waited half a minute or more for any route.
+
+| option | verdict |
+|---|---|
+| Labels of two levels, and a plan for each hall | Not built. It changes the flow entries, and needs every fabric to name its halls |
+| **Search once for targets that are cabled alike** | Chosen. No route changes, so an upgrade rewrites none |
+
+To swap two leaves of a pod changes nothing in the graph, so the routes to one are those to the other with the two swapped. A `TargetGroup` is a run of such targets, and takes one of a search's 64 bits.
+A leaf with a fault, or next to a silent switch, is a group of its own. The replay needed the same bits in both plans, so it went, and every change plans afresh.
+
+`RouteBenchmark 390 31 21 180`, in ms of one thread's CPU, one run of each on a crowded machine:
+
+| 24,060 switches | with the replay | by pods |
+|---|---|---|
+| Afresh | 58,908 | 7,860 |
+| A leaf's link fails; a core's | 4,955; 4,018 | 6,953; 5,816 |
+| A spine drains; dies | 5,907; 5,886 | 4,729; 6,169 |
+
+Among 2,406 switches a fresh plan fell from 548 ms to 263, and a change takes about 200 ms as before. So a first plan is seven times as fast, and a single change up to half slower.
+
+Our first version took 13 s and not the 4 s that we had expected, since each core gathered hundreds of ports for every pod and kept 64. What remains is spread evenly over searching, gathering and hashing.
+**A large fabric without such twins, as a torus is, has become slower:** each change now costs what a fresh plan did.
+
+`RoutePlanTest` compares the routes with those of a search for each target, after each of 700 random changes. Once, 90 plans with random faults were also compared with those of the code before, and had the same digests.

@@ -1,16 +1,14 @@
 package dev.hitless.controller.core.underlay;
 
-import java.util.stream.Stream;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.hitless.policy.RouteTable;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds the routes of one layer to 64 {@linkplain TargetGroup groups} of targets at once, with a
@@ -300,7 +298,8 @@ final class RouteSearch {
       int own = toTargets[target - group.first()];
       int[] swapped = new int[arcs.length];
       Arrays.setAll(
-          swapped, at -> arcs[at] == own ? toTargets[0] : arcs[at] == toTargets[0] ? own : arcs[at]);
+          swapped,
+          at -> arcs[at] == own ? toTargets[0] : arcs[at] == toTargets[0] ? own : arcs[at]);
       Arrays.sort(swapped);
       sink.accept(node, step, target, target, portsOf(node, swapped));
     }
