@@ -121,6 +121,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [One tenant's lone fragments no longer fill the tracker's store](decisions/fragment-floods.md)
 - [A binding by name also names the interface's row](decisions/interface-origins.md)
 - [IPv6 uses the same rules, tables and compiler as IPv4](decisions/ipv6.md)
+- [A dark switch is isolated without a person](decisions/isolation.md)
 - [The agent finds the hosts of an endpoint that names no `mac`](decisions/learning-macs.md)
 - [A link carries packets only while its far port echoes (3-E1, 3-T59)](decisions/link-leases.md)
 - [Links report their carrier and BFD state on the message that they already have](decisions/link-state.md)

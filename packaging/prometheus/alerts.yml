@@ -89,12 +89,26 @@ groups:
           summary: "The epoch keeps changing."
           runbook: docs/runbook.md#hitlessshardskeepmoving
       - alert: HitlessSwitchesUnreachable
-        expr: hitless_switches_reachable < hitless_switches and hitless_ready == 1
+        expr: hitless_switches_reachable + hitless_switches_isolated < hitless_switches and hitless_ready == 1
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "A controller can't reach some switches."
           runbook: docs/runbook.md#hitlessswitchesunreachable
+      - alert: HitlessSwitchesIsolated
+        expr: max(hitless_switches_isolated) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Commits go on without {{ $value }} switches. See: hitless switch list --isolated"
+          runbook: docs/runbook.md#hitlessswitchesisolated
+      - alert: HitlessTooManyDarkSwitches
+        expr: max(hitless_switches_beyond_isolation_limit) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Too many switches are dark for all to be isolated, so commits are refused. See: hitless cluster status"
+          runbook: docs/runbook.md#hitlesstoomanydarkswitches
       - alert: HitlessPathCut
         expr: hitless_switches_relayed > 0 or hitless_peers_relayed > 0
         for: 5m

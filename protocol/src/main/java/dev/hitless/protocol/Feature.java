@@ -8,6 +8,8 @@ package dev.hitless.protocol;
 public enum Feature {
   /** The ledger takes the entry that begins a commit, if no controller's audit file does. */
   BEGUN_COMMIT_RECORDS(FormatLevel.EIGHTH_RELEASE),
+  /** A dark switch, or one that an operator names, is isolated until its tables are right. */
+  ISOLATION(FormatLevel.EIGHTH_RELEASE),
 
   /** An edit of the fabric, an isolation or a return is news only for the switches it concerns. */
   SURVEYS_BY_SWITCH(FormatLevel.EIGHTH_RELEASE),

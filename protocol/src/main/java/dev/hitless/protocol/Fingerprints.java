@@ -58,6 +58,7 @@ public final class Fingerprints {
             .setRequestId(request.getRequestId())
             .setWaitValue(request.getWaitValue())
             .setTimed(request.getTimed())
+            .setIsolateSilent(request.getIsolateSilent())
             .setSameAs(fingerprint);
     return (request.hasTimeoutMs() ? byId.setTimeoutMs(request.getTimeoutMs()) : byId).build();
   }

@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -173,7 +174,7 @@ final class EdgePorts {
                   ? write.getRollsBack()
                       && stored.mayBeUnchanged(port)
                       && !known.getPassedOnList().contains(port)
-                  : !use.isPutBack(port)
+                  : (!use.isPutBack(port) && !(use.wasTakenUnseen(port) && keepsItsMachine(port)))
                       || (use.isRefilled(port) && stored.awaitsRefill(port, write.getTenant())));
     }
     return ports;
@@ -197,6 +198,22 @@ final class EdgePorts {
             !isStranger(stored, port, write.getTenant())
                 && (!passedOn.contains(port) || stored.keepsItsLast(port)));
     return ports;
+  }
+
+  /**
+   * Whether the port's last machine is still plugged into it. Nobody could unplug that while the
+   * switch was isolated, so the commit that has passed the port on says nothing of it.
+   */
+  private boolean keepsItsMachine(int port) {
+    return bridge != null && machinesAt(port).anyMatch(bridge.bindings().lastOf(port)::equals);
+  }
+
+  /** The interfaces with an id that have that number or ask for it, as a binding names them. */
+  private Stream<String> machinesAt(int number) {
+    return Objects.requireNonNull(bridge).interfaces().stream()
+        .filter(each -> each.number() == number || each.requested() == number)
+        .filter(each -> !each.id().isEmpty())
+        .map(BridgeInterface::identity);
   }
 
   private boolean isStranger(StoredBindings stored, int port, int tenant) {
@@ -231,6 +248,9 @@ final class EdgePorts {
         doubt(port);
       } else if (use.comesBack(port)) {
         notNew.put(port, stored.lastOf(port));
+      } else if (use.wasTakenUnseen(port) && machinesAt(port).findAny().isPresent()) {
+        // Its caller can't have seen who has the number, so the interface must ask for it.
+        doubt(port);
       } else if (use.isUsed(port)
           || (stored.hadMoved(port) && others.hasFree(stored.lastOf(port)))) {
         // In the second case, a file that is applied again may mean either interface.
@@ -294,7 +314,7 @@ final class EdgePorts {
     if (bridge == null || !isOn(bridge)) {
       return;
     }
-    if (!write.getBackground()) {
+    if (!write.getBackground() || write.getLatePortsCount() > 0) {
       var use = new PortUse(write, after.live());
       releases.onCommit(
           before, after, each -> missing.contains(each.port()) && use.isNewcomer(each));

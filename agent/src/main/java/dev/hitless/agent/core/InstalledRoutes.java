@@ -156,7 +156,7 @@ final class InstalledRoutes {
    * Whether the next slice begins to send towards a switch that has no route. A switch gets a route
    * only once all after it on the way have theirs.
    */
-  boolean lacksRouteFor(LiveSlice held, LiveSlice next) {
+  boolean lacksRouteFor(LiveSlice held, LiveSlice next, List<Integer> cutLabels) {
     if (next.isAbsent()
         || (!held.isAbsent()
             && held.rows().getLast().slice().equals(next.rows().getLast().slice()))) {
@@ -165,7 +165,7 @@ final class InstalledRoutes {
     BitSet labels = next.rows().getLast().slice().labels();
     return !labels.isEmpty()
         && labels.stream()
-            .filter(label -> table.portsOf(label).isEmpty())
+            .filter(label -> table.portsOf(label).isEmpty() && !cutLabels.contains(label))
             .anyMatch(
                 label -> held.rows().stream().noneMatch(row -> row.slice().labels().get(label)));
   }

@@ -220,7 +220,10 @@ final class OrderBatch {
       return ReportBuilder.declined(
           Declined.Cause.MISMATCH, "doesn't hold the slice that was expected");
     }
-    if (isPrepare(write) && driftRepair.routes().lacksRouteFor(held.live(), desired.get())) {
+    if (isPrepare(write)
+        && driftRepair
+            .routes()
+            .lacksRouteFor(held.live(), desired.get(), write.getCutLabelsList())) {
       return ReportBuilder.declined(
           Declined.Cause.UNROUTED,
           "has no route yet to a switch that the change sends towards. See: hitless link list --down");

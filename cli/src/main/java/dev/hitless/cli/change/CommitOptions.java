@@ -62,6 +62,11 @@ final class CommitOptions {
       description = "The same change under this id again repeats its answer. Another is refused.")
   private @Nullable String requestId;
 
+  @Option(
+      names = "--isolate-silent",
+      description = "Isolate the silent switches that it waits for. That cuts off all their hosts.")
+  private boolean isolateSilent;
+
   @Option(names = "--timed", description = "Say where the time went.")
   private boolean timed;
 
@@ -69,9 +74,10 @@ final class CommitOptions {
     return Optional.ofNullable(requestId);
   }
 
-  /** Whoever gives a request id or a confirm window will ask for that commit, so it is made. */
+  /** Whoever gives a request id or a confirm window, or wants isolation, needs a commit. */
   boolean insistOnCommit(CommitRequest.Builder request) {
     return requestId != null
+        || isolateSilent
         || !request.getRequestId().isEmpty()
         || Objects.requireNonNullElse(confirmWithinMs, request.getConfirmWithinMs()) != 0;
   }
@@ -85,6 +91,9 @@ final class CommitOptions {
     Optional.ofNullable(wait).ifPresent(chosen -> request.setWait(chosen.state));
     Optional.ofNullable(timeoutMs).ifPresent(request::setTimeoutMs);
     givenRequestId().ifPresent(request::setRequestId);
+    if (isolateSilent) {
+      request.setIsolateSilent(true);
+    }
     if (timed) {
       request.setTimed(true);
     }

@@ -22,6 +22,9 @@ final class ListSwitchesCommand extends OperatorCommand implements Runnable {
   @Option(names = "--quarantined", description = "Only those in quarantine, each with the reason.")
   private boolean quarantined;
 
+  @Option(names = "--isolated", description = "Only those that commits go on without.")
+  private boolean isolated;
+
   @Option(names = "--relayed", description = "Only those that some controller is cut from.")
   private boolean relayed;
 
@@ -34,6 +37,7 @@ final class ListSwitchesCommand extends OperatorCommand implements Runnable {
         session().switches().getSwitchesList().stream()
             .filter(each -> !unreachable || !each.getReachable())
             .filter(each -> !quarantined || each.hasQuarantine())
+            .filter(each -> !isolated || each.hasIsolation())
             .filter(each -> !relayed || each.getRelayedCount() > 0)
             .filter(each -> 100L * each.getUsed() >= (long) percent * each.getCapacity())
             .toList();
@@ -42,6 +46,7 @@ final class ListSwitchesCommand extends OperatorCommand implements Runnable {
         () ->
             table(switches)
                 + (quarantined ? reasons(switches) : "")
+                + (isolated ? isolations(switches) : "")
                 + (relayed ? cuts(switches) : ""));
   }
 
@@ -49,6 +54,13 @@ final class ListSwitchesCommand extends OperatorCommand implements Runnable {
     return switches.stream()
         .filter(SwitchStatus::hasQuarantine)
         .map(each -> "\nALARM: " + each.getQuarantine().getMessage() + "\n")
+        .collect(Collectors.joining());
+  }
+
+  static String isolations(List<SwitchStatus> switches) {
+    return switches.stream()
+        .filter(SwitchStatus::hasIsolation)
+        .map(each -> "\n" + each.getIsolation().getMessage() + "\n")
         .collect(Collectors.joining());
   }
 
@@ -76,8 +88,10 @@ final class ListSwitchesCommand extends OperatorCommand implements Runnable {
                     + (each.getRelayedCount() > 0 ? ",relayed" : "")
                     + (each.hasQuarantine() ? ",quarantined" : "")
                     + (each.getDraining() ? ",draining" : "")
-                    + (each.getEvicted() ? ",evicted" : "")
-                    + (each.getDistrusted() ? ",distrusted" : ""),
+                    + (each.hasIsolation()
+                        ? ",isolated"
+                        : (each.getEvicted() ? ",evicted" : "")
+                            + (each.getDistrusted() ? ",distrusted" : "")),
                 each.getEpoch(),
                 each.getUsed(),
                 each.getCapacity(),

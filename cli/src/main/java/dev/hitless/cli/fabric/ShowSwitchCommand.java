@@ -38,6 +38,7 @@ final class ShowSwitchCommand extends OperatorCommand implements Runnable {
         () ->
             ListSwitchesCommand.table(List.of(status))
                 + ListSwitchesCommand.reasons(List.of(status))
+                + ListSwitchesCommand.isolations(List.of(status))
                 + ListSwitchesCommand.cuts(List.of(status))
                 + "\n"
                 + hardware(status)

@@ -35,6 +35,11 @@ final class NetworkSummary {
     table.row("Leader", cluster.getLeader());
     table.row("Epoch", cluster.getEpoch());
     table.row("Switches", reachable(switches, SwitchStatus::getReachable, SwitchStatus::getId));
+    List<String> isolated =
+        switches.stream().filter(SwitchStatus::hasIsolation).map(SwitchStatus::getId).toList();
+    if (!isolated.isEmpty()) {
+      table.row("Isolated", Phrases.some(isolated) + ". See: hitless switch list --isolated");
+    }
     table.row(
         "Releases",
         releases(

@@ -80,7 +80,12 @@ public final class Phrases {
               + " is committed, and in force at "
               + tally(status.getEdgeCount(), "edge", status.getPendingSwitchesList())
               + "."
-              + (status.getInForceElsewhere() ? ONLY_PENDING_EDGES_LAG : "");
+              + (status.getInForceElsewhere() ? ONLY_PENDING_EDGES_LAG : "")
+              + (status.getIsolatedSwitchesCount() == 0
+                  ? ""
+                  : " Isolated, so that no packet leaves there: "
+                      + some(status.getIsolatedSwitchesList())
+                      + ".");
     };
   }
 }

@@ -16,6 +16,7 @@ import dev.hitless.controller.core.guard.GuardProgress;
 import dev.hitless.controller.core.health.ClusterHealth;
 import dev.hitless.controller.core.health.CoreProgress;
 import dev.hitless.controller.core.identity.AgentIdentityCheck;
+import dev.hitless.controller.core.isolation.Isolator;
 import dev.hitless.controller.core.links.LinkStates;
 import dev.hitless.controller.core.ownership.ClockExchange;
 import dev.hitless.controller.core.ownership.LedgerClockTicker;
@@ -82,6 +83,7 @@ public final class Controller {
   private final SuspectSliceRecorder suspectSliceRecorder;
   private final RestoreDriver restorer;
   private final Underlay underlay;
+  private final Isolator isolator;
   private final GuardProgress guards;
   private final UnderlayQuestions underlayQuestions;
   private final int restoreMargin;
@@ -105,11 +107,13 @@ public final class Controller {
     clockExchange = new ClockExchange(replica, agentSessions, peerMessenger, out);
     ticker = new LedgerClockTicker(replica, out);
     requestRouter = new RequestRouter(replica, agentSessions, peerMessenger, out, coreSettings);
-    administrator = new AdminProposer(replica, agentSessions, peerMessenger, out, coreSettings);
     rollouts = new Rollouts(replica, agentSessions, peerMessenger, jobScheduler, out, coreSettings);
     reconciler = new Reconciler(replica, agentSessions, out, coreSettings, rollouts);
     suspectSliceRecorder = new SuspectSliceRecorder(replica, agentSessions, out);
     underlay = new Underlay(replica, agentSessions, peerMessenger, jobScheduler, out, coreSettings);
+    isolator = new Isolator(replica, agentSessions, out, underlay::hasGoneAround);
+    administrator =
+        new AdminProposer(replica, agentSessions, isolator, peerMessenger, out, coreSettings);
     guards = new GuardProgress(replica, agentSessions);
     restorer = new RestoreDriver(replica, agentSessions, underlay, out, coreSettings);
     restoreMargin = coreSettings.restoreMargin();
@@ -177,6 +181,7 @@ public final class Controller {
     // Background work goes last, so that it is behind the commits on every stream.
     guards.flush();
     underlay.flush();
+    isolator.flush();
     if (!ledger().isTooOldToCommit()) {
       restorer.flush();
     }
@@ -196,6 +201,7 @@ public final class Controller {
     administrator.onRestored();
     agentSessions.onRestored();
     underlay.onRestored();
+    isolator.onRestored();
     restorer.stop();
     agentIdentityCheck.onRestored();
     onApplied(new Applied.Reassigned());
@@ -384,6 +390,11 @@ public final class Controller {
   /** The switches that may have seen commits which this controller's ledger started without. */
   public List<SwitchId> neverHeardSwitches() {
     return agentSessions.neverHeard();
+  }
+
+  /** The dark switches that are not isolated, because too many of their hall are already. */
+  public List<SwitchId> darkBeyondLimit() {
+    return isolator.beyondLimit();
   }
 
   /** For operators: the links that are not as the fabric says. */

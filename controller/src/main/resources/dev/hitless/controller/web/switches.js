@@ -11,10 +11,10 @@ const LISTED = 10;
 const byName = new Intl.Collator("en", { numeric: true }).compare;
 const percent = ({ used = 0, capacity }) => (100 * used) / capacity;
 const use = (each) => `${Math.floor(percent(each))}%`;
-const isTroubled = (each) => !each.reachable || each.quarantine;
+const isTroubled = (each) => !each.reachable || each.quarantine || each.isolation;
 const states = (each) =>
   [each.reachable ? "" : "unreachable", each.quarantine ? "quarantined" : "", each.draining ? "draining" : "",
-    each.evicted ? "evicted" : "", each.distrusted ? "distrusted" : ""].filter(Boolean);
+    ...(each.isolation ? ["isolated"] : [each.evicted ? "evicted" : "", each.distrusted ? "distrusted" : ""])].filter(Boolean);
 
 export function showSwitches(all) {
   const wanted = byId("switch-filter").value.trim();
@@ -27,10 +27,11 @@ export function showSwitches(all) {
   ]));
   show("heat-legend",
     HEAT_FROM_PERCENT.flatMap((from, step) => [key(`heat-${step}`), `from ${from}%`]),
-    key("unreachable"), "unreachable", key("quarantined"), "quarantined", key("draining"), "draining");
+    key("unreachable"), "unreachable", key("quarantined"), "quarantined", key("draining"), "draining",
+    key("isolated"), "isolated");
   show("fullest", table(["Switch", "Use", "Free", "State"], toWatch(switches).map((each) =>
     [switchLink(each.id), use(each), each.capacity - (each.used ?? 0), element("span", { class: "bad" }, states(each).join(", "))])),
-    troubled.length > LISTED / 2 ? element("p", { class: "bad" }, `${troubled.length} in all are unreachable or quarantined: hitless switch list`) : []);
+    troubled.length > LISTED / 2 ? element("p", { class: "bad" }, `${troubled.length} in all are unreachable, quarantined or isolated: hitless switch list`) : []);
 }
 
 /** Groups leaf-1 with leaf-2. Names that follow no such pattern make one group. */
@@ -77,11 +78,12 @@ export async function showSelectedSwitch() {
   }
 }
 
-function showSwitch({ id, used = 0, capacity, epoch = 0, quarantine, topTenants: tenants = [] }) {
+function showSwitch({ id, used = 0, capacity, epoch = 0, quarantine, isolation, topTenants: tenants = [] }) {
   const listed = tenants.reduce((sum, each) => sum + (each.ruleCount ?? 0), 0);
   show("switch",
     element("h3", {}, `${id}: ${used} of ${capacity} rules, epoch ${epoch}`),
     quarantine ? element("p", { class: "bad" }, quarantine.message) : [],
+    isolation ? element("p", { class: "bad" }, isolation.message) : [],
     table(["Tenant", "Rules"], tenants.slice(0, TENANTS_SHOWN).map((each) => [tenantLink(each.tenant), each.ruleCount ?? 0]),
       used === 0 ? "Its table is empty." : "No tenant to show."),
     tenants.length > TENANTS_SHOWN ? quiet(`And ${tenants.length - TENANTS_SHOWN} more tenants.`) : [],

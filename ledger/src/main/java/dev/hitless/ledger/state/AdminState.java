@@ -20,6 +20,8 @@ import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.ClosedPort;
 import dev.hitless.wire.ledger.FabricPatch;
 import dev.hitless.wire.ledger.Hold;
+import dev.hitless.wire.ledger.IsolateSwitches;
+import dev.hitless.wire.ledger.Isolation;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.Quarantine;
@@ -293,6 +295,7 @@ final class AdminState {
         case REMOVE_GUARD -> obstacle = guards.remove(record.getRemoveGuard(), ledger);
         case REPLACE_HARDWARE -> obstacle = replace(record.getReplaceHardware());
         case ROUTE_TO -> routeTo(Tenant.idsOf(record.getRouteTo().getSwitchesList()), ledger);
+        case ISOLATE -> isolate(record.getIsolate(), timeMs, level);
         case KIND_NOT_SET -> {}
       }
     } catch (InvalidPolicyException invalid) {
@@ -343,11 +346,41 @@ final class AdminState {
   private void evict(Fabric.Switch target, Tenants tenants, int level) {
     evicted.add(target.id());
     if (EarlierRules.CUT_OFFS.isOnAt(level) && isInTheWay(target.id(), tenants)) {
-      isolatedSwitches.add(target);
+      isolatedSwitches.add(target, _ -> true);
       distrust(List.of(target.id()));
     } else if (quarantines.isUnprovenOnRecord()) {
       // It may hold commits that the ledger has lost, whose numbers will be given out again.
       distrust(List.of(target.id()));
+    }
+  }
+
+  void noteAdded(Wave wave, Policy before) {
+    if (isolatedSwitches.isolations().noteAdded(wave, before)) {
+      save();
+    }
+  }
+
+  private void isolate(IsolateSwitches record, long timeMs, int level) {
+    if (!Feature.ISOLATION.isOnAt(level)) {
+      return;
+    }
+    record.getStepsList().forEach(step -> fabric.require(new SwitchId(step.getSwitch())));
+    for (Isolation step : record.getStepsList()) {
+      var id = new SwitchId(step.getSwitch());
+      Isolation.Builder wanted =
+          step.toBuilder().setInstance(bindings.of(id).instance()).setSinceMs(timeMs);
+      // An eviction distrusts a switch too, and loses no commit. But once there has been a restore,
+      // nothing says whether that left the evicted switch out.
+      wanted.setMayHoldLostHistory(
+          distrusted.contains(id)
+              && (!isolatedSwitches.contains(id)
+                  || !quarantines.acceptedEpoch().equals(Epoch.NONE)));
+      if (isolatedSwitches.isolations().move(wanted.build(), isolatedSwitches.contains(id))) {
+        evicted.add(id);
+        // A neighbour that has never had an agent has no open link, and would never confirm.
+        isolatedSwitches.add(fabric.require(id), bindings::hasServed);
+        distrust(List.of(id));
+      }
     }
   }
 
@@ -394,6 +427,7 @@ final class AdminState {
     distrusted.removeAll(Tenant.idsOf(accept.getTrustedAgainList()));
     keepClosed(accept.getKeptClosedList());
     distrust(without);
+    isolatedSwitches.isolations().noteLostHistory(isolatedSwitches.isolations().all().keySet());
     quarantines.accept(new Epoch(accept.getEpoch()), distrusted, accept.getShutOutList(), timeMs);
     skippedToVersion = new Version(accept.getVersion());
     skippedToNumber = new TenantNumber(accept.getTenantNumber());
@@ -516,6 +550,7 @@ final class AdminState {
       removed.forEach(quarantines::forget);
       distrusted.removeAll(removed);
       isolatedSwitches.removeAll(removed);
+      isolatedSwitches.isolations().removeAll(removed);
       if (!tenants.all().isEmpty() || skippedToNumber.value() > 0) {
         change.rewired().forEach((id, ports) -> unready.addPorts(id, ports, level));
         distrust(change.entered());
@@ -559,6 +594,9 @@ final class AdminState {
    */
   private void cutOffIfUnknown(Quarantine quarantine) {
     var id = new SwitchId(quarantine.getSwitch());
+    if (Quarantines.holdsUnknownRules(quarantine)) {
+      isolatedSwitches.isolations().noteLostHistory(List.of(id));
+    }
     if (Quarantines.holdsUnknownRules(quarantine) && !distrusted.contains(id)) {
       distrust(List.of(id));
     }
@@ -583,7 +621,9 @@ final class AdminState {
     if (ready.getSurveyRevision() == surveyRevisions.newest()) {
       Set<SwitchId> switches = Tenant.idsOf(ready.getSwitchesList());
       // Commits may be going on without it, and its digests may be older than an aborted wave.
-      switches.removeIf(id -> isolatedSwitches.contains(id) && isLeftover(id, tenants));
+      switches.removeIf(id -> mayHaveMissedCommits(id, tenants));
+      switches.removeIf(
+          id -> isolatedSwitches.isolations().stageOf(id) == Isolation.Stage.AWAITING_REBOOT);
       isolatedSwitches.removeAll(switches);
       List.copyOf(tenants.unfinished()).stream()
           .filter(tenant -> tenant.unclosed().stream().anyMatch(switches::contains))
@@ -605,8 +645,9 @@ final class AdminState {
     }
   }
 
-  private static boolean isLeftover(SwitchId id, Tenants tenants) {
-    return tenants.unfinished().stream().anyMatch(tenant -> tenant.leftovers().contains(id));
+  boolean mayHaveMissedCommits(SwitchId id, Tenants tenants) {
+    return isolatedSwitches.contains(id)
+        && tenants.unfinished().stream().anyMatch(tenant -> tenant.leftovers().contains(id));
   }
 
   /** Opens the links to these switches. Commits that would use one wait until its end has heard. */

@@ -7,6 +7,8 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.agent.KnownPorts;
+import dev.hitless.wire.agent.Write;
+import dev.hitless.wire.ledger.Isolation;
 import dev.hitless.wire.ledger.VacatedPorts;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import java.util.ArrayList;
@@ -61,6 +63,28 @@ final class AttachedPorts {
     }
     return Optional.of(
         known.addAllUsed(used).addAllReturning(returning).addAllPassedOn(passedOn).build());
+  }
+
+  /** Names the ports at which all of that slice's attachments were added during the isolation. */
+  static void addLate(Slice slice, Isolation isolation, SwitchTotals all, Write.Builder write) {
+    if (isolation.getAddedPlacesCount() == 0 || isolation.getMayHoldLostHistory()) {
+      return;
+    }
+    Set<Integer> added = Set.copyOf(isolation.getAddedPlacesList());
+    var late = new TreeSet<Integer>();
+    slice.attachments().forEach(each -> late.add(each.port()));
+    slice.attachments().stream()
+        .filter(each -> !added.contains(each.place()))
+        .forEach(each -> late.remove(each.port()));
+    write.addAllLatePorts(late);
+    if (!late.isEmpty()) {
+      all.tenantsByPlace()
+          .keySet()
+          .intStream()
+          .filter(place -> !added.contains(place))
+          .forEach(place -> late.remove(Attachment.portOf(place)));
+      write.addAllLateFreePorts(late);
+    }
   }
 
   /** The ports that a wave which is being committed leaves with no tenant. */

@@ -2,9 +2,11 @@ package dev.hitless.ledger.state;
 
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.Feature;
+import dev.hitless.wire.ledger.Isolation;
 import dev.hitless.wire.ledger.StoredAdmin;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -15,6 +17,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 
 /**
  * The switches whose links an eviction has closed, because they stood in the way of commits that
@@ -24,6 +27,7 @@ import java.util.function.IntSupplier;
 public final class IsolatedSwitches {
   private final SortedSet<SwitchId> switches;
   private final SortedSet<SwitchId> closing;
+  private final Isolations isolations;
 
   /** The ledger's own, so that no rule of a later format level applies before the raise. */
   private final IntSupplier level;
@@ -32,6 +36,16 @@ public final class IsolatedSwitches {
     this.level = level;
     switches = Tenant.idsOf(stored.getCutOffList());
     closing = Tenant.idsOf(stored.getClosingList());
+    isolations = new Isolations(stored);
+  }
+
+  Isolations isolations() {
+    return isolations;
+  }
+
+  /** A live view. */
+  public SortedSet<SwitchId> all() {
+    return Collections.unmodifiableSortedSet(switches);
   }
 
   public boolean contains(SwitchId id) {
@@ -40,7 +54,9 @@ public final class IsolatedSwitches {
 
   /** Whether it is isolated, and no commit waits for it or its links, even one that changes it. */
   public boolean isPassedOver(SwitchId id) {
-    return contains(id) && Feature.LAGGING_EDGES.isOnAt(level.getAsInt());
+    return contains(id)
+        && Feature.LAGGING_EDGES.isOnAt(level.getAsInt())
+        && isolations.stageOf(id) != Isolation.Stage.RETURNING;
   }
 
   /**
@@ -96,14 +112,25 @@ public final class IsolatedSwitches {
             && switches.stream()
                 .filter(id -> id.equals(target) || closing.contains(id))
                 .anyMatch(id -> policy.sendsTowards(id, fabric));
+    return openWays(
+        target,
+        fabric,
+        from ->
+            isCarried || policy.sliceOn(from.switchId()).sendsTo(port -> port == from.number()));
+  }
+
+  /** Whether no packet of any tenant can get from it to a switch that is not isolated. */
+  public boolean isSealedOff(SwitchId id, Fabric fabric) {
+    return contains(id) && openWays(id, fabric, _ -> true).isEmpty();
+  }
+
+  private Set<SwitchId> openWays(SwitchId target, Fabric fabric, Predicate<Port> isUsed) {
     var open = new TreeSet<SwitchId>();
     var seen = new HashSet<>(Set.of(target));
     for (var next = new ArrayDeque<>(seen); !next.isEmpty(); ) {
       for (Fabric.LinkEnd link : fabric.require(next.remove()).links().values()) {
         SwitchId peer = link.peer().switchId();
-        if (closing.contains(peer)
-            && (isCarried || policy.sliceOn(peer).sendsTo(port -> port == link.peer().number()))
-            && seen.add(peer)) {
+        if (closing.contains(peer) && isUsed.test(link.peer()) && seen.add(peer)) {
           (contains(peer) ? next : open).add(peer);
         }
       }
@@ -111,9 +138,12 @@ public final class IsolatedSwitches {
     return open;
   }
 
-  void add(Fabric.Switch target) {
+  void add(Fabric.Switch target, Predicate<SwitchId> mayHaveOpenLinks) {
     switches.add(target.id());
-    target.links().values().forEach(link -> closing.add(link.peer().switchId()));
+    target.links().values().stream()
+        .map(link -> link.peer().switchId())
+        .filter(mayHaveOpenLinks)
+        .forEach(closing::add);
   }
 
   void addClosing(Collection<SwitchId> unlinked) {
@@ -122,6 +152,7 @@ public final class IsolatedSwitches {
 
   /** They have heard which links are closed and are reconciled, or have left the fabric. */
   void removeAll(Set<SwitchId> done) {
+    isolations.removeAll(done.stream().filter(switches::contains).toList());
     switches.removeAll(done);
     closing.removeAll(done);
   }
@@ -129,5 +160,6 @@ public final class IsolatedSwitches {
   void addTo(StoredAdmin.Builder stored) {
     switches.forEach(each -> stored.addCutOff(each.value()));
     closing.forEach(each -> stored.addClosing(each.value()));
+    isolations.addTo(stored);
   }
 }

@@ -22,11 +22,13 @@ import dev.hitless.wire.agent.Guard;
 import dev.hitless.wire.agent.GuardSet;
 import dev.hitless.wire.agent.KnownPorts;
 import dev.hitless.wire.agent.Mark;
+import dev.hitless.wire.agent.Write;
 import dev.hitless.wire.api.TenantSummary;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.CallNote;
 import dev.hitless.wire.ledger.DoubtRecord;
+import dev.hitless.wire.ledger.Isolation;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.OwnershipRecord;
 import dev.hitless.wire.ledger.PutFabric;
@@ -854,6 +856,27 @@ public final class Ledger {
   /** A live view. */
   public SwitchBindings bindings() {
     return administration.bindings();
+  }
+
+  /** A live view. */
+  public Isolations isolations() {
+    return administration.isolatedSwitches().isolations();
+  }
+
+  /** Whether it is isolated and some tenant's leftover, so that its links can't open yet. */
+  public boolean mayHaveMissedCommits(SwitchId id) {
+    return administration.mayHaveMissedCommits(id, tenants);
+  }
+
+  void noteAdded(Wave wave, Policy before) {
+    administration.noteAdded(wave, before);
+  }
+
+  /** Tells the agent of an isolated switch which of the tenant's ports it may have missed. */
+  public void addLatePorts(Tenant tenant, SwitchId on, Write.Builder write) {
+    if (isolations().all().get(on) instanceof Isolation isolation) {
+      AttachedPorts.addLate(tenant.committed().sliceOn(on), isolation, tenants.on(on), write);
+    }
   }
 
   public PoweredOffSwitches poweredOff() {

@@ -41,6 +41,12 @@ public final class SwitchBindings {
     return bySwitch.getOrDefault(id, SwitchBinding.NONE);
   }
 
+  /** Whether an agent has ever been admitted there, perhaps on hardware that was then replaced. */
+  public boolean hasServed(SwitchId id) {
+    // The fabric's datapath id makes the first revision.
+    return of(id).instance() != 0 || of(id).revision() > 1;
+  }
+
   /** The switch other than this one that the datapath is bound to. */
   public Optional<SwitchId> otherHolder(DatapathId datapath, SwitchId than) {
     return Optional.ofNullable(byDatapath.get(datapath)).filter(holder -> !holder.equals(than));

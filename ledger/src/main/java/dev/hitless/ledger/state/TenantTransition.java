@@ -179,6 +179,7 @@ final class TenantTransition {
           tenant.id().value());
     }
     ledger.abandonedRollbacks().remove(tenant.id());
+    ledger.noteAdded(wave, tenant.committed());
     tenants.stored.saveSlices(tenant.id(), wave.result(), wave.touched());
     Tenant committed =
         tenant.committing(

@@ -28,6 +28,8 @@ public final class PortUse {
   private final Set<Integer> used;
   private final Set<Integer> returning;
   private final Set<Integer> rolledBack;
+  private final Set<Integer> late;
+  private final Set<Integer> lateAndFree;
   private final Set<Integer> refilled = new HashSet<>();
 
   public PortUse(Write write, LiveSlice result) {
@@ -38,6 +40,8 @@ public final class PortUse {
     used = Set.copyOf(write.getKnownPorts().getUsedList());
     returning = Set.copyOf(write.getKnownPorts().getReturningList());
     rolledBack = Set.copyOf(write.getKnownPorts().getRolledBackList());
+    late = Set.copyOf(write.getLatePortsList());
+    lateAndFree = Set.copyOf(write.getLateFreePortsList());
     var version = new Version(write.getCommitted().getVersion());
     committed = result.at(version);
     result.rows().stream()
@@ -47,12 +51,17 @@ public final class PortUse {
 
   /** For a port that the tables lack: whether it must get the interface that it had. */
   public boolean comesBack(int port) {
-    return !isCommit || refilled.contains(port) || returning.contains(port);
+    return isPutBack(port) || returning.contains(port);
   }
 
   /** Whether it comes back by a refill or a restore, for which nobody has chosen the port anew. */
   public boolean isPutBack(int port) {
-    return !isCommit || refilled.contains(port);
+    return !late.contains(port) && (!isCommit || refilled.contains(port));
+  }
+
+  /** Whether all of the port's attachments were committed while the switch was isolated. */
+  public boolean wasTakenUnseen(int port) {
+    return lateAndFree.contains(port);
   }
 
   /** Whether a commit adds it while another tenant's rollback may need it. */
@@ -73,18 +82,19 @@ public final class PortUse {
 
   /** Whether attachments other than this write's new ones are known to name that port. */
   public boolean isUsed(int port) {
-    return used.contains(port);
+    return late.contains(port) ? !wasTakenUnseen(port) : used.contains(port);
   }
 
   /** Whether all attachments that the port has had are known to be gone for good. */
   public boolean isFree(int port) {
-    return listsAll && !isUsed(port) && !comesBack(port);
+    return (listsAll || late.contains(port)) && !isUsed(port) && !comesBack(port);
   }
 
   /** Whether it may be meant for another interface than its port's earlier attachments. */
   public boolean isNewcomer(Attachment place) {
-    return isCommit
-        && !returning.contains(place.port())
-        && !committed.hasAttachment(place.port(), place.vlan());
+    return late.contains(place.port())
+        || (isCommit
+            && !returning.contains(place.port())
+            && !committed.hasAttachment(place.port(), place.vlan()));
   }
 }

@@ -993,6 +993,65 @@ class BoundPortsTest {
     assertThat(exits("till", 2)).containsExactly("lodger");
   }
 
+  @Test
+  void aPortThatPassedOnDuringAnIsolationServesTheNextMachine() throws Exception {
+    serveAMachine();
+    vsctl("del-port vault");
+    plug("lodger", "ofport_request=2", "external_ids:iface-id=host-3");
+
+    passThePortOnUnseen();
+
+    awaitServing("lodger");
+  }
+
+  @Test
+  void andTheSameNetworkCard() throws Exception {
+    plug("vault");
+    commit(1, SLICE);
+    awaitServing("vault");
+
+    passThePortOnUnseen();
+
+    awaitServing("vault");
+  }
+
+  @Test
+  void butNotTheLastTenantsMachine() throws Exception {
+    serveAMachine();
+
+    passThePortOnUnseen();
+
+    assertShutOut("vault");
+  }
+
+  @Test
+  void norAMachineThatOnlyHappensToHaveTheNumber() throws Exception {
+    plug("lodger", "external_ids:iface-id=host-3");
+
+    passThePortOnUnseen();
+
+    assertShutOut("lodger");
+    vsctl("set interface lodger ofport_request=2");
+    awaitServing("lodger");
+  }
+
+  private void serveAMachine() throws IOException {
+    plug("vault", "ofport_request=2", "external_ids:iface-id=host-2");
+    commit(1, SLICE);
+    awaitServing("vault");
+    settle();
+  }
+
+  /** Tenant 8 has both of tenant 7's ports, and the switch hears of that only when it returns. */
+  private void passThePortOnUnseen() {
+    assertThat(peer.ask(write(1, 7, LiveSlice.ABSENT)).join().hasWritten()).isTrue();
+    Order.Builder order = write(1, 8, settled(1, SLICE));
+    order.getWriteBuilder().getCommittedBuilder().setVersion(1).setSeries(1);
+    order.getWriteBuilder().addAllLatePorts(List.of(1, 2)).addAllLateFreePorts(List.of(1, 2));
+    assertThat(peer.ask(order).join().hasWritten()).isTrue();
+    settle();
+  }
+
   private void passThePortToTenant8(String... commands) throws IOException {
     plug("vault");
     commit(1, SLICE);

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** The faults that each connected agent has last reported of its links. */
 public final class LinkStates {
@@ -35,6 +36,7 @@ public final class LinkStates {
 
   private final LedgerReplica replica;
   private final Outbox out;
+  private final LinkEvidence evidence;
   private final Set<SwitchId> heard = new HashSet<>();
   private final SortedMap<SwitchId, SortedMap<Integer, State>> faults = new TreeMap<>();
 
@@ -60,6 +62,11 @@ public final class LinkStates {
   public LinkStates(LedgerReplica replica, Outbox out) {
     this.replica = replica;
     this.out = out;
+    evidence = new LinkEvidence(out);
+  }
+
+  public LinkEvidence evidence() {
+    return evidence;
   }
 
   public void onReport(SwitchId id, Cabling cabling) {
@@ -67,9 +74,10 @@ public final class LinkStates {
     changes +=
         (cabling.getWithholdsBfd() ? withholdingBfd.add(id) : withholdingBfd.remove(id)) ? 1 : 0;
     SortedMap<Integer, State> now = LinkFaults.in(cabling);
-    now.keySet()
-        .retainAll(
-            replica.ledger().fabric().find(id).map(on -> on.links().keySet()).orElse(Set.of()));
+    Set<Integer> ports =
+        replica.ledger().fabric().find(id).map(on -> on.links().keySet()).orElse(Set.of());
+    now.keySet().retainAll(ports);
+    evidence.onReport(id, cabling, ports);
     var onlyBfd = new HashSet<>(now.keySet());
     onlyBfd.removeAll(LinkFaults.in(cabling.toBuilder().clearBfdDown().build()).keySet());
     changes += onlyBfd.equals(downOnlyByBfd.getOrDefault(id, Set.of())) ? 0 : 1;
@@ -96,6 +104,7 @@ public final class LinkStates {
   /** The other end's agent goes on reporting the link. */
   public void onLost(SwitchId id) {
     heard.remove(id);
+    evidence.onLost(id);
     openLinks.remove(id);
     changes += withholdingBfd.remove(id) ? 1 : 0;
     alarming.remove(id);
@@ -139,20 +148,25 @@ public final class LinkStates {
   /** Tells the compiler of a call's file which links are down. */
   public Call noteIn(Call call) {
     if (!(call.hasCompile() || NetworkCompiler.mayClaimFile(call))
-        || faults.isEmpty()
-        || (faults.size() > MAX_SWITCHES_COMPILED_AROUND && !call.getCompile().getAgain())) {
+        || (faults.isEmpty() && replica.ledger().isolations().all().isEmpty())) {
       return call;
     }
+    var dead = new TreeSet<Port>();
+    if (faults.size() <= MAX_SWITCHES_COMPILED_AROUND || call.getCompile().getAgain()) {
+      dead.addAll(down().keySet());
+    }
+    replica.ledger().isolations().all().keySet().forEach(id -> dead.addAll(linksOf(id)));
     Call.Builder noted = call.toBuilder();
-    down()
-        .keySet()
-        .forEach(
-            end ->
-                noted
-                    .addDeadLinksBuilder()
-                    .setSwitch(end.switchId().value())
-                    .setPort(end.number()));
+    dead.forEach(
+        end -> noted.addDeadLinksBuilder().setSwitch(end.switchId().value()).setPort(end.number()));
     return noted.build();
+  }
+
+  /** By {@linkplain #nameOf name}. */
+  public List<Port> linksOf(SwitchId id) {
+    return replica.ledger().fabric().require(id).links().entrySet().stream()
+        .map(link -> nameOf(new Port(id, link.getKey()), link.getValue()))
+        .toList();
   }
 
   /** A link is named by the end that sorts first. */
@@ -192,6 +206,7 @@ public final class LinkStates {
   public List<String> alarms() {
     SortedMap<Port, State> dead = byLink(alarming);
     dead.values().retainAll(DEAD);
+    dead.keySet().removeIf(this::leadsToIsolatedSwitch);
     var alarms = new ArrayList<String>();
     dead.entrySet().stream()
         .limit(MAX_ALARMS)
@@ -204,6 +219,14 @@ public final class LinkStates {
     return alarms;
   }
 
+  /** The isolation is shown in its place. */
+  private boolean leadsToIsolatedSwitch(Port end) {
+    Ledger ledger = replica.ledger();
+    Fabric.LinkEnd link = ledger.fabric().require(end.switchId()).links().get(end.number());
+    return ledger.isolations().all().containsKey(end.switchId())
+        || ledger.isolations().all().containsKey(Objects.requireNonNull(link).peer().switchId());
+  }
+
   private String describe(Port end, State state) {
     Fabric.LinkEnd link =
         replica.ledger().fabric().require(end.switchId()).links().get(end.number());
@@ -213,6 +236,7 @@ public final class LinkStates {
 
   /** Logs the links that have gone down, but not so often that one which flaps fills the log. */
   public void flush() {
+    evidence.flush();
     if (loggedChanges != changes && out.nowMs() >= nextLogMs) {
       loggedChanges = changes;
       List<String> before = logged;

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** The calls that wait for one tenant's commits to be decided, or to get further. */
@@ -54,6 +55,7 @@ final class CommitWaiters {
     final Call.Kind kind;
     final String author;
     final boolean byId;
+    final boolean isolatesSilent;
     final long deadlineMs;
     final CallMemoryPool.Claim room;
 
@@ -76,6 +78,7 @@ final class CommitWaiters {
       this.wanted = call.getWait();
       this.kind = call.getKind();
       this.byId = call.getById();
+      this.isolatesSilent = call.getIsolateSilent();
       this.author = call.getProvenance().getAuthor();
       this.deadlineMs = nowMs + Integer.toUnsignedLong(call.getTimeoutMs());
       this.outcome = outcome;
@@ -254,6 +257,25 @@ final class CommitWaiters {
         });
   }
 
+  /**
+   * Has the silent switches isolated that those callers wait for who have asked for that.
+   *
+   * @param awaitedBy gives the switches that an undecided request waits for
+   */
+  void isolateSilent(Function<String, List<SwitchId>> awaitedBy) {
+    for (Waiter waiter : waiters.values()) {
+      if (waiter.isolatesSilent) {
+        waiter
+            .outcome
+            .map(outcome -> sliceWriter.pendingFor(new Version(outcome.getVersion())))
+            .orElseGet(() -> awaitedBy.apply(waiter.requestId))
+            .stream()
+            .filter(id -> !sessions.isUp(id))
+            .forEach(id -> sessions.wantedIsolations().merge(id, waiter.deadlineMs, Math::max));
+      }
+    }
+  }
+
   void answer(Tenant tenant) {
     removeIf(
         each ->
@@ -350,7 +372,7 @@ final class CommitWaiters {
     boolean enough = stage.getNumber() >= waiter.wanted.getNumber() && !settling;
     boolean due = enough || timer.reached(waiter.deadlineMs) || waitsInVain(waiter, version);
     return due && (stage == Stage.COLLECTED || isCurrent(waiter))
-        ? Optional.of(standing(tenant, version, stage, inForce))
+        ? Optional.of(withIsolations(standing(tenant, version, stage, inForce), waiter))
         : Optional.empty();
   }
 
@@ -394,9 +416,26 @@ final class CommitWaiters {
         && (sliceWriter.isSureOfPaths() || replica.ledger().evicted().containsAll(pending));
   }
 
+  private boolean isSealedOff(SwitchId id) {
+    return replica.ledger().isolatedSwitches().isSealedOff(id, replica.ledger().fabric());
+  }
+
+  private Answer withIsolations(Answer answer, Waiter waiter) {
+    if (!waiter.isolatesSilent) {
+      return answer;
+    }
+    Answer.Builder told = answer.toBuilder();
+    answer.getCommitted().getPendingSwitchesList().stream()
+        .filter(id -> isSealedOff(new SwitchId(id)))
+        .forEach(id -> told.getCommittedBuilder().addIsolatedSwitches(id));
+    return told.build();
+  }
+
   private boolean isGivenUp(SwitchId id, Waiter waiter) {
     Ledger ledger = replica.ledger();
-    if (ledger.evicted().contains(id) || ledger.isolatedSwitches().contains(id)) {
+    if (waiter.isolatesSilent && !isSealedOff(id)) {
+      return false;
+    } else if (ledger.evicted().contains(id) || ledger.isolatedSwitches().contains(id)) {
       return !sessions.reaches(id) || timer.reached(waiter.decidedMs + CATCHING_UP_MS);
     }
     return !sessions.reaches(id)

@@ -229,6 +229,7 @@ final class Rollout {
     if (times.isFlipping() && sliceWriter.inForce().equals(tenant.version())) {
       times.onFlipped();
     }
+    waiters.isolateSilent(this::switchesAwaitedBy);
     waiters.answer(tenant);
     waiters.askForLostChanges(id -> pendingCommits.isUnderWay(tenant, id));
     pendingCommits.dropDismissed().forEach(waiters::answerUndecided);
@@ -238,8 +239,18 @@ final class Rollout {
     } else if (mayPropose && sessions.quarantines().isOnlyPaused()) {
       onlyCancel();
     }
+    waiters.isolateSilent(this::switchesAwaitedBy);
     waiters.setAside(pendingCommits::isBlocked);
     waiters.time(this::time);
+  }
+
+  private List<SwitchId> switchesAwaitedBy(String requestId) {
+    return tenant
+        .open()
+        .filter(wave -> wave.includes(requestId))
+        .map(progress::unprepared)
+        .or(() -> pendingCommits.find(requestId).map(each -> each.waitsFor().switches()))
+        .orElse(List.of());
   }
 
   private void decide() {

@@ -25,6 +25,7 @@ import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.SliceList;
 import dev.hitless.wire.agent.Write;
+import dev.hitless.wire.ledger.Isolation;
 import dev.hitless.wire.ledger.Refusal;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -34,6 +35,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -250,6 +252,8 @@ final class SliceWriter {
             .setOverwritesHistory(mayHoldLostHistory(sliceProgress.id))
             .setBackground(sliceProgress.isSuspect() && !tenant.isUnfinished());
     replica.ledger().portsBeside(tenant, sliceProgress.id).ifPresent(write::setKnownPorts);
+    replica.ledger().addLatePorts(tenant, sliceProgress.id, write);
+    tenant.open().ifPresent(wave -> cutLabels(wave, sliceProgress.id).forEach(write::addCutLabels));
     return write.build();
   }
 
@@ -258,12 +262,30 @@ final class SliceWriter {
         || (replica.ledger().isolatedSwitches().contains(id) && tenant.leftovers().contains(id));
   }
 
+  /** No route leads to an isolated switch or from one, unless it is left from before. */
+  private IntStream cutLabels(Wave wave, SwitchId from) {
+    Ledger ledger = replica.ledger();
+    Slice slice = wave.result().sliceOn(from);
+    if (ledger.isolations().all().isEmpty() || !slice.isWide()) {
+      return IntStream.empty();
+    }
+    return slice.labels().stream()
+        .filter(
+            label ->
+                ledger.isolatedSwitches().contains(from)
+                    || ledger.isolatedSwitches().contains(ledger.fabric().labels().nameOf(label)));
+  }
+
   /**
    * An eviction distrusts a switch too, and loses no commit. But once there has been a restore,
    * nothing says whether that left the evicted switch out.
    */
   private boolean mayHoldLostHistory(SwitchId id) {
     Ledger ledger = replica.ledger();
+    if (ledger.isolations().all().get(id) instanceof Isolation isolation
+        && ledger.isolatedSwitches().contains(id)) {
+      return isolation.getMayHoldLostHistory();
+    }
     return ledger.distrusts(id)
         && (!ledger.isolatedSwitches().contains(id)
             || !ledger.quarantines().acceptedEpoch().equals(Epoch.NONE));

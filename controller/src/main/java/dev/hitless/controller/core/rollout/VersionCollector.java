@@ -15,6 +15,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.Feature;
+import dev.hitless.wire.ledger.Isolation;
 import dev.hitless.wire.ledger.PinRange;
 import dev.hitless.wire.ledger.Progress;
 import java.util.ArrayList;
@@ -126,9 +127,11 @@ final class VersionCollector {
             || timer.reached(wantedMs + coreSettings.graceMs() / 4));
   }
 
-  /** An operator evicts a switch in order to free what it holds. */
-  private static boolean isHeldBy(Tenant tenant, SwitchId evicted) {
-    return tenant.untidy().contains(evicted) || tenant.pins().containsKey(evicted);
+  /** An operator evicts a switch in order to free what it holds. An isolation is routine. */
+  private boolean isHeldBy(Tenant tenant, SwitchId evicted) {
+    return (tenant.untidy().contains(evicted) || tenant.pins().containsKey(evicted))
+        && !(replica.ledger().isolations().all().get(evicted) instanceof Isolation isolation
+            && isolation.getCause() != Isolation.Cause.EVICTED);
   }
 
   void abandon() {

@@ -10,6 +10,7 @@ import dev.hitless.controller.core.event.CallId;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
+import dev.hitless.controller.core.isolation.Isolator;
 import dev.hitless.controller.core.restore.RestorePlanner;
 import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.controller.core.switches.SurveyScheduler;
@@ -60,6 +61,7 @@ public final class AdminProposer {
 
   private final LedgerReplica replica;
   private final AgentSessions sessions;
+  private final Isolator isolator;
   private final Outbox out;
   private final CoreSettings coreSettings;
   private final Deque<Queued> queue = new ArrayDeque<>();
@@ -76,11 +78,13 @@ public final class AdminProposer {
   public AdminProposer(
       LedgerReplica replica,
       AgentSessions sessions,
+      Isolator isolator,
       PeerMessenger peerMessenger,
       Outbox out,
       CoreSettings coreSettings) {
     this.replica = replica;
     this.sessions = sessions;
+    this.isolator = isolator;
     this.out = out;
     this.coreSettings = coreSettings;
     recent = new RecentDigests(replica, out);
@@ -123,6 +127,12 @@ public final class AdminProposer {
       return;
     }
     boolean reconciled = recent.include(findings);
+    if (isolator.holdsOut(id)) {
+      return;
+    } else if (reconciled && ledger.mayHaveMissedCommits(id)) {
+      isolator.onReconciled(id);
+      return;
+    }
     // A switch may answer surveys and yet take no write. Its eviction lasts until it has caught up.
     if ((!ledger.distrusts(id) || reconciled)
         && (ledger.isUnready(id) || reconciled || !isPinned(id))) {
@@ -181,6 +191,8 @@ public final class AdminProposer {
           && replica.ledger().quarantines().isRestoring()) {
         refuseFirst(
             "a restore is under way, which a hold can't stop. Hold the cluster once it has finished: hitless cluster status");
+      } else if (first != null && isolator.objectionTo(first.change()).isPresent()) {
+        isolator.objectionTo(first.change()).ifPresent(this::refuseFirst);
       } else if (first != null && first.change().hasRelease()) {
         acceptance()
             .objectionTo(first.change().getRelease())

@@ -87,6 +87,7 @@ public final class AgentSessions {
   private long followedRevision;
   private long followedQuarantines;
   private final SortedSet<SwitchId> wantedTargets = new TreeSet<>();
+  private final SortedMap<SwitchId, Long> wantedIsolations = new TreeMap<>();
 
   public AgentSessions(
       LedgerReplica replica,
@@ -285,6 +286,11 @@ public final class AgentSessions {
   /** The switches to which commits here are waiting for the underlay to lead. */
   public SortedSet<SwitchId> wantedTargets() {
     return wantedTargets;
+  }
+
+  /** The silent switches that callers here have asked to go on without, and until when. */
+  public SortedMap<SwitchId, Long> wantedIsolations() {
+    return wantedIsolations;
   }
 
   public LinkStates linkStates() {

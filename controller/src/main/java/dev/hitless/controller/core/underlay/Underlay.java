@@ -18,6 +18,7 @@ import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.LinkFaults;
 import dev.hitless.wire.api.LinkStatus;
 import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Isolation;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.peer.DrainUnderlay;
 import java.util.BitSet;
@@ -248,7 +249,18 @@ public final class Underlay {
       flapping = damper.follow(down, out.nowMs());
       down.removeAll(flapping);
       down.addAll(ledger.unreadyPorts());
+      ledger.isolations().all().keySet().stream()
+          .filter(id -> ledger.isolations().stageOf(id) == Isolation.Stage.LEAVING)
+          .forEach(id -> flapping.addAll(links.linksOf(id)));
     }
+  }
+
+  /** Whether no route that can avoid a switch that is leaving still leads through it. */
+  public boolean hasGoneAround(SwitchId leaving) {
+    return replica.ledger().fabric().labels().isEmpty()
+        || (planned != null
+            && isSettled()
+            && sessions.linkStates().linksOf(leaving).stream().allMatch(planned::avoids));
   }
 
   private void planIfChanged(RouteWriter current, Fabric fabric) {

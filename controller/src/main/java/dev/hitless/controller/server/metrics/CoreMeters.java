@@ -31,6 +31,8 @@ public final class CoreMeters {
       List<Tenant> unfinished,
       int switches,
       int evicted,
+      int isolated,
+      int darkBeyondLimit,
       int quarantined,
       long rules,
       double fullest,
@@ -73,6 +75,11 @@ public final class CoreMeters {
     gauge("rules", "Committed rules on all switches", Sample::rules);
     gauge("switches", "Switches in the fabric", Sample::switches);
     gauge("switches.evicted", "Switches that are evicted", Sample::evicted);
+    gauge("switches.isolated", "Switches that commits go on without", Sample::isolated);
+    gauge(
+        "switches.beyond.isolation.limit",
+        "Dark switches that are not isolated, because too many are",
+        Sample::darkBeyondLimit);
     gauge("switches.quarantined", "Switches that are in quarantine", Sample::quarantined);
     gauge("table.use.max.ratio", "The fullest table, all live versions", Sample::fullest);
     gauge(
@@ -141,6 +148,8 @@ public final class CoreMeters {
             List.copyOf(ledger.unfinishedTenants()),
             switches.size(),
             ledger.evicted().size(),
+            ledger.isolatedSwitches().all().size(),
+            core.darkBeyondLimit().size(),
             ledger.quarantines().current().size(),
             rules,
             fullest,

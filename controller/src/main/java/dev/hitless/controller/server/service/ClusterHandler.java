@@ -84,6 +84,8 @@ final class ClusterHandler {
         .peek(core -> core.ledger().quarantines().hold())
         .map(QuarantineHandler::describe)
         .ifPresent(status::setHold);
+    IsolationStatuses.alarmOfLimit(parts.coreQueries().peek(Controller::darkBeyondLimit))
+        .ifPresent(status::addAlarms);
     new LoneControllerFlags(parts).alarm().ifPresent(status::addAlarms);
 
     parts

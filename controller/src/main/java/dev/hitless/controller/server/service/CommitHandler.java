@@ -208,6 +208,7 @@ final class CommitHandler {
         .setVersion(standing.getVersion())
         .setState(CommitState.valueOf(standing.getStage().name()))
         .addAllPendingSwitches(standing.getPendingSwitchesList())
+        .addAllIsolatedSwitches(standing.getIsolatedSwitchesList())
         .setEdgeCount(standing.getEdgeCount())
         .setTenantNumber(standing.getTenantNumber())
         .build();

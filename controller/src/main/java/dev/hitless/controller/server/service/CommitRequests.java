@@ -9,11 +9,13 @@ import dev.hitless.ledger.state.Rollback;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.Fingerprints;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitState;
+import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.Role;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.peer.Call;
@@ -51,11 +53,19 @@ final class CommitRequests {
       throw ProblemException.invalid(
           "a requestId with .. as a path segment couldn't be looked up or cancelled. Use another");
     }
+    if (request.getIsolateSilent() && caller.role() != Role.ADMIN) {
+      throw new ProblemException(
+          Problem.newBuilder()
+              .setReason(Problem.Reason.FORBIDDEN)
+              .setMessage("isolateSilent cuts off other tenants too, so it needs an admin token")
+              .build());
+    }
     Call.Builder call =
         about(request.getTenant(), requestId)
             .setKind(request.getValidateOnly() ? Call.Kind.VALIDATE : Call.Kind.COMMIT)
             .setTimeoutMs(timeoutMs(request))
             .setTimed(request.getTimed())
+            .setIsolateSilent(request.getIsolateSilent())
             .setTokenKey(caller.tokenKey())
             .setBounded(caller.role() != Role.ADMIN)
             .setProvenance(Provenance.newBuilder().setAuthor(caller.name()))
@@ -89,7 +99,11 @@ final class CommitRequests {
   static Optional<String> needsHigherLevel(CommitRequest request, int level) {
 
     return PolicyReader.fieldAbove(level, request.getPut())
-        .or(() -> PolicyReader.fieldAbove(level, request.getDelete()));
+        .or(() -> PolicyReader.fieldAbove(level, request.getDelete()))
+        .or(
+            () ->
+                Optional.of("isolateSilent needs format level " + Feature.ISOLATION.since())
+                    .filter(_ -> request.getIsolateSilent() && !Feature.ISOLATION.isOnAt(level)));
   }
 
   /** Whatever is wrong with it speaks for this request only, as it holds no change to refuse. */
@@ -98,7 +112,7 @@ final class CommitRequests {
         !request.getRequestId().isEmpty()
             && request.getSameAs().matches("[0-9a-f]{64}")
             && request.equals(Fingerprints.byId(request, request.getSameAs())),
-        "sameAs must be 64 hex digits, and goes only with requestId, wait, timeoutMs and timed");
+        "sameAs must be 64 hex digits, and goes only with requestId, wait, timeoutMs, timed and isolateSilent");
     return call.setById(true)
         .setFingerprint(ByteString.fromHex(request.getSameAs()))
         .setWait(stage(request.getWait()))

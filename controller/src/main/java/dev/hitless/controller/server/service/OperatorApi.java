@@ -95,6 +95,8 @@ public final class OperatorApi {
         READ,
         (caller, request) -> switches.get(caller, request.getId()));
     addChange(OperatorGrpc.getEvictSwitchMethod(), ADMINISTER, switches::evict);
+    addChange(OperatorGrpc.getIsolateSwitchMethod(), ADMINISTER, switches::isolate);
+    addChange(OperatorGrpc.getReturnSwitchMethod(), ADMINISTER, switches::takeBack);
     addChange(OperatorGrpc.getReplaceSwitchMethod(), ADMINISTER, switches::replace);
     add(
         OperatorGrpc.getListTurnedAwayMethod(),

@@ -19,12 +19,15 @@ import dev.hitless.wire.agent.Echoed;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.api.EvictSwitchRequest;
+import dev.hitless.wire.api.IsolateSwitchRequest;
 import dev.hitless.wire.api.LinkStatus;
 import dev.hitless.wire.api.ReplaceSwitchRequest;
+import dev.hitless.wire.api.ReturnSwitchRequest;
 import dev.hitless.wire.api.SwitchList;
 import dev.hitless.wire.api.SwitchStatus;
 import dev.hitless.wire.api.TenantUse;
 import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Isolation;
 import dev.hitless.wire.ledger.Quarantine;
 import dev.hitless.wire.ledger.ReplaceHardware;
 import java.time.Duration;
@@ -118,6 +121,30 @@ final class SwitchHandler {
         });
   }
 
+  SwitchStatus isolate(AdminCall call, IsolateSwitchRequest request) {
+    return moveTo(Isolation.Stage.LEAVING, call, request.getId());
+  }
+
+  SwitchStatus takeBack(AdminCall call, ReturnSwitchRequest request) {
+    return moveTo(Isolation.Stage.IN, call, request.getId());
+  }
+
+  private SwitchStatus moveTo(Isolation.Stage stage, AdminCall call, String name) {
+    return change(
+        call,
+        () -> {
+          SwitchStatus.Builder status = recorded(new SwitchId(name));
+          var record = AdminRecord.newBuilder();
+          record
+              .getIsolateBuilder()
+              .addStepsBuilder()
+              .setSwitch(name)
+              .setStage(stage)
+              .setCause(Isolation.Cause.OPERATOR);
+          return call.make(record, status.build());
+        });
+  }
+
   SwitchStatus replace(AdminCall call, ReplaceSwitchRequest request) {
     return change(
         call,
@@ -167,6 +194,11 @@ final class SwitchHandler {
                     .setDatapathId(text(ledger.bindings().of(each.id()).datapath()))
                     .setEvicted(evicted.contains(each.id())))
         .map(status -> withQuarantine(status, ledger))
+        .map(
+            status ->
+                IsolationStatuses.of(new SwitchId(status.getId()), ledger)
+                    .map(status::setIsolation)
+                    .orElse(status))
         .toList();
   }
 

@@ -35,6 +35,7 @@ final class UnprovenStartGate {
           OperatorGrpc.getGetSwitchMethod(),
           OperatorGrpc.getListTurnedAwayMethod(),
           OperatorGrpc.getEvictSwitchMethod(),
+          OperatorGrpc.getIsolateSwitchMethod(),
           OperatorGrpc.getHoldClusterMethod(),
           OperatorGrpc.getResumeClusterMethod(),
           OperatorGrpc.getFinishRestoreMethod(),

@@ -57,7 +57,7 @@ public record Excuses(FaultLog log, int controllers) {
                 .switches()
                 .forEach(
                     id -> outages.add(new Outage(id, 0, Outage.Kind.PAUSED, from, until, made)));
-        case Fault.RebootSwitches(List<String> ids, _) -> {
+        case Fault.RebootSwitches(List<String> ids, _, _) -> {
           for (String id : ids) {
             long rebuilt = rebuiltBy(id, occurrence.held().untilNanos());
             outages.add(new Outage(id, 0, Outage.Kind.REBOOTED, from, rebuilt, made));
@@ -120,7 +120,7 @@ public record Excuses(FaultLog log, int controllers) {
         // An agent counts from when it is started again, however slowly it starts.
         switch (one.fault()) {
           case Fault.KillAgents(_, Duration off) -> gaps.add(new Span(from, from + off.toNanos()));
-          case Fault.RebootSwitches(_, Duration off) ->
+          case Fault.RebootSwitches(_, Duration off, _) ->
               gaps.add(new Span(from, from + off.toNanos()));
           case Fault.CutControl _ -> gaps.add(one.span());
           default -> {}

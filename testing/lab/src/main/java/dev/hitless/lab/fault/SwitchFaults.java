@@ -82,8 +82,14 @@ final class SwitchFaults {
 
   Occurrence reboot(Fault.RebootSwitches fault, Cancellation early) {
     List<String> ids = fault.switches();
-    return untilServing(
-        fault, hold(ids, fault.length(), early, () -> powerOff(ids), () -> powerOn(ids)));
+    Runnable begin =
+        () -> {
+          if (fault.isPlanned()) {
+            new PlannedIsolation(lab).takeOut(ids, early);
+          }
+          powerOff(ids);
+        };
+    return untilServing(fault, hold(ids, fault.length(), early, begin, () -> powerOn(ids)));
   }
 
   Occurrence freeze(Fault.Freeze fault, Cancellation early) {

@@ -36,6 +36,7 @@ final class FaultyFleet {
   private enum Condition {
     MUTE,
     FAILING,
+    PLANNED,
     DARK,
     SLOW
   }
@@ -68,7 +69,7 @@ final class FaultyFleet {
     for (long atMs = 0; atMs < lengthMs; atMs += REBOOT_MS) {
       List<String> turn = take(spare, 0.005 * leaves.size());
       long untilMs = Math.min(lengthMs, atMs + REBOOT_MS);
-      add(faults, "rebootSwitches", new Spell(Condition.FAILING, turn, atMs, untilMs));
+      add(faults, "rebootSwitches", new Spell(Condition.PLANNED, turn, atMs, untilMs));
       spare.addAll(turn);
     }
   }
@@ -133,6 +134,8 @@ final class FaultyFleet {
     fields.put("forMs", spell.untilMs() - spell.fromMs());
     if (spell.condition() == Condition.SLOW) {
       fields.put("delayMs", SLOW_MS);
+    } else if (spell.condition() == Condition.PLANNED) {
+      fields.put("planned", true);
     }
     faults.add(spell.fromMs(), verb, fields);
   }

@@ -112,7 +112,11 @@ public sealed interface Fault {
 
   record CutControl(List<String> switches, Duration length) implements OnSwitches {}
 
-  record RebootSwitches(List<String> switches, Duration length) implements OnSwitches {}
+  /**
+   * @param isPlanned whether the switches are isolated first
+   */
+  record RebootSwitches(List<String> switches, Duration length, boolean isPlanned)
+      implements OnSwitches {}
 
   record CutLink(String switchId, int port, Duration length) implements Fault {}
 
@@ -158,7 +162,8 @@ public sealed interface Fault {
       case "killAgents" -> new KillAgents(switches(line), length(line));
       case "upgradeAgents" -> new UpgradeAgents(number(line, "batch", 1));
       case "cutControl" -> new CutControl(switches(line), length(line));
-      case "rebootSwitches" -> new RebootSwitches(switches(line), length(line));
+      case "rebootSwitches" ->
+          new RebootSwitches(switches(line), length(line), line.path("planned").asBoolean());
       case "cutLink" ->
           new CutLink(line.required("switch").asText(), number(line, "port", 1), length(line));
       case "pauseSwitches" -> new PauseSwitches(switches(line), length(line));

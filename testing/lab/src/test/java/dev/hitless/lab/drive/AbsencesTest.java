@@ -14,7 +14,7 @@ class AbsencesTest {
   private final Absences absences =
       Absences.planned(
           List.of(
-              at(10_000, new Fault.RebootSwitches(List.of("dark"), MINUTE)),
+              at(10_000, new Fault.RebootSwitches(List.of("dark"), MINUTE, false)),
               at(20_000, new Fault.KillAgents(List.of("mute"), MINUTE)),
               at(0, new Fault.SlowControl(List.of("slow"), MINUTE, Duration.ofSeconds(1)))));
 

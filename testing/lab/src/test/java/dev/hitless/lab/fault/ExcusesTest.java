@@ -68,7 +68,7 @@ class ExcusesTest {
   @Test
   void anAgentThatStartsSlowlyDoesNotProlongAReboot() {
     var restart = Optional.of(new Span(3 * SECOND, 28 * SECOND));
-    var fault = new Fault.RebootSwitches(LEAF, Duration.ofSeconds(2));
+    var fault = new Fault.RebootSwitches(LEAF, Duration.ofSeconds(2), false);
     log.add(new Occurrence(fault, LEAF, new Span(SECOND, 28 * SECOND), restart));
 
     assertThat(events()).containsExactly(rebooted(1, 8));
@@ -145,7 +145,7 @@ class ExcusesTest {
   }
 
   private void reboot(long from, long until) {
-    happen(new Fault.RebootSwitches(LEAF, Duration.ZERO), from, until);
+    happen(new Fault.RebootSwitches(LEAF, Duration.ZERO, false), from, until);
   }
 
   private void happen(Fault.OnSwitches fault, long from, long until) {

@@ -21,6 +21,7 @@ final class LedgerDump {
     add("the members", ledger.ownership().members());
     add("the fabric", ledger.fabricRevision(), FabricSpecs.write(ledger.fabric()));
     add("what was administered", ledger.evicted(), ledger.unready(), ledger.settings());
+    add("isolations", ledger.isolations().all());
     add(
         "the distrusted",
         ledger.surveyRevision(),

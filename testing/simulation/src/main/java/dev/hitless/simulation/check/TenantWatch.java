@@ -53,9 +53,7 @@ final class TenantWatch {
     slice.change(removed, added, engine.nowMicros());
     engine.note(id, () -> "now holds " + slice);
     slice.requireStampInOrder();
-    for (long source : everStamped) {
-      slice.requireWhole(source, isNeeded((int) source, id));
-    }
+    requireWholeOn(id);
     int stamp = slice.holding().stamp();
     if (stamp > 0 && (stamp <= history.latest() || history.isLost(stamp))) {
       long source = slice.holding().source();
@@ -71,6 +69,12 @@ final class TenantWatch {
             slice.requireInForce(version);
           }
         });
+  }
+
+  void requireWholeOn(SwitchId id) {
+    for (long source : everStamped) {
+      on(id).requireWhole(source, isNeeded((int) source, id));
+    }
   }
 
   /** A restore may drop the packets of the versions from before it. */

@@ -259,6 +259,13 @@ public final class SwitchNode {
     engine.after(micros, () -> setCable(port, true));
   }
 
+  public void unplugAllCables(long micros) {
+    plan.links().keySet().stream()
+        .filter(this::hasCarrier)
+        .toList()
+        .forEach(port -> unplugCable(port, micros));
+  }
+
   private void setCable(int port, boolean hasCarrier) {
     Port far = Objects.requireNonNull(plan.links().get(port)).peer();
     for (Port end : List.of(new Port(id(), port), far)) {

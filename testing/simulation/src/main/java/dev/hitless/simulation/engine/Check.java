@@ -20,6 +20,10 @@ public enum Check {
   STALE_SWITCH_IS_CUT_OFF,
   /** No survey counts as current once a record has changed what it would say. */
   CHANGED_SURVEY_IS_STALE,
+  /** A switch that is only mute, or paused for up to 10 s, is never isolated. */
+  ONLY_THE_DARK_ARE_ISOLATED,
+  /** One that is dark is isolated within 15 s, and from then on no commit and no hold needs it. */
+  COMMITS_PASS_THE_ISOLATED,
   /** A link opens only after an answer, and an agent closes one without carrier within 2 s. */
   OPEN_LINK_IS_PROVEN,
   /** Routes change without a loop or a gap, go around what fails or drains, and otherwise stay. */

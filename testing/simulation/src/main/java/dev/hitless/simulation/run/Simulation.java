@@ -130,6 +130,8 @@ public final class Simulation {
           new Simulation(scripted.apply(-seed), FormatLevel.SUPPORTED).playWithUnprovenStarts();
       case LAGGING_EDGES -> withRoom(scripted.apply(-seed)).playWithALaggingEdge(turn % 3 == 0);
       case HUBS -> new Simulation(counted.apply(-seed), FormatLevel.SUPPORTED).playWithHubs();
+      case ISOLATION ->
+          new Simulation(scripted.apply(-seed), FormatLevel.SUPPORTED).playWithIsolations(turn);
       case QUEUE -> new QueueTrial(counted.apply(seed)).play();
     }
   }
@@ -353,6 +355,30 @@ public final class Simulation {
     settling.await("after every switch was put back in the fabric");
     operators.beginNothingUnasked();
     trial.playAlone(new Finale(cluster, referee, operators, administrator, settling, backup));
+    cluster.controllers().forEach(ControllerNode::crash);
+  }
+
+  /** The same storm, in which switches go dark or are taken out, and then the same in calm. */
+  private void playWithIsolations(long turn) {
+    engine.note("isolation trial", scenario::toString);
+    var settling = new Settling(cluster, referee, operators);
+    var trial = new IsolationTrial(cluster, referee, operators, administrator, settling);
+    cluster.start();
+    administrator.putWholeFabric();
+    if (turn % 3 == 0) {
+      new UnderlayTrial(cluster, referee, operators, administrator, settling).playFirstUse();
+    }
+    new Traffic(cluster, referee).start();
+    long afterMicros = trial.strikeDuringTheStorm();
+    storm();
+    engine.runFor(afterMicros);
+    trial.endTakingOut();
+    settling.awaitAfterTheStorm();
+    administrator.putWholeFabric();
+    operators.lookUpEveryCommit();
+    settling.await("after every switch was put back in the fabric");
+    operators.beginNothingUnasked();
+    trial.play(turn);
     cluster.controllers().forEach(ControllerNode::crash);
   }
 

@@ -20,6 +20,7 @@ enum Trial {
   UNPROVEN_STARTS(10, 4),
   LAGGING_EDGES(10, 6),
   HUBS(5, 4),
+  ISOLATION(10, 7),
   QUEUE(5, 0);
 
   private final int every;

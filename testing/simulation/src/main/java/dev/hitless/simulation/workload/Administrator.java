@@ -25,6 +25,7 @@ import dev.hitless.wire.api.LinkSpec;
 import dev.hitless.wire.api.SwitchSpec;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Isolation;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.ReleaseSwitches;
@@ -164,6 +165,20 @@ public final class Administrator {
 
   public void evict(SwitchId id) {
     send(AdminRecord.newBuilder().setEvict(id.value()).build());
+  }
+
+  /**
+   * As {@code hitless switch isolate} does for {@code LEAVING}, and {@code return} for {@code IN}.
+   */
+  public void isolate(SwitchId id, Isolation.Stage stage) {
+    var record = AdminRecord.newBuilder();
+    record
+        .getIsolateBuilder()
+        .addStepsBuilder()
+        .setSwitch(id.value())
+        .setStage(stage)
+        .setCause(Isolation.Cause.OPERATOR);
+    send(record.build());
   }
 
   /** From then on, ends its quarantine and any hold. */

@@ -189,6 +189,12 @@ public final class Amendments {
         .toList();
   }
 
+  /** A rule that other switches' packets meet, and a different one for each number. */
+  static List<Item> block(SwitchId id, int number) {
+    Match match = to(number % HOSTS, Match.ANY, SERVICE_PORT);
+    return List.of(new Item(id, new Rule(1_000 + number, match, Action.DROP)));
+  }
+
   private Item filter(SwitchId id) {
     int host = dice.between(0, HOSTS - 1);
     int inPort = dice.oneOf(Match.ANY, 1);

@@ -261,6 +261,11 @@ public final class Operators {
     return Amendment.putting(Amendments.padding(id, 2_000 + number, 1));
   }
 
+  /** Puts a block in place of the one for the number before, so that the tables don't fill. */
+  public static Amendment nextRule(SwitchId id, int number) {
+    return new Amendment(Amendments.block(id, number), Amendments.block(id, number + 1), false);
+  }
+
   /** As a client that neither retries nor hedges. */
   public Conversation submitOnce(ControllerNode at, TenantHistory tenant, Amendment amendment) {
     Call call = commit(tenant, amendment).setWait(Stage.IN_FORCE).build();

@@ -1,0 +1,255 @@
+package dev.hitless.controller.core.isolation;
+
+import dev.hitless.controller.core.cluster.LedgerReplica;
+import dev.hitless.controller.core.event.Outbox;
+import dev.hitless.controller.core.links.LinkEvidence;
+import dev.hitless.controller.core.switches.AgentSessions;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.Feature;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.IsolateSwitches;
+import dev.hitless.wire.ledger.Isolation;
+import dev.hitless.wire.ledger.Isolation.Stage;
+import dev.hitless.wire.ledger.LedgerRecord;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Isolates the dark switches, and takes each isolated one through its stages. The owner of shard 0
+ * proposes, and the others watch, so that any of them can carry on. No promise but the delivery of
+ * packets rests on what it decides: the ledger opens no link to a switch that has missed a commit.
+ */
+public final class Isolator {
+  private static final long LOOK_EVERY_MS = 100;
+
+  /** Routes that can't be moved by then are no reason to keep an operator waiting. */
+  private static final long MAX_LEAVING_MS = 5_000;
+
+  /** A switch whose tables are right is back by then, unless commits keep changing it. */
+  private static final long UNAIDED_RETURN_MS = 400;
+
+  /** Commits wait no longer for one that is returning, and then not again for a while. */
+  private static final long MAX_RETURNING_MS = 2_000;
+
+  private static final long BETWEEN_RETURNS_MS = 10_000;
+
+  /** What this controller has seen of a switch in its present stage. */
+  private static final class Visit {
+    final Stage stage;
+    final long sinceMs;
+    final long mayReturnAtMs;
+
+    /** Since when its tables have been right, or the routes have avoided it. */
+    long readySinceMs = Long.MAX_VALUE;
+
+    Visit(Stage stage, long sinceMs, long mayReturnAtMs) {
+      this.stage = stage;
+      this.sinceMs = sinceMs;
+      this.mayReturnAtMs = mayReturnAtMs;
+    }
+  }
+
+  private final LedgerReplica replica;
+  private final AgentSessions sessions;
+  private final Outbox out;
+  private final Predicate<SwitchId> areRoutesOff;
+  private final ReturnDamper returnDamper = new ReturnDamper();
+  private final Map<SwitchId, Visit> visits = new HashMap<>();
+  private DarkSwitches darkSwitches = DarkSwitches.NONE;
+  private LedgerReplica.@Nullable Proposal proposal;
+  private long nextLookMs;
+
+  /**
+   * @param areRoutesOff whether the underlay has gone around a switch, wherever it can
+   */
+  public Isolator(
+      LedgerReplica replica, AgentSessions sessions, Outbox out, Predicate<SwitchId> areRoutesOff) {
+    this.replica = replica;
+    this.sessions = sessions;
+    this.out = out;
+    this.areRoutesOff = areRoutesOff;
+  }
+
+  /** The dark switches that are not isolated, because too many of their hall are already. */
+  public List<SwitchId> beyondLimit() {
+    return List.copyOf(darkSwitches.beyondLimit());
+  }
+
+  /** Whether the switch's links stay closed for now, even if its tables are right. */
+  public boolean holdsOut(SwitchId id) {
+    return replica.ledger().isolations().stageOf(id) == Stage.AWAITING_REBOOT
+        || evidence().heardForMs(id) < returnDamper.holdMs(id);
+  }
+
+  /** Why an operator's change of an isolation can't be made now. Empty for any other change. */
+  public Optional<String> objectionTo(AdminRecord change) {
+    if (!change.hasIsolate()) {
+      return Optional.empty();
+    } else if (!replica.ledger().has(Feature.ISOLATION)) {
+      return Optional.of(
+          "isolation needs format level %d. Raise the level first: hitless cluster raise-level"
+              .formatted(Feature.ISOLATION.since()));
+    }
+    return Optional.of(
+            "the cluster is held, so no link can be closed or opened. See: hitless cluster status")
+        .filter(_ -> isHeld());
+  }
+
+  /** The hold of an unproven start may be waiting for just the switch that is to be isolated. */
+  private boolean isHeld() {
+    return sessions.quarantines().isHeld() && !replica.ledger().quarantines().awaitsSwitches();
+  }
+
+  /** A survey has found its tables right, but for commits that are under way. */
+  public void onReconciled(SwitchId id) {
+    if (visits.get(id) instanceof Visit visit && visit.stage == Stage.OUT && !holdsOut(id)) {
+      visit.readySinceMs = Math.min(visit.readySinceMs, out.nowMs());
+    }
+  }
+
+  /** A snapshot may hide that the record on its way has applied. */
+  public void onRestored() {
+    if (proposal != null) {
+      proposal.abandon();
+      proposal = null;
+    }
+  }
+
+  public void flush() {
+    Ledger ledger = replica.ledger();
+    if (out.nowMs() < nextLookMs || !ledger.has(Feature.ISOLATION)) {
+      return;
+    }
+    nextLookMs = out.nowMs() + LOOK_EVERY_MS;
+    follow(ledger.isolations().all());
+    boolean mayJudge = replica.isInTouch() && !sessions.awaitsAgents() && !isHeld();
+    darkSwitches = mayJudge ? DarkSwitches.find(ledger, sessions) : DarkSwitches.NONE;
+    sessions
+        .wantedIsolations()
+        .entrySet()
+        .removeIf(wanted -> !isStillWanted(wanted.getKey()) || out.nowMs() >= wanted.getValue());
+    if (mayJudge && proposal == null && replica.hasJoined()) {
+      IsolateSwitches steps =
+          replica.owns(0) ? stepsFor(ledger) : IsolateSwitches.getDefaultInstance();
+      propose(steps.getStepsCount() > 0 ? steps : stepsForCallers(ledger));
+    }
+  }
+
+  private boolean isStillWanted(SwitchId id) {
+    return replica.ledger().fabric().find(id).isPresent()
+        && !sessions.isUp(id)
+        && !replica.ledger().isolatedSwitches().contains(id);
+  }
+
+  /**
+   * The limit holds for these too, since a wide tenant's caller may not know how many are silent.
+   */
+  private IsolateSwitches stepsForCallers(Ledger ledger) {
+    List<SwitchId> silent =
+        sessions.wantedIsolations().keySet().stream()
+            .filter(id -> DarkSwitches.isSilent(id, sessions))
+            .toList();
+    var steps = IsolateSwitches.newBuilder();
+    for (SwitchId id : DarkSwitches.withinLimits(silent, ledger).toIsolate()) {
+      steps
+          .addStepsBuilder()
+          .setSwitch(id.value())
+          .setStage(Stage.OUT)
+          .setCause(Isolation.Cause.COMMIT);
+    }
+    return steps.build();
+  }
+
+  private void follow(Map<SwitchId, Isolation> isolations) {
+    returnDamper.follow(isolations, out.nowMs());
+    visits.keySet().retainAll(isolations.keySet());
+    isolations.forEach(
+        (id, isolation) -> {
+          Visit before = visits.get(id);
+          if (before == null || before.stage != isolation.getStage()) {
+            boolean failedToReturn = before != null && before.stage == Stage.RETURNING;
+            long mayReturnAtMs = out.nowMs() + (failedToReturn ? BETWEEN_RETURNS_MS : 0);
+            visits.put(id, new Visit(isolation.getStage(), out.nowMs(), mayReturnAtMs));
+          } else if (before.stage == Stage.OUT && !evidence().hears(id)) {
+            before.readySinceMs = Long.MAX_VALUE;
+          }
+        });
+  }
+
+  private IsolateSwitches stepsFor(Ledger ledger) {
+    var steps = IsolateSwitches.newBuilder();
+    for (SwitchId id : darkSwitches.toIsolate()) {
+      steps
+          .addStepsBuilder()
+          .setSwitch(id.value())
+          .setStage(Stage.OUT)
+          .setCause(Isolation.Cause.DARK);
+    }
+    for (SwitchId id : ledger.isolatedSwitches().all()) {
+      // An eviction has cut it off.
+      if (ledger.isolations().stageOf(id) == Stage.IN) {
+        steps.addStepsBuilder().setSwitch(id.value()).setStage(Stage.OUT);
+      }
+    }
+    ledger
+        .isolations()
+        .all()
+        .forEach(
+            (id, isolation) -> {
+              Stage next =
+                  visits.get(id) instanceof Visit visit ? next(id, isolation, visit) : Stage.IN;
+              if (next != isolation.getStage()) {
+                steps.addStepsBuilder().setSwitch(id.value()).setStage(next);
+              }
+            });
+    return steps.build();
+  }
+
+  private Stage next(SwitchId id, Isolation isolation, Visit visit) {
+    long nowMs = out.nowMs();
+    return switch (visit.stage) {
+      case LEAVING -> {
+        // The packets on the old routes get until the next look.
+        boolean isClear = visit.readySinceMs < nowMs || nowMs >= visit.sinceMs + MAX_LEAVING_MS;
+        visit.readySinceMs = areRoutesOff.test(id) ? nowMs : Long.MAX_VALUE;
+        yield isClear ? Stage.AWAITING_REBOOT : Stage.LEAVING;
+      }
+      case AWAITING_REBOOT -> hasGone(id, isolation) ? Stage.OUT : Stage.AWAITING_REBOOT;
+      case OUT ->
+          nowMs - UNAIDED_RETURN_MS >= visit.readySinceMs && nowMs >= visit.mayReturnAtMs
+              ? Stage.RETURNING
+              : Stage.OUT;
+      case RETURNING ->
+          !sessions.isUp(id) || nowMs >= visit.sinceMs + MAX_RETURNING_MS
+              ? Stage.OUT
+              : Stage.RETURNING;
+      case IN, UNRECOGNIZED -> visit.stage;
+    };
+  }
+
+  /** A switch that comes blank has a new instance, which shows a reboot that nobody watched. */
+  private boolean hasGone(SwitchId id, Isolation isolation) {
+    return replica.ledger().bindings().of(id).instance() != isolation.getInstance()
+        || (evidence().silentForMs(id) >= LOOK_EVERY_MS && !sessions.isUp(id));
+  }
+
+  private void propose(IsolateSwitches steps) {
+    if (steps.getStepsCount() == 0) {
+      return;
+    }
+    var record =
+        AdminRecord.newBuilder()
+            .setReadRevision(replica.ledger().adminRevision())
+            .setIsolate(steps);
+    proposal = replica.propose(LedgerRecord.newBuilder().setAdmin(record), _ -> proposal = null);
+  }
+
+  private LinkEvidence evidence() {
+    return sessions.linkStates().evidence();
+  }
+}

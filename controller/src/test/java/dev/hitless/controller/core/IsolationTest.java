@@ -1,0 +1,402 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.controller.core.event.CallId;
+import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
+import dev.hitless.wire.agent.Cabling;
+import dev.hitless.wire.agent.LinkFinding;
+import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.Isolation;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Stage;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** East is port 2 of both spines, and west is port 1. */
+class IsolationTest extends TwoSpines {
+  private static final SwitchId SPARE = new SwitchId("spare");
+
+  @BeforeEach
+  void letTheAgentsGrowOld() {
+    bench.run(13_000);
+  }
+
+  @Test
+  void aSwitchWithoutCarriersIsIsolatedAtOnceAndNoCommitNeedsIt() {
+    darkenEast();
+    bench.run(1_500);
+
+    assertThat(isolated()).containsExactly(EAST);
+    assertThat(bench.agent(CORE).openLinks).containsExactly(1);
+    assertCommitted(commit(new Change.Builder().put(EAST, rule(2)), Stage.COMMITTED));
+    bench.runUntil(() -> acme().live().size() == 1);
+  }
+
+  @Test
+  void itsLinksOpenOnlyOnceItHasTheCommitsThatItMissed() {
+    isolateEast();
+    assertCommitted(commit(new Change.Builder().put(EAST, rule(2)), Stage.COMMITTED));
+    bench.agent(EAST).declinesWrites = true;
+    lightEast();
+    bench.run(5_000);
+    assertThat(bench.agent(CORE).openLinks).containsExactly(1);
+
+    bench.agent(EAST).declinesWrites = false;
+    bench.runUntil(() -> bench.agent(CORE).openLinks.contains(2));
+    assertThat(bench.agent(EAST).slices.values())
+        .extracting(LiveSlice::stamp)
+        .containsExactly(acme().stamp());
+    assertSettles();
+    assertThat(bench.ledger().isolations().all()).isEmpty();
+  }
+
+  @Test
+  void itReturnsEvenIfCommitsNeverStopChangingIt() {
+    isolateEast();
+    bench.slowDown(EAST, 150);
+    lightEast();
+
+    for (int number = 0; !isolated().isEmpty(); number++) {
+      assertThat(number).as("commits meanwhile").isLessThan(60);
+      submit(call(new Change.Builder().put(EAST, rule(2 + number % 40)), Stage.COMMITTED));
+      bench.run(80);
+    }
+  }
+
+  @Test
+  void silentLinksCountOnlyAfterAQuestionThatAPausedSwitchWouldHaveAnswered() {
+    bench.disconnect(EAST);
+    say(CORE, silent(2));
+    say(SPINE, silent(2));
+    bench.run(2_500);
+    assertThat(isolated()).isEmpty();
+
+    bench.run(500);
+    assertThat(isolated()).containsExactly(EAST);
+  }
+
+  @Test
+  void bfdAloneIsolatesNothing() {
+    bench.disconnect(EAST);
+    say(CORE, Cabling.newBuilder().addBfdDown(2));
+    say(SPINE, Cabling.newBuilder().addBfdDown(2));
+    bench.run(20_000);
+
+    assertThat(isolated()).isEmpty();
+  }
+
+  @Test
+  void aMuteSwitchWithOneLinkThatAnswersIsNotIsolated() {
+    bench.disconnect(EAST);
+    say(CORE, Cabling.newBuilder().addNoCarrier(2));
+    bench.run(20_000);
+
+    assertThat(isolated()).isEmpty();
+    assertThat(commit(new Change.Builder().put(EAST, rule(2)), Stage.COMMITTED).getRefused())
+        .extracting(Refusal::getReason)
+        .isEqualTo(Refusal.Reason.SWITCH_UNREACHABLE);
+  }
+
+  @Test
+  void norIsOneWhoseOtherLinkLeadsToAMuteSpine() {
+    bench.disconnect(EAST);
+    bench.disconnect(SPINE);
+    say(CORE, Cabling.newBuilder().addNoCarrier(2));
+    bench.run(20_000);
+
+    assertThat(isolated()).isEmpty();
+  }
+
+  @Test
+  void norOneWhoseAgentIsHeard() {
+    say(CORE, Cabling.newBuilder().addNoCarrier(2));
+    say(SPINE, Cabling.newBuilder().addNoCarrier(2));
+    bench.run(20_000);
+
+    assertThat(bench.records).noneMatch(record -> record.getAdmin().hasIsolate());
+  }
+
+  @Test
+  void norOneWhoseOpenVswitchHasAnnouncedARestart() {
+    say(EAST, Cabling.newBuilder().setRestart(Cabling.Restart.UNDER_RULES));
+    bench.disconnect(EAST);
+    say(CORE, silent(2));
+    say(SPINE, silent(2));
+    bench.run(20_000);
+
+    assertThat(isolated()).isEmpty();
+  }
+
+  @Test
+  void aDarkLeafUnderADarkSpineIsIsolatedWithIt() {
+    bench.disconnect(EAST);
+    bench.disconnect(SPINE);
+    say(CORE, Cabling.newBuilder().addNoCarrier(2));
+    say(WEST, Cabling.newBuilder().addNoCarrier(TO_SPINE));
+    bench.run(1_500);
+
+    assertThat(isolated()).containsExactly(EAST, SPINE);
+    assertCommitted(
+        commit(new Change.Builder().put(EAST, rule(2)).put(SPINE, rule(2)), Stage.COMMITTED));
+  }
+
+  @Test
+  void aSwitchThatNeverHadAnAgentIsNotIsolatedAndShieldsNoNeighbour() {
+    putFabric(linked().add(SPARE, 100, false).link(new Port(SPARE, 1), new Port(EAST, 51), false));
+    say(EAST, Cabling.newBuilder().addUnproven(51));
+    bench.run(15_000);
+    assertThat(isolated()).isEmpty();
+
+    isolateEast();
+    assertCommitted(commit(new Change.Builder().put(EAST, rule(2)), Stage.COMMITTED));
+  }
+
+  @Test
+  void beyondTheLimitAPersonIsCalled() {
+    bench.disconnect(EAST);
+    bench.disconnect(SPINE);
+    bench.disconnect(WEST);
+    say(CORE, Cabling.newBuilder().addNoCarrier(1).addNoCarrier(2));
+    bench.run(1_500);
+    assertThat(isolated()).isEmpty();
+
+    putFabric(linked().link(new Port(SPINE, 9), new Port(CORE, 9), false));
+    say(CORE, Cabling.newBuilder().addNoCarrier(1).addNoCarrier(2).addNoCarrier(9));
+    bench.run(1_500);
+
+    assertThat(isolated()).containsExactly(EAST, SPINE);
+    assertThat(bench.controllers.values())
+        .allSatisfy(each -> assertThat(each.darkBeyondLimit()).containsExactly(WEST));
+  }
+
+  @Test
+  void aSwitchThatFlapsIsHeldOutForLongerEachTime() {
+    for (long holdMs : new long[] {0, 1_000, 2_000, 4_000}) {
+      isolateEast();
+      long backMs = bench.nowMs();
+      lightEast();
+      bench.runUntil(() -> isolated().isEmpty());
+      assertThat(bench.nowMs() - backMs).isBetween(holdMs, holdMs + 500);
+    }
+  }
+
+  @Test
+  void theNextOwnerOfShardZeroCarriesOn() {
+    darkenEast();
+    ControllerId first = bench.ledger().ownership().owners().getFirst();
+    bench.kill(first);
+
+    bench.runUntil(() -> isolated().contains(EAST));
+  }
+
+  @Test
+  void aPlannedSwitchLosesItsRoutesFirstAndStaysOutUntilItHasBeenAway() {
+    assertThat(administer(SPINE, Isolation.Stage.LEAVING).hasDone()).isTrue();
+    int east = bench.ledger().fabric().labels().of(EAST);
+    assertThat(bench.agent(WEST).routes.portsOf(east)).contains(TO_SPINE);
+    bench.runUntil(() -> !bench.agent(WEST).openLinks.contains(TO_SPINE));
+    assertThat(bench.agent(WEST).routes.portsOf(east)).containsExactly(TO_CORE);
+    bench.run(10_000);
+    assertThat(isolated()).containsExactly(SPINE);
+
+    // Its power goes, and nobody is told.
+    bench.pause(SPINE, 1_000);
+    CallId beside = submit(call(new Change.Builder().put(SPINE, rule(2)), Stage.COMMITTED));
+    bench.run(300);
+    assertThat(bench.isAnswered(beside)).isTrue();
+    bench.disconnect(SPINE);
+    bench.run(1_000);
+    bench.connect(SPINE);
+
+    bench.runUntil(() -> bench.agent(WEST).routes.portsOf(east).contains(TO_SPINE));
+  }
+
+  @Test
+  void aPlannedSwitchCanBeTakenBack() {
+    administer(EAST, Isolation.Stage.LEAVING);
+    bench.runUntil(() -> isolated().contains(EAST));
+
+    administer(EAST, Isolation.Stage.IN);
+
+    bench.runUntil(() -> isolated().isEmpty());
+    assertSettles();
+  }
+
+  @Test
+  void aPrepareAwaitsNoRouteToAnIsolatedSwitch() {
+    isolateEast();
+    Change change = new Change.Builder().put(WEST, towards(EAST)).build(false);
+
+    assertCommitted(
+        bench.await(submit(Bench.commitOf(new TenantId("bank"), "new", change, Stage.COMMITTED))));
+
+    assertThat(bench.agent(WEST).writes.getLast().getCutLabelsList())
+        .containsExactly(bench.ledger().fabric().labels().of(EAST));
+  }
+
+  @Test
+  void nothingIsInForceAtAnIsolatedEdgeAndARollbackGoesOnWithoutIt() {
+    var unconfirmed = call(new Change.Builder().put(EAST, rule(2)), Stage.IN_FORCE);
+    assertCommitted(bench.await(submit(unconfirmed.setConfirmWithinMs(5_000))));
+    var before = acme().version();
+    isolateEast();
+
+    bench.runUntil(() -> before.isBefore(acme().version()));
+    bench.run(15_000);
+
+    assertThat(acme().committed().sliceOn(EAST).ruleCount()).isZero();
+    assertThat(acme().announced()).isEqualTo(before);
+  }
+
+  @Test
+  void aRestoreLeavesItsLinksClosed() {
+    isolateEast();
+    assertCommitted(commit(new Change.Builder().put(EAST, rule(2)), Stage.COMMITTED));
+    startByForce();
+    assertThat(administer(WEST, Isolation.Stage.LEAVING).getRefused().getMessage())
+        .contains("is held");
+
+    assertThat(accept(EAST).hasDone()).isTrue();
+    bench.runUntil(() -> !bench.ledger().quarantines().isHeld());
+    bench.run(1_000);
+    assertThat(bench.agent(CORE).openLinks).containsExactly(1);
+
+    lightEast();
+    bench.runUntil(() -> bench.agent(CORE).openLinks.contains(2));
+    assertSettles();
+  }
+
+  @Test
+  void aDarkSwitchDoesNotKeepTheHoldOfAnUnprovenStartButAMuteOneDoes() {
+    bench.disconnect(EAST);
+    bench.recordUnprovenStart();
+    bench.restartAll(100);
+    bench.run(20_000);
+    assertThat(bench.ledger().quarantines().isHeld()).isTrue();
+
+    darkenEast();
+    bench.runUntil(() -> !bench.ledger().quarantines().isHeld());
+    bench.run(100);
+
+    assertThat(bench.agent(CORE).openLinks).containsExactly(1);
+  }
+
+  @Test
+  void aCallerCanHaveAMuteEdgeIsolatedSoThatItsDenyHolds() {
+    bench.disconnect(WEST);
+    var deny = call(new Change.Builder().put(EAST, rule(2)), Stage.IN_FORCE);
+    assertThat(bench.await(submit(deny)).getCommitted().getPendingSwitchesList()).contains("west");
+    assertThat(isolated()).isEmpty();
+
+    Answer answer = bench.await(submit(deny.setIsolateSilent(true)));
+
+    assertThat(answer.getCommitted().getIsolatedSwitchesList()).containsExactly("west");
+    assertThat(bench.agent(CORE).openLinks).containsExactly(2);
+    assertThat(bench.agent(SPINE).openLinks).containsExactly(2);
+    bench.connect(WEST);
+    bench.runUntil(() -> isolated().isEmpty());
+  }
+
+  @Test
+  void andOneThatItsCommitNeedsButNoOther() {
+    bench.disconnect(EAST);
+    putFabric(linked().add(SPARE, 100, false));
+    var change = call(new Change.Builder().put(EAST, rule(2)), Stage.COMMITTED);
+
+    assertCommitted(bench.await(submit(change.setIsolateSilent(true))));
+
+    assertThat(isolated()).containsExactly(EAST);
+  }
+
+  @Test
+  void aMuteSpineThatStillTakesTheEdgesPacketsKeepsThatFromBeingSaid() {
+    bench.disconnect(WEST);
+    bench.disconnect(SPINE);
+    var deny = call(new Change.Builder().put(EAST, rule(2)), Stage.IN_FORCE);
+
+    Answer answer = bench.await(submit(deny.setIsolateSilent(true)));
+
+    assertThat(answer.getCommitted().getPendingSwitchesList()).contains("west");
+    assertThat(answer.getCommitted().getIsolatedSwitchesList()).isEmpty();
+  }
+
+  @Test
+  void anAttachmentOnAnIsolatedSwitchPassesToAnotherTenantAndItsAgentIsToldSo() {
+    isolateEast();
+    assertCommitted(commit(new Change.Builder().delete(EAST, HOST), Stage.COMMITTED));
+    var bank = new TenantId("bank");
+    Change taking = new Change.Builder().put(EAST, HOST).build(false);
+    assertCommitted(bench.await(submit(Bench.commitOf(bank, "take", taking, Stage.COMMITTED))));
+
+    lightEast();
+    bench.runUntil(() -> isolated().isEmpty());
+
+    int number = bench.ledger().tenantOrUnborn(bank).number().value();
+    assertThat(bench.agent(EAST).slices).containsOnlyKeys(number);
+    assertThat(bench.agent(EAST).writes)
+        .filteredOn(write -> write.getTenant() == number)
+        .allSatisfy(write -> assertThat(write.getLateFreePortsList()).containsExactly(HOST.port()));
+  }
+
+  @Test
+  void oneThatARollbackBringsBackIsNotNew() {
+    int before = acme().version().value();
+    assertCommitted(commit(new Change.Builder().delete(EAST, HOST), Stage.COLLECTED));
+    isolateEast();
+    var rollback = call(new Change.Builder(), Stage.COMMITTED).setRollbackTo(before);
+    rollback.getProvenanceBuilder().setRollbackTo(before);
+    assertCommitted(bench.await(submit(rollback)));
+
+    lightEast();
+    bench.runUntil(() -> isolated().isEmpty());
+
+    assertThat(acme().committed().edges()).contains(EAST);
+    assertThat(bench.agent(EAST).writes).allMatch(write -> write.getLatePortsCount() == 0);
+  }
+
+  private void isolateEast() {
+    darkenEast();
+    bench.runUntil(() -> isolated().contains(EAST));
+    bench.run(100);
+  }
+
+  private void darkenEast() {
+    bench.disconnect(EAST);
+    say(CORE, Cabling.newBuilder().addNoCarrier(2));
+    say(SPINE, Cabling.newBuilder().addNoCarrier(2));
+  }
+
+  private void lightEast() {
+    bench.connect(EAST);
+    say(CORE, Cabling.newBuilder());
+    say(SPINE, Cabling.newBuilder());
+  }
+
+  private static Cabling.Builder silent(int port) {
+    return Cabling.newBuilder()
+        .addLinks(LinkFinding.newBuilder().setPort(port).setState(LinkFinding.State.SILENT));
+  }
+
+  private Answer administer(SwitchId id, Isolation.Stage stage) {
+    var record = AdminRecord.newBuilder();
+    record
+        .getIsolateBuilder()
+        .addStepsBuilder()
+        .setSwitch(id.value())
+        .setStage(stage)
+        .setCause(Isolation.Cause.OPERATOR);
+    return bench.await(bench.administer(record));
+  }
+
+  private Set<SwitchId> isolated() {
+    return bench.ledger().isolatedSwitches().all();
+  }
+}

@@ -1,0 +1,61 @@
+# A dark switch is isolated without a person
+<!-- topic: Agents and switches -->
+
+## The problem
+
+With 1% of the leaves dead, 24 of 24 wide commits were refused, and evicting those leaves didn't help. A rolling reboot refused 14 of 20.
+An eviction could already close a switch's links, but only for a leftover that a commit didn't change, and only by hand.
+
+## What makes it safe
+
+An isolation is recorded as that cut-off: the switch is evicted and distrusted, and its neighbours must confirm that they have closed their links. Two rules of the ledger carry all of the safety:
+
+1. A commit goes on without the switch only when no neighbour that could send its packets there has yet to confirm.
+2. The switch stays a leftover of that tenant, and no link to it opens while it is anybody's leftover.
+
+So a wrong verdict of the detector costs packets, and never a mix. The planted bugs `rule-01-isolation-closes-no-link` and `rule-01-isolated-switch-returns-behind` break one rule each.
+Neither was caught by the first trial, in 20 runs. The first needs a mute neighbour. The second needs a slow control path, a rule that other switches' packets meet, and a check at the very record that ends the isolation. With those, 4 and 7 of 30 runs catch them.
+
+## When a switch is dark
+
+| evidence | why, or why not |
+|---|---|
+| A silent agent | No. Every agent restarts each week, and its switch goes on forwarding |
+| BFD is down for 12 s | No. Fabrics without an underlay have none, and a starved BFD is down on a link that works. The links' own questions say the same, only surely |
+| A link is called silent | Not at once. That takes five questions in 9.6 s, so a pause of 10 s can do it. We first allowed 1.5 s more, and then saw that the next question comes only after 2.4 s. So it is 2.7 s, and 12.7 s since the neighbour's hello, because a new agent asks more often |
+| The carrier is lost | Yes, after a second |
+| Every link is dead | No. One mute leaf would shield a spine for ever |
+| No link answers, and the dead ones outnumber those to mute neighbours | **Chosen.** A mute leaf with one cut cable and one mute spine is left alone |
+
+A switch that keeps its carriers is isolated after 12.3 to 14.8 s. So a commit with the default 10 s is still refused beside one that fails in that way just then. That follows from tolerating pauses of 10 s. The built-in switch never loses a carrier when it is killed.
+
+A switch that has never had an agent holds no tenant. Isolating those would use up the limit whenever a hall is entered, and would accept commits onto hardware that may not exist. It is isolated only to end the hold of an unproven start. As a neighbour it has no open link, so its confirmation is not awaited.
+
+The limit is a twentieth of a hall, but at least two, so that the smallest fabric goes on without a leaf and its spine.
+
+## The return
+
+| option | |
+|---|---|
+| Wait until it is no leftover | Safe, but a tenant that never stops changing a slow switch keeps it out for ever |
+| Commits wait for it whenever it answers | Each planned reboot then delays commits twice: until its silence is noticed, and during its refill |
+| A stage `RETURNING`, entered only when its digests have been right for 400 ms and it is still a leftover | **Chosen.** Commits then wait for it as for any cut-off switch, for 2 s at most. Most returns never need it |
+
+## Where it meets other features
+
+| assumption that it makes false | what holds now | test |
+|---|---|---|
+| A switch that is paused is left alone | For 10 s, also if it is mute and its neighbours' agents are new | `IsolationTrial`, `IsolationIT` |
+| A switch that answers nothing has stopped forwarding | Not during an announced restart of Open vSwitch, which is never isolated | `IsolationTest` |
+| Only an operator ends the hold of an unproven start beside a silent switch | A dark one is isolated, and compared before its links open. A mute one keeps the hold | `IsolationTest`, `IsolationTrial` |
+| A prepare waits until its targets have routes | No route leads to or from an isolated switch, so the write names the labels that need none | `IsolationTest` |
+| An attachment that arrives without a prepare is a refill, and must get the interface that it had | Such a port would stay closed until it was bound by hand. The ledger notes what was attached meanwhile, and the agent binds those ports as new. A machine must ask for the number, and the last tenant's machine is never served | `BoundPortsTest`, `IsolationTest` |
+| After any restore, a cut-off switch may hold a lost history | Only one that was isolated across a restore, or quarantined | `IsolationTest` |
+| The compiler avoids only the links that agents report | It avoids those of isolated switches too | |
+| An eviction has old versions drained at once | An isolation doesn't, since every commit of a wide tenant would pay for it | |
+| `IN_FORCE` and a guard's status speak for all edges | They still do, and name the isolated switch as pending. Rollbacks go on without it | `IsolationTest`, `IsolationIT` |
+
+## What is left
+
+A mute neighbour can't close its link, so commits whose packets could go that way wait. For a tenant on the underlay that includes a mute leaf, a dark spine and a dark leaf in a row, since a detour may bounce off the mute leaf.
+To end that, every sender would have to stop using the isolated switch's label, and confirm it.

@@ -1,0 +1,144 @@
+package dev.hitless.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Switches go dark, pause or are taken out, judged by real frames. The office is on leaf-4. */
+class IsolationIT {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final int DROPPED = 5;
+  private static final int PARTLY_DONE = 6;
+
+  @TempDir private Path scratch;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"builtin", "ovs"})
+  void commitsGoOnWithoutADarkLeafAndSpineWhichReturnWithThem(String dataplane) throws IOException {
+    try (var lab = start(dataplane)) {
+      CompletableFuture<Void> dark = fault(lab, "rebootSwitches", 40_000, "leaf-4", "spine-2");
+      awaitShown(lab, "status", "Isolated", "leaf-4, spine-2");
+      assertThat(lab.run("switch show leaf-4").succeeded()).contains("since it went dark");
+
+      assertThat(apply(lab, withPort(8080).replace("leaf-4, port: 1", "leaf-4, port: 2")))
+          .contains("leaf-4");
+      assertThat(lab.json("status shop").path("inForceVersion").asInt()).isEqualTo(1);
+      lab.run("probe shop --from web-1 --to db --port 5432").succeeded();
+      lab.run("guard add worm --protocol tcp --ports 443 --timeout 1s").exitedWith(PARTLY_DONE);
+      assertThat(lab.run("guard status worm").succeeded()).contains("leaf-4", "spine-2");
+
+      dark.join();
+      awaitDelivery(lab, 8080);
+      browse(lab, 80).exitedWith(DROPPED);
+      browse(lab, 443).exitedWith(DROPPED);
+      await().atMost(PATIENCE).until(() -> !lab.run("status").out().contains("Isolated"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"builtin", "ovs"})
+  void aPauseIsolatesNothingAndALongerOneEndsWithTheTablesPutRight(String dataplane)
+      throws IOException {
+    try (var lab = start(dataplane)) {
+      CompletableFuture<Void> paused = fault(lab, "pauseSwitches", 9_000, "leaf-4");
+      await()
+          .during(Duration.ofSeconds(15))
+          .atMost(PATIENCE)
+          .failFast(() -> lab.run("status").out().contains("Isolated"))
+          .until(paused::isDone);
+      browse(lab, 80).succeeded();
+
+      paused = fault(lab, "pauseSwitches", 30_000, "leaf-4");
+      awaitShown(lab, "status", "Isolated");
+      apply(lab, withPort(8080));
+      paused.join();
+
+      awaitDelivery(lab, 8080);
+      browse(lab, 80).exitedWith(DROPPED);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"builtin", "ovs"})
+  void oneCommandTakesASwitchOutForItsReboot(String dataplane) throws IOException {
+    try (var lab = start(dataplane)) {
+      assertThat(lab.run("switch isolate leaf-4").succeeded()).contains("can be rebooted");
+      browse(lab, 80).exitedWith(DROPPED);
+      lab.run("switch return leaf-4").succeeded();
+      awaitDelivery(lab, 80);
+
+      lab.run("switch isolate leaf-4").succeeded();
+      CompletableFuture<Void> off = fault(lab, "rebootSwitches", 8_000, "leaf-4");
+      awaitShown(lab, "switch list --unreachable", "leaf-4");
+      apply(lab, withPort(8080).replace("10.0.9.0/24", "10.0.8.0/24"));
+      assertThat(off).isNotDone();
+
+      off.join();
+      awaitDelivery(lab, 8080);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"builtin", "ovs"})
+  void aDenyHoldsAgainstAMachineBehindAMuteEdgeIfItsCallerAsks(String dataplane)
+      throws IOException {
+    try (var lab = start(dataplane)) {
+      CompletableFuture<Void> mute = fault(lab, "killAgents", 25_000, "leaf-4");
+      awaitShown(lab, "switch list --unreachable", "leaf-4");
+      assertThat(apply(lab, withPort(8080))).contains("leaf-4");
+      browse(lab, 80).succeeded();
+
+      assertThat(lab.run("apply --isolate-silent -f " + scratch.resolve("shop.yaml")).succeeded())
+          .contains("no packet leaves there: leaf-4");
+      browse(lab, 80).exitedWith(DROPPED);
+
+      mute.join();
+      awaitDelivery(lab, 8080);
+      browse(lab, 80).exitedWith(DROPPED);
+    }
+  }
+
+  private ExampleLab start(String dataplane) throws IOException {
+    var lab = new ExampleLab(scratch, " --dataplane " + dataplane);
+    apply(lab, ExampleLab.example("shop.yaml"));
+    browse(lab, 80).succeeded();
+    return lab;
+  }
+
+  private static String withPort(int port) throws IOException {
+    return ExampleLab.example("shop.yaml").replace("[80, 443]", "[443, " + port + "]");
+  }
+
+  private static String apply(ExampleLab lab, String file) throws IOException {
+    return lab.run("apply --timeout 2m -f " + lab.write("shop.yaml", file)).succeeded();
+  }
+
+  private static Finished browse(ExampleLab lab, int port) {
+    return lab.run("probe shop --from office --to web-1 --port " + port);
+  }
+
+  private static void awaitDelivery(ExampleLab lab, int port) {
+    await().atMost(PATIENCE).untilAsserted(() -> browse(lab, port).succeeded());
+  }
+
+  private static void awaitShown(ExampleLab lab, String command, String... texts) {
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(() -> assertThat(lab.run(command).out()).contains(texts));
+  }
+
+  private static CompletableFuture<Void> fault(
+      ExampleLab lab, String verb, int forMs, String... switches) {
+    String json =
+        "{\"do\":\"%s\",\"switches\":[\"%s\"],\"forMs\":%d}"
+            .formatted(verb, String.join("\",\"", switches), forMs);
+    return CompletableFuture.runAsync(() -> lab.fault(json), Thread::startVirtualThread);
+  }
+}

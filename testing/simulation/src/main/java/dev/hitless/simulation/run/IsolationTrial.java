@@ -1,0 +1,303 @@
+package dev.hitless.simulation.run;
+
+import static dev.hitless.simulation.engine.Engine.MILLISECOND;
+import static dev.hitless.simulation.engine.Engine.SECOND;
+
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.simulation.check.Referee;
+import dev.hitless.simulation.check.TenantHistory;
+import dev.hitless.simulation.cluster.Cluster;
+import dev.hitless.simulation.cluster.ControllerNode;
+import dev.hitless.simulation.cluster.SwitchNode;
+import dev.hitless.simulation.engine.Check;
+import dev.hitless.simulation.engine.Dice;
+import dev.hitless.simulation.engine.Engine;
+import dev.hitless.simulation.workload.Administrator;
+import dev.hitless.simulation.workload.Conversation;
+import dev.hitless.simulation.workload.Operators;
+import dev.hitless.wire.ledger.Isolation;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.peer.Answer;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Switches go dark or are taken out, miss commits, and come back in every way. Test packets pass
+ * through a dark switch all the same, so a link that is open too early shows.
+ */
+final class IsolationTrial {
+  private static final long LONGEST_PAUSE_MICROS = 10 * SECOND;
+  private static final long NOTICED_MICROS = 15 * SECOND;
+  private static final long RETURN_MICROS = 5 * SECOND;
+
+  /** How a switch comes back. */
+  private enum Return {
+    BLANK,
+    WITH_SAVED_FLOWS,
+    INTACT,
+    INTACT_BEFORE_ITS_AGENT
+  }
+
+  private final Cluster cluster;
+  private final Referee referee;
+  private final Operators operators;
+  private final Administrator administrator;
+  private final Settling settling;
+  private final Engine engine;
+  private final Dice dice;
+  private int rules;
+
+  IsolationTrial(
+      Cluster cluster,
+      Referee referee,
+      Operators operators,
+      Administrator administrator,
+      Settling settling) {
+    this.cluster = cluster;
+    this.referee = referee;
+    this.operators = operators;
+    this.administrator = administrator;
+    this.settling = settling;
+    engine = cluster.engine();
+    dice = engine.dice();
+  }
+
+  /** Returns how long after the storm's end that may last. */
+  long strikeDuringTheStorm() {
+    long stormMicros = cluster.scenario().stormMicros();
+    for (int left = cluster.scenario().isCalm() ? 0 : dice.between(1, 4); left > 0; left--) {
+      SwitchNode target = dice.oneOf(cluster.sites());
+      long micros = dice.spread(SECOND / 2, 6 * SECOND);
+      Runnable fault =
+          dice.percent(50) ? () -> darken(target, true, micros) : () -> takeOut(target, micros);
+      engine.after(stormMicros * dice.between(0, 80) / 100, fault);
+    }
+    return 8 * SECOND;
+  }
+
+  private void takeOut(SwitchNode target, long micros) {
+    cluster.markTroubled(target);
+    administrator.isolate(target.id(), Isolation.Stage.LEAVING);
+    engine.after(micros, () -> administrator.isolate(target.id(), Isolation.Stage.IN));
+  }
+
+  /** An operator's word may have been lost in the storm. */
+  void endTakingOut() {
+    BooleanSupplier isOver = () -> awaitingOperator().isEmpty();
+    for (int attempt = 0; attempt < 20 && !isOver.getAsBoolean(); attempt++) {
+      awaitingOperator().forEach(id -> administrator.isolate(id, Isolation.Stage.IN));
+      engine.runUntil(isOver, SECOND);
+    }
+  }
+
+  private List<SwitchId> awaitingOperator() {
+    return cluster.scenario().switchIds().stream()
+        .filter(
+            id ->
+                stageOf(id) == Isolation.Stage.LEAVING
+                    || stageOf(id) == Isolation.Stage.AWAITING_REBOOT)
+        .toList();
+  }
+
+  void play(long turn) {
+    List<SwitchNode> used =
+        cluster.sites().stream().filter(each -> !tenantsAt(each).isEmpty()).toList();
+    SwitchNode target = dice.oneOf(used.isEmpty() ? cluster.sites() : used);
+    cluster.markTroubled(target);
+    takeOutBesideAMuteNeighbour(target);
+    settling.await("after " + target + " was taken out beside a mute neighbour");
+    returnOverASlowPath(target);
+    settling.await("after " + target + " returned over a slow path");
+    switch ((int) (turn % 4)) {
+      case 0 -> pauseAMuteSwitch(target);
+      case 1 -> rebootAsPlanned(target);
+      case 2 -> startUnprovenBeside(target);
+      default -> {}
+    }
+    settling.await("before " + target + " went dark");
+    if (turn % 4 != 2) {
+      goOnWithout(target);
+      settling.await("after " + target + " came back");
+    }
+  }
+
+  /** Those whose packets can get there. */
+  private List<TenantHistory> tenantsAt(SwitchNode site) {
+    return referee.histories().stream()
+        .filter(tenant -> tenant.reaches(tenant.latest(), site.id()))
+        .toList();
+  }
+
+  /** That link stays open, so commits whose packets could take it must not go on. */
+  private void takeOutBesideAMuteNeighbour(SwitchNode target) {
+    var links = List.copyOf(cluster.scenario().cabling().require(target.id()).links().values());
+    for (SwitchNode mute : List.of(target, cluster.site(dice.oneOf(links).peer().switchId()))) {
+      mute.unattended().lastFor(8 * SECOND);
+      mute.killAgents();
+    }
+    administrator.isolate(target.id(), Isolation.Stage.LEAVING);
+    engine.runUntil(() -> isIsolated(target), 6 * SECOND);
+    for (TenantHistory tenant : tenantsAt(target)) {
+      operators.submitWithin(tenant, Operators.nextRule(target.id(), rules++), 500);
+    }
+    engine.runUntil(() -> !target.unattended().isOn(), 8 * SECOND);
+    endTakingOut();
+  }
+
+  /** Its digests are then always a little old, while commits go on without it. */
+  private void returnOverASlowPath(SwitchNode target) {
+    administrator.isolate(target.id(), Isolation.Stage.LEAVING);
+    requireShutOut(target, 2 * SECOND);
+    target.host().slow().lastFor(3 * SECOND);
+    administrator.isolate(target.id(), Isolation.Stage.IN);
+    for (int left = 30; left > 0 && isIsolated(target); left--) {
+      tenantsAt(target).stream().findFirst().ifPresent(tenant -> change(tenant, target));
+      engine.runFor(SECOND / 10);
+    }
+  }
+
+  private void change(TenantHistory tenant, SwitchNode target) {
+    operators.submitWithin(tenant, Operators.nextRule(target.id(), rules++), 5_000);
+  }
+
+  /** Its neighbours' agents may be new, and so ask more often than usual. */
+  private void pauseAMuteSwitch(SwitchNode target) {
+    long muteMicros = 2 * NOTICED_MICROS + LONGEST_PAUSE_MICROS;
+    target.unattended().lastFor(muteMicros);
+    target.killAgents();
+    engine.after(
+        NOTICED_MICROS + dice.between(0, 2_400) * MILLISECOND,
+        () -> {
+          if (dice.percent(50)) {
+            cluster.sites().stream().filter(each -> each != target).forEach(SwitchNode::startAgent);
+          }
+          target.frozen().lastFor(LONGEST_PAUSE_MICROS);
+        });
+    Check.ONLY_THE_DARK_ARE_ISOLATED.require(
+        !engine.runUntil(() -> !referee.ledger().isolations().all().isEmpty(), muteMicros),
+        () -> target + " was only mute and paused, yet " + referee.ledger().isolations().all());
+  }
+
+  private void rebootAsPlanned(SwitchNode target) {
+    administrator.isolate(target.id(), Isolation.Stage.LEAVING);
+    requireShutOut(target, 2 * SECOND);
+    engine.runFor(SECOND);
+    Check.COMMITS_PASS_THE_ISOLATED.require(
+        isIsolated(target), () -> target + " is back before its reboot");
+    long offMicros = 3 * SECOND;
+    darken(target, dice.percent(50), offMicros, Return.BLANK);
+    requireMadeAtOnce(target);
+    engine.runUntil(() -> !target.frozen().isOn(), offMicros);
+    requireReturn(target);
+  }
+
+  private void startUnprovenBeside(SwitchNode target) {
+    long offMicros = 2 * NOTICED_MICROS;
+    darken(target, dice.percent(50), offMicros);
+    cluster.controllers().forEach(ControllerNode::crash);
+    cluster.log().recordUnprovenStart();
+    cluster.controllers().forEach(ControllerNode::start);
+    // The time counts from when its neighbours' agents have dialled again.
+    engine.runFor(SECOND / 2);
+    engine.runUntil(
+        () ->
+            cluster.runningControllers().stream()
+                .allMatch(each -> each.core().switchesAwaitedByHold().size() <= 1),
+        10 * SECOND);
+    Check.COMMITS_PASS_THE_ISOLATED.require(
+        engine.runUntil(() -> !referee.ledger().quarantines().isHeld(), NOTICED_MICROS),
+        () -> target + " is dark, and the hold goes on");
+    Check.STALE_SWITCH_IS_CUT_OFF.require(
+        referee.ledger().distrusts(target.id()), () -> target + " is unheard, and trusted");
+    engine.runUntil(() -> !target.frozen().isOn(), offMicros);
+  }
+
+  private void goOnWithout(SwitchNode target) {
+    long offMicros = NOTICED_MICROS + 5 * SECOND;
+    darken(target, dice.percent(50), offMicros);
+    requireShutOut(target, NOTICED_MICROS + SECOND / 2);
+    for (int left = dice.between(1, 3); left > 0; left--) {
+      requireMadeAtOnce(target);
+    }
+    // Some of these are refused, and some take attachments from one tenant to another.
+    for (int left = dice.between(0, 12); left > 0; left--) {
+      operators.submitAny(dice.oneOf(referee.histories()));
+      engine.runFor(dice.spread(MILLISECOND, SECOND / 4));
+    }
+    engine.runUntil(() -> !target.frozen().isOn() && !target.unattended().isOn(), 2 * offMicros);
+    requireReturn(target);
+  }
+
+  /** One tenant keeps changing it meanwhile, so that it is a leftover at any moment. */
+  private void requireReturn(SwitchNode target) {
+    TenantHistory tenant = dice.oneOf(referee.histories());
+    boolean isBusy = dice.percent(50);
+    long endMicros = engine.nowMicros() + RETURN_MICROS;
+    while (isIsolated(target) && engine.nowMicros() < endMicros) {
+      if (isBusy && operators.unansweredCount() < 4) {
+        change(tenant, target);
+      }
+      engine.runFor(2 * MILLISECOND);
+    }
+    // It may have been dark in the storm too, and is then held out for longer.
+    Check.SETTLES.require(
+        engine.runUntil(() -> !isIsolated(target), cluster.scenario().isCalm() ? 0 : 16 * SECOND),
+        () -> target + " is back, and still isolated");
+  }
+
+  private void requireShutOut(SwitchNode target, long withinMicros) {
+    Check.COMMITS_PASS_THE_ISOLATED.require(
+        engine.runUntil(
+            () -> isIsolated(target) && referee.ledger().isolatedSwitches().closing().isEmpty(),
+            withinMicros),
+        () -> target + " is not isolated");
+  }
+
+  /** Tables may be full. */
+  private void requireMadeAtOnce(SwitchNode target) {
+    Conversation commit =
+        operators.submitWithin(
+            dice.oneOf(referee.histories()), Operators.addingRule(target.id(), rules++), 2_000);
+    engine.runUntil(() -> commit.answer().isPresent(), 3 * SECOND);
+    Answer answer = commit.answer().orElse(Answer.getDefaultInstance());
+    Check.COMMITS_PASS_THE_ISOLATED.require(
+        answer.hasCommitted() || answer.getRefused().getReason() == Refusal.Reason.TABLE_FULL,
+        () -> target + " is isolated, and " + commit + " was answered with " + answer);
+  }
+
+  private void darken(SwitchNode target, boolean losesCarriers, long micros) {
+    darken(target, losesCarriers, micros, dice.oneOf(List.of(Return.values())));
+  }
+
+  private void darken(SwitchNode target, boolean losesCarriers, long micros, Return how) {
+    engine.note(
+        "FAULT", () -> "%s goes dark for %d us, and returns %s".formatted(target, micros, how));
+    cluster.markTroubled(target);
+    List<Flow> saved = target.flows();
+    target.killAgents();
+    target.frozen().lastFor(micros);
+    target.unattended().lastFor(micros + (how == Return.INTACT_BEFORE_ITS_AGENT ? SECOND : 0));
+    if (losesCarriers) {
+      target.unplugAllCables(micros);
+    }
+    if (how == Return.BLANK || how == Return.WITH_SAVED_FLOWS) {
+      engine.after(
+          micros - 1,
+          () -> {
+            target.reboot();
+            if (how == Return.WITH_SAVED_FLOWS) {
+              target.stranger().restore(saved);
+            }
+          });
+    }
+  }
+
+  private boolean isIsolated(SwitchNode target) {
+    return referee.ledger().isolatedSwitches().contains(target.id());
+  }
+
+  private Isolation.Stage stageOf(SwitchId id) {
+    return referee.ledger().isolations().stageOf(id);
+  }
+}
