@@ -1,5 +1,6 @@
 package dev.hitless.controller.core;
 
+import dev.hitless.wire.peer.Call;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
@@ -62,6 +63,24 @@ class LaggingEdgeTest extends TwoSpines {
     assertThat(acme().lagging()).isEmpty();
     assertThat(bench.total(CoreCounters.Name.WRITES_MISMATCHED)).isZero();
     assertThat(bench.total(CoreCounters.Name.ENTRIES_SENT_WHOLE)).isEqualTo(sentWhole);
+  }
+
+  @Test
+  void aNewOwnerWritesToNoOtherEdgeAndStillKnowsWhichIsPending() {
+    bench.disconnect(EAST);
+    assertCommitted(commit(denyingAtEast(2, UNSENT), Stage.COMMITTED));
+    bench.run(15_000);
+    bench.agent(WEST).writes.clear();
+
+    bench.kill(owner());
+    bench.run(5_000);
+
+    assertThat(bench.agent(WEST).writes).isEmpty();
+    var read = Call.newBuilder().setKind(Call.Kind.STATUS).setTenant(ACME.value());
+    Standing standing = bench.await(submit(read.setTimeoutMs(1_000))).getCommitted();
+    assertThat(standing.getPendingSwitchesList()).containsExactly("east");
+    bench.connect(EAST);
+    assertSettles();
   }
 
   @Test

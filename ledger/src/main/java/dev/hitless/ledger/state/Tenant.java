@@ -62,6 +62,7 @@ public final class Tenant {
   private Version inForce = Version.NONE;
   private SortedSet<SwitchId> unclosed = Collections.emptySortedSet();
   private Version announced = Version.NONE;
+  private Version flipped = Version.NONE;
   private boolean inForceExact;
   private Version collected = Version.NONE;
   private String chargedTo = "";
@@ -175,6 +176,11 @@ public final class Tenant {
   /** No edge stamps anything older. The owner may know of more than is recorded. */
   public Version inForce() {
     return inForce;
+  }
+
+  /** No edge that isn't pinned stamps anything older. */
+  public Version flipped() {
+    return flipped.max(inForce);
   }
 
   /** Recorded to be in force, though edges that can't tell may stamp an older one (rule 12). */
@@ -344,6 +350,7 @@ public final class Tenant {
           next.pins = frozen(nextPins);
           next.inForce = inForce.max(new Version(progress.getInForce()));
           next.announced = announced.max(new Version(progress.getAnnounced()));
+          next.flipped = flipped.max(new Version(progress.getFlipped()));
           next.inForceExact =
               (inForceExact || progress.getInForceExact()) && next.inForce.isBefore(version());
           next.collected = collected.max(new Version(progress.getCollected()));
@@ -544,7 +551,7 @@ public final class Tenant {
   Tenant renewedAs(Version version, Fabric fabric) {
     var renewed =
         stored().toBuilder().clearOpen().clearInForce().clearCollected().setInForceExact(true);
-    renewed.clearHarmless().clearLagging().clearFound().clearSeries().clearAnnounced();
+    renewed.clearHarmless().clearLagging().clearFound().clearSeries().clearAnnounced().clearFlipped();
     renewed.getPinsBuilderList().forEach(PinRange.Builder::clearFrom);
     committed().switches().forEach(each -> renewed.addUntidy(each.value()));
     return restored(id, renewed.build(), List.of(committed().renewedAs(version)), fabric).revised();
@@ -615,6 +622,7 @@ public final class Tenant {
             .setDeleted(deleted)
             .setInForce(inForce.value())
             .setAnnounced(inForce.isBefore(announced) ? announced.value() : 0)
+            .setFlipped(inForce.isBefore(flipped) ? flipped.value() : 0)
             .setInForceExact(inForceExact)
             .setCollected(collected.value());
     live.forEach(policy -> stored.addLive(policy.version().value()));
@@ -683,6 +691,7 @@ public final class Tenant {
     tenant.inForce = new Version(stored.getInForce());
     tenant.unclosed = frozen(idsOf(stored.getUnclosedList()));
     tenant.announced = new Version(stored.getAnnounced());
+    tenant.flipped = new Version(stored.getFlipped());
     tenant.inForceExact = stored.getInForceExact();
     tenant.collected = new Version(stored.getCollected());
     tenant.rollback =
@@ -709,6 +718,7 @@ public final class Tenant {
     next.inForce = inForce;
     next.unclosed = unclosed;
     next.announced = announced;
+    next.flipped = flipped;
     next.inForceExact = inForceExact;
     next.collected = collected;
     next.chargedTo = chargedTo;

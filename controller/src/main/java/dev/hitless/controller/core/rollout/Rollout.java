@@ -496,6 +496,20 @@ final class Rollout {
         && sliceWriter.targets().stream().allMatch(SliceProgress::isSatisfied);
   }
 
+  /** The silent switches whose return is all that it waits for, apart from time; or else none. */
+  List<SwitchId> restsUntilBack() {
+    boolean isIdle =
+        proposal == null
+            && pendingCommits.size() == 0
+            && waiters.size() == 0
+            && !sessions.quarantines().isHeld()
+            && !sessions.doubtsLedger()
+            && tenant.open().isEmpty()
+            && tenant.rollback().isEmpty()
+            && collector.isUnhurried();
+    return isIdle ? sliceWriter.awaitedIfAllSilent() : List.of();
+  }
+
   /** In place of a first {@link #advance}, for a tenant that awaits only its packets. */
   void beginResting(long delayMs) {
     collector.observe(tenant);

@@ -70,6 +70,7 @@ public final class Rollouts {
   /** Each that rests is here under the time when it is due. It may be under earlier ones too. */
   private final NavigableMap<Long, Set<TenantId>> restingUntilMs = new TreeMap<>();
 
+  private final SilentSwitchWaits silentSwitchWaits;
   private final LinkedHashSet<TenantId> stirred = new LinkedHashSet<>();
   private final Deque<Parked> parked = new ArrayDeque<>();
   private Map<Integer, Epoch> ownedSince = Map.of();
@@ -96,6 +97,7 @@ public final class Rollouts {
     dryRuns = new DryRuns(replica, sessions, peerMessenger, jobScheduler, out, coreSettings);
     capacityDemand = new CapacityDemand(out);
     holds = new CapacityHolds(out, coreSettings);
+    silentSwitchWaits = new SilentSwitchWaits(replica, sessions);
   }
 
   /**
@@ -153,7 +155,7 @@ public final class Rollouts {
 
   /** Whether the switch has yet to confirm a write that a commit of the tenant has called for. */
   public boolean awaitsWrite(TenantId id, SwitchId switchId) {
-    Rollout rollout = awake.get(id);
+    Rollout rollout = active.get(id);
     return rollout != null && rollout.awaitsWrite(switchId);
   }
 
@@ -224,6 +226,7 @@ public final class Rollouts {
 
   public void stirAll() {
     stirred.addAll(awake.keySet());
+    silentSwitchWaits.takeEnded(stirred::add);
   }
 
   public void flush() {
@@ -276,6 +279,8 @@ public final class Rollouts {
         awake.remove(id);
         rollout.abandon();
       } else if (rollout.isResting()) {
+        rest(id, rollout);
+      } else if (silentSwitchWaits.add(id, rollout.restsUntilBack())) {
         rest(id, rollout);
       } else {
         awake.put(id, rollout);

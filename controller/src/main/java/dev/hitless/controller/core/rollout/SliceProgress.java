@@ -70,7 +70,7 @@ final class SliceProgress {
     Pin pin = tenant.pins().get(id);
     this.proven =
         new Proof(
-            pin == null ? tenant.inForce() : tenant.inForce().max(pin.from()),
+            pin == null ? tenant.flipped() : tenant.inForce().max(pin.from()),
             tenant.collected(),
             0);
   }

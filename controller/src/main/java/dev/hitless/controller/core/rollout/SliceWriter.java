@@ -112,7 +112,7 @@ final class SliceWriter {
     }
     next.untidy().forEach(this::target);
     next.pins().keySet().forEach(this::target);
-    if (next.inForce().isBefore(next.version())) {
+    if (next.flipped().isBefore(next.version())) {
       next.committed().edges().forEach(this::target);
     }
     fabric = replica.ledger().fabric();
@@ -385,6 +385,23 @@ final class SliceWriter {
     return writing == 0 && targets.values().stream().noneMatch(this::isOwed);
   }
 
+  /**
+   * The switches that have yet to confirm, if none of them can be reached and no other is in doubt.
+   * Otherwise it is empty.
+   */
+  List<SwitchId> awaitedIfAllSilent() {
+    var silent = new ArrayList<SwitchId>();
+    for (SliceProgress each : targets.values()) {
+      if (!each.isSatisfied()) {
+        if (each.isWriting() || sessions.isUp(each.id) || sessions.reaches(each.id)) {
+          return List.of();
+        }
+        silent.add(each.id);
+      }
+    }
+    return silent.containsAll(inDoubt()) ? silent : List.of();
+  }
+
   boolean hasPrepared(SwitchId id, Wave wave) {
     SliceProgress sliceProgress = targets.get(id);
     return sliceProgress != null
@@ -447,7 +464,7 @@ final class SliceWriter {
   /** The switch stamps nothing older than this. */
   Version stampOf(SwitchId id) {
     SliceProgress sliceProgress = targets.get(id);
-    return sliceProgress == null ? tenant.inForce() : stampOf(sliceProgress);
+    return sliceProgress == null ? tenant.flipped() : stampOf(sliceProgress);
   }
 
   private Version stampOf(SliceProgress sliceProgress) {
@@ -464,6 +481,13 @@ final class SliceWriter {
       stamped = raised(stamped, leastOfEdges(edge -> edge.proven().stamp())).max(tenant.inForce());
     }
     return stamped;
+  }
+
+  /** No edge that isn't pinned stamps anything older. */
+  Version flipped() {
+    Version least =
+        leastOfEdges(edge -> tenant.pins().containsKey(edge.id) ? tenant.version() : stampOf(edge));
+    return tenant.flipped().isBefore(least) && isSureOfPaths() ? least : tenant.flipped();
   }
 
   Version inForce() {

@@ -241,7 +241,7 @@ final class VersionCollector {
     return gracePeriods.size() == tenant.live().size() - 1 && isUnhurried();
   }
 
-  private boolean isUnhurried() {
+  boolean isUnhurried() {
     return gracePeriods.areResting() && !gracePeriods.hasUndrainedBefore(wantedBefore);
   }
 
@@ -324,6 +324,11 @@ final class VersionCollector {
     }
     if (tenant.inForce().isBefore(sliceWriter.stamped())) {
       progress.setInForce(sliceWriter.stamped().value());
+    }
+    // A pin may stand for hours, and each new owner would have all the other edges confirm again.
+    if (!tenant.pins().isEmpty() && replica.ledger().has(Feature.LAGGING_EDGES)) {
+      Version flipped = sliceWriter.flipped();
+      progress.setFlipped(tenant.flipped().isBefore(flipped) ? flipped.value() : 0);
     }
     if (tenant.collected().isBefore(sliceWriter.collected())) {
       progress.setCollected(sliceWriter.collected().value());

@@ -64,7 +64,7 @@ final class LedgerDump {
     add(name + "'s debts", tenant.leftovers(), tenant.untidy(), tenant.pins(), tenant.rollback());
     add(name + "'s reservations", tenant.reserved(), tenant.chargedTo());
     add(name + "'s series", tenant.stamp(), tenant.harmless(), tenant.blocking());
-    add(name + "'s lagging edges", tenant.lagging(), tenant.mayGoWithout());
+    add(name + "'s lagging edges", tenant.lagging(), tenant.mayGoWithout(), tenant.flipped());
     add(name + "'s wave", tenant.open().map(wave -> List.of(wave.attempt(), wave.begin())));
     add(name + "'s versions", tenant.live().stream().map(Policy::version).toList());
     switches.forEach(id -> add(name + " on " + id, tenant.sliceOn(id)));
