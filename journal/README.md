@@ -96,6 +96,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [What stands between the network and the deciding thread](decisions/controller-ports.md)
 - [One fair queue](decisions/fair-queue.md)
 - [One judge of health](decisions/judge-of-health.md)
+- [Committing without an edge that lags](decisions/lagging-edges.md)
 - [Overload, measured](decisions/overload-measured.md)
 - [How often an agent dials a controller that is away](decisions/redialling.md)
 - [Refilling many empty tables](decisions/refilling-tables.md)

@@ -1,6 +1,5 @@
 package dev.hitless.controller.core;
 
-import dev.hitless.wire.peer.Call;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
@@ -12,6 +11,7 @@ import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
 import dev.hitless.wire.peer.Standing;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,7 +69,9 @@ class LaggingEdgeTest extends TwoSpines {
   void aNewOwnerWritesToNoOtherEdgeAndStillKnowsWhichIsPending() {
     bench.disconnect(EAST);
     assertCommitted(commit(denyingAtEast(2, UNSENT), Stage.COMMITTED));
-    bench.run(15_000);
+    // Until a survey has ended the doubts that the earlier writes raised.
+    bench.run(70_000);
+    assertThat(acme().flipped()).isEqualTo(acme().version());
     bench.agent(WEST).writes.clear();
 
     bench.kill(owner());
@@ -119,6 +121,19 @@ class LaggingEdgeTest extends TwoSpines {
     assertCommitted(commit(denyingAtEast(2, UNSENT), Stage.COMMITTED));
 
     assertRefusedForEast(commit(new Change.Builder().put(WEST, routing(UNSENT)), Stage.COMMITTED));
+  }
+
+  @Test
+  void aCommitWithAConfirmWindowLetsItLagOnlyIfItsRollbackCouldToo() {
+    bench.disconnect(EAST);
+    var lockingOut = denyingAtEast(2, SENT).delete(WEST, routing(SENT));
+    assertRefusedForEast(
+        bench.await(submit(call(lockingOut, Stage.COMMITTED).setConfirmWithinMs(2_000))));
+
+    var harmless = call(denyingAtEast(2, UNSENT), Stage.COMMITTED).setConfirmWithinMs(2_000);
+    assertCommitted(bench.await(submit(harmless)));
+    bench.run(3_000);
+    assertThat(acme().committed().sliceOn(EAST).rules()).isEmpty();
   }
 
   @Test

@@ -10,10 +10,12 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Which switches a policy needs before it can be committed, and why (rules 1 and 2). It follows
@@ -43,6 +45,7 @@ public final class NeededSwitches {
   private final Fabric fabric;
   private final IsolatedSwitches isolated;
   private final boolean goesWithout;
+  private Supplier<Optional<Policy>> wayBack = Optional::empty;
   private final SortedSet<SwitchId> concerned;
   private final Map<SwitchId, Boolean> mayLag = new HashMap<>();
 
@@ -70,6 +73,16 @@ public final class NeededSwitches {
     concerned.addAll(touched);
     concerned.removeIf(
         id -> result.sliceOn(id).isEmpty() && !result.sendsTo(fabric.require(id), fabric));
+  }
+
+  /**
+   * For a commit with a confirm window, whose rollback must not wait for an edge that it let lag.
+   *
+   * @param policy gives what that rollback would restore, or nothing if there is no window
+   */
+  public NeededSwitches keepingAWayBackTo(Supplier<Optional<Policy>> policy) {
+    wayBack = policy;
+    return this;
   }
 
   /**
@@ -129,20 +142,26 @@ public final class NeededSwitches {
     if (!tenant.servesOthersRightly(id, result)) {
       return false;
     }
-    var arrivals = new Arrivals(result, fabric.require(id), fabric);
-    Slice before = tenant.committed().sliceOn(id);
-    if (touched.contains(id) && !(keepsItsPlaces(id) && arrivals.areTreatedAlikeBy(before))) {
+    Set<SwitchId> behind = tenant.open().isPresent() ? tenant.lagging() : tenant.leftovers();
+    return goesUnnoticed(id, tenant.committed(), result, behind.contains(id))
+        && wayBack.get().map(earlier -> goesUnnoticed(id, result, earlier, true)).orElse(true);
+  }
+
+  private boolean goesUnnoticed(SwitchId id, Policy from, Policy to, boolean lagsAlready) {
+    var arrivals = new Arrivals(to, fabric.require(id), fabric);
+    Slice before = from.sliceOn(id);
+    Slice after = to.sliceOn(id);
+    if (!before.equals(after)
+        && !(keepsItsPlaces(before, after) && arrivals.areTreatedAlikeBy(before))) {
       return false;
     }
-    Set<SwitchId> behind = tenant.open().isPresent() ? tenant.lagging() : tenant.leftovers();
-    return !behind.contains(id) || arrivals.areAmongThoseOf(tenant.committed());
+    return !lagsAlready || arrivals.areAmongThoseOf(from);
   }
 
   /** A host at a new attachment would be let in as whichever tenant the switch last had there. */
-  private boolean keepsItsPlaces(SwitchId id) {
-    Slice before = tenant.committed().sliceOn(id);
+  private static boolean keepsItsPlaces(Slice before, Slice after) {
     return before.attachmentCount() > 0
-        && result.sliceOn(id).attachments().stream()
+        && after.attachments().stream()
             .allMatch(each -> before.hasAttachment(each.port(), each.vlan()));
   }
 }

@@ -551,7 +551,13 @@ public final class Tenant {
   Tenant renewedAs(Version version, Fabric fabric) {
     var renewed =
         stored().toBuilder().clearOpen().clearInForce().clearCollected().setInForceExact(true);
-    renewed.clearHarmless().clearLagging().clearFound().clearSeries().clearAnnounced().clearFlipped();
+    renewed
+        .clearHarmless()
+        .clearLagging()
+        .clearFound()
+        .clearSeries()
+        .clearAnnounced()
+        .clearFlipped();
     renewed.getPinsBuilderList().forEach(PinRange.Builder::clearFrom);
     committed().switches().forEach(each -> renewed.addUntidy(each.value()));
     return restored(id, renewed.build(), List.of(committed().renewedAs(version)), fabric).revised();

@@ -1,5 +1,7 @@
 package dev.hitless.ledger.state;
 
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Edit;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
@@ -9,6 +11,7 @@ import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.Step;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * Commits of one tenant that have begun and are not yet decided. They take consecutive versions, of
@@ -33,6 +36,19 @@ public record Wave(long attempt, Begin begin, Policy result, List<SwitchId> touc
 
   public List<Step> steps() {
     return begin.getStepsList();
+  }
+
+  /** The policy that a rollback would restore, if its last commit has a confirm window. */
+  public Optional<Policy> wayBack(Fabric fabric) {
+    Step last = steps().getLast();
+    if (last.getConfirmWithinMs() == 0) {
+      return Optional.empty();
+    }
+    var inverse = new TreeMap<SwitchId, Edit>();
+    PackedChanges.unpack(last.getDifference(), fabric)
+        .edits()
+        .forEach((id, edit) -> inverse.put(id, edit.inverse()));
+    return Optional.of(result.after(new Change(inverse, false), result.version().plus(1)));
   }
 
   public boolean includes(String requestId) {

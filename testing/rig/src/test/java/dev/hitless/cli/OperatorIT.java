@@ -208,7 +208,7 @@ class OperatorIT {
     String network = shop("stuck", 29);
     String first = "apply --timed --request-id one -f " + lab.write("stuck.yaml", network);
     assertThat(lab.run(first + PATIENTLY).succeeded()).contains("version 1 is in force");
-    Path next = lab.write("stuck.yaml", network.replace("[80, 443]", "8080"));
+    Path next = lab.write("stuck.yaml", withAnotherRouter(network));
     lab.signalAgent("STOP", "leaf-4");
     try {
       var waiting =
@@ -238,6 +238,7 @@ class OperatorIT {
     String elsewhere =
         network.replace("rules:", "rules:\n  - deny: {from: web-1, to: db, protocol: icmp}");
     String there = network.replace("[80, 443]", "8080");
+    String delivering = withAnotherRouter(there);
     lab.signalAgent("STOP", "leaf-4");
     try {
       lab.run("apply --wait committed -f " + lab.write("elsewhere.yaml", elsewhere) + PATIENTLY)
@@ -249,9 +250,10 @@ class OperatorIT {
       await()
           .atMost(LONG)
           .until(() -> lab.run("switch list --unreachable").out().contains("leaf-4"));
-      // Last, since a begun change leaves leaf-4 a leftover that every later commit needs.
+      assertThat(lab.run("apply -f " + lab.write("there.yaml", there) + PATIENTLY).succeeded())
+          .contains("version 3 is committed", "waiting for leaf-4", "Only the packets that enter");
       assertThat(
-              lab.run("apply --timeout 3s -f " + lab.write("there.yaml", there))
+              lab.run("apply --timeout 3s -f " + lab.write("delivering.yaml", delivering))
                   .exitedWith(REFUSED))
           .contains("leaf-4");
       lab.run("switch evict leaf-4").succeeded();
@@ -413,6 +415,11 @@ class OperatorIT {
     return ExampleLab.example("shop.yaml")
         .replace("tenant: shop", "tenant: " + tenant)
         .replace("vlan: 10", "vlan: " + vlan);
+  }
+
+  /** Other switches' packets meet this change at leaf-4. */
+  private static String withAnotherRouter(String shop) {
+    return shop.replace("02:00:00:00:09:01", "02:00:00:00:09:02");
   }
 
   private static String follow(String line) {

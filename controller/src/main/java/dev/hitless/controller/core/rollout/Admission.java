@@ -27,6 +27,7 @@ import dev.hitless.protocol.SliceWrites;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -94,7 +95,7 @@ final class Admission {
         obstacle
             .filter(each -> !each.passing())
             .map(Stop::new)
-            .or(() -> stopForUnreachable(tenant, edits))
+            .or(() -> stopForUnreachable(pendingCommit.call(), tenant, edits))
             .or(() -> stopForMissingLinks(edits))
             .or(() -> stopForUnderlay(edits))
             .or(() -> stopForClosedEnds(tenant, edits).filter(_ -> !pendingCommit.isAutomatic()))
@@ -352,8 +353,8 @@ final class Admission {
   }
 
   /** A begin makes a leftover of every switch that it names (rule 2), so it waits for dead ones. */
-  private Optional<Stop> stopForUnreachable(Tenant tenant, ResolvedChange.Edits edits) {
-    return stopFor(unreachable(tenant, edits), tenant);
+  private Optional<Stop> stopForUnreachable(Call call, Tenant tenant, ResolvedChange.Edits edits) {
+    return stopFor(unreachable(call, tenant, edits), tenant);
   }
 
   private Optional<Stop> stopFor(List<SwitchId> switches, Tenant tenant) {
@@ -364,20 +365,23 @@ final class Admission {
   }
 
   /** What the wave needs if these edits are its last step. */
-  static NeededSwitches neededFor(Tenant tenant, ResolvedChange.Edits edits, Ledger ledger) {
-    return ledger.neededFor(
-        tenant,
-        edits.result(),
-        edits.basis().policy().version().equals(tenant.version())
+  static NeededSwitches neededFor(
+      Call call, Tenant tenant, ResolvedChange.Edits edits, Ledger ledger) {
+    Policy base = edits.basis().policy();
+    Collection<SwitchId> touched =
+        base.version().equals(tenant.version())
             ? edits.difference().edits().keySet()
-            : tenant.committed().switchesThatDifferFrom(edits.result()));
+            : tenant.committed().switchesThatDifferFrom(edits.result());
+    return ledger
+        .neededFor(tenant, edits.result(), touched)
+        .keepingAWayBackTo(() -> Optional.of(base).filter(_ -> call.getConfirmWithinMs() != 0));
   }
 
-  private List<SwitchId> unreachable(Tenant tenant, ResolvedChange.Edits edits) {
+  private List<SwitchId> unreachable(Call call, Tenant tenant, ResolvedChange.Edits edits) {
     Change difference = edits.difference();
     Policy result = edits.result();
     Fabric fabric = replica.ledger().fabric();
-    NeededSwitches needs = neededFor(tenant, edits, replica.ledger());
+    NeededSwitches needs = neededFor(call, tenant, edits, replica.ledger());
     SortedSet<SwitchId> needed = needs.awaited(sessions::isAbsent);
     needed.removeIf(sessions::isUp);
     needed.addAll(sessions.restartingUnder(result));

@@ -72,7 +72,7 @@ final class LivenessCheck {
       return judgement;
     }
     Set<SwitchId> awaited =
-        Admission.neededFor(tenant, edits, replica.ledger())
+        Admission.neededFor(pendingCommit.call(), tenant, edits, replica.ledger())
             .awaited(id -> tenant.lagging().contains(id) || sessions.isAbsent(id) || isOverdue(id));
     if (tenant.harmless().isEmpty()) {
       awaited.retainAll(tenant.lagging());

@@ -82,7 +82,11 @@ final class WaveProgress {
   private NeededSwitches needs(Wave wave) {
     if (needed == null || fabric != replica.ledger().fabric()) {
       fabric = replica.ledger().fabric();
-      needed = replica.ledger().neededFor(tenant, wave.result(), wave.touched());
+      needed =
+          replica
+              .ledger()
+              .neededFor(tenant, wave.result(), wave.touched())
+              .keepingAWayBackTo(() -> wave.wayBack(fabric));
     }
     return needed;
   }
