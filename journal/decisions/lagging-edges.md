@@ -23,7 +23,7 @@ and if it sends the edge no new destination. That needs no history, so it works 
 |---|---|
 | The first trial, of 90 lines: judge each change by itself, and let the commit record clear the leftover | It refused no wide commit, and was unsafe in four ways. Each is now a planted bug: a later commit sends packets to what the edge missed (`rule-01-new-packets-to-a-lagging-edge`), the edge counts as confirmed (`…-is-forgotten`), it was wrong before (`…-wrong-leftover-may-lag`), or it holds an aborted wave (`…-after-an-abort`) |
 | Keep the set of entries in which the edge may differ, and judge against that | It would also allow new destinations. It grows with every commit, in the ledger. Not built |
-| Judge against the pinned versions | An eviction collects them. Not built |
+| Judge against the pinned version | An eviction collects it, and an edge that fell silent in mid-commit may hold something else. It is a second way to pass, for an edge that was sent nothing: without it, a deny that stops all packets to that edge could not be undone |
 | Count the senders of the old policy as well as the new | That makes an aborted wave harmless, but then a machine can't be removed from a silent edge, which is what operators do first |
 | Tell arrivals apart by their ports and sources too | Every edit of a file would then look like new arrivals |
 | **The invariant, with pins at the begin** | Chosen |

@@ -123,17 +123,30 @@ class LaggingEdgeTest extends TwoSpines {
     assertRefusedForEast(commit(new Change.Builder().put(WEST, routing(UNSENT)), Stage.COMMITTED));
   }
 
-  @Test
-  void aCommitWithAConfirmWindowLetsItLagOnlyIfItsRollbackCouldToo() {
-    bench.disconnect(EAST);
-    var lockingOut = denyingAtEast(2, SENT).delete(WEST, routing(SENT));
-    assertRefusedForEast(
-        bench.await(submit(call(lockingOut, Stage.COMMITTED).setConfirmWithinMs(2_000))));
+  private Call.Builder lockingOutForAWhile() {
+    var change = denyingAtEast(2, SENT).delete(WEST, routing(SENT));
+    return call(change, Stage.COMMITTED).setConfirmWithinMs(2_000);
+  }
 
-    var harmless = call(denyingAtEast(2, UNSENT), Stage.COMMITTED).setConfirmWithinMs(2_000);
-    assertCommitted(bench.await(submit(harmless)));
+  @Test
+  void aLockOutIsRolledBackWithoutItIfItWasSentNothing() {
+    bench.disconnect(EAST);
+    assertCommitted(bench.await(submit(lockingOutForAWhile())));
+    assertThat(acme().committed().sliceOn(WEST).rules()).isEmpty();
+
     bench.run(3_000);
+
+    assertThat(acme().committed().sliceOn(WEST).rules()).hasSize(1);
     assertThat(acme().committed().sliceOn(EAST).rules()).isEmpty();
+  }
+
+  @Test
+  void aLockOutIsRefusedIfItMayHaveArrivedSinceItsRollbackWouldWait() {
+    CallId sent = submit(lockingOutForAWhile());
+    bench.runUntil(() -> acme().open().isPresent());
+    bench.disconnect(EAST);
+
+    assertRefusedForEast(bench.await(sent));
   }
 
   @Test

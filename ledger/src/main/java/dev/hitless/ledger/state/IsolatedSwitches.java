@@ -93,7 +93,8 @@ public final class IsolatedSwitches {
     Policy result =
         tenant.open().map(Wave::result).orElseGet(() -> tenant.committed().renewedAs(next));
     SortedSet<SwitchId> awaited =
-        neededFor(tenant, result, touched, fabric).awaited(tenant.lagging()::contains);
+        neededFor(tenant, result, touched, fabric)
+            .awaited(Predicate.not(Set.copyOf(touched)::contains));
     tenant.blocking().stream().filter(id -> !contains(id)).forEach(awaited::add);
     touched.forEach(awaited::remove);
     return awaited;

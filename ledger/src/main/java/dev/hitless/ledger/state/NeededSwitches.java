@@ -134,28 +134,41 @@ public final class NeededSwitches {
     return awaited;
   }
 
+  private boolean mayLag(SwitchId id) {
+    Set<SwitchId> behind = tenant.open().isPresent() ? tenant.lagging() : tenant.leftovers();
+    boolean mayLagNow =
+        (tenant.servesOthersRightly(id, result)
+                && goesUnnoticed(id, tenant.committed(), result, behind.contains(id)))
+            || (tenant.leftovers().contains(id) && holdsEnoughFor(id, result));
+    return mayLagNow
+        && wayBack
+            .get()
+            .map(earlier -> goesUnnoticed(id, result, earlier, true) || holdsEnoughFor(id, earlier))
+            .orElse(true);
+  }
+
   /**
    * Whatever a lagging edge holds treats the packets that the committed policy sends there as that
    * policy does. This stays true if no new packets are sent there, and none meets the change.
    */
-  private boolean mayLag(SwitchId id) {
-    if (!tenant.servesOthersRightly(id, result)) {
-      return false;
-    }
-    Set<SwitchId> behind = tenant.open().isPresent() ? tenant.lagging() : tenant.leftovers();
-    return goesUnnoticed(id, tenant.committed(), result, behind.contains(id))
-        && wayBack.get().map(earlier -> goesUnnoticed(id, result, earlier, true)).orElse(true);
+  private boolean goesUnnoticed(SwitchId id, Policy from, Policy to, boolean lagsAlready) {
+    Slice before = from.sliceOn(id);
+    return (before.equals(to.sliceOn(id)) || isEnough(before, id, to))
+        && (!lagsAlready || arrivalsAt(id, to).areAmongThoseOf(from));
   }
 
-  private boolean goesUnnoticed(SwitchId id, Policy from, Policy to, boolean lagsAlready) {
-    var arrivals = new Arrivals(to, fabric.require(id), fabric);
-    Slice before = from.sliceOn(id);
-    Slice after = to.sliceOn(id);
-    if (!before.equals(after)
-        && !(keepsItsPlaces(before, after) && arrivals.areTreatedAlikeBy(before))) {
-      return false;
-    }
-    return !lagsAlready || arrivals.areAmongThoseOf(from);
+  /** Where it is known what the edge holds, packets may also come back that had been stopped. */
+  private boolean holdsEnoughFor(SwitchId id, Policy policy) {
+    return tenant.heldBy(id).filter(held -> isEnough(held, id, policy)).isPresent();
+  }
+
+  private boolean isEnough(Slice held, SwitchId id, Policy policy) {
+    return keepsItsPlaces(held, policy.sliceOn(id))
+        && arrivalsAt(id, policy).areTreatedAlikeBy(held);
+  }
+
+  private Arrivals arrivalsAt(SwitchId id, Policy policy) {
+    return new Arrivals(policy, fabric.require(id), fabric);
   }
 
   /** A host at a new attachment would be let in as whichever tenant the switch last had there. */

@@ -50,6 +50,9 @@ public final class Tenant {
   private SortedSet<SwitchId> blocking = Collections.emptySortedSet();
   private SortedSet<SwitchId> lagging = Collections.emptySortedSet();
 
+  /** The leftovers that have been sent nothing since they held the slice of their pin's first. */
+  private SortedSet<SwitchId> asPinned = Collections.emptySortedSet();
+
   /**
    * The switches that the open wave changes and that could not have lagged when it began. Null if
    * no wave is open, or if it began at a level at which every such switch must confirm.
@@ -135,6 +138,26 @@ public final class Tenant {
    */
   public SortedSet<SwitchId> lagging() {
     return lagging;
+  }
+
+  /**
+   * The very slice that the switch shows to every later version, if that is known. For one that is
+   * no leftover, it is known only as long as it is sent nothing.
+   */
+  Optional<Slice> heldBy(SwitchId id) {
+    return !leftovers.contains(id)
+        ? Optional.of(committed().sliceOn(id))
+        : pinnedSliceOn(id).filter(_ -> asPinned.contains(id));
+  }
+
+  /** Empty if it may be written to, or an eviction has given that version up. */
+  private Optional<Slice> pinnedSliceOn(SwitchId id) {
+    return pins.get(id) instanceof Pin pin && !pin.isWidened()
+        ? live.stream()
+            .filter(policy -> policy.version().equals(pin.from()))
+            .findAny()
+            .map(policy -> policy.sliceOn(id))
+        : Optional.empty();
   }
 
   /** Whether the open wave began at a level at which it may go on without a switch. */
@@ -348,6 +371,7 @@ public final class Tenant {
           next.harmless = without(harmless, confirmed::contains);
           next.untidy = without(untidy, each -> confirmed.contains(each) && sliceOn(each).isTidy());
           next.pins = frozen(nextPins);
+          next.asPinned = without(asPinned, each -> progress.getWidenList().contains(each.value()));
           next.inForce = inForce.max(new Version(progress.getInForce()));
           next.announced = announced.max(new Version(progress.getAnnounced()));
           next.flipped = flipped.max(new Version(progress.getFlipped()));
@@ -410,9 +434,15 @@ public final class Tenant {
         stillHarmless.add(each);
       }
     }
+    List<SwitchId> sentNothing =
+        pins.keySet().stream()
+            .filter(each -> mayGoWithout && !leftovers.contains(each))
+            .filter(each -> pinnedSliceOn(each).equals(heldBy(each)))
+            .toList();
     return changed(
         next -> {
           next.open = wave;
+          next.asPinned = union(asPinned, sentNothing);
           next.harmless = frozen(stillHarmless);
           next.lagging = frozen(stillLagging);
           next.foundWrong = mayGoWithout ? frozen(wrong) : null;
@@ -557,7 +587,8 @@ public final class Tenant {
         .clearFound()
         .clearSeries()
         .clearAnnounced()
-        .clearFlipped();
+        .clearFlipped()
+        .clearAsPinned();
     renewed.getPinsBuilderList().forEach(PinRange.Builder::clearFrom);
     committed().switches().forEach(each -> renewed.addUntidy(each.value()));
     return restored(id, renewed.build(), List.of(committed().renewedAs(version)), fabric).revised();
@@ -637,6 +668,7 @@ public final class Tenant {
     blocking.forEach(each -> stored.addBlocking(each.value()));
     harmless.forEach(each -> stored.addHarmless(each.value()));
     lagging.forEach(each -> stored.addLagging(each.value()));
+    asPinned.forEach(each -> stored.addAsPinned(each.value()));
     if (foundWrong != null) {
       stored.setFound(
           FoundByWave.newBuilder().addAllWrong(foundWrong.stream().map(SwitchId::value).toList()));
@@ -675,6 +707,7 @@ public final class Tenant {
     tenant.blocking = frozen(idsOf(stored.getBlockingList()));
     tenant.harmless = frozen(idsOf(stored.getHarmlessList()));
     tenant.lagging = frozen(idsOf(stored.getLaggingList()));
+    tenant.asPinned = frozen(idsOf(stored.getAsPinnedList()));
     tenant.foundWrong = stored.hasFound() ? frozen(idsOf(stored.getFound().getWrongList())) : null;
     tenant.stamps =
         Stamps.of(
@@ -718,6 +751,7 @@ public final class Tenant {
     next.blocking = blocking;
     next.lagging = lagging;
     next.foundWrong = foundWrong;
+    next.asPinned = asPinned;
     next.stamps = stamps;
     next.untidy = untidy;
     next.pins = pins;
@@ -736,6 +770,7 @@ public final class Tenant {
       next.blocking = without(next.blocking, each -> !next.leftovers.contains(each));
     }
     next.lagging = without(next.lagging, each -> !next.leftovers.contains(each));
+    next.asPinned = without(next.asPinned, each -> !next.leftovers.contains(each));
     return next;
   }
 
