@@ -14,9 +14,13 @@ import dev.hitless.cli.change.ApplyCommand;
 import dev.hitless.cli.change.CancelCommand;
 import dev.hitless.cli.change.ConfirmCommand;
 import dev.hitless.cli.change.DeleteCommand;
+import dev.hitless.cli.change.EndpointCommand;
+import dev.hitless.cli.change.GroupCommand;
 import dev.hitless.cli.change.PlanCommand;
 import dev.hitless.cli.change.RecompileCommand;
 import dev.hitless.cli.change.RollbackCommand;
+import dev.hitless.cli.change.RuleCommand;
+import dev.hitless.cli.change.SubnetCommand;
 import dev.hitless.cli.fabric.FabricCommand;
 import dev.hitless.cli.fabric.LinkCommand;
 import dev.hitless.cli.fabric.SwitchCommand;
@@ -86,6 +90,10 @@ public final class Hitless {
           List.of(
               entry("plan", PlanCommand.class),
               entry("apply", ApplyCommand.class),
+              entry("endpoint", EndpointCommand.class),
+              entry("subnet", SubnetCommand.class),
+              entry("group", GroupCommand.class),
+              entry("rule", RuleCommand.class),
               entry("recompile", RecompileCommand.class),
               entry("confirm", ConfirmCommand.class),
               entry("rollback", RollbackCommand.class),

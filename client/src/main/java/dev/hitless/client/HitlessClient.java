@@ -1,6 +1,8 @@
 package dev.hitless.client;
 
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.Struct;
+import dev.hitless.protocol.Edits;
 import dev.hitless.protocol.RequestIdHeader;
 import dev.hitless.wire.api.CancelCommitRequest;
 import dev.hitless.wire.api.Cancellation;
@@ -72,6 +74,14 @@ public final class HitlessClient implements AutoCloseable {
    */
   public CompletableFuture<Outcome> commit(CommitRequest request, Duration patience) {
     return send(request, patience).thenApply(TimedOutcome::outcome);
+  }
+
+  /**
+   * Commits an edit of the tenant's network file, such as {@link Edits#setting} makes. Edits that
+   * are sent at the same time don't conflict.
+   */
+  public CompletableFuture<Outcome> edit(String tenant, Struct edit) {
+    return commit(CommitRequest.newBuilder().setTenant(tenant).setEdit(edit).build());
   }
 
   /** As {@link #commit(CommitRequest)}, and says where the time went. */

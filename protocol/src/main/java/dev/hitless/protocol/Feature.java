@@ -39,6 +39,9 @@ public enum Feature {
   /** A host whose file no longer has DHCP loses its lease when it next asks. */
   ENDED_LEASES(FormatLevel.EIGHTH_RELEASE),
 
+  /** A commit can edit items of a network file, and the ledger keeps each tenant's last file. */
+  FILE_EDITS(FormatLevel.EIGHTH_RELEASE),
+
   /** An operator's token can name the ports at which it may attach tenants. */
   TOKEN_PORTS(FormatLevel.SEVENTH_RELEASE),
 

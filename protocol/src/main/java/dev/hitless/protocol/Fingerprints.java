@@ -105,6 +105,9 @@ public final class Fingerprints {
     }
     terms.setOverwrite(request.getOverwrite()).setRecompile(request.getRecompile());
     terms.setDeleteTenant(request.getDeleteTenant());
+    if (request.hasEdit()) {
+      terms.setNetworkName(Edits.toJson(request.getEdit()));
+    }
     if (!request.getBaseTag().isEmpty()) {
       terms.setBaseTag(request.getBaseTag());
     }

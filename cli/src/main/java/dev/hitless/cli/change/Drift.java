@@ -3,6 +3,7 @@ package dev.hitless.cli.change;
 import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.network.apply.CopyMark;
+import dev.hitless.network.source.KeptEdits;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitState;
 import dev.hitless.wire.api.CommitStatus;
@@ -112,8 +113,14 @@ final class Drift {
   private static boolean hasFile(
       ClusterSession session, TenantPolicy latest, CommitRequest.Builder request) {
     String text = request.hasNetwork() ? request.getNetwork() : request.getSource();
-    return text.isEmpty()
-        || CopyMark.areAlike(text, latest.getSource())
-        || CopyMark.areAlike(text, VersionHistory.fileOf(session, latest).text());
+    if (text.isEmpty() || CopyMark.areAlike(text, latest.getSource())) {
+      return true;
+    }
+    String present = VersionHistory.fileOf(session, latest).text();
+    return CopyMark.areAlike(text, present)
+        || (request.hasNetwork()
+            && !request.getOverwrite()
+            && CopyMark.areAlike(
+                KeptEdits.inFile(request.getNetworkName(), text, present).text(), present));
   }
 }

@@ -39,6 +39,9 @@ public final class RollbackCommand extends OperatorCommand implements Runnable {
           "If left out, the last one whose policy differs from the latest; 0 is the empty policy.")
   private @Nullable Integer version;
 
+  @Option(names = "--overwrite", description = "Also undo what edits have done to endpoints since.")
+  private boolean overwrite;
+
   @Mixin private CommitOptions options;
 
   @Override
@@ -57,6 +60,16 @@ public final class RollbackCommand extends OperatorCommand implements Runnable {
       return;
     }
     TenantPolicy now = session().summary(tenant, null);
+    if (!overwrite
+        && past.endsWithMachines(now.getVersion())
+        && options
+            .givenRequestId()
+            .flatMap(id -> Submission.versionMadeBy(session(), tenant, id))
+            .isEmpty()) {
+      throw CommandFailure.notSent(
+          "the last change of %s was an edit of endpoints, which a rollback keeps. Give --to, or --overwrite to undo that edit. See: hitless history %<s"
+              .formatted(tenant));
+    }
     CommitRequest.Builder request =
         undoing(now.getVersion(), past)
             .or(() -> reviving(now, past))
@@ -167,6 +180,6 @@ public final class RollbackCommand extends OperatorCommand implements Runnable {
                 .setPut(PolicyWriter.difference(way.policy()).getPut())
                 .setReplace(true)
                 .setSource(way.file()));
-    return request.setRollbackTo(target);
+    return request.setRollbackTo(target).setOverwrite(overwrite);
   }
 }

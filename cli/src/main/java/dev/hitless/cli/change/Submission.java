@@ -59,7 +59,8 @@ final class Submission {
       Earlier earlier) {
     if (options.givenRequestId().isEmpty()
         && wanted.getRequestId().isEmpty()
-        && !wanted.hasBaseVersion()) {
+        && !wanted.hasBaseVersion()
+        && !wanted.hasEdit()) {
       unconfirmedVersion(command.session(), wanted.getTenant()).ifPresent(wanted::setBaseVersion);
     }
     CommitRequest request = options.complete(wanted);
@@ -203,7 +204,10 @@ final class Submission {
     String tenant = request.getTenant();
     try {
       TenantPolicy latest = glanceAt(command.session(), tenant);
-      if (latest.getVersion() != version) {
+      if (latest.getVersion() != version
+          && !(latest.hasConfirmBy()
+              && new VersionHistory(command.session(), tenant)
+                  .endsWithMachines(latest.getVersion()))) {
         return "Version %d has followed it since, and may have undone it. See: hitless history %s"
             .formatted(latest.getVersion(), tenant);
       }

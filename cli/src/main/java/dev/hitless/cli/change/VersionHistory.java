@@ -38,6 +38,16 @@ public record VersionHistory(ClusterSession session, String tenant) {
         .mapToInt(each -> versionBefore(each.getVersion()));
   }
 
+  /** Whether the last change of policy up to that version was an edit of endpoints. */
+  boolean endsWithMachines(int version) {
+    return newestFirst()
+        .filter(
+            each -> each.getVersion() <= version && each.getPutCount() + each.getDeleteCount() > 0)
+        .filter(each -> !each.getRequestId().startsWith(MOVED_BY_DRAIN))
+        .limit(1)
+        .anyMatch(VersionInfo::getOnlyEndpoints);
+  }
+
   /** Whether the next version came from applying the same file again, over other paths. */
   boolean wasOnlyMovedAfter(int version) {
     return newestFirst()
@@ -85,6 +95,9 @@ public record VersionHistory(ClusterSession session, String tenant) {
     String tenant = policy.getTenant();
     if (new NetworkSearch(tenant).isNetwork(policy.getSource())) {
       return new StoredFile(policy.getVersion(), policy.getSource());
+    }
+    if (policy.hasKeptFile()) {
+      return new StoredFile(policy.getVersion(), policy.getKeptFile());
     }
     var history = new VersionHistory(session, tenant);
     return StoredFile.lastIn(

@@ -103,20 +103,22 @@ class RetentionTest {
   }
 
   private static Bench start(Retention.Builder retention) {
+    return new Bench(Bench.oneSwitch(), settingsWith(retention));
+  }
+
+  static CoreSettings settingsWith(Retention.Builder retention) {
     CoreSettings usual = CoreSettings.DEFAULT;
-    var coreSettings =
-        new CoreSettings(
-            usual.shardCount(),
-            usual.silenceMs(),
-            usual.graceMs(),
-            usual.repairEntriesPerSecond(),
-            usual.refillEntriesPerSecond(),
-            usual.queuedCalls(),
-            usual.fewEdges(),
-            usual.window(),
-            retention.build(),
-            usual.restoreMargin(),
-            usual.inlineSteps());
-    return new Bench(Bench.oneSwitch(), coreSettings);
+    return new CoreSettings(
+        usual.shardCount(),
+        usual.silenceMs(),
+        usual.graceMs(),
+        usual.repairEntriesPerSecond(),
+        usual.refillEntriesPerSecond(),
+        usual.queuedCalls(),
+        usual.fewEdges(),
+        usual.window(),
+        retention.build(),
+        usual.restoreMargin(),
+        usual.inlineSteps());
   }
 }

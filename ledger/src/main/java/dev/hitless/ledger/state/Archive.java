@@ -106,17 +106,27 @@ public final class Archive {
    */
   public Optional<Provenance> provenance(Tenant tenant, Version version) {
     return storedStep(tenant.number(), version)
-        .map(
+        .flatMap(
             step ->
                 step.getRequestId().isEmpty()
-                    ? step.getProvenance().toBuilder()
-                        .setSource(sourceOf(tenant, before(version, step)))
-                        .build()
-                    : step.getProvenance());
+                    ? Optional.of(
+                        step.getProvenance().toBuilder()
+                            .setSource(sourceOf(tenant, before(version, step)))
+                            .build())
+                    : files().withSource(tenant.number(), step.getProvenance()));
   }
 
   private String sourceOf(Tenant tenant, Version version) {
     return provenance(tenant, version).map(Provenance::getSource).orElse("");
+  }
+
+  /** The same, but it lacks a source that would have to be put together. */
+  public Optional<Provenance> storedProvenance(Tenant tenant, Version version) {
+    return storedStep(tenant.number(), version).map(Step::getProvenance);
+  }
+
+  public StoredFiles files() {
+    return new StoredFiles(store, budget);
   }
 
   /** Whether the last commit up to that version that did anything deleted the tenant. */
@@ -188,7 +198,7 @@ public final class Archive {
       // It would be a second copy of nearly every rule in the fabric, and can be worked out.
       kept.clearDifference();
     }
-    budget.add(tenant, version, kept.build().toByteArray());
+    budget.add(tenant, version, kept.build());
   }
 
   HistoryBudget history() {

@@ -9,6 +9,7 @@ import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.HistoryUsage;
 import dev.hitless.wire.ledger.PackedChange;
 import dev.hitless.wire.ledger.Retention;
+import dev.hitless.wire.ledger.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -32,12 +33,13 @@ final class HistoryBudget {
     this.store = store;
   }
 
-  void add(TenantNumber tenant, Version version, byte[] step) {
+  void add(TenantNumber tenant, Version version, Step made) {
+    byte[] step = made.toByteArray();
     store.put(Keys.step(tenant, version), step);
     HistoryUsage usage = usage(tenant);
     store.put(
         Keys.historyUsage(tenant),
-        usage.toBuilder()
+        StoredFiles.noting(usage.toBuilder(), version, made.getProvenance())
             .setBytes(usage.getBytes() + sizeOf(step))
             .setSteps(usage.getSteps() + 1)
             .build()
@@ -46,15 +48,16 @@ final class HistoryBudget {
 
   /** Steps up to the expired version may go for their age, and any for the room that they take. */
   void trim(
-      TenantNumber number, Version committed, List<Policy> live, Version expired, Retention kept) {
+      TenantNumber number, Version needed, List<Policy> live, Version expired, Retention kept) {
     HistoryUsage before = usage(number);
     HistoryUsage.Builder usage = before.toBuilder();
     var from = new Version(usage.getTrimmedThrough() + 1);
-    if (mayGo(from, usage, expired, kept)) {
+    if (from.isBefore(needed) && mayGo(from, usage, expired, kept)) {
       var gone = new ArrayList<byte[]>();
+      var files = new StoredFiles.Trim(store, number);
       store.scan(
           Keys.step(number, from),
-          Keys.step(number, committed),
+          Keys.step(number, needed),
           (key, step) -> {
             Version version = Keys.versionOfStep(key);
             if (!mayGo(version, usage, expired, kept)) {
@@ -64,9 +67,13 @@ final class HistoryBudget {
                 .setBytes(usage.getBytes() - sizeOf(step))
                 .setSteps(usage.getSteps() - 1)
                 .setTrimmedThrough(version.value());
+            if (usage.getHasFiles()) {
+              files.onTrimmed(version, Keys.parse(Step.parser(), step).getProvenance());
+            }
             return gone.add(key);
           });
       gone.forEach(store::delete);
+      files.finish();
     }
     saveUnreachable(number, live, usage);
     HistoryUsage after = usage.build();

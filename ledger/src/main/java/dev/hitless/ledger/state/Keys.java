@@ -125,6 +125,15 @@ final class Keys {
         .array();
   }
 
+  /** Holds the source of a step that has left the history. */
+  static byte[] keptFile(TenantNumber tenant, Version version) {
+    return ByteBuffer.allocate(9)
+        .put((byte) 'N')
+        .putInt(tenant.value())
+        .putInt(version.value())
+        .array();
+  }
+
   static Version versionOfStep(byte[] key) {
     return new Version(ByteBuffer.wrap(key).getInt(5));
   }

@@ -85,7 +85,8 @@ record StoredTenants(Store store, Archive archive, Supplier<Fabric> fabric) {
     return tenant.rollback().isEmpty()
         ? tenant
         : tenant.reserving(
-            archive.storedStep(number, tenant.version()).orElseThrow(), fabric.get());
+            archive.storedStep(number, tenant.rollback().get().unconfirmed()).orElseThrow(),
+            fabric.get());
   }
 
   /** Reads every policy, and needs no index. */

@@ -498,14 +498,16 @@ public final class Tenant {
           Version before = version();
           for (Step step : wave.steps()) {
             Version made = before.plus(1 + step.getSkipped());
-            next.rollback =
-                step.getConfirmWithinMs() == 0
-                    ? null
-                    : new Rollback(made, before, windows.apply(step));
+            if (!step.getKeepsWindow()) {
+              next.rollback =
+                  step.getConfirmWithinMs() == 0
+                      ? null
+                      : new Rollback(made, before, windows.apply(step));
+              next.reserved = next.reservedAfter(step, fabric);
+            }
             before = made;
           }
           next.deleted = isDeletedAfter(wave);
-          next.reserved = next.reservedAfter(wave.steps().getLast(), fabric);
         });
   }
 
@@ -513,10 +515,11 @@ public final class Tenant {
   static boolean isIdle(Step step) {
     return step.getDifference().getEditsCount() == 0
         && !step.getRevives()
+        && !step.getProvenance().hasFile()
         && step.getProvenance().getSourceBytes().isEmpty();
   }
 
-  /** As it was before it was stored, given the step that made its version. */
+  /** As it was before it was stored, given the step that awaits confirmation. */
   Tenant reserving(Step latest, Fabric fabric) {
     return changed(next -> next.reserved = reservedAfter(latest, fabric));
   }
@@ -689,7 +692,13 @@ public final class Tenant {
                     .setFrom(pin.from().value())
                     .setThrough(pin.through().value())));
     rollback()
-        .ifPresent(due -> stored.setRollbackTo(due.to().value()).setConfirmWindow(due.window()));
+        .ifPresent(
+            due ->
+                stored
+                    .setRollbackTo(due.to().value())
+                    .setConfirmWindow(due.window())
+                    .setUnconfirmed(
+                        due.unconfirmed().equals(version()) ? 0 : due.unconfirmed().value()));
     return stored.build();
   }
 
@@ -737,7 +746,11 @@ public final class Tenant {
         !stored.hasConfirmWindow()
             ? null
             : new Rollback(
-                tenant.version(), new Version(stored.getRollbackTo()), stored.getConfirmWindow());
+                stored.getUnconfirmed() == 0
+                    ? tenant.version()
+                    : new Version(stored.getUnconfirmed()),
+                new Version(stored.getRollbackTo()),
+                stored.getConfirmWindow());
     return tenant;
   }
 

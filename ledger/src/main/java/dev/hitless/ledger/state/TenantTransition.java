@@ -178,7 +178,9 @@ final class TenantTransition {
               .build(),
           tenant.id().value());
     }
-    ledger.abandonedRollbacks().remove(tenant.id());
+    if (!wave.keepsWindow()) {
+      ledger.abandonedRollbacks().remove(tenant.id());
+    }
     ledger.noteAdded(wave, tenant.committed());
     tenants.stored.saveSlices(tenant.id(), wave.result(), wave.touched());
     Tenant committed =

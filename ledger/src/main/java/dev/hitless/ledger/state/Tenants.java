@@ -217,7 +217,10 @@ final class Tenants {
   /** The request ids of its commits up to that one have expired. Mostly no policy is read. */
   void trimHistory(TenantId id, Version expired, Retention kept) {
     StoredTenant header = unfinishedByName.containsKey(id) ? null : stored.header(id).orElseThrow();
-    if (header != null && header.getLiveCount() == 1 && header.getChargedTo().isEmpty()) {
+    if (header != null
+        && header.getLiveCount() == 1
+        && header.getChargedTo().isEmpty()
+        && header.getUnconfirmed() == 0) {
       archive
           .history()
           .trim(
@@ -228,7 +231,14 @@ final class Tenants {
               kept);
     } else {
       Tenant tenant = find(id).orElseThrow();
-      archive.history().trim(tenant.number(), tenant.version(), tenant.live(), expired, kept);
+      // Edits may have followed an unconfirmed version, whose rollback needs all steps since.
+      Version needed =
+          tenant
+              .rollback()
+              .filter(due -> due.unconfirmed().isBefore(tenant.version()))
+              .map(Rollback::to)
+              .orElse(tenant.version());
+      archive.history().trim(tenant.number(), needed, tenant.live(), expired, kept);
       measure(tenant);
     }
   }

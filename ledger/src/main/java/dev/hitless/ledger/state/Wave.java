@@ -51,6 +51,11 @@ public record Wave(long attempt, Begin begin, Policy result, List<SwitchId> touc
     return Optional.of(result.after(new Change(inverse, false), result.version().plus(1)));
   }
 
+  /** Whether it only edits machines, and so confirms nothing. */
+  public boolean keepsWindow() {
+    return steps().stream().allMatch(Step::getKeepsWindow);
+  }
+
   public boolean includes(String requestId) {
     return step(requestId).isPresent();
   }

@@ -52,6 +52,16 @@ public final class Blocks {
     return new Blocks(policy);
   }
 
+  /** Whether it has any. It looks only at the rules with the highest priorities. */
+  static boolean areIn(Policy policy) {
+    return policy.switches().stream()
+        .anyMatch(
+            id ->
+                policy.sliceOn(id).rules().reversed().stream()
+                    .takeWhile(rule -> rule.priority() >= Compiler.LOWEST_PRIORITY_OF_BLOCKS)
+                    .anyMatch(Compiler::isBlock));
+  }
+
   Policy policy() {
     return policy;
   }

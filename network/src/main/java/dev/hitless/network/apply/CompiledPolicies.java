@@ -166,4 +166,10 @@ public final class CompiledPolicies {
   static boolean tracks(Policy policy) {
     return policy.switches().stream().anyMatch(id -> policy.sliceOn(id).tracksConnections());
   }
+
+  /** Whether the policy is what the tenant's last file was compiled to, with any blocks. */
+  public static boolean differOnlyInBlocks(TenantState tenant) {
+    return tenant.policy().switchesThatDifferFrom(tenant.compiled()).isEmpty()
+        || Blocks.of(tenant.policy()).editsSince(tenant.compiled()).edits().isEmpty();
+  }
 }

@@ -56,6 +56,11 @@ public final class CopyMark {
         .isPresent();
   }
 
+  /** Whether the text is a copy of the tenant's present file, edited or not. */
+  public static boolean isCurrent(String text, String latest) {
+    return in(text).filter(mark -> mark.group(2).equals(digest(latest))).isPresent();
+  }
+
   private static Optional<MatchResult> in(String text) {
     return LINE.matcher(text).results().findFirst();
   }

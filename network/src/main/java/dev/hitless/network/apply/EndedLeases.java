@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Has the edge go on hearing the hosts whose file no longer gives them DHCP, since a lease can be
@@ -46,6 +47,21 @@ public final class EndedLeases {
   /** The leases that the policy gives, and those that it is ending. */
   public static EndedLeases allOf(Policy before) {
     return new EndedLeases(before, subnet -> subnet.dhcp().isPresent());
+  }
+
+  /** As {@link #addTo} for all of them. It reads the policy only if some host has no DHCP. */
+  public static Change addAllOf(Policy before, Change change) {
+    boolean allHear =
+        change.edits().values().stream()
+            .flatMap(edit -> edit.put().attachments().stream())
+            .map(Attachment::addressing)
+            .allMatch(
+                each ->
+                    Stream.of(IpVersion.values())
+                        .allMatch(
+                            version ->
+                                each.hearsDhcp(version) || each.addresses(version).isEmpty()));
+    return allHear ? change : allOf(before).addTo(change);
   }
 
   /** Forgets those that it is ending. */

@@ -7,6 +7,7 @@ import dev.hitless.network.source.NetworkException;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Edit;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import java.util.ArrayList;
@@ -31,9 +32,24 @@ public record FileCommit(Change policy, Version base, String source, List<String
   public static FileCommit of(
       String text, Network network, Fabric fabric, PathLimits limits, TenantState tenant) {
     requireUpToDate(text, network, tenant);
+    return keepingBlocks(text, network, fabric, limits, tenant, tenant.policy());
+  }
+
+  /**
+   * The same for a text that was made from the tenant's own file.
+   *
+   * @param inUse the present policy, which for a rollback is not that of {@code tenant}
+   */
+  public static FileCommit keepingBlocks(
+      String text,
+      Network network,
+      Fabric fabric,
+      PathLimits limits,
+      TenantState tenant,
+      Policy inUse) {
     Blocks blocks = Blocks.of(tenant.policy());
     requireNoEdits(network, tenant, blocks.editsSince(tenant.compiled()));
-    FileCommit plain = overwriting(text, network, fabric, limits, tenant);
+    FileCommit plain = plain(text, network, fabric, limits, tenant, inUse);
     if (blocks.all().isEmpty()) {
       return plain;
     }
@@ -49,10 +65,19 @@ public record FileCommit(Change policy, Version base, String source, List<String
   /** Makes the file the tenant's whole policy, whatever that undoes. */
   public static FileCommit overwriting(
       String text, Network network, Fabric fabric, PathLimits limits, TenantState tenant) {
+    return plain(text, network, fabric, limits, tenant, tenant.policy());
+  }
+
+  private static FileCommit plain(
+      String text,
+      Network network,
+      Fabric fabric,
+      PathLimits limits,
+      TenantState tenant,
+      Policy inUse) {
     boolean unchanged = CopyMark.areAlike(text, tenant.file());
     Change policy =
-        Compiler.compile(
-            EarlierConnections.keptBy(network, tenant), fabric, tenant.policy(), limits);
+        Compiler.compile(EarlierConnections.keptBy(network, tenant), fabric, inUse, limits);
     var warnings = new ArrayList<>(network.warnings());
     policy.edits().entrySet().stream()
         .filter(each -> Drains.areUsedBy(each.getValue().put(), fabric.require(each.getKey())))

@@ -4,7 +4,7 @@ package dev.hitless.network.apply;
 public final class OverwriteException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  OverwriteException(String message) {
+  public OverwriteException(String message) {
     super(message, null, false, false);
   }
 }

@@ -18,7 +18,12 @@ public record StoredFile(int version, String text, String lastApplied) {
   }
 
   /** A version in a tenant's history. */
-  public record Past(int version, OptionalInt rollbackTo, Supplier<String> source) {}
+  public record Past(
+      int version, OptionalInt rollbackTo, Supplier<String> source, boolean isKnownAsNetwork) {
+    public Past(int version, OptionalInt rollbackTo, Supplier<String> source) {
+      this(version, rollbackTo, source, false);
+    }
+  }
 
   /**
    * Passes over the versions that a rollback undid, and reads no further than it must. A file
@@ -35,7 +40,7 @@ public record StoredFile(int version, String text, String lastApplied) {
       Past each = history.next();
       if (each.version() <= ancestor) {
         String source = each.source().get();
-        if (search.isNetwork(source)) {
+        if (each.isKnownAsNetwork() || search.isNetwork(source)) {
           return wasEmptied
               ? new StoredFile(0, "", source)
               : new StoredFile(each.version(), source);

@@ -28,10 +28,12 @@ final class Attachments {
   static void addTo(Entries policy, Network network) {
     var byPlace = new LinkedHashMap<Place, List<Endpoint>>();
     for (Endpoint each : network.endpoints()) {
-      byPlace
-          .computeIfAbsent(
-              new Place(each.switchId(), each.attachment().place()), _ -> new ArrayList<>())
-          .add(each);
+      if (policy.wants(each.switchId())) {
+        byPlace
+            .computeIfAbsent(
+                new Place(each.switchId(), each.attachment().place()), _ -> new ArrayList<>())
+            .add(each);
+      }
     }
     var all = new TreeSet<Prefix>();
     network.endpoints().forEach(each -> all.add(each.address()));

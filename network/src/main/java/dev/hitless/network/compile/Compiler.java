@@ -72,8 +72,17 @@ public final class Compiler {
   /** Whether it was compiled from a network that {@link Network#learnsOpenConnections}. */
   public static boolean learnsOpenConnections(Policy policy) {
     return policy.switches().stream()
-        .flatMap(id -> policy.sliceOn(id).rulesAboutConnections())
-        .anyMatch(TurningRules::learnsOpenConnections);
+        .map(policy::sliceOn)
+        .anyMatch(Compiler::learnsOpenConnections);
+  }
+
+  /** The same for what a change puts. */
+  public static boolean learnsOpenConnections(Change change) {
+    return change.edits().values().stream().anyMatch(edit -> learnsOpenConnections(edit.put()));
+  }
+
+  private static boolean learnsOpenConnections(Slice slice) {
+    return slice.rulesAboutConnections().anyMatch(TurningRules::learnsOpenConnections);
   }
 
   public static boolean leadsToWaypoint(Rule transitRule) {

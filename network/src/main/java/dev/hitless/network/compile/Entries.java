@@ -8,6 +8,7 @@ import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** The policy that is being compiled. It refuses a file that takes too much work or memory. */
 final class Entries {
@@ -16,14 +17,29 @@ final class Entries {
 
   private final SortedMap<SwitchId, Edit> packed = new TreeMap<>();
   private final Effort effort;
+  private final Predicate<SwitchId> isWanted;
   private Change.Builder unpacked = new Change.Builder();
   private int count;
 
   Entries(Effort effort) {
+    this(effort, _ -> true);
+  }
+
+  /** It leaves out what is put on other switches. */
+  Entries(Effort effort, Predicate<SwitchId> isWanted) {
     this.effort = effort;
+    this.isWanted = isWanted;
+  }
+
+  boolean wants(SwitchId id) {
+    return isWanted.test(id);
   }
 
   void put(SwitchId on, Entry entry) {
+    if (!wants(on)) {
+      return;
+    }
+
     effort.spend(Effort.PER_ENTRY);
     unpacked.put(on, entry);
     if (++count % MAX_UNPACKED == 0) {

@@ -73,12 +73,16 @@ final class Forwarding {
     return approach.isEmpty() ? step(departure, 0, target) : onto(approach.getFirst());
   }
 
+  /** Has the target's switch deliver what the underlay brings for it. */
+  void deliver(Endpoint target) {
+    lay(target.switchId(), target, step(List.of(), 0, target));
+  }
+
   private Action carryOn(SwitchId from, Endpoint target) {
-    Action deliver = step(List.of(), 0, target);
     if (from.equals(target.switchId())) {
-      return deliver;
+      return step(List.of(), 0, target);
     }
-    lay(target.switchId(), target, deliver);
+    deliver(target);
     return new Action.Towards(target.switchId(), Action.Output.KEEP_DSCP);
   }
 

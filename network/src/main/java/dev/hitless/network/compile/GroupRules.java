@@ -85,6 +85,60 @@ final class GroupRules {
 
   static void add(
       Network network, StagePlan plan, Forwarding forwarding, Entries policy, Effort effort) {
+    BitSet onBothSides = onBothSides(plan);
+    var edges = new ArrayList<GroupRules>();
+    for (List<Endpoint> senders :
+        network.endpoints().stream()
+            .collect(Collectors.groupingBy(Endpoint::switchId, TreeMap::new, Collectors.toList()))
+            .values()) {
+      edges.add(new GroupRules(plan, senders, policy, effort));
+    }
+    // Nearly every target takes an entry on each switch that reaches it, and most take two.
+    effort.foresee(
+        Effort.PER_ENTRY * edges.stream().mapToLong(edge -> edge.targets().cardinality()).sum());
+    edges.forEach(edge -> edge.addAll(forwarding, onBothSides));
+  }
+
+  /**
+   * All that one edge holds.
+   *
+   * @param others stand, on this edge, for the senders of all other edges
+   */
+  static void addEdge(
+      StagePlan plan,
+      List<Endpoint> senders,
+      List<Endpoint> others,
+      Forwarding forwarding,
+      Entries policy,
+      Effort effort) {
+    if (senders.isEmpty()) {
+      return;
+    }
+    new GroupRules(plan, senders, policy, effort).addAll(forwarding, onBothSides(plan));
+    new GroupRules(plan, others, policy, effort)
+        .targets().stream()
+            .mapToObj(plan.regions()::holderOf)
+            .filter(target -> policy.wants(target.switchId()))
+            .forEach(forwarding::deliver);
+  }
+
+  /** Only those entries of the senders' edge that depend on machines elsewhere. */
+  static void addTargets(
+      StagePlan plan,
+      List<Endpoint> senders,
+      Forwarding forwarding,
+      Entries policy,
+      Effort effort) {
+    var edge = new GroupRules(plan, senders, policy, effort);
+    for (int index = 0; index < edge.parts.size(); index++) {
+      if (!edge.sharesGroups(index)) {
+        edge.groupTargets(edge.parts.get(index));
+      }
+    }
+    edge.sendOn(forwarding, new BitSet());
+  }
+
+  private static BitSet onBothSides(StagePlan plan) {
     Regions regions = plan.regions();
     var onBothSides = new BitSet();
     allowedBy(plan.parts()).stream()
@@ -96,28 +150,18 @@ final class GroupRules {
               both.and(regions.holdersOf(regions.of(sides.getLast())));
               onBothSides.or(both);
             });
-    var edges = new ArrayList<GroupRules>();
-    for (List<Endpoint> senders :
-        network.endpoints().stream()
-            .collect(Collectors.groupingBy(Endpoint::switchId, TreeMap::new, Collectors.toList()))
-            .values()) {
-      edges.add(new GroupRules(plan, senders, policy, effort));
+    return onBothSides;
+  }
+
+  private void addAll(Forwarding forwarding, BitSet onBothSides) {
+    byPort
+        .keySet()
+        .forEach(port -> put(Priorities.DENY_THE_REST, Forwarding.from(port), Action.DROP));
+    for (int index = 0; index < parts.size(); index++) {
+      addPart(index);
     }
-    // Nearly every target takes two entries on each switch that reaches it.
-    effort.foresee(
-        2
-            * Effort.PER_ENTRY
-            * edges.stream().mapToLong(edge -> edge.targets().cardinality()).sum());
-    for (GroupRules edge : edges) {
-      edge.byPort
-          .keySet()
-          .forEach(port -> edge.put(Priorities.DENY_THE_REST, Forwarding.from(port), Action.DROP));
-      for (int index = 0; index < edge.parts.size(); index++) {
-        edge.addPart(index);
-      }
-      edge.turning.add();
-      edge.sendOn(forwarding, onBothSides);
-    }
+    turning.add();
+    sendOn(forwarding, onBothSides);
   }
 
   private static List<Clause> allowedBy(List<Part> parts) {
@@ -149,16 +193,9 @@ final class GroupRules {
     Part part = parts.get(index);
     int clausesStage = clausesStageOf(part);
     if (!sharesGroups(index)) {
-      Groups targets =
-          parts.stream()
-              .filter(each -> each.targets() == part.targets())
-              .flatMap(each -> each.steps().stream())
-              .map(step -> part.targets().maskOf(step.clause().to()))
-              .reduce(Groups.NONE, Groups::or);
-      groupSources(part, firstStageOf(index), targets.isEmpty() ? clausesStage : clausesStage - 1);
-      if (!targets.isEmpty()) {
-        groupTargets(part, targets, clausesStage - 1);
-      }
+      boolean looksAtTargets = !targetGroupsOf(part).isEmpty();
+      groupSources(part, firstStageOf(index), looksAtTargets ? clausesStage - 1 : clausesStage);
+      groupTargets(part);
     }
     // Steps in a row with one outcome share a priority, and no two outcomes ever do.
     int priority = Priorities.CLAUSES;
@@ -241,8 +278,21 @@ final class GroupRules {
         });
   }
 
+  private Groups targetGroupsOf(Part part) {
+    return parts.stream()
+        .filter(each -> each.targets() == part.targets())
+        .flatMap(each -> each.steps().stream())
+        .map(step -> part.targets().maskOf(step.clause().to()))
+        .reduce(Groups.NONE, Groups::or);
+  }
+
   /** An entry sets all of an address's groups, so it stays as it is when this switch needs more. */
-  private void groupTargets(Part part, Groups needed, int stage) {
+  private void groupTargets(Part part) {
+    Groups needed = targetGroupsOf(part);
+    if (needed.isEmpty()) {
+      return;
+    }
+    int stage = clausesStageOf(part) - 1;
     effort.spend(regions.count());
     part.targets()
         .table()

@@ -27,7 +27,7 @@ import java.util.Map;
  * level 5 knows, and gives the rules that earlier releases did.
  */
 record PairRules(Network network, Forwarding forwarding, Entries policy, Effort effort) {
-  private static final int FEW_ENDPOINTS = 200;
+  static final int FEW_ENDPOINTS = 200;
   private static final int FEW_PAIRS = 500;
 
   /** Whether it is so small that stages would save little, and aren't worth rewriting its rules. */

@@ -5,7 +5,9 @@ import static dev.hitless.policy.Match.ANY;
 import dev.hitless.network.source.Network.Clause;
 import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.policy.Match;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -18,13 +20,18 @@ final class ClauseReader {
     STATELESS
   }
 
+  /** A file that has one of these is not in the form of the first releases. */
+  static final Set<String> KEYS_THAT_TRACK = Set.of("subnets", "addresses", "groups");
+
+  private final Map<String, SourceLocation> names = new HashMap<>();
   private final SelectionReader selections;
   private final Replies byDefault;
   private Optional<SourceLocation> firstOfLevel6 = Optional.empty();
 
   ClauseReader(YamlValue file, List<Network.Endpoint> endpoints) {
     selections = new SelectionReader(file, endpoints, this::onNeedOfLevel6);
-    byDefault = defaultOf(file);
+    byDefault =
+        file.find(NetworkText.REPLIES).map(ClauseReader::replies).orElseGet(() -> defaultOf(file));
   }
 
   private void onNeedOfLevel6(YamlValue value) {
@@ -38,8 +45,13 @@ final class ClauseReader {
   List<Clause> read(YamlValue item) {
     var verbs =
         new YamlValue("a rule", item.line(), item.node(), item.effort())
-            .withKeys("allow", "deny")
+            .withKeys("allow", "deny", "name")
             .entries();
+    if (verbs.remove("name") instanceof YamlValue name
+        && names.putIfAbsent(name.text(), name.line()) instanceof SourceLocation first) {
+      throw name.line()
+          .error("the rule on line %d is called %s too. Rename one", first.number(), name.text());
+    }
     if (verbs.size() != 1) {
       throw item.line().error("a rule is one allow or one deny. Start each with its own \"- \"");
     }
@@ -90,7 +102,7 @@ final class ClauseReader {
     boolean hasLaterKeys =
         Stream.concat(Stream.of(file), file.require("endpoints", "{}").entries().values().stream())
             .flatMap(each -> each.entries().keySet().stream())
-            .anyMatch(Set.of("subnets", "addresses", "groups")::contains);
+            .anyMatch(KEYS_THAT_TRACK::contains);
     return hasLaterKeys ? Replies.TRACKED : Replies.NONE;
   }
 

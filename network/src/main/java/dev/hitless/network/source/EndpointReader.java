@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Reads the endpoints of a network file. */
 final class EndpointReader {
@@ -79,7 +80,7 @@ final class EndpointReader {
     return endpoints;
   }
 
-  private static List<Prefix> addresses(YamlValue value) {
+  static List<Prefix> addresses(YamlValue value) {
     if (value.find("address").isPresent() && value.find("addresses").isPresent()) {
       throw value.line().error("%s has both address and addresses. Keep one", value.name());
     }
@@ -120,7 +121,11 @@ final class EndpointReader {
         byPort.computeIfAbsent(
             new Port(later.switchId(), later.attachment().port()), _ -> new ArrayList<>());
     effort.spend(2L * neighbours.size());
-    neighbours.forEach(earlier -> requireDistinctOnOnePort(earlier, later));
+    for (Endpoint earlier : neighbours) {
+      if (clashOnOnePort(earlier, later).orElse(null) instanceof NetworkException clash) {
+        throw clash;
+      }
+    }
     neighbours.add(later);
   }
 
@@ -132,20 +137,31 @@ final class EndpointReader {
             && later.attachment().port() == first.attachment().port());
   }
 
+  /** Whether two that are not places of one machine may be in one file. */
+  static boolean areDistinct(Endpoint one, Endpoint other) {
+    return !one.address().equals(other.address())
+        && (one.attachment().port() != other.attachment().port()
+            || !one.switchId().equals(other.switchId())
+            || clashOnOnePort(one, other).isEmpty());
+  }
+
   /** Rules can't see VLANs, so a wide prefix on one could send as an address on another. */
-  private static void requireDistinctOnOnePort(Endpoint earlier, Endpoint later) {
+  private static Optional<NetworkException> clashOnOnePort(Endpoint earlier, Endpoint later) {
     boolean sameVlan = earlier.attachment().vlan() == later.attachment().vlan();
     if (!sameVlan && earlier.address().overlaps(later.address())) {
-      throw clash(
-          earlier,
-          later,
-          "shares its port and some addresses with %s (line %d). Move or renumber one");
+      return Optional.of(
+          clash(
+              earlier,
+              later,
+              "shares its port and some addresses with %s (line %d). Move or renumber one"));
     } else if (sameVlan && earlier.attachment().mac() != later.attachment().mac()) {
-      throw clash(
-          earlier,
-          later,
-          "shares its port and VLAN with %s (line %d). Give both the same mac, or neither");
+      return Optional.of(
+          clash(
+              earlier,
+              later,
+              "shares its port and VLAN with %s (line %d). Give both the same mac, or neither"));
     }
+    return Optional.empty();
   }
 
   private static NetworkException clash(Endpoint earlier, Endpoint later, String how) {

@@ -7,9 +7,11 @@ import dev.hitless.policy.Prefix;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -122,6 +124,25 @@ public record Network(
         learnsOpenConnections);
   }
 
+  /** The same rules and paths for other endpoints. */
+  Network with(List<Endpoint> others, UnaryOperator<Selection> sideAmongThem) {
+    var sides = new HashMap<Selection, Selection>();
+    return new Network(
+        tenant,
+        others,
+        clauses.stream()
+            .map(each -> each.with(side -> sides.computeIfAbsent(side, sideAmongThem)))
+            .toList(),
+        throughOneOf,
+        avoid,
+        asksForExplicitPaths,
+        List.of(),
+        start,
+        needOfStages,
+        level,
+        learnsOpenConnections);
+  }
+
   static Optional<Endpoint> firstWithoutMac(Stream<Endpoint> endpoints) {
     return endpoints.filter(each -> each.attachment().mac() == Attachment.NO_MAC).findFirst();
   }
@@ -189,6 +210,10 @@ public record Network(
     /** The same about the replies to its packets. Empty for a type of ICMP that has none. */
     public Optional<Clause> reversed(boolean allows) {
       return service.replies().map(back -> new Clause(allows, to, from, back, true, tracked, line));
+    }
+
+    private Clause with(UnaryOperator<Selection> sides) {
+      return new Clause(allow, sides.apply(from), sides.apply(to), service, reply, tracked, line);
     }
 
     private Stream<Clause> in(IpVersion version) {

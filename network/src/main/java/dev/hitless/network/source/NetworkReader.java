@@ -16,6 +16,9 @@ import java.util.stream.Stream;
 
 /** Reads a network file, and finds every mistake that shows without the fabric. */
 public final class NetworkReader {
+  /** In characters: room for 10,000 machines with long names. */
+  public static final int LONGEST_FILE = 4 << 20;
+
   private NetworkReader() {}
 
   /**
@@ -24,7 +27,35 @@ public final class NetworkReader {
    * @throws NetworkException at the first mistake
    */
   public static Network read(String file, String text) {
+    return readNew(YamlValue.parse(file, text));
+  }
+
+  /** The same, but without the keys that came with edits, which the last release can't read. */
+  public static Network readBelowLevel11(String file, String text) {
     YamlValue root = YamlValue.parse(file, text);
+    Network network = readNew(root);
+    if (needOfLevel11(root).orElse(null) instanceof YamlValue key) {
+      throw key.line().error("%s needs format level 11. Raise the level first", key.name());
+    }
+    return network;
+  }
+
+  /** Where the file first has such a key. */
+  public static Optional<SourceLocation> needOfLevel11(String file, String text) {
+    return needOfLevel11(YamlValue.parse(file, text)).map(YamlValue::line);
+  }
+
+  private static Optional<YamlValue> needOfLevel11(YamlValue root) {
+    return Stream.concat(
+            Stream.of(NetworkText.ABSENT, NetworkText.REPLIES).map(root::find),
+            root.find("rules").stream()
+                .flatMap(rules -> rules.items().stream())
+                .map(rule -> rule.find("name")))
+        .flatMap(Optional::stream)
+        .findFirst();
+  }
+
+  private static Network readNew(YamlValue root) {
     Network network = read(root);
     Typos.requireNone(root, network.endpoints());
     return network;
@@ -35,8 +66,16 @@ public final class NetworkReader {
     return read(YamlValue.parse(file, text));
   }
 
-  private static Network read(YamlValue root) {
-    root.withKeys("tenant", "subnets", "groups", "endpoints", "rules", "paths");
+  static Network read(YamlValue root) {
+    root.withKeys(
+        "tenant",
+        "subnets",
+        "groups",
+        "endpoints",
+        "rules",
+        "paths",
+        NetworkText.ABSENT,
+        NetworkText.REPLIES);
     TenantId tenant = root.require("tenant", "acme").as(TenantId::new);
     List<Endpoint> endpoints = EndpointReader.read(root);
     var reader = new ClauseReader(root, endpoints);
@@ -54,7 +93,7 @@ public final class NetworkReader {
         clauses,
         switches(paths.flatMap(NetworkReader::through)),
         switches(paths.flatMap(value -> value.find("avoid"))),
-        paths.flatMap(value -> value.find("explicit")).filter(NetworkReader::isTrue).isPresent(),
+        paths.flatMap(value -> value.find("explicit")).filter(YamlValue::isTrue).isPresent(),
         Stream.of(
                 reader.warnings(endpoints).stream(),
                 routerWithoutMac(endpoints).stream(),
@@ -152,13 +191,5 @@ public final class NetworkReader {
     return list.map(YamlValue::items).orElse(List.of()).stream()
         .map(item -> new NamedSwitch(item.as(SwitchId::new), item.line()))
         .toList();
-  }
-
-  private static boolean isTrue(YamlValue value) {
-    return switch (value.keyword()) {
-      case "true" -> true;
-      case "false" -> false;
-      default -> throw value.line().error("explicit must be true or false");
-    };
   }
 }

@@ -42,6 +42,12 @@ public final class Selection {
     this.excepted = excepted;
   }
 
+  /** The same side, where it has those endpoints. */
+  Selection among(Set<String> in, Set<String> except) {
+    return new Selection(
+        text, form, new Members(in, included.prefixes), new Members(except, excepted.prefixes));
+  }
+
   public Form form() {
     return form;
   }

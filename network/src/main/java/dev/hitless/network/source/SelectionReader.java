@@ -8,6 +8,7 @@ import dev.hitless.network.source.Selection.Members;
 import dev.hitless.policy.Prefix;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,7 @@ final class SelectionReader {
   private final Map<String, Selection> byText = new HashMap<>();
   private final Map<Prefix, SourceLocation> prefixes = new LinkedHashMap<>();
   private final List<String> warnings = new ArrayList<>();
+  private final Set<String> absent = new HashSet<>();
   private final Consumer<YamlValue> needsLevel6;
 
   /**
@@ -42,6 +44,8 @@ final class SelectionReader {
    */
   SelectionReader(YamlValue file, List<Endpoint> all, Consumer<YamlValue> needsLevel6) {
     this.needsLevel6 = needsLevel6;
+    file.find(NetworkText.ABSENT)
+        .ifPresent(names -> names.items().forEach(name -> absent.add(name.text())));
     Network.secondPlacesIn(all)
         .forEach(
             each -> machinesBySecondPlace.put(each.name() + Network.SECOND_PLACE, each.name()));
@@ -200,7 +204,7 @@ final class SelectionReader {
       needsLevel6.accept(item);
       to.prefixes().add(item.as(Prefix::parse));
       prefixes.putIfAbsent(item.as(Prefix::parse), item.line());
-    } else {
+    } else if (!absent.contains(text)) {
       return false;
     }
     item.effort().spend(Effort.PER_ITEM);

@@ -6,6 +6,7 @@ import dev.hitless.policy.IpVersion;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Finds what can be read and compiled, but was mistyped. Stored files may have it. */
@@ -21,6 +22,22 @@ final class Typos {
   private Typos() {}
 
   static void requireNone(YamlValue file, List<Endpoint> endpoints) {
+    requireNone(file, endpoints, _ -> true);
+  }
+
+  /** No edit is refused for what it leaves alone. A program heeds no warning, so it gets none. */
+  static void requireNoneIn(FileEdit edit, YamlValue file, List<Endpoint> endpoints) {
+    Set<String> names = edit.namesSetIn(Section.ENDPOINTS);
+    List<Endpoint> edited = endpoints.stream().filter(each -> names.contains(each.name())).toList();
+    requireNone(file, edited, edit.namesSetIn(Section.SUBNETS)::contains);
+    if (hostWithoutLease(edited, new SubnetReader(file)).orElse(null) instanceof String why) {
+      throw new NetworkException(why + ". Correct the address, or add its subnet first");
+    }
+  }
+
+  private static void requireNone(
+      YamlValue file, List<Endpoint> endpoints, Predicate<String> subnets) {
+
     for (Endpoint each : endpoints) {
       long mac = each.attachment().mac();
       if (mac != Attachment.NO_MAC && (mac & GROUP_BIT) != 0) {
@@ -32,6 +49,7 @@ final class Typos {
     }
     file.find("subnets").filter(all -> !all.isNothing()).stream()
         .flatMap(all -> all.entries().values().stream())
+        .filter(subnet -> subnets.test(subnet.name()))
         .flatMap(subnet -> subnet.find("dhcp").stream())
         .filter(YamlValue::isNothing)
         .findFirst()

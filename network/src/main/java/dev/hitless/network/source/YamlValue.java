@@ -31,7 +31,7 @@ import org.yaml.snakeyaml.nodes.Tag;
 record YamlValue(String name, SourceLocation line, Node node, Effort effort) {
   private static final int MAX_ALIASES = 10_000;
   private static final int STEPS_PER_VALUE = 30;
-  private static final int STEPS_PER_CHARACTER = 50;
+  static final int STEPS_PER_CHARACTER = 50;
   private static final int STEPS_PER_CONVERSION = 100;
 
   /** Text that is copied from a web page has it. No value may. */
@@ -57,6 +57,7 @@ record YamlValue(String name, SourceLocation line, Node node, Effort effort) {
 
     var options = new LoaderOptions();
     options.setMaxAliasesForCollections(MAX_ALIASES);
+    options.setCodePointLimit(2 * NetworkReader.LONGEST_FILE);
     String spaced =
         INDENTATION_OR_TAB
             .matcher(text.replace(NO_BREAK_SPACE, ' '))
@@ -133,6 +134,18 @@ record YamlValue(String name, SourceLocation line, Node node, Effort effort) {
   /** For one of a few words, in any case. */
   String keyword() {
     return text().toLowerCase(Locale.ROOT);
+  }
+
+  boolean isTrue() {
+    return switch (keyword()) {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw line.error("%s must be true or false", name);
+    };
+  }
+
+  static boolean isMerge(Node key) {
+    return key instanceof ScalarNode scalar && scalar.getValue().equals("<<");
   }
 
   /** An empty list could as well mean "all" as "none", and a wrong guess would open the network. */

@@ -1,6 +1,7 @@
 package dev.hitless.controller.core.cluster;
 
 import com.google.protobuf.ByteString;
+import dev.hitless.controller.core.compile.ParsedFiles;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
@@ -85,6 +86,7 @@ public final class LedgerReplica {
   private final Map<Long, Proposal> proposals = new LinkedHashMap<>();
   private final ClusterClock clocks;
   private final FlipTimes flips = new FlipTimes();
+  private final ParsedFiles parsedFiles = new ParsedFiles();
   private @Nullable Ledger ledger;
   private ClusterHealth verdict = ClusterHealth.NONE;
   private long lateUntilMs;
@@ -321,5 +323,9 @@ public final class LedgerReplica {
   private void sendRead() {
     readSentMs = out.nowMs();
     out.emit(new Effect.ReadLedger(readId));
+  }
+
+  public ParsedFiles parsedFiles() {
+    return parsedFiles;
   }
 }

@@ -1,33 +1,34 @@
 package dev.hitless.controller.core.compile;
 
-import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Blocker;
-import dev.hitless.ledger.state.Tenant;
+import dev.hitless.ledger.state.Rollback;
 import dev.hitless.network.apply.CompiledPolicies;
+import dev.hitless.network.apply.CopyMark;
+import dev.hitless.network.apply.EditCommit;
 import dev.hitless.network.apply.EndedLeases;
 import dev.hitless.network.apply.FileCommit;
 import dev.hitless.network.apply.OverwriteException;
-import dev.hitless.network.apply.StoredFile;
 import dev.hitless.network.apply.TenantState;
+import dev.hitless.network.compile.Compiler;
 import dev.hitless.network.compile.PathLimits;
+import dev.hitless.network.source.EditableFile;
+import dev.hitless.network.source.FileEdit;
+import dev.hitless.network.source.KeptEdits;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.network.source.NetworkSearch;
 import dev.hitless.policy.Change;
-import dev.hitless.policy.Fabric;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
-import dev.hitless.policy.Version;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Compile;
-import java.util.Optional;
-import java.util.OptionalInt;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -43,7 +44,12 @@ public final class NetworkCompiler {
   private static final String NOT_ITS_SOURCE =
       "these rules are not what their source compiles to now, so they are stored without it, and the next network file will need --overwrite";
 
+  static final String OVERWRITE = "add --overwrite, or in the API \"overwrite\": true";
+
   private NetworkCompiler() {}
+
+  /** A change, and what is stored with it. */
+  public record Compiled(Change change, Provenance provenance) {}
 
   /** The file can't be applied. */
   public static final class Refused extends RuntimeException {
@@ -51,7 +57,7 @@ public final class NetworkCompiler {
 
     private final Refusal.Reason reason;
 
-    private Refused(Refusal.Reason reason, String message) {
+    Refused(Refusal.Reason reason, String message) {
       super(shortened(message), null, false, false);
       this.reason = reason;
     }
@@ -61,64 +67,152 @@ public final class NetworkCompiler {
     }
   }
 
-  public static FileCommit compile(
-      Call call, Fabric fabric, int level, Tenant tenant, TenantState state) {
-    Compile how = call.getCompile();
+  /** Machines come and go whatever awaits confirmation, and say nothing about it. */
+  public static boolean keepsWindow(Call call) {
+    return call.getCompile().getOnlyEndpoints() && call.getConfirmWithinMs() == 0;
+  }
 
-    if (how.getAgain() && state.file().isEmpty()) {
-      throw new Refused(
-          Refusal.Reason.INVALID,
-          "the history of " + tenant.id() + " has no network file to compile again");
-    }
-    String name = how.getFileName().isEmpty() ? "network" : how.getFileName();
-    String text = how.getAgain() ? state.file() : call.getProvenance().getSource();
+  public static Compiled compile(Call call, int level, TenantFiles files) {
+    return call.getCompile().getEdit().isEmpty()
+        ? refusing("To apply the file all the same, " + OVERWRITE, () -> file(call, level, files))
+        : refusing(
+            "Undo those changes, or apply the file with --overwrite, and then edit it",
+            () -> edit(call, level, files));
+  }
+
+  /** Turns whatever goes wrong into a refusal. The advice is for what would be overwritten. */
+  static <T> T refusing(String advice, Supplier<T> work) {
     try {
-      Network network =
-          how.getAgain() ? NetworkReader.readStored(name, text) : NetworkReader.read(name, text);
-      if (!Feature.ONLY_KNOWN_OPENERS.isOnAt(level)) {
-        network = network.belowLevel10();
-      } else if (!Feature.EXACT_CONNECTIONS.isOnAt(level)) {
-        network = network.belowLevel11();
-      }
-      if (!network.tenant().equals(tenant.id())) {
-        throw network
-            .start()
-            .error("the file is for tenant %s, and was sent to %s", network.tenant(), tenant.id());
-      }
-      Set<Port> dead = deadLinksOf(call);
-      PathLimits limits =
-          how.getAgain() ? PathLimits.strict(dead) : PathLimits.lenient(dead, state.policy());
-      FileCommit commit =
-          how.getOverwrite()
-              ? FileCommit.overwriting(text, network, fabric, limits, state)
-              : FileCommit.of(text, network, fabric, limits, state);
-      Change policy = commit.policy();
-      if (Feature.ENDED_LEASES.isOnAt(level)) {
-        Policy before = state.policy();
-        policy =
-            (how.getOverwrite() ? EndedLeases.givenBy(before) : EndedLeases.allOf(before))
-                .addTo(policy);
-      }
-      return new FileCommit(
-          policy,
-          commit.base(),
-          commit.source(),
-          commit.warnings().stream().limit(MAX_WARNINGS).map(NetworkCompiler::shortened).toList());
+      return work.get();
+    } catch (Refused refused) {
+      throw refused;
     } catch (NetworkException | InvalidPolicyException mistake) {
       throw new Refused(Refusal.Reason.INVALID, String.valueOf(mistake.getMessage()));
     } catch (OverwriteException undoes) {
-      throw new Refused(
-          Refusal.Reason.CONFLICT,
-          undoes.getMessage()
-              + ". To apply the file all the same, add --overwrite, or in the API \"overwrite\": true");
+      throw new Refused(Refusal.Reason.CONFLICT, undoes.getMessage() + ". " + advice);
     } catch (RuntimeException bug) {
       // It would otherwise stop each owner in turn, as the client sends the file again.
       throw new Refused(
-          Refusal.Reason.INVALID, name + " could not be compiled. Please report this bug: " + bug);
+          Refusal.Reason.INVALID,
+          "the network could not be compiled. Please report this bug: " + bug);
     }
   }
 
-  private static Set<Port> deadLinksOf(Call call) {
+  private static Compiled file(Call call, int level, TenantFiles files) {
+    Compile how = call.getCompile();
+    TenantState state = files.state();
+    if (how.getAgain() && state.file().isEmpty()) {
+      throw new Refused(
+          Refusal.Reason.INVALID,
+          "the history of " + files.tenant() + " has no network file to compile again");
+    }
+    String name = how.getFileName().isEmpty() ? "network" : how.getFileName();
+    String text = how.getAgain() ? state.file() : call.getProvenance().getSource();
+    Network network = read(how, name, text, level);
+    if (!network.tenant().equals(files.tenant())) {
+      throw network
+          .start()
+          .error("the file is for tenant %s, and was sent to %s", network.tenant(), files.tenant());
+    }
+    Provenance.Builder provenance = call.getProvenance().toBuilder();
+    if (Feature.FILE_EDITS.isOnAt(level) && !how.getAgain() && !knowsOfEdits(call, state)) {
+      KeptEdits kept = KeptEdits.inFile(name, text, state.file());
+      if (kept.undone().isPresent()) {
+        throw new OverwriteException(
+            "%s would undo %s. Read the file again: hitless get %s --source"
+                .formatted(name, kept.undone().get(), files.tenant()));
+      } else if (!kept.kept().isEmpty()) {
+        text = kept.text();
+        network = NetworkReader.readStored(name + " with the items of edits", text);
+        kept.warning(files.tenant().value()).ifPresent(provenance::addWarnings);
+      }
+    }
+    Set<Port> dead = deadLinksOf(call);
+    PathLimits limits =
+        how.getAgain() ? PathLimits.strict(dead) : PathLimits.lenient(dead, state.policy());
+    FileCommit commit =
+        how.getOverwrite()
+            ? FileCommit.overwriting(text, network, files.fabric(), limits, state)
+            : FileCommit.of(text, network, files.fabric(), limits, state);
+    Change policy = commit.policy();
+    if (Feature.ENDED_LEASES.isOnAt(level)) {
+      Policy before = state.policy();
+      policy =
+          (how.getOverwrite() ? EndedLeases.givenBy(before) : EndedLeases.allOf(before))
+              .addTo(policy);
+    }
+    return Feature.FILE_EDITS.isOnAt(level)
+        ? compiledAt(
+            level, policy, TenantFiles.storing(commit.source(), provenance), commit.warnings())
+        : new Compiled(policy, warning(provenance.setSource(commit.source()), commit.warnings()));
+  }
+
+  private static Network read(Compile how, String name, String text, int level) {
+    Network network;
+    if (how.getAgain()) {
+      network = NetworkReader.readStored(name, text);
+    } else if (Feature.FILE_EDITS.isOnAt(level)) {
+      network = NetworkReader.read(name, text);
+    } else {
+      network = NetworkReader.readBelowLevel11(name, text);
+    }
+    if (!Feature.ONLY_KNOWN_OPENERS.isOnAt(level)) {
+      return network.belowLevel10();
+    }
+    return Feature.EXACT_CONNECTIONS.isOnAt(level) ? network : network.belowLevel11();
+  }
+
+  /** During a confirm window the command line names the base by itself, which shows nothing. */
+  private static boolean knowsOfEdits(Call call, TenantState state) {
+    return call.getCompile().getOverwrite()
+        || (call.hasBaseVersion() && !state.awaitsConfirmation())
+        || CopyMark.isCurrent(call.getProvenance().getSource(), state.file());
+  }
+
+  private static Compiled edit(Call call, int level, TenantFiles files) {
+    FileEdit edit = FileEdit.parse(call.getCompile().getEdit());
+    EditableFile file =
+        files
+            .editable()
+            .orElseThrow(
+                () ->
+                    new Refused(
+                        Refusal.Reason.INVALID,
+                        "tenant %s has no network file to edit. Apply one first, if only \"{tenant: %<s, endpoints: {}}\""
+                            .formatted(files.tenant())));
+    EditCommit commit =
+        EditCommit.of(
+            file,
+            edit,
+            files.fabric(),
+            PathLimits.lenient(deadLinksOf(call), files.policy()),
+            files.policy(),
+            files.isCompiledAt(level),
+            files::state);
+    if (keepsWindow(call) && files.window().orElse(null) instanceof Rollback window) {
+      RollbackCompiler.requireWayBack(window, commit.file().text().text(), call, level, files);
+    }
+    Provenance.Builder provenance = files.storing(commit.file(), call.getProvenance().toBuilder());
+    provenance.getFileBuilder().setOnlyEndpoints(call.getCompile().getOnlyEndpoints());
+    return compiledAt(level, commit.change(), provenance, commit.warnings());
+  }
+
+  /** Rules that learn open connections depend on the tenant's past, and not only on its file. */
+  static Compiled compiledAt(
+      int level, Change change, Provenance.Builder provenance, List<String> warnings) {
+    boolean learns = change.replace() && Compiler.learnsOpenConnections(change);
+    provenance.getFileBuilder().setCompiledAt(learns ? 0 : level);
+    return new Compiled(change, warning(provenance, warnings));
+  }
+
+  private static Provenance warning(Provenance.Builder provenance, List<String> warnings) {
+    return provenance
+        .addAllWarnings(
+            warnings.stream().limit(MAX_WARNINGS).map(NetworkCompiler::shortened).toList())
+        .build();
+  }
+
+  static Set<Port> deadLinksOf(Call call) {
     return call.getDeadLinksList().stream().map(FabricSpecs::port).collect(Collectors.toSet());
   }
 
@@ -133,47 +227,30 @@ public final class NetworkCompiler {
    * Such a change would pass for compiled, and the next file would undo it. So it keeps that source
    * only if it is.
    */
-  public static Provenance withTrueSource(
-      Call call, Policy result, Fabric fabric, Supplier<TenantState> state) {
-    Provenance claimed = call.getProvenance();
+  public static Provenance withTrueSource(Call call, Policy result, int level, TenantFiles files) {
+    Provenance.Builder claimed = call.getProvenance().toBuilder();
     String source = claimed.getSource();
-    boolean isTrue;
+    boolean notesFiles = Feature.FILE_EDITS.isOnAt(level);
     try {
-      isTrue =
-          !new NetworkSearch(call.getTenant()).isNetwork(source)
-              || CompiledPolicies.comeFrom(source, result, state.get(), fabric, deadLinksOf(call));
+      if (!new NetworkSearch(call.getTenant()).isNetwork(source)) {
+        return claimed.build();
+      }
+      TenantState state = files.state();
+      if (!notesFiles && NetworkReader.needOfLevel11("the source", source).isPresent()) {
+        return claimed.clearSource().addWarnings(NOT_ITS_SOURCE).build();
+      }
+      // A saved plan brings the file as it was written, and the rules of what that keeps too.
+      String withEdits =
+          notesFiles ? KeptEdits.inFile("the source", source, state.file()).text() : source;
+      for (String text : Stream.of(withEdits, source).distinct().toList()) {
+        if (CompiledPolicies.comeFrom(text, result, state, files.fabric(), deadLinksOf(call))) {
+          return (notesFiles ? TenantFiles.storing(text, claimed) : claimed).build();
+        }
+      }
     } catch (RuntimeException _) {
       // A bug in the compiler must not stop each owner in turn.
-      isTrue = false;
     }
-    return isTrue ? claimed : claimed.toBuilder().clearSource().addWarnings(NOT_ITS_SOURCE).build();
-  }
-
-  /** As it is committed. */
-  public static TenantState stateOf(Tenant tenant, Archive archive) {
-    Stream<StoredFile.Past> newestFirst =
-        Stream.iterate(
-                tenant.version(),
-                version -> version.value() > 0,
-                version -> archive.before(tenant, version))
-            .map(version -> archive.provenance(tenant, version).map(each -> past(version, each)))
-            .takeWhile(Optional::isPresent)
-            .map(Optional::orElseThrow);
-    StoredFile file = StoredFile.lastIn(tenant.id().value(), newestFirst);
-    Policy compiled = archive.policyAt(tenant, new Version(file.version())).orElse(Policy.NONE);
-    return new TenantState(
-        tenant.committed(),
-        file.text(),
-        compiled,
-        tenant.rollback().isPresent(),
-        file.lastApplied());
-  }
-
-  private static StoredFile.Past past(Version version, Provenance made) {
-    return new StoredFile.Past(
-        version.value(),
-        made.hasRollbackTo() ? OptionalInt.of(made.getRollbackTo()) : OptionalInt.empty(),
-        made::getSource);
+    return claimed.clearSource().addWarnings(NOT_ITS_SOURCE).build();
   }
 
   private static String shortened(String message) {

@@ -209,7 +209,10 @@ final class Admission {
     if (!call.getMalformed().isEmpty()) {
       return Optional.of(Blocker.lasting(Refusal.Reason.INVALID, call.getMalformed()));
     }
-    if (call.hasBaseVersion() && call.getBaseVersion() != base.version().value()) {
+    boolean endsItsWindow = endsWindowOfItsBase(call, tenant);
+    if (call.hasBaseVersion()
+        && call.getBaseVersion() != base.version().value()
+        && !endsItsWindow) {
       return Optional.of(
           Blocker.lasting(
               Refusal.Reason.CONFLICT,
@@ -222,6 +225,7 @@ final class Admission {
                   + ". Read it again, and redo the change"));
     }
     if (!call.getBaseTag().isEmpty()
+        && !endsItsWindow
         && !call.getBaseTag().equals(replica.ledger().tagOf(tenant.id(), base))) {
       return Optional.of(
           Blocker.lasting(
@@ -232,7 +236,7 @@ final class Admission {
     }
     if (call.getKind() == Call.Kind.COMMIT
         && isConfirmation(call, tenant)
-        && !mayConfirm(call, tenant.version(), replica.ledger())) {
+        && !mayConfirm(call, tenant.rollback().orElseThrow().unconfirmed(), replica.ledger())) {
       return Optional.of(
           Blocker.lasting(
               Refusal.Reason.CONFLICT,
@@ -244,6 +248,14 @@ final class Admission {
         ? Optional.empty()
         : RequestIdQuota.of(replica.ledger(), coreSettings)
             .obstacleToCommit(tenant, call.getRequestId());
+  }
+
+  /** Whether it confirms or undoes the version that it names, which only machines have followed. */
+  private static boolean endsWindowOfItsBase(Call call, Tenant tenant) {
+    return tenant.rollback().orElse(null) instanceof Rollback due
+        && (isEmpty(call) || due.isAttemptedBy(call.getRequestId()))
+        && due.unconfirmed().value() <= call.getBaseVersion()
+        && call.getBaseVersion() < tenant.version().value();
   }
 
   /** A switch has rows for only so many live versions, and a wave would need another. */

@@ -1,6 +1,7 @@
 package dev.hitless.controller.core.rollout;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
+import dev.hitless.controller.core.compile.ParsedFiles;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Outbox;
@@ -81,10 +82,11 @@ final class ChangeResolver {
             replica.ledger().fabric(),
             replica.ledger().ownership().level());
     Archive archive = replica.ledger().archive();
+    ParsedFiles parsedFiles = replica.parsedFiles();
     if (draft != null && draft.holdsFor(basis)) {
       draft = draft instanceof ResolvedChange.Edits edits ? edits.on(basis) : draft;
     } else if (!wide && ResolvedChange.isAffordable(call, base, budget)) {
-      draft = ResolvedChange.of(call, basis, tenant, archive);
+      draft = ResolvedChange.of(call, basis, tenant, archive, parsedFiles);
     } else {
       out.count(CoreCounters.Name.DRAFTS_OUTDATED, draft == null ? 0 : 1);
       List<ChangeResolver> others = wide ? followers.get() : List.of();
@@ -92,8 +94,8 @@ final class ChangeResolver {
       Function<List<Call>, List<ResolvedChange>> drafts =
           then ->
               wide
-                  ? ResolvedChange.inTurn(call, then, basis, tenant, archive)
-                  : List.of(ResolvedChange.of(call, basis, tenant, archive));
+                  ? ResolvedChange.inTurn(call, then, basis, tenant, archive, parsedFiles)
+                  : List.of(ResolvedChange.of(call, basis, tenant, archive, parsedFiles));
       // All but the compiling of a file takes only as long as the change is large.
       submit(
           tenant,

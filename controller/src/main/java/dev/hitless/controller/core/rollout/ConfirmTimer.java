@@ -8,6 +8,7 @@ import dev.hitless.ledger.state.Blocker;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
+import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.ConfirmWindow;
 import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.ledger.Provenance;
@@ -37,6 +38,15 @@ final class ConfirmTimer {
     this.out = out;
     this.timer = timer;
     versionSeenMs = out.nowMs();
+  }
+
+  /** Edits of machines make versions, and leave the window as it is. */
+  static boolean haveOneWindow(Tenant earlier, Tenant later) {
+    return later.rollback().isPresent()
+        && later
+            .rollback()
+            .map(Rollback::unconfirmed)
+            .equals(earlier.rollback().map(Rollback::unconfirmed));
   }
 
   void onNewVersion() {
@@ -92,7 +102,7 @@ final class ConfirmTimer {
             Refusal.Reason.TIMED_OUT,
             ("version %s was not confirmed in time, so its rollback comes first. See what that waits"
                     + " for: hitless queue. To do without it: hitless confirm %s")
-                .formatted(tenant.version(), tenant.id()))
+                .formatted(unconfirmedOf(tenant), tenant.id()))
         .refusal();
   }
 
@@ -100,8 +110,8 @@ final class ConfirmTimer {
     return Blocker.passing(
             Refusal.Reason.TIMED_OUT,
             ("version %s awaits confirmation, and this change may have been sent before it. Wait for"
-                    + " the rollback, name that version as baseVersion, or run: hitless confirm %s")
-                .formatted(tenant.version(), tenant.id()))
+                    + " the rollback, name the latest version as baseVersion, or run: hitless confirm %s")
+                .formatted(unconfirmedOf(tenant), tenant.id()))
         .refusal();
   }
 
@@ -154,7 +164,7 @@ final class ConfirmTimer {
   private static Call.Builder callFor(Rollback rollback, Tenant tenant) {
     String comment =
         "version %s was not confirmed in time; back to version %s"
-            .formatted(tenant.version(), rollback.to());
+            .formatted(rollback.unconfirmed(), rollback.to());
     return Call.newBuilder()
         .setTenant(tenant.id().value())
         .setRequestId(rollback.requestId(tenant.revision()))
@@ -180,5 +190,9 @@ final class ConfirmTimer {
     } else if (outcome.hasVersion() && rollback.isAttemptedBy(requestId)) {
       out.emit(new Effect.RolledBack(tenant.id(), requestId, outcome.getVersion()));
     }
+  }
+
+  private static Version unconfirmedOf(Tenant tenant) {
+    return tenant.rollback().map(Rollback::unconfirmed).orElse(tenant.version());
   }
 }

@@ -1,6 +1,7 @@
 package dev.hitless.controller.core.rollout;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
+import dev.hitless.controller.core.compile.NetworkCompiler;
 import dev.hitless.controller.core.queue.CallMemoryPool;
 import dev.hitless.controller.core.switches.SwitchDowntimes;
 import dev.hitless.ledger.state.Ledger;
@@ -91,15 +92,17 @@ final class PendingCommit {
    * commit that can't confirm is refused instead, as its success would be misread.
    */
   boolean isOvertakenIn(Tenant tenant) {
-    return tenant
-        .rollback()
-        .map(rollback -> rollback.window().getOvertakenList())
-        .filter(
-            ids ->
-                (!mayConfirm(tenant.version()) && !Admission.isEmpty(call))
-                    || (!ids.isEmpty()
-                        && Collections.binarySearch(ids, Rollback.hashOf(id())) >= 0))
-        .isPresent();
+    Rollback due = tenant.rollback().orElse(null);
+    if (due == null || keepsWindow()) {
+      return false;
+    }
+    List<Long> ids = due.window().getOvertakenList();
+    return (!mayConfirm(due.unconfirmed()) && !Admission.isEmpty(call))
+        || (!ids.isEmpty() && Collections.binarySearch(ids, Rollback.hashOf(id())) >= 0);
+  }
+
+  boolean keepsWindow() {
+    return NetworkCompiler.keepsWindow(call);
   }
 
   boolean mayConfirm(Version unconfirmed) {

@@ -1,13 +1,15 @@
 package dev.hitless.controller.core.rollout;
 
 import dev.hitless.controller.core.compile.NetworkCompiler;
+import dev.hitless.controller.core.compile.NetworkCompiler.Compiled;
+import dev.hitless.controller.core.compile.ParsedFiles;
+import dev.hitless.controller.core.compile.RollbackCompiler;
+import dev.hitless.controller.core.compile.TenantFiles;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Blocker;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.network.apply.Blocks;
-import dev.hitless.network.apply.FileCommit;
-import dev.hitless.network.apply.TenantState;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.InvalidPolicyException;
@@ -26,7 +28,6 @@ import dev.hitless.wire.peer.Call;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 
 /**
  * What a request comes to against one policy and fabric. All of it is worked out from immutable
@@ -177,36 +178,42 @@ sealed interface ResolvedChange {
    * share its wave.
    */
   static List<ResolvedChange> inTurn(
-      Call first, List<Call> later, Basis basis, Tenant tenant, Archive archive) {
+      Call first,
+      List<Call> later,
+      Basis basis,
+      Tenant tenant,
+      Archive archive,
+      ParsedFiles parsedFiles) {
+    var files = new TenantFiles(tenant, archive, basis.fabric(), parsedFiles);
     var budget = new WorkBudget(first.hasCompile() ? STEPS_WITH_A_FILE : STEPS_WITH_THE_DRAFT);
     Call previous = first;
     var drafts =
-        new ArrayList<>(List.of(of(first, basis, tenant, archive).examinedIfValid(budget)));
+        new ArrayList<>(List.of(of(first, basis, tenant, archive, files).examinedIfValid(budget)));
     for (Call call : later) {
       if (!(drafts.getLast() instanceof Edits last
           && last.examined()
           && (previous.hasCompile() && call.hasCompile()
-              ? budget.trySpend(stepsToCompile(call, last))
+              ? budget.trySpend(stepsToCompile(call, last, files))
               : isAffordable(call, last.result(), budget)))) {
         break;
       }
       var next =
           new Basis(last.result(), last.result().version().plus(1), basis.fabric(), basis.level());
-      var afterFile =
-          new TenantState(
-              last.result(),
-              last.provenance().getSource(),
-              last.result(),
-              previous.getConfirmWithinMs() != 0);
-      drafts.add(of(call, next, tenant, archive, () -> afterFile).examinedIfValid(budget));
+      files.onDrafted(previous, last.result(), last.provenance());
+      drafts.add(of(call, next, tenant, archive, files).examinedIfValid(budget));
       previous = call;
     }
     return drafts;
   }
 
-  /** A tenant's next file is usually as large as its last. */
-  private static long stepsToCompile(Call call, Edits lastFile) {
-    return (long) STEPS_PER_COMPILED_ENTRY * lastFile.asked().entryCount()
+  /**
+   * A tenant's next file is usually as large as its last, and its next edit too. During a confirm
+   * window, an edit's way back is compiled whole.
+   */
+  private static long stepsToCompile(Call call, Edits lastFile, TenantFiles files) {
+    boolean isWhole = call.getCompile().getEdit().isEmpty() || files.window().isPresent();
+    return (long) STEPS_PER_COMPILED_ENTRY
+            * (isWhole ? lastFile.result().ruleCount() : lastFile.asked().entryCount())
         + (long) STEPS_PER_CHARACTER * call.getProvenance().getSource().length();
   }
 
@@ -235,21 +242,25 @@ sealed interface ResolvedChange {
    * The edits, examined only if an automatic rollback makes them. Only rollbacks, networks and
    * changes that bring one or a block read the archive.
    */
-  static ResolvedChange of(Call call, Basis basis, Tenant tenant, Archive archive) {
-    return of(call, basis, tenant, archive, () -> NetworkCompiler.stateOf(tenant, archive));
+  static ResolvedChange of(
+      Call call, Basis basis, Tenant tenant, Archive archive, ParsedFiles parsedFiles) {
+    return of(
+        call,
+        basis,
+        tenant,
+        archive,
+        new TenantFiles(tenant, archive, basis.fabric(), parsedFiles));
   }
 
   private static ResolvedChange of(
-      Call call, Basis basis, Tenant tenant, Archive archive, Supplier<TenantState> state) {
+      Call call, Basis basis, Tenant tenant, Archive archive, TenantFiles files) {
     try {
       Provenance provenance = call.getProvenance();
       Change asked;
       if (call.hasCompile()) {
-        FileCommit file =
-            NetworkCompiler.compile(call, basis.fabric(), basis.level(), tenant, state.get());
-        asked = file.policy();
-        provenance =
-            provenance.toBuilder().setSource(file.source()).addAllWarnings(file.warnings()).build();
+        Compiled compiled = NetworkCompiler.compile(call, basis.level(), files);
+        asked = compiled.change();
+        provenance = compiled.provenance();
       } else if (call.hasRollbackTo()) {
         asked = rewind(call.getRollbackTo(), tenant, archive);
         var target = new Version(call.getRollbackTo());
@@ -262,21 +273,28 @@ sealed interface ResolvedChange {
       } else {
         asked = PackedChanges.unpack(call.getChange(), basis.fabric());
       }
+      if (call.hasRollbackTo() || call.getReroutedVersion() != 0) {
+        Compiled compiled =
+            RollbackCompiler.compile(call, new Compiled(asked, provenance), basis.level(), files);
+        asked = compiled.change();
+        provenance = compiled.provenance();
+      }
+      boolean isAsSent = !call.hasCompile() && !call.hasRollbackTo() && !provenance.hasFile();
       Change difference =
           call.hasRollbackTo()
               ? Validation.differenceOfReturn(basis.fabric(), basis.policy(), asked)
               : Validation.difference(basis.fabric(), basis.policy(), asked);
-      if (!call.hasCompile() && !call.hasRollbackTo()) {
+      if (isAsSent) {
         difference =
-            Blocks.completed(difference, basis.policy(), () -> !state.get().file().isEmpty());
+            Blocks.completed(difference, basis.policy(), () -> !files.state().file().isEmpty());
       }
       PackedChange packed = pack(difference, call, provenance);
       Policy result = basis.policy().after(difference, basis.next());
-      if (call.getReroutedVersion() != 0) {
+      if (isAsSent && call.getReroutedVersion() != 0) {
         requireAttachmentsOf(call.getReroutedVersion(), result, tenant, archive);
       }
-      if (NetworkCompiler.mayClaimFile(call)) {
-        provenance = NetworkCompiler.withTrueSource(call, result, basis.fabric(), state);
+      if (isAsSent && NetworkCompiler.mayClaimFile(call)) {
+        provenance = NetworkCompiler.withTrueSource(call, result, basis.level(), files);
       }
 
       // A slice remembers its flow entries, so the deciding thread needn't make them.
@@ -322,10 +340,6 @@ sealed interface ResolvedChange {
     return archive
         .policyAt(tenant, new Version(version))
         .map(policy -> new Change(Policy.NONE.differenceTo(policy).edits(), true))
-        .orElseThrow(
-            () ->
-                new InvalidPolicyException(
-                    "version %s is not in the history. See what is: hitless history %s"
-                        .formatted(Integer.toUnsignedString(version), tenant.id())));
+        .orElseThrow(() -> TenantFiles.notInHistory(version, tenant.id()));
   }
 }

@@ -308,6 +308,7 @@ final class Rollout {
   private boolean wouldEndDueRollback(Wave wave) {
     return !wave.touched().isEmpty()
         && confirmTimer.isOver(tenant)
+        && !wave.keepsWindow()
         && !ConfirmTimer.isRollingBack(tenant);
   }
 
@@ -389,7 +390,8 @@ final class Rollout {
   private Tenant follow() {
     Tenant latest = replica.ledger().tenantOrUnborn(tenant.id());
     if (latest.revision() != tenant.revision()) {
-      if (!latest.version().equals(tenant.version())) {
+      if (!latest.version().equals(tenant.version())
+          && !ConfirmTimer.haveOneWindow(tenant, latest)) {
         confirmTimer.onNewVersion();
       }
       tenant = latest;

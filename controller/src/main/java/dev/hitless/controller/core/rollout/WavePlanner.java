@@ -83,14 +83,15 @@ final class WavePlanner {
   record Plan(Optional<Begin> wave, List<PendingCommit> waiting) {}
 
   /**
-   * Any wave ends a confirm window. So the requests that came before the unconfirmed commit go only
-   * in a wave that also has a later one.
+   * Any wave but one of machines ends a confirm window. So the requests that came before the
+   * unconfirmed commit go only in a wave that also has a later one.
    */
   Plan plan(Collection<PendingCommit> requests, Tenant tenant) {
     Map<Boolean, List<PendingCommit>> byAge =
         requests.stream().collect(Collectors.partitioningBy(each -> each.isOvertakenIn(tenant)));
     List<PendingCommit> overtaken = byAge.getOrDefault(true, List.of());
-    List<PendingCommit> later = byAge.getOrDefault(false, List.of());
+    List<PendingCommit> later =
+        byAge.getOrDefault(false, List.of()).stream().filter(each -> !each.keepsWindow()).toList();
     if (overtaken.isEmpty() || confirmTimer.isOver(tenant)) {
       return planInOrder(requests, tenant);
     }
@@ -100,7 +101,10 @@ final class WavePlanner {
           .forEach(each -> each.await(Wait.TURN));
     }
     Plan plan = planInOrder(requests, tenant);
-    while (plan.wave().isPresent() && later.stream().noneMatch(WavePlanner::isBeginning)) {
+    while (plan.wave()
+            .filter(wave -> !wave.getStepsList().stream().allMatch(Step::getKeepsWindow))
+            .isPresent()
+        && later.stream().noneMatch(WavePlanner::isBeginning)) {
       var wait = new Wait.Rollback(ConfirmTimer.whyOvertakenWait(tenant));
       overtaken.stream().filter(each -> !each.isBlocked()).forEach(each -> each.await(wait));
       plan = planInOrder(requests, tenant);
@@ -351,7 +355,7 @@ final class WavePlanner {
     Call call = request.call();
     return !Admission.isConfirmation(call, tenant)
         && (begin.getStepsList().getLast().getConfirmWithinMs() == 0
-            || request.mayConfirm(soFar.version()))
+            || (request.mayConfirm(soFar.version()) && !request.keepsWindow()))
         && admission.chargedTo(call, tenant).equals(begin.getSteps(0).getChargedTo());
   }
 
@@ -490,6 +494,7 @@ final class WavePlanner {
         .setDifference(edits.packed())
         .setProvenance(edits.provenance())
         .setRevives(call.getRollbackTo() != 0 && !edits.provenance().getDeletes())
+        .setKeepsWindow(pendingCommit.keepsWindow())
         .setConfirmWithinMs(call.getConfirmWithinMs());
   }
 }

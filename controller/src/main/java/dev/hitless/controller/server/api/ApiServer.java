@@ -136,6 +136,13 @@ public final class ApiServer implements AutoCloseable {
       route(builder, endpoint.httpMethod(), endpoint.httpPath())
           .maxRequestLength(RequestLimits.MAX_BYTES)
           .build(callAdmission.guard(endpoint, new HttpJsonTransport()));
+      if (endpoint.isCommit()) {
+        ItemTransport.ALL.forEach(
+            each ->
+                route(builder, each.method(), each.path())
+                    .maxRequestLength(RequestLimits.MAX_BYTES)
+                    .build(callAdmission.guard(endpoint, each)));
+      }
       // The server's own refusal of a large body is not in gRPC's form.
       route(builder, HttpMethod.POST, "/" + endpoint.method().getFullMethodName())
           .maxRequestLength(0)

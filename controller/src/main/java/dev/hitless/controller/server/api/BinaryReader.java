@@ -49,7 +49,7 @@ public final class BinaryReader {
               ? split(whole)
               : List.of(UnsafeByteOperations.unsafeWrap(whole));
       int items = 0;
-      for (int count : each(pieces, piece -> inspect(type, piece.newCodedInput()))) {
+      for (int count : each(pieces, piece -> inspect(type, piece.newCodedInput(), 0))) {
         items += count;
       }
       RequestLimits.requireListItems(items);
@@ -142,7 +142,10 @@ public final class BinaryReader {
   }
 
   /** Returns how many items its lists have, without building any. */
-  private static int inspect(Descriptor type, CodedInputStream in) throws IOException {
+  private static int inspect(Descriptor type, CodedInputStream in, int depth) throws IOException {
+    if (depth > 3 * RequestLimits.MAX_DEPTH) {
+      throw ProblemException.invalid("the request is nested too deeply");
+    }
     int items = 0;
     for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
       int number = WireFormat.getTagFieldNumber(tag);
@@ -163,7 +166,7 @@ public final class BinaryReader {
       items += field.isRepeated() ? 1 : 0;
       if (field.getType() == FieldDescriptor.Type.MESSAGE) {
         int outer = in.pushLimit(in.readRawVarint32());
-        items += inspect(field.getMessageType(), in);
+        items += inspect(field.getMessageType(), in, depth + 1);
         in.popLimit(outer);
       } else {
         in.skipField(tag);

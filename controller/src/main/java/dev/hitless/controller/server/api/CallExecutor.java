@@ -365,7 +365,7 @@ public final class CallExecutor {
   /** A commit may wait long, and its rules take many times more memory parsed than packed. */
   private static Message withoutChange(Message request) {
     return request instanceof CommitRequest commit
-        ? commit.toBuilder().clearPut().clearDelete().clearSource().build()
+        ? commit.toBuilder().clearPut().clearDelete().clearEdit().clearSource().build()
         : request;
   }
 

@@ -27,10 +27,7 @@ final class HttpJsonTransport implements ApiTransport {
       ServiceRequestContext context,
       ByteString body,
       LongConsumer charge) {
-    if (context.rawPath().contains(";")) {
-      // The server takes it for a separator, so the id "job;2" would name the commit "job".
-      throw ProblemException.invalid("write a semicolon in the URL as %3B");
-    }
+    requireNoSemicolon(context);
     Message.Builder request = endpoint.emptyRequest().newBuilderForType();
     if (!body.isEmpty()) {
       JsonReader.read(body.newInput(), request, charge);
@@ -66,7 +63,14 @@ final class HttpJsonTransport implements ApiTransport {
     }
   }
 
-  private static void bind(Message.Builder request, String name, String text) {
+  /** The server takes it for a separator, so the id "job;2" would name the commit "job". */
+  static void requireNoSemicolon(ServiceRequestContext context) {
+    if (context.rawPath().contains(";")) {
+      throw ProblemException.invalid("write a semicolon in the URL as %3B");
+    }
+  }
+
+  static void bind(Message.Builder request, String name, String text) {
     FieldDescriptor field =
         RequestFields.named(request.getDescriptorForType(), name)
             .filter(found -> !found.isRepeated())

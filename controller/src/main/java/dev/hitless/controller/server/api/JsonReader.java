@@ -8,7 +8,11 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.ListValue;
 import com.google.protobuf.Message;
+import com.google.protobuf.NullValue;
+import com.google.protobuf.Struct;
+import com.google.protobuf.Value;
 import dev.hitless.wire.api.CommitRequest;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,6 +39,10 @@ public final class JsonReader {
     void read(FieldDescriptor field) throws IOException;
   }
 
+  private interface BodyReader<T> {
+    T read(JsonReader reader) throws IOException;
+  }
+
   private final WireBuffer wire = new WireBuffer();
   private final ValueReader encoder = this::encode;
   private final JsonParser parser;
@@ -48,13 +56,37 @@ public final class JsonReader {
 
   /** Throws a {@link ProblemException} that names the fault. */
   public static void read(InputStream body, Message.Builder into, LongConsumer charge) {
+    read(
+        body,
+        charge,
+        reader -> {
+          reader.readObject(into.getDescriptorForType(), field -> reader.set(into, field));
+          return into;
+        });
+  }
+
+  /** Reads an object or a list, with whatever keys it has. */
+  static Value readItem(InputStream body, LongConsumer charge) {
+    return read(
+        body,
+        charge,
+        reader -> {
+          reader.require(
+              reader.parser.hasToken(JsonToken.START_OBJECT)
+                  || reader.parser.hasToken(JsonToken.START_ARRAY),
+              "must be a JSON object, or for a group a list");
+          return reader.readAnything(0);
+        });
+  }
+
+  private static <T> T read(InputStream body, LongConsumer charge, BodyReader<T> contents) {
     try (JsonParser parser = JSON.createParser(body)) {
       parser.nextToken();
-      var reader = new JsonReader(parser, charge);
-      reader.readObject(into.getDescriptorForType(), field -> reader.set(into, field));
+      T result = contents.read(new JsonReader(parser, charge));
       if (parser.nextToken() != null) {
         throw ProblemException.invalid("there is more after the body's JSON object");
       }
+      return result;
     } catch (JsonProcessingException e) {
       throw ProblemException.invalid(
           "the body is not valid JSON%s: %.200s"
@@ -117,15 +149,50 @@ public final class JsonReader {
   private void readList(FieldDescriptor field, ValueReader values) throws IOException {
     require(parser.hasToken(JsonToken.START_ARRAY), "must be a list");
     while (parser.nextToken() != JsonToken.END_ARRAY) {
-      RequestLimits.requireListItems(++listItems);
-      charge.accept(RequestLimits.BYTES_PER_ITEM);
+      countItem();
       values.read(field);
     }
   }
 
+  private void countItem() {
+    RequestLimits.requireListItems(++listItems);
+    charge.accept(RequestLimits.BYTES_PER_ITEM);
+  }
+
+  private Value readAnything(int depth) throws IOException {
+    require(depth < RequestLimits.MAX_DEPTH, "is nested too deeply");
+    countItem();
+    var value = Value.newBuilder();
+    switch (parser.currentToken()) {
+      case START_OBJECT -> {
+        Struct.Builder keys = value.getStructValueBuilder();
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+          require(!keys.containsFields(name), "is given twice");
+          parser.nextToken();
+          keys.putFields(name, readAnything(depth + 1));
+        }
+      }
+      case START_ARRAY -> {
+        ListValue.Builder items = value.getListValueBuilder();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          items.addValues(readAnything(depth + 1));
+        }
+      }
+      case VALUE_NULL -> value.setNullValue(NullValue.NULL_VALUE);
+      case VALUE_TRUE, VALUE_FALSE -> value.setBoolValue(parser.getBooleanValue());
+      case VALUE_STRING -> value.setStringValue(parser.getText());
+      default -> value.setNumberValue(parser.getDoubleValue());
+    }
+    return value.build();
+  }
+
   private void set(Message.Builder request, FieldDescriptor field) throws IOException {
     Object value;
-    if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+    if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+        && field.getMessageType() == Struct.getDescriptor()) {
+      require(parser.hasToken(JsonToken.START_OBJECT), "must be a JSON object");
+      value = readAnything(0).getStructValue();
+    } else if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
       readObject(field.getMessageType(), encoder);
       value = wire.moveInto(request.newBuilderForField(field)).build();
     } else {

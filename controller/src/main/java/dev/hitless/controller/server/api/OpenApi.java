@@ -5,8 +5,12 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Struct;
 import com.google.protobuf.Timestamp;
+import com.linecorp.armeria.common.HttpMethod;
 import dev.hitless.controller.server.access.Permission;
+import dev.hitless.network.source.Section;
+import dev.hitless.protocol.RequestIdHeader;
 import dev.hitless.wire.api.Problem;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -35,6 +39,9 @@ final class OpenApi {
   static byte[] describe(List<ApiMethod<?, ?>> endpoints) {
     var openApi = new OpenApi();
     endpoints.forEach(openApi::add);
+    endpoints.stream()
+        .filter(ApiMethod::isCommit)
+        .forEach(commit -> ItemTransport.ALL.forEach(each -> openApi.add(commit, each)));
     return openApi.root.toPrettyString().getBytes(StandardCharsets.UTF_8);
   }
 
@@ -66,6 +73,65 @@ final class OpenApi {
     if (endpoint.takesBody()) {
       content(operation.putObject("requestBody"), request);
     }
+    addResponses(operation, endpoint);
+  }
+
+  private void add(ApiMethod<?, ?> commit, ItemTransport form) {
+    boolean sets = form.method() == HttpMethod.PUT;
+    String item = form.section().singular();
+    ObjectNode operation =
+        root.withObjectProperty("paths")
+            .withObjectProperty(form.path())
+            .putObject(form.method().name().toLowerCase(Locale.ROOT))
+            .put(
+                "operationId",
+                (sets ? "Set" : "Remove")
+                    + Character.toUpperCase(item.charAt(0))
+                    + item.substring(1))
+            .put(
+                "summary",
+                "A commit that %s one %s of the tenant's network file."
+                    .formatted(sets ? "sets" : "removes", item))
+            .put("description", commit.permission().description());
+    ArrayNode parameters = operation.putArray("parameters");
+    for (String name : List.of("tenant", "name")) {
+      parameters
+          .addObject()
+          .put("name", name)
+          .put("in", "path")
+          .put("required", true)
+          .putObject("schema")
+          .put("type", "string");
+    }
+    parameters
+        .addObject()
+        .put("name", RequestIdHeader.NAME)
+        .put("in", "header")
+        .putObject("schema")
+        .put("type", "string");
+    for (String name : List.of("wait", "timeout_ms", "base_version", "validate_only", "comment")) {
+      FieldDescriptor field = commit.descriptor().getInputType().findFieldByName(name);
+      describe(
+          field,
+          parameters
+              .addObject()
+              .put("name", field.getJsonName())
+              .put("in", "query")
+              .putObject("schema"));
+    }
+    if (sets) {
+      operation
+          .putObject("requestBody")
+          .putObject("content")
+          .putObject("application/json")
+          .putObject("schema")
+          .put("type", form.section() == Section.GROUPS ? "array" : "object")
+          .put("description", "As the file has it.");
+    }
+    addResponses(operation, commit);
+  }
+
+  private void addResponses(ObjectNode operation, ApiMethod<?, ?> endpoint) {
     ObjectNode responses = operation.putObject("responses");
     content(
         responses.putObject("200").put("description", "Done."),
@@ -85,6 +151,9 @@ final class OpenApi {
   private void refer(Descriptor type, ObjectNode schema) {
     if (type.equals(Timestamp.getDescriptor())) {
       schema.put("type", "string").put("format", "date-time");
+      return;
+    } else if (type.equals(Struct.getDescriptor())) {
+      schema.put("type", "object");
       return;
     }
     schema.put("$ref", "#/components/schemas/" + type.getName());

@@ -10,6 +10,9 @@ final class RequestLimits {
   /** About what a rule takes once it is parsed. */
   static final int BYTES_PER_ITEM = 200;
 
+  /** Of objects and lists in an edit. Each takes up to three messages in binary form. */
+  static final int MAX_DEPTH = 10;
+
   private static final int MAX_READ_BYTES = 16 << 10;
   private static final int MAX_PING_BYTES = 1 << 10;
 

@@ -105,7 +105,7 @@ final class CommitHandler {
             call,
             readiness.restrictions().isEmpty() ? answer : doubtedIfHeld(coreQueries, call, answer));
     times.record(call.getWait(), Duration.ofNanos(System.nanoTime() - began));
-    return call.hasCompile() || NetworkCompiler.mayClaimFile(call)
+    return call.hasCompile() || call.getRollbackTo() != 0 || NetworkCompiler.mayClaimFile(call)
         ? status.toBuilder()
             .addAllWarnings(NetworkRequests.warnings(coreQueries, call, status.getVersion()))
             .build()

@@ -6,6 +6,7 @@ import dev.hitless.controller.server.api.CallArrivalTime;
 import dev.hitless.controller.server.api.CallDeadline;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.ledger.state.Rollback;
+import dev.hitless.network.source.NetworkReader;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.TenantId;
@@ -32,7 +33,7 @@ final class CommitRequests {
   private static final int LONGEST_TIMEOUT_MS = 3_600_000;
   private static final int LONGEST_REQUEST_ID = 256;
   private static final int LONGEST_COMMENT = 4096;
-  static final int LONGEST_SOURCE = 1 << 20;
+  static final int LONGEST_SOURCE = NetworkReader.LONGEST_FILE;
 
   /** What the HTTP server takes for one. */
   private static final Pattern PARENT_SEGMENT = Pattern.compile("(^|[/\\\\])\\.\\.($|[/\\\\;])");
@@ -100,6 +101,7 @@ final class CommitRequests {
 
     return PolicyReader.fieldAbove(level, request.getPut())
         .or(() -> PolicyReader.fieldAbove(level, request.getDelete()))
+        .or(() -> NetworkRequests.needOfHigherLevel(request, level))
         .or(
             () ->
                 Optional.of("isolateSilent needs format level " + Feature.ISOLATION.since())

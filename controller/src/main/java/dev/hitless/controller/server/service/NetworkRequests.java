@@ -2,30 +2,54 @@ package dev.hitless.controller.server.service;
 
 import static dev.hitless.controller.server.service.CommitRequests.require;
 
+import com.google.protobuf.Struct;
+import com.google.protobuf.Value;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.loop.CoreQueries;
+import dev.hitless.network.source.Section;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.Edits;
+import dev.hitless.protocol.Feature;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.peer.Call;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /** The commits that bring a network file in place of a change. The tenant's owner compiles it. */
 final class NetworkRequests {
   private static final int LONGEST_NAME = 200;
+  private static final int LONGEST_BEFORE_EDITS = 1 << 20;
+  private static final int LONGEST_SUMMARY = 200;
 
   private NetworkRequests() {}
 
   static boolean isOne(CommitRequest request) {
-    return request.hasNetwork() || request.getRecompile();
+    return request.hasNetwork() || request.getRecompile() || request.hasEdit();
+  }
+
+  /** Says what of it that level lacks. */
+  static Optional<String> needOfHigherLevel(CommitRequest request, int level) {
+    int length = Math.max(request.getNetwork().length(), request.getSource().length());
+    if (Feature.FILE_EDITS.isOnAt(level) || !(request.hasEdit() || length > LONGEST_BEFORE_EDITS)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        (request.hasEdit() ? "an edit" : "a text of over " + LONGEST_BEFORE_EDITS + " characters")
+            + " needs format level "
+            + Feature.FILE_EDITS.since());
   }
 
   static void describe(Call.Builder call, CommitRequest request) {
     if (!isOne(request)) {
       require(
-          !request.getOverwrite() && request.getNetworkName().isEmpty(),
-          "overwrite and networkName go only with network");
+          (!request.getOverwrite() || request.hasRollbackTo())
+              && request.getNetworkName().isEmpty(),
+          "networkName goes only with network, and overwrite with that or rollbackTo");
+      call.setUndoesEdits(request.getOverwrite());
       return;
     }
     require(
@@ -37,7 +61,12 @@ final class NetworkRequests {
             && !request.getReplace()
             && !request.hasRollbackTo()
             && request.getSource().isEmpty(),
-        "a network stands in place of put, delete, replace, rollbackTo and source. Leave those out");
+        (request.hasEdit() ? "an edit" : "a network")
+            + " stands in place of put, delete, replace, rollbackTo and source. Leave those out");
+    if (request.hasEdit()) {
+      describeEdit(call, request);
+      return;
+    }
     require(
         request.getNetwork().length() <= CommitRequests.LONGEST_SOURCE,
         "a network may have " + CommitRequests.LONGEST_SOURCE + " characters at most");
@@ -49,6 +78,46 @@ final class NetworkRequests {
     call.getProvenanceBuilder().setSource(request.getNetwork());
   }
 
+  private static void describeEdit(Call.Builder call, CommitRequest request) {
+    require(
+        !request.hasNetwork()
+            && !request.getRecompile()
+            && !request.getOverwrite()
+            && request.getNetworkName().isEmpty(),
+        "an edit goes with none of network, networkName, recompile and overwrite. Leave those out");
+    String json = Edits.toJson(request.getEdit());
+    require(
+        json.length() <= CommitRequests.LONGEST_SOURCE,
+        "an edit may have " + CommitRequests.LONGEST_SOURCE + " characters at most");
+    call.getCompileBuilder()
+        .setEdit(json)
+        .setOnlyEndpoints(
+            request.getEdit().getFieldsMap().keySet().equals(Set.of(Section.ENDPOINTS.key())));
+    if (request.getComment().isEmpty()) {
+      call.getProvenanceBuilder().setComment(summaryOf(request.getEdit()));
+    }
+  }
+
+  /** Such as "set endpoint vm-7, and 2 more". */
+  private static String summaryOf(Struct edit) {
+    var items = new ArrayList<String>();
+    for (Section section : Section.values()) {
+      edit.getFieldsOrDefault(section.key(), Value.getDefaultInstance())
+          .getStructValue()
+          .getFieldsMap()
+          .forEach(
+              (name, value) ->
+                  items.add(
+                      (value.hasNullValue() ? "remove " : "set ")
+                          + section.singular()
+                          + " "
+                          + name));
+    }
+    String first = items.stream().findFirst().orElse("").replaceAll("\\p{C}", "?");
+    return first.substring(0, Math.min(first.length(), LONGEST_SUMMARY))
+        + (items.size() > 1 ? ", and %,d more".formatted(items.size() - 1) : "");
+  }
+
   /**
    * Those of the version that a call made. They are left out rather than put its outcome in doubt.
    */
@@ -57,7 +126,7 @@ final class NetworkRequests {
       TenantView view =
           coreQueries.read(ledger -> TenantView.of(ledger, new TenantId(call.getTenant())));
       return view.archive()
-          .provenance(view.tenant(), new Version(version))
+          .storedProvenance(view.tenant(), new Version(version))
           .<List<String>>map(Provenance::getWarningsList)
           .orElse(List.of());
     } catch (ProblemException _) {

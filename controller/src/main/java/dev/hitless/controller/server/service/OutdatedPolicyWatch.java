@@ -1,6 +1,7 @@
 package dev.hitless.controller.server.service;
 
-import dev.hitless.controller.core.compile.NetworkCompiler;
+import dev.hitless.controller.core.compile.ParsedFiles;
+import dev.hitless.controller.core.compile.TenantFiles;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.ledger.state.Archive;
@@ -189,7 +190,8 @@ public final class OutdatedPolicyWatch implements Runnable {
                     core.ledger().fabric(),
                     core.ledger().ownership().level()));
     try {
-      var state = NetworkCompiler.stateOf(now.tenant(), now.archive());
+      var state =
+          new TenantFiles(now.tenant(), now.archive(), now.fabric(), new ParsedFiles()).state();
       return CompiledPolicies.areOutdated(state, now.fabric())
           || (Feature.EXACT_CONNECTIONS.isOnAt(now.level())
               && CompiledPolicies.passErrorsOfOtherAddresses(state, now.fabric()));

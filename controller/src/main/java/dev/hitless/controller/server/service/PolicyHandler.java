@@ -81,6 +81,7 @@ final class PolicyHandler {
     }
     if (first == 0) {
       view.sourceOf(policy.version()).ifPresent(answer::setSource);
+      view.keptFileOf(policy.version()).ifPresent(answer::setKeptFile);
     }
     tenant
         .rollback()

@@ -52,6 +52,19 @@ record TenantView(Tenant tenant, String tag, Archive archive) {
         .filter(text -> !text.isEmpty());
   }
 
+  /** The tenant's file, unless its history still has that, or it came after the version. */
+  Optional<String> keptFileOf(Version version) {
+    return archive
+        .files()
+        .last(tenant)
+        .filter(
+            file ->
+                file.version().isBefore(version)
+                    && archive.storedProvenance(tenant, file.version()).isEmpty())
+        .flatMap(_ -> archive.files().lastKept(tenant))
+        .map(file -> CopyMark.takenFrom(file.provenance().getSource()));
+  }
+
   /** The version that this one was made from. */
   int before(int version) {
     return archive.before(tenant, new Version(version)).value();
@@ -69,13 +82,18 @@ record TenantView(Tenant tenant, String tag, Archive archive) {
               if (step.getProvenance().hasRollbackTo()) {
                 info.setRollbackTo(step.getProvenance().getRollbackTo());
               }
+              if (step.getProvenance().getFile().getOnlyEndpoints()) {
+                info.setOnlyEndpoints(true);
+              }
               return info.setTenant(tenant.id().value())
                   .setVersion(version.value())
                   .setRequestId(step.getRequestId())
                   .setAuthor(step.getProvenance().getAuthor())
                   .setComment(step.getProvenance().getComment())
                   .setTime(Timestamps.fromMillis(step.getTimeMs()))
-                  .setHasSource(!step.getProvenance().getSourceBytes().isEmpty())
+                  .setHasSource(
+                      step.getProvenance().hasFile()
+                          || !step.getProvenance().getSourceBytes().isEmpty())
                   .setPutCount(puts)
                   .setDeleteCount(change.entryCount() - puts)
                   .setSwitchCount(change.edits().size())

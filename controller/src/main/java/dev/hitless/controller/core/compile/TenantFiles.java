@@ -1,0 +1,241 @@
+package dev.hitless.controller.core.compile;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import dev.hitless.ledger.state.Archive;
+import dev.hitless.ledger.state.Rollback;
+import dev.hitless.ledger.state.StoredFiles.Noted;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.network.apply.CompiledPolicies;
+import dev.hitless.network.apply.CopyMark;
+import dev.hitless.network.apply.EditCommit;
+import dev.hitless.network.apply.StoredFile;
+import dev.hitless.network.apply.TenantState;
+import dev.hitless.network.source.EditableFile;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.TenantId;
+import dev.hitless.policy.Version;
+import dev.hitless.protocol.Sha256;
+import dev.hitless.wire.ledger.FileNote;
+import dev.hitless.wire.ledger.Provenance;
+import dev.hitless.wire.peer.Call;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One tenant's network files, as one job sees them: those of its history, and then the one that the
+ * job has drafted last. It reads nothing until it is asked.
+ */
+public final class TenantFiles {
+  /** A file is stored whole again once that costs no more than this for each edit since. */
+  private static final int CHARACTERS_PER_EDIT = 2 << 10;
+
+  /** Bounds the steps that a read of a file takes. */
+  private static final int MOST_SPLICED_VERSIONS = 500;
+
+  private final Tenant tenant;
+  private final Archive archive;
+  private final Fabric fabric;
+  private final ParsedFiles parsedFiles;
+
+  private Policy policy;
+  private Optional<Rollback> window;
+  private boolean awaitsConfirmation;
+  private @Nullable Noted drafted;
+  private @Nullable TenantState state;
+
+  /** The present file, if it has been read and its text is exactly the stored one. */
+  private @Nullable EditableFile parsed;
+
+  private @Nullable EditableFile edited;
+
+  public TenantFiles(Tenant tenant, Archive archive, Fabric fabric, ParsedFiles parsedFiles) {
+    this.tenant = tenant;
+    this.archive = archive;
+    this.fabric = fabric;
+    this.parsedFiles = parsedFiles;
+    policy = tenant.committed();
+    window = tenant.rollback();
+    awaitsConfirmation = window.isPresent();
+  }
+
+  /** What follows goes on top of the file that the call has just been compiled to. */
+  public void onDrafted(Call call, Policy result, Provenance provenance) {
+    policy = result;
+    drafted = new Noted(result.version(), provenance);
+    parsed = edited;
+    edited = null;
+    state = null;
+    if (!NetworkCompiler.keepsWindow(call)) {
+      window = Optional.empty();
+      awaitsConfirmation = call.getConfirmWithinMs() != 0;
+    }
+  }
+
+  TenantId tenant() {
+    return tenant.id();
+  }
+
+  Fabric fabric() {
+    return fabric;
+  }
+
+  Policy policy() {
+    return policy;
+  }
+
+  /** The rollback that is due if nothing confirms the tenant's committed versions. */
+  public Optional<Rollback> window() {
+    return window;
+  }
+
+  boolean hasNotedFiles() {
+    return archive.files().hasAny(tenant);
+  }
+
+  private Optional<Noted> last() {
+    return Optional.ofNullable(drafted).or(() -> archive.files().last(tenant));
+  }
+
+  public TenantState state() {
+    if (state == null && drafted != null) {
+      String text = parsed == null ? drafted.provenance().getSource() : parsed.text().text();
+      state = new TenantState(policy, text, policy, awaitsConfirmation);
+    } else if (state == null) {
+      state = stateOf(policy, awaitsConfirmation);
+    }
+    return state;
+  }
+
+  TenantState stateAt(Version version) {
+    return stateOf(
+        archive
+            .policyAt(tenant, version)
+            .orElseThrow(() -> notInHistory(version.value(), tenant.id())),
+        false);
+  }
+
+  public static InvalidPolicyException notInHistory(int version, TenantId tenant) {
+    return new InvalidPolicyException(
+        "version %s is not in the history. See what is: hitless history %s"
+            .formatted(Integer.toUnsignedString(version), tenant));
+  }
+
+  private TenantState stateOf(Policy then, boolean isUnconfirmed) {
+    StoredFile file = fileAt(then.version());
+    var version = new Version(file.version());
+    Optional<Policy> compiled =
+        version.equals(then.version()) ? Optional.of(then) : archive.policyAt(tenant, version);
+    var found =
+        new TenantState(
+            then, file.text(), compiled.orElse(Policy.NONE), isUnconfirmed, file.lastApplied());
+    // Once the file's version has left the history, only compiling it tells what else has changed.
+    return compiled.isEmpty()
+            && CompiledPolicies.comeFrom(file.text(), then, found, fabric, Set.of())
+        ? new TenantState(then, file.text(), then, isUnconfirmed, file.lastApplied())
+        : found;
+  }
+
+  StoredFile fileAt(Version latest) {
+    Stream<StoredFile.Past> history =
+        Stream.iterate(
+                latest, version -> version.value() > 0, version -> archive.before(tenant, version))
+            .map(version -> archive.provenance(tenant, version).map(each -> past(version, each)))
+            .takeWhile(Optional::isPresent)
+            .map(Optional::orElseThrow);
+    Stream<StoredFile.Past> kept =
+        Stream.of(tenant)
+            .flatMap(_ -> archive.files().lastKept(tenant).stream())
+            .map(file -> past(file.version(), file.provenance()));
+    return StoredFile.lastIn(tenant.id().value(), Stream.concat(history, kept));
+  }
+
+  private static StoredFile.Past past(Version version, Provenance made) {
+    return new StoredFile.Past(
+        version.value(),
+        made.hasRollbackTo() ? OptionalInt.of(made.getRollbackTo()) : OptionalInt.empty(),
+        made::getSource,
+        made.hasFile());
+  }
+
+  /** The level at which that version's own file gives its policy; 0 if that is not known. */
+  int compiledAt(Version version) {
+    return archive
+        .storedProvenance(tenant, version)
+        .map(made -> made.getFile().getCompiledAt())
+        .orElse(0);
+  }
+
+  /** Whether the policy is what the present file compiles to at that level, apart from blocks. */
+  boolean isCompiledAt(int level) {
+    return last()
+        .filter(file -> file.note().getCompiledAt() == level)
+        .filter(
+            file ->
+                file.version().equals(policy.version())
+                    || archive
+                        .policyAt(tenant, file.version())
+                        .filter(then -> then.switchesThatDifferFrom(policy).isEmpty())
+                        .isPresent())
+        .isPresent();
+  }
+
+  /** The present file. Empty if the tenant has none. */
+  Optional<EditableFile> editable() {
+    Optional<ByteString> digest = last().map(file -> file.note().getDigest());
+    if (parsed == null) {
+      parsed = digest.flatMap(each -> parsedFiles.find(tenant.id(), each)).orElse(null);
+    }
+    if (parsed != null || state().file().isEmpty()) {
+      return Optional.ofNullable(parsed);
+    }
+    String stored = state().file();
+    EditableFile file = EditableFile.read(EditCommit.FILE, CopyMark.takenFrom(stored));
+    if (digest.isPresent() && file.text().text().equals(stored)) {
+      parsed = file;
+      parsedFiles.add(tenant.id(), digest.get(), file);
+    }
+    return Optional.of(file);
+  }
+
+  /** Enters a file that was edited from the present one, by its splices if that is cheaper. */
+  Provenance.Builder storing(EditableFile file, Provenance.Builder into) {
+    Noted base = last().orElse(null);
+    int most = Math.min(MOST_SPLICED_VERSIONS, file.text().length() / CHARACTERS_PER_EDIT);
+    if (parsed == null || base == null || base.note().getDepth() >= most) {
+      storing(file.text().text(), into);
+    } else {
+      FileNote.Builder note =
+          into.getFileBuilder()
+              .setSplicedFrom(base.version().value())
+              .setDepth(base.note().getDepth() + 1);
+      file.text()
+          .splicesFrom(parsed.text())
+          .forEach(
+              each ->
+                  note.addSplicesBuilder()
+                      .setAt(each.at())
+                      .setRemoved(each.removed())
+                      .setInserted(each.inserted()));
+      note.setDigest(
+          ByteString.copyFrom(
+              Sha256.of(base.note().getDigest().toByteArray(), note.build().toByteArray())));
+    }
+    edited = file;
+    parsedFiles.add(tenant.id(), into.getFile().getDigest(), file);
+    return into;
+  }
+
+  /** Enters a whole file. */
+  static Provenance.Builder storing(String text, Provenance.Builder into) {
+    return into.setSource(text)
+        .setFile(
+            FileNote.newBuilder().setDigest(ByteString.copyFrom(Sha256.of(text.getBytes(UTF_8)))));
+  }
+}

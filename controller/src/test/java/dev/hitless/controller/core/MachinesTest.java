@@ -1,0 +1,425 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.controller.core.event.CallId;
+import dev.hitless.ledger.state.Archive;
+import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.ledger.state.Ownership;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.network.compile.Compiler;
+import dev.hitless.network.source.NetworkReader;
+import dev.hitless.policy.Action;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.Condition;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.MatchField;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.Rule;
+import dev.hitless.policy.TenantId;
+import dev.hitless.policy.Version;
+import dev.hitless.wire.ledger.LedgerRecord;
+import dev.hitless.wire.ledger.Provenance;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.ledger.Retention;
+import dev.hitless.wire.ledger.Step;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.Compile;
+import dev.hitless.wire.peer.Stage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Edits of machines, where they meet the other commits of their tenant. */
+class MachinesTest {
+  private static final TenantId SHOP = new TenantId("shop");
+  private static final Fabric FABRIC = new Fabric.Builder().add(Bench.LEAF, 10_000, false).build();
+  private static final String FILE =
+      """
+      tenant: shop
+      groups:
+        web: []
+      endpoints:
+        db: {switch: leaf, port: 999, mac: "02:00:00:00:09:99", address: 10.0.9.9}
+      rules:
+        - allow: {from: web, to: db, protocol: tcp, ports: 443}
+      """;
+  private static final String RISKY = FILE.replace("443", "22");
+
+  private Bench bench = new Bench(FABRIC);
+  private int requests;
+
+  private Call.Builder call(Change change) {
+    return Bench.commitOf(SHOP, "r" + ++requests, change, Stage.IN_FORCE);
+  }
+
+  private Call.Builder file(String text) {
+    return call(Change.NOTHING)
+        .setCompile(Compile.newBuilder().setFileName("shop.yaml"))
+        .setProvenance(Provenance.newBuilder().setSource(text));
+  }
+
+  private static String machine(int number) {
+    return "{switch: leaf, port: %d, mac: \"02:00:00:00:01:%02x\", address: 10.0.1.%1$d, groups: [web]}"
+        .formatted(number, number);
+  }
+
+  private Call.Builder edit(String name, String value) {
+    return call(Change.NOTHING)
+        .setCompile(
+            Compile.newBuilder()
+                .setEdit("{endpoints: {%s: %s}}".formatted(name, value))
+                .setOnlyEndpoints(true));
+  }
+
+  private Call.Builder boot(int number) {
+    return edit("vm-" + number, machine(number));
+  }
+
+  private Call.Builder rollbackTo(int version) {
+    return call(Change.NOTHING)
+        .setRollbackTo(version)
+        .setProvenance(Provenance.newBuilder().setRollbackTo(version));
+  }
+
+  private Call.Builder block(String source) {
+    Match match = Match.of(List.of(Condition.of(MatchField.IP_SRC, Prefix.parse(source))));
+    return call(
+        new Change.Builder().put(Bench.LEAF, new Rule(3_000, match, Action.DROP)).build(false));
+  }
+
+  private CallId submit(Call.Builder call) {
+    return bench.call(
+        bench.controllers.keySet().stream()
+            .filter(id -> !id.equals(owner()))
+            .findFirst()
+            .orElseThrow(),
+        call);
+  }
+
+  private Answer send(Call.Builder call) {
+    return bench.await(submit(call));
+  }
+
+  private int commit(Call.Builder call) {
+    Answer answer = send(call);
+    assertThat(answer.hasCommitted()).as(answer::toString).isTrue();
+    return answer.getCommitted().getVersion();
+  }
+
+  private String conflict(Call.Builder call) {
+    Answer answer = send(call);
+    assertThat(answer.getRefused().getReason())
+        .as(answer::toString)
+        .isEqualTo(Refusal.Reason.CONFLICT);
+    return answer.getRefused().getMessage();
+  }
+
+  private ControllerId owner() {
+    Ownership ownership = bench.ledger().ownership();
+    return ownership.owners().get(ownership.shardOf(SHOP));
+  }
+
+  private Tenant shop() {
+    return bench.ledger().tenantOrUnborn(SHOP);
+  }
+
+  private List<Integer> ports() {
+    return shop().committed().sliceOn(Bench.LEAF).attachments().stream()
+        .map(each -> each.port())
+        .toList();
+  }
+
+  private String sourceOf(int version) {
+    return bench
+        .ledger()
+        .archive()
+        .provenance(shop(), new Version(version))
+        .orElseThrow()
+        .getSource();
+  }
+
+  private String source() {
+    return sourceOf(shop().version().value());
+  }
+
+  private void assertHasTheRulesOfItsFile(int version) {
+    Policy policy = bench.ledger().archive().policyAt(shop(), new Version(version)).orElseThrow();
+    Change compiled =
+        Compiler.compile(NetworkReader.read("stored", sourceOf(version)), FABRIC, policy);
+    assertThat(policy.differenceMadeBy(compiled).edits()).as("version " + version).isEmpty();
+  }
+
+  private static String withMachines(String file, int count) {
+    return file.replace(
+        "rules:",
+        IntStream.range(101, 101 + count)
+                .mapToObj(number -> "  old-%d: %s\n".formatted(number, machine(number)))
+                .collect(Collectors.joining())
+            + "rules:");
+  }
+
+  private List<List<Step>> waves() {
+    return bench.records.stream()
+        .map(LedgerRecord::getTenant)
+        .map(each -> each.getBegin().getStepsList())
+        .filter(steps -> !steps.isEmpty())
+        .toList();
+  }
+
+  @Test
+  void editsThatQueueShareAWaveAndEachMakesAVersionOfItsOwn() {
+    commit(file(withMachines(FILE, 100)));
+    List<CallId> calls =
+        IntStream.rangeClosed(1, 20).mapToObj(number -> submit(boot(number))).toList();
+
+    assertThat(calls.stream().map(call -> bench.await(call).getCommitted().getVersion()))
+        .containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(2, 21).boxed().toList());
+    assertThat(waves()).hasSizeLessThanOrEqualTo(3);
+    assertThat(ports()).hasSize(121);
+    IntStream.rangeClosed(1, 21).forEach(this::assertHasTheRulesOfItsFile);
+    assertThat(waves().getLast())
+        .as("steps that hold only splices")
+        .anyMatch(step -> step.getProvenance().getSource().isEmpty());
+  }
+
+  @Test
+  void anInvalidEditFailsAloneAndSoDoesOneAtAnotherTenantsPort() {
+    commit(file(FILE));
+    commit(file(FILE.replace("shop", "bank").replace("999", "4")).setTenant("bank"));
+    List<Call.Builder> edits =
+        List.of(
+            boot(1),
+            edit("twin", machine(1).replace("port: 1", "port: 2")),
+            boot(3),
+            boot(4),
+            boot(5));
+
+    List<Answer> answers =
+        edits.stream().map(this::submit).toList().stream().map(bench::await).toList();
+
+    assertThat(answers).map(Answer::hasCommitted).containsExactly(true, false, true, false, true);
+    assertThat(answers.get(1).getRefused().getMessage()).contains("twin has the address of vm-1");
+    assertThat(ports()).containsExactly(1, 3, 5, 999);
+    assertThat(source()).doesNotContain("twin", "vm-4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 6, 8, 12})
+  void noEditIsLostOrMadeTwiceWhenTheOwnerDies(int afterMs) {
+    commit(file(withMachines(FILE, 100)));
+    bench.slowDownWrites(Bench.LEAF, 3);
+    List<Call.Builder> edits =
+        IntStream.rangeClosed(1, 10)
+            .mapToObj(this::boot)
+            .map(each -> each.setTimeoutMs(60_000))
+            .toList();
+    List<CallId> calls = edits.stream().map(this::submit).toList();
+    bench.run(afterMs);
+    bench.kill(owner());
+
+    List<Integer> versions =
+        calls.stream().map(call -> bench.await(call).getCommitted().getVersion()).toList();
+    commit(edit("vm-1", "null"));
+
+    assertThat(edits).map(this::commit).isEqualTo(versions).doesNotHaveDuplicates();
+    assertThat(shop().version().value()).isEqualTo(12);
+    assertThat(ports()).hasSize(110).doesNotContain(1);
+    assertHasTheRulesOfItsFile(12);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBootConfirmsNothingAndOutlastsTheRollback(boolean restarts) {
+    commit(file(FILE));
+    commit(boot(1));
+    commit(file(RISKY).setConfirmWithinMs(20_000));
+    long endMs = bench.nowMs() + 20_000;
+
+    commit(boot(2).setBaseVersion(3));
+    bench.run(5_000);
+    commit(edit("vm-1", "null"));
+    if (restarts) {
+      bench.restartAll(0);
+      bench.run(5_000);
+    }
+    commit(boot(3));
+    assertThat(shop().rollback().orElseThrow().unconfirmed()).isEqualTo(new Version(3));
+
+    bench.runUntil(() -> bench.rollbacks.size() == 1);
+    assertThat(bench.nowMs()).isBetween(endMs - 100, endMs + 2_000);
+    assertThat(source()).contains("443").doesNotContain("ports: 22");
+    assertThat(ports()).containsExactly(2, 3, 999);
+    assertHasTheRulesOfItsFile(7);
+  }
+
+  @Test
+  void theRollbackComesInTimeAmongConstantBoots() {
+    commit(file(FILE));
+    commit(file(RISKY).setConfirmWithinMs(300));
+    bench.slowDownWrites(Bench.LEAF, 15);
+    var calls = new ArrayList<CallId>();
+    for (int number = 1; number <= 60; number++) {
+      calls.add(submit(boot(number)));
+      bench.run(10);
+    }
+
+    assertThat(bench.rollbacks).hasSize(1);
+    assertThat(calls).allMatch(call -> bench.await(call).hasCommitted());
+    assertThat(ports()).hasSize(61);
+    assertThat(source()).contains("443");
+  }
+
+  @Test
+  void aVersionIsConfirmedByItsNumberThoughBootsHaveFollowed() {
+    commit(file(FILE));
+    int risky = commit(file(RISKY).setConfirmWithinMs(3_000));
+    commit(boot(1));
+
+    conflict(call(Change.NOTHING).setBaseVersion(risky - 1));
+    commit(call(Change.NOTHING).setBaseVersion(risky));
+    bench.run(5_000);
+
+    assertThat(bench.rollbacks).isEmpty();
+  }
+
+  @Test
+  void aBootLetsNoOtherChangeIntoTheWindow() {
+    commit(file(FILE));
+    commit(file(RISKY).setConfirmWithinMs(3_000));
+    CallId waiting = submit(block("10.0.7.7"));
+
+    commit(boot(1));
+
+    assertThat(bench.isAnswered(waiting)).isFalse();
+    assertThat(bench.await(waiting).getCommitted().getVersion()).isEqualTo(5);
+    assertThat(bench.rollbacks).hasSize(1);
+  }
+
+  @Test
+  void aBootThatTheRollbackCouldNotKeepIsRefused() {
+    commit(file(FILE));
+    commit(file(FILE.replace("10.0.9.9", "10.0.9.8")).setConfirmWithinMs(3_000));
+
+    assertThat(conflict(edit("vm-1", machine(1).replace("10.0.1.1", "10.0.9.9"))))
+        .contains("version 2 awaits confirmation", "vm-1 has the address of db");
+    bench.runUntil(() -> bench.rollbacks.size() == 1);
+  }
+
+  @Test
+  void anEditWithAWindowOfItsOwnIsUndoneAndLaterOnesAreNot() {
+    commit(file(FILE));
+    commit(boot(1).setConfirmWithinMs(3_000));
+    commit(boot(2));
+
+    bench.runUntil(() -> bench.rollbacks.size() == 1);
+
+    assertThat(ports()).containsExactly(2, 999);
+  }
+
+  @Test
+  void aRollbackKeepsTheMachinesUnlessItIsToOverwrite() {
+    commit(file(FILE));
+    int good = commit(boot(1));
+    commit(file(RISKY));
+    commit(boot(2));
+    commit(edit("vm-1", "null"));
+
+    assertHasTheRulesOfItsFile(commit(rollbackTo(good)));
+    assertThat(source()).contains("443");
+    assertThat(ports()).containsExactly(2, 999);
+
+    commit(rollbackTo(good).setUndoesEdits(true));
+    assertThat(ports()).containsExactly(1, 999);
+    assertHasTheRulesOfItsFile(commit(boot(3)));
+  }
+
+  @Test
+  void aStaleFileUndoesNoEdit() {
+    commit(file(FILE));
+    commit(boot(1));
+
+    commit(file(RISKY));
+    assertThat(ports()).containsExactly(1, 999);
+    assertThat(conflict(file(FILE.replace("rules:", "  vm-1: " + machine(7) + "\nrules:"))))
+        .contains("a change of the endpoint vm-1");
+
+    String copy = source();
+    commit(edit("vm-1", "null"));
+    assertThat(conflict(file(copy))).contains("the removal of the endpoint vm-1");
+    commit(edit("db", "null"));
+    assertThat(conflict(file(FILE))).contains("the removal of the endpoint db");
+
+    commit(file(FILE).setBaseVersion(shop().version().value()));
+    assertThat(ports()).containsExactly(999);
+  }
+
+  @Test
+  void aBootKeepsTheBlocksAndUndoesNoOtherChange() {
+    commit(file(withMachines(FILE, 100)));
+    commit(block("10.0.1.0/24"));
+
+    commit(boot(1));
+    assertThat(shop().committed().sliceOn(Bench.LEAF).rules()).anyMatch(Compiler::isBlock);
+
+    commit(
+        call(
+            new Change.Builder()
+                .put(Bench.LEAF, new Rule(1_999, Match.ALL, Action.DROP))
+                .build(false)));
+    assertThat(conflict(boot(2))).contains("came from no network file");
+  }
+
+  @Test
+  void theFileOutlivesItsHistory() {
+    startWith(Archive.USUAL_RETENTION.toBuilder().setHistoryBytes(1));
+    commit(file(withMachines(FILE, 100)));
+    IntStream.rangeClosed(1, 10).forEach(number -> commit(boot(number)));
+    IntStream.rangeClosed(1, 5).forEach(number -> commit(block("10.0.7." + number)));
+    assertThat(bench.ledger().archive().step(shop(), new Version(11))).isEmpty();
+    bench.restartAll(0);
+    bench.run(5_000);
+
+    commit(boot(11));
+
+    assertThat(ports()).hasSize(112);
+    assertThat(shop().committed().sliceOn(Bench.LEAF).rules())
+        .filteredOn(rule -> rule.priority() == 3_000)
+        .hasSize(5);
+  }
+
+  @Test
+  void bootsDoNotPushTheWayBackOutOfTheHistory() {
+    startWith(Archive.USUAL_RETENTION.toBuilder().setHistoryBytes(1));
+    commit(file(FILE));
+    commit(file(RISKY).setConfirmWithinMs(20_000));
+    IntStream.rangeClosed(1, 5).forEach(number -> commit(boot(number)));
+    bench.restartAll(0);
+
+    bench.runUntil(() -> bench.rollbacks.size() == 1);
+
+    assertThat(ports()).hasSize(6);
+    assertThat(source()).contains("443");
+  }
+
+  @Test
+  void aDeletedTenantIsNotBroughtBackByALateBoot() {
+    commit(file(FILE));
+    commit(boot(1));
+    commit(rollbackTo(0).setProvenance(Provenance.newBuilder().setRollbackTo(0).setDeletes(true)));
+
+    assertThat(send(boot(2)).getRefused().getMessage()).contains("has no network file to edit");
+    assertThat(shop().isDeleted()).isTrue();
+  }
+
+  private void startWith(Retention.Builder retention) {
+    bench = new Bench(FABRIC, RetentionTest.settingsWith(retention));
+  }
+}

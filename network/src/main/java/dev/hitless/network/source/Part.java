@@ -1,0 +1,58 @@
+package dev.hitless.network.source;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * One top-level key of a network file, with all lines up to the next.
+ *
+ * @param heading the key's line. For a key that is no {@link Section}, all lines of its value too
+ * @param indentation that of its items
+ */
+record Part(String key, Piece heading, String indentation, List<Piece> pieces) {
+  private static final String USUAL_INDENTATION = "  ";
+
+  static Part empty(Section section) {
+    return new Part(section.key(), headingOf(section, false), USUAL_INDENTATION, List.of());
+  }
+
+  /** A key that is no section, given its value in {@link FlowStyle}. */
+  static Part of(String key, String value) {
+    return new Part(key, Piece.between(FlowStyle.ofText(key) + ": " + value + "\n"), "", List.of());
+  }
+
+  private static Piece headingOf(Section section, boolean hasItems) {
+    return Piece.between(
+        section.key() + (hasItems ? ":\n" : section == Section.RULES ? ": []\n" : ": {}\n"));
+  }
+
+  boolean is(Section section) {
+    return key.equals(section.key());
+  }
+
+  Stream<Piece> items() {
+    return pieces.stream().filter(Piece::isItem);
+  }
+
+  Optional<Piece> find(String name) {
+    for (Piece each : pieces) {
+      if (each.name().equals(name)) {
+        return Optional.of(each);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The same section with other contents. */
+  Part with(List<Piece> others) {
+    boolean hasItems = others.stream().anyMatch(Piece::isItem);
+    return new Part(
+        key,
+        hasItems == items().findAny().isPresent()
+            ? heading
+            : headingOf(Section.withKey(key).orElseThrow(), hasItems),
+        indentation,
+        others);
+  }
+}
