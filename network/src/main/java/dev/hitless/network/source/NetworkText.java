@@ -231,7 +231,8 @@ public final class NetworkText {
       if (item.value().isEmpty() && old.author() != Author.EDIT) {
         removed.computeIfAbsent(removalOf(section, old.name()), Piece::between);
       } else if (item.value().isPresent() && !item.isFirst() && item.before().isEmpty()) {
-        pieces.add(written(part, waiting.remove(old.name()), old.author() != Author.EDIT));
+        waiting.remove(old.name());
+ pieces.add(written(part, item, old.author() != Author.EDIT));
       }
     }
     var placed = new LinkedHashMap<FileEdit.Item, Piece>();
