@@ -194,6 +194,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 ## Bugs
 
 - [An add under way undid a remove that was answered (K22)](bugs/add-undoes-remove.md)
+- [Controllers did not mend common faults of addresses, logs and proxies (Y3 to Y7, Y9)](bugs/addresses-logs-and-proxies.md)
 - [A tracked packet was let in by one version and judged by the next (3-R2)](bugs/admitted-by-one-version.md)
 - [Adoption took down an old fabric that ran BFD (3-F1)](bugs/adoption-broke-the-old-bfd.md)
 - [`adopt move` cut what went through a tenant's own router (3-T69)](bugs/adoption-cut-routed-traffic.md)
@@ -624,6 +625,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [The promises, and what holds them](runs/promises.md)
 - [The release day after the fixes of 0.3.0](runs/release-after-the-fixes-of-0.3.0.md)
 - [The release day of 0.3.0, against 0.2.0](runs/release-day-of-0.3.0.md)
+- [`release` at full size: 0.7.0 beside the first version](runs/release-on-0.7.0.md)
 - [The scripts that showed the bugs of 0.3.0, run again](runs/scripts-of-the-finds.md)
 - [A second reading of the changed tests, and of the arguments that no fix is possible](runs/second-reading-for-0.5.0.md)
 - [A second reading of the changed tests and the arguments, for 0.6.0](runs/second-reading-for-0.6.0.md)

@@ -7,6 +7,8 @@
   <logger name="org.apache.ratis" level="ERROR"/>
   <!-- It prints a stack trace whenever a peer goes away in the middle of a message. -->
   <logger name="io.grpc.netty.NettyServerHandler" level="ERROR"/>
+  <!-- It prints one at every dial of a name that doesn't resolve, which PeerStreams says once. -->
+  <logger name="io.grpc.internal.ManagedChannelImpl" level="ERROR"/>
   <!-- Anybody who can connect can make these warn, as often as they like. -->
   <logger name="com.linecorp.armeria.server.HttpServerPipelineConfigurator" level="ERROR"/>
   <logger name="com.linecorp.armeria.server.HttpServerHandler" level="ERROR"/>

@@ -83,6 +83,14 @@ public final class Credentials {
     return forDialing(trusting(Identity.Kind.CONTROLLER));
   }
 
+  /** Likewise, unless it is the controller with that name. */
+  public SslContext forDialingController(String name) {
+    return forDialing(
+        trusting(
+            identity -> identity.kind() == Identity.Kind.CONTROLLER && identity.name().equals(name),
+            "controller " + name));
+  }
+
   /** Likewise, unless the server is a hub of that hall. */
   public SslContext forDialingHubsOf(String hall) {
     return forDialing(

@@ -136,6 +136,14 @@ class MutualTlsTest {
     Files.copy(from, to, StandardCopyOption.REPLACE_EXISTING);
   }
 
+  @Test
+  void aControllerThatAnswersAtAnothersAddressIsRefused() throws SSLException {
+    Credentials own = Credentials.load(folder, C1);
+
+    handshake(own.forDialingController(C1.name()), acceptor(Kind.CONTROLLER));
+    assertRefused(own.forDialingController("c9"), acceptor(Kind.CONTROLLER));
+  }
+
   private static SslContext dialer(Path folder, Identity identity) {
     return Credentials.load(folder, identity).forDialingControllers();
   }

@@ -113,7 +113,7 @@ public final class BackupCommand extends AdminCommand implements Runnable {
     String name = String.valueOf(Path.of(backup.getDirectory()).getFileName());
     String time = name.substring(0, name.indexOf('Z') + 1);
     Path file =
-        new BackupFetch(controller, name, new ProgressLine(err()))
+        new BackupFetch(controller, backup.getController(), name, new ProgressLine(err()))
             .saveIn(
                 earlier.folder(),
                 history -> Files.isDirectory(to) ? earlier.placeForNext(time, history) : to);

@@ -18,12 +18,12 @@ import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 
-/** Brings a backup from the one controller that a client talks to. */
-record BackupFetch(HitlessClient controller, String name, ProgressLine progress) {
+/** Brings a backup from the controller that made it, which is at the client's one address. */
+record BackupFetch(HitlessClient controller, String maker, String name, ProgressLine progress) {
   /** The file gets its name only once it is verified. The controller's copy goes in any case. */
   Path saveIn(Path folder, Function<String, Path> fileForHistory) throws IOException {
     Path draft = folder.resolve("." + name);
-    var discard = DiscardBackupRequest.newBuilder().setName(name);
+    var discard = DiscardBackupRequest.newBuilder().setController(maker).setName(name);
     try {
       download(Files.createFile(draft, PrivateFiles.FILE));
       progress.showNowAndThen("verifying");
@@ -64,7 +64,12 @@ record BackupFetch(HitlessClient controller, String name, ProgressLine progress)
   }
 
   private BackupPiece read(int file, int piece) {
-    var request = ReadBackupRequest.newBuilder().setName(name).setFile(file).setPiece(piece);
+    var request =
+        ReadBackupRequest.newBuilder()
+            .setController(maker)
+            .setName(name)
+            .setFile(file)
+            .setPiece(piece);
     return controller.call(OperatorGrpc.getReadBackupMethod(), request.build()).join();
   }
 }

@@ -3,6 +3,7 @@ package dev.hitless.hub.server;
 import dev.hitless.agent.server.stream.ControllerAddress;
 import dev.hitless.agent.server.stream.ControllerList;
 import dev.hitless.protocol.HostAndPort;
+import dev.hitless.protocol.ServerOutput;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.TrustException;
 import java.io.IOException;
@@ -86,6 +87,7 @@ public final class HubCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
+    ServerOutput.stopBlocking(lines -> log.warn(ServerOutput.DROPPED, lines));
     var failure = new CompletableFuture<Throwable>();
     try (var _ = new HubServer(settings(), failure::complete)) {
       log.error("the hub stops, and its agents go on through the other", failure.join());

@@ -232,7 +232,7 @@ public final class NetworkText {
         removed.computeIfAbsent(removalOf(section, old.name()), Piece::between);
       } else if (item.value().isPresent() && !item.isFirst() && item.before().isEmpty()) {
         waiting.remove(old.name());
- pieces.add(written(part, item, old.author() != Author.EDIT));
+        pieces.add(written(part, item, old.author() != Author.EDIT));
       }
     }
     var placed = new LinkedHashMap<FileEdit.Item, Piece>();

@@ -11,6 +11,7 @@ import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.HostAndPort;
+import dev.hitless.protocol.ServerOutput;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.TrustException;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -171,6 +173,8 @@ public final class AgentCommand implements Callable<Integer> {
   public Integer call() {
     List<AgentSettings> assignments = assignments();
     Optional<InetSocketAddress> metricsAddress = metricsAddress();
+    ServerOutput.stopBlocking(
+        lines -> LoggerFactory.getLogger(AgentCommand.class).warn(ServerOutput.DROPPED, lines));
     try (WriteLog writeLog =
             witnessFile == null ? WriteLog.silent() : WriteLog.appendingTo(witnessFile);
         var agentServer =

@@ -22,6 +22,7 @@ import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.openflow.frame.WallClock;
 import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.Epoch;
+import dev.hitless.protocol.ServerOutput;
 import dev.hitless.wire.agent.Report;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -304,7 +305,7 @@ final class SwitchSession {
 
   private void halt(Throwable broken) {
     log.error("The agent of {} met what can't happen, and stops", assignment.id(), broken);
-    Runtime.getRuntime().halt(BROKEN_INVARIANT_EXIT_CODE);
+    ServerOutput.halt(BROKEN_INVARIANT_EXIT_CODE);
   }
 
   private void carryOut(Effect effect) {

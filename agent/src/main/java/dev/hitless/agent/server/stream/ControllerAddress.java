@@ -10,8 +10,13 @@ public record ControllerAddress(String host, int port) {
     return new ControllerAddress(parts.getHostString(), parts.getPort());
   }
 
+  /** Reads a line of an agent's note, in which releases before 0.8.0 wrote no brackets. */
+  static ControllerAddress parseNoted(String line) {
+    return parse(line.replaceFirst("^([^\\[]*:.*):", "[$1]:"));
+  }
+
   @Override
   public String toString() {
-    return host + ":" + port;
+    return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
   }
 }

@@ -4,6 +4,8 @@ import dev.hitless.agent.server.disk.ControllerListFile;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The controllers that an agent dials.
@@ -19,6 +21,8 @@ public record ControllerList(
     boolean lone,
     List<ControllerAddress> given,
     boolean areHubs) {
+  private static final Logger log = LoggerFactory.getLogger(ControllerList.class);
+
   public static ControllerList ofHubs(List<ControllerAddress> hubs) {
     return new ControllerList(hubs, true, false, hubs, true);
   }
@@ -40,19 +44,29 @@ public record ControllerList(
     if (pinned) {
       return this;
     }
+    Stream<ControllerAddress> noted =
+        controllerListFile.dialledWith(flags()).stream().flatMap(ControllerList::addressIn);
+    return new ControllerList(
+        Stream.concat(addresses.stream(), noted).distinct().toList(), false, lone, given);
+  }
+
+  private static Stream<ControllerAddress> addressIn(String line) {
     try {
-      Stream<ControllerAddress> noted =
-          controllerListFile.dialledWith(given.toString()).stream().map(ControllerAddress::parse);
-      return new ControllerList(
-          Stream.concat(addresses.stream(), noted).distinct().toList(), false, lone, given);
-    } catch (IllegalArgumentException _) {
-      return this;
+      return Stream.of(ControllerAddress.parseNoted(line));
+    } catch (IllegalArgumentException e) {
+      log.warn("A line of the note of controllers is left out: {}", e.getMessage());
+      return Stream.empty();
     }
+  }
+
+  /** The note's first line, which every release must write alike. */
+  private String flags() {
+    return given.stream().map(each -> each.host() + ":" + each.port()).toList().toString();
   }
 
   void writeTo(ControllerListFile controllerListFile, Executor disk) {
     List<String> learnt =
         addresses.stream().filter(each -> !given.contains(each)).map(String::valueOf).toList();
-    controllerListFile.set(given.toString(), learnt, disk);
+    controllerListFile.set(flags(), learnt, disk);
   }
 }

@@ -4,6 +4,7 @@ import dev.hitless.controller.server.service.RestoreHandler;
 import dev.hitless.controller.server.warmup.ApiWarmUp;
 import dev.hitless.controller.server.warmup.CoreWarmUp;
 import dev.hitless.ledger.raft.LogFailure;
+import dev.hitless.protocol.ServerOutput;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.TrustException;
@@ -92,6 +93,7 @@ public final class ControllerCommand implements Callable<Integer> {
 
   private void run(ControllerSettings settings, Credentials credentials)
       throws IOException, LogFailure, InterruptedException {
+    ServerOutput.stopBlocking(lines -> LOG.warn(ServerOutput.DROPPED, lines));
     // gRPC logs through the JDK's logging.
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();
@@ -127,7 +129,7 @@ public final class ControllerCommand implements Callable<Integer> {
   private static void leave(ControllerServer node) {
     try {
       node.leave();
-      Runtime.getRuntime().halt(0);
+      ServerOutput.halt(0);
     } catch (InterruptedException | RuntimeException e) {
       halt(e);
     }
@@ -142,7 +144,7 @@ public final class ControllerCommand implements Callable<Integer> {
         LOG.error("stopping: {}", failure.getMessage(), failure);
       }
     } finally {
-      Runtime.getRuntime().halt(failure instanceof LogFailure.Removal ? 0 : 1);
+      ServerOutput.halt(failure instanceof LogFailure.Removal ? 0 : 1);
     }
   }
 }

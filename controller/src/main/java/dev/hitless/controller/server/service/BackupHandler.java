@@ -58,13 +58,23 @@ final class BackupHandler {
   }
 
   BackupPiece read(ReadBackupRequest request) {
+    requireOwn(request.getController());
     LargeResponseLimit.awaitTurn();
     return folder.read(request.getName(), request.getFile(), request.getPiece());
   }
 
   Notice discard(DiscardBackupRequest request) {
+    requireOwn(request.getController());
     folder.discard(request.getName(), request.getFetched());
     return Notice.getDefaultInstance();
+  }
+
+  private void requireOwn(String maker) {
+    if (!maker.isEmpty() && !maker.equals(parts.self().value())) {
+      throw ProblemException.askElsewhere(
+          "this is %s, and another controller has that backup. Perhaps a proxy is in between"
+              .formatted(parts.self()));
+    }
   }
 
   private static void delete(Backup backup) {

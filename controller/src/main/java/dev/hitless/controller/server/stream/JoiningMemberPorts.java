@@ -13,6 +13,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.StreamObserver;
+import io.netty.channel.ChannelOption;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -116,6 +117,7 @@ public final class JoiningMemberPorts implements MemberPorts {
     ManagedChannel channel =
         NettyChannelBuilder.forTarget(HostAndPort.asGrpcTarget(address))
             .sslContext(credentials.forDialingControllers())
+            .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, HostAndPort.MS_FOR_EACH_ADDRESS)
             .proxyDetector(_ -> null)
             .build();
     try {

@@ -4,34 +4,48 @@ import dev.hitless.protocol.OutboundQueue;
 import dev.hitless.wire.peer.PeerMessages;
 import dev.hitless.wire.peer.PeerStreamGrpc;
 import io.grpc.Channel;
+import io.grpc.ConnectivityState;
 import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
+import java.net.UnknownHostException;
+import java.security.cert.CertificateException;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One connection to another controller, dialled again whenever it breaks or falls silent. The other
  * end sends nothing on it but signs of life. What is sent while it is down is dropped.
  */
 final class PeerConnection implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
   private static final long MAX_QUEUED_BYTES = 128 << 20;
 
   /** In units of {@link PeerStreams#CHECK_PERIOD}. */
   private static final int MAX_SILENT_CHECKS = 30;
 
+  /** Enough to pass over a few silent addresses of one name. */
+  private static final int MAX_CONNECTING_CHECKS = 80;
+
+  /** After a failure that the other's start won't mend. */
+  private static final int CHECKS_AFTER_WRONG_ADDRESS = 10;
+
   private final Supplier<ManagedChannel> dial;
+  private final Consumer<String> complain;
   private volatile @Nullable Attempt attempt;
   private boolean complained;
 
-  PeerConnection(Supplier<ManagedChannel> dial) {
+  /**
+   * @param complain is told once that the address is wrong, and again only after it has been right
+   */
+  PeerConnection(Supplier<ManagedChannel> dial, Consumer<String> complain) {
     this.dial = dial;
+    this.complain = complain;
   }
 
   void send(PeerMessages messages) {
@@ -54,9 +68,22 @@ final class PeerConnection implements AutoCloseable {
   /** Called every {@link PeerStreams#CHECK_PERIOD}. */
   synchronized void check() {
     Attempt last = attempt;
-    if (last == null || last.failed || last.silentChecks.incrementAndGet() > MAX_SILENT_CHECKS) {
-      Optional.ofNullable(last).ifPresent(Attempt::giveUp);
+    if (last == null) {
       redial();
+      return;
+    }
+    complained &= !last.heard;
+    last.whyWrongAddress.ifPresent(this::complainOnce);
+    if (last.silentChecks.incrementAndGet() > last.patience()) {
+      last.giveUp();
+      redial();
+    }
+  }
+
+  private void complainOnce(String why) {
+    if (!complained) {
+      complained = true;
+      complain.accept(why);
     }
   }
 
@@ -68,11 +95,7 @@ final class PeerConnection implements AutoCloseable {
       attempt = next;
       next.streamScope.run(() -> PeerStreamGrpc.newStub(next.channel).send(next));
     } catch (RuntimeException e) {
-      if (!complained) {
-        complained = true;
-        LOG.error(
-            "can't dial another controller ({}). Correct its address in --member", e.toString());
-      }
+      complainOnce(e + ". Correct its address in --member");
     }
   }
 
@@ -88,9 +111,20 @@ final class PeerConnection implements AutoCloseable {
     volatile @Nullable OutboundQueue<PeerMessages> outboundQueue;
     volatile boolean heard;
     volatile boolean failed;
+    volatile Optional<String> whyWrongAddress = Optional.empty();
 
     Attempt(ManagedChannel channel) {
       this.channel = channel;
+    }
+
+    /** How many silent checks it may have. */
+    int patience() {
+      if (failed) {
+        return whyWrongAddress.isPresent() ? CHECKS_AFTER_WRONG_ADDRESS : 0;
+      }
+      return !heard && channel.getState(false) == ConnectivityState.CONNECTING
+          ? MAX_CONNECTING_CHECKS
+          : MAX_SILENT_CHECKS;
     }
 
     /** A controller that starts is silent, and may be signing. Those calls have deadlines. */
@@ -120,6 +154,13 @@ final class PeerConnection implements AutoCloseable {
 
     @Override
     public void onError(Throwable failure) {
+      whyWrongAddress =
+          Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+              .filter(
+                  each ->
+                      each instanceof UnknownHostException || each instanceof CertificateException)
+              .findFirst()
+              .map(Throwable::toString);
       failed = true;
     }
 

@@ -28,6 +28,7 @@ import io.grpc.Status;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -43,8 +44,12 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The streams between controllers. Each sends on connections that it has dialled, three to every
@@ -54,6 +59,7 @@ import org.jspecify.annotations.Nullable;
 public final class PeerStreams implements AutoCloseable {
   public static final Duration CHECK_PERIOD = Duration.ofMillis(50);
 
+  private static final Logger LOG = LoggerFactory.getLogger(PeerStreams.class);
   private static final int THREADS = 3;
   private static final int CHECKS_PER_SIGN_OF_LIFE = 5;
   private static final int LARGE_BYTES = 64 << 10;
@@ -72,7 +78,6 @@ public final class PeerStreams implements AutoCloseable {
   private final HealthLoop health;
   private final Credentials credentials;
   private final BiPredicate<String, SerialNumber> isCertificateOf;
-  private final SslContext dialing;
   private final Map<ControllerId, Peer> peers = new ConcurrentHashMap<>();
   private final Set<Incoming> incoming = ConcurrentHashMap.newKeySet();
   private volatile Map<String, Long> addedAt = Map.of();
@@ -93,7 +98,6 @@ public final class PeerStreams implements AutoCloseable {
     this.health = health;
     this.coreLoop = coreLoop;
     this.credentials = credentials;
-    dialing = credentials.forDialingControllers();
   }
 
   /** Until {@link #serve} it shows no sign of life, so it is only asked to countersign. */
@@ -151,22 +155,27 @@ public final class PeerStreams implements AutoCloseable {
             peer.close();
           }
         });
-    addresses.forEach((id, address) -> peers.computeIfAbsent(id, _ -> peerAt(address)));
+    addresses.forEach((id, address) -> peers.computeIfAbsent(id, _ -> peerAt(id, address)));
   }
 
-  private Peer peerAt(String address) {
+  /** Another controller may answer at its address for a while, and would take its messages. */
+  private Peer peerAt(ControllerId id, String address) {
+    SslContext dialing = credentials.forDialingController(id.value());
+    Supplier<ManagedChannel> dial = () -> dial(address, dialing);
+    Consumer<String> complain = why -> LOG.warn("can't dial {} at {}: {}", id, address, why);
     return new Peer(
         address,
-        new PeerConnection(() -> dial(address)),
-        new PeerConnection(() -> dial(address)),
-        new PeerConnection(() -> dial(address)));
+        new PeerConnection(dial, complain),
+        new PeerConnection(dial, _ -> {}),
+        new PeerConnection(dial, _ -> {}));
   }
 
-  private ManagedChannel dial(String address) {
+  private ManagedChannel dial(String address, SslContext dialing) {
     EventLoopGroup loops = Objects.requireNonNull(mutualTlsServer).loops();
     return NettyChannelBuilder.forTarget(HostAndPort.asGrpcTarget(address))
         .eventLoopGroup(loops)
         .channelType(EventLoopGroups.socketChannelType(loops))
+        .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, HostAndPort.MS_FOR_EACH_ADDRESS)
         .sslContext(dialing)
         .proxyDetector(_ -> null)
         .directExecutor()

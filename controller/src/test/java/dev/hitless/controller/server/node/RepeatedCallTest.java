@@ -165,6 +165,15 @@ class RepeatedCallTest {
   }
 
   @Test
+  void aCallerOfAnotherControllersBackupIsToldToAskAgain() {
+    String path = "/v1/backups/any?controller=c2";
+
+    assertThat(admin.sendOnce("GET", path, "").problem(503, "UNKNOWN")).contains("proxy");
+    assertThat(admin.sendOnce("DELETE", path, "").problem(503, "UNKNOWN")).contains("proxy");
+    assertThat(cluster.api(1).sendOnce("GET", path, "").status()).isBetween(400, 499);
+  }
+
+  @Test
   void anIdBelongsToOneCall() {
     admin.under("taken").send("POST", EDITS, "{}").ok();
     admin.under("taken").send("POST", "/v1/cluster/hold", "{}").problem(409, "REQUEST_ID_REUSED");

@@ -1,7 +1,9 @@
 package dev.hitless.controller.server.stream;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.hitless.wire.agent.Challenge;
 import dev.hitless.wire.agent.Countersignature;
@@ -17,8 +19,11 @@ import io.grpc.stub.StreamObserver;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class PeerConnectionTest {
@@ -30,13 +35,40 @@ class PeerConnectionTest {
             () -> {
               dials.incrementAndGet();
               return NettyChannelBuilder.forTarget("dns:///127.0..1:7102").build();
-            })) {
+            },
+            _ -> {})) {
       lane.check();
       lane.check();
 
       assertThat(dials).hasValue(2);
       assertThat(lane.channel()).isEmpty();
     }
+  }
+
+  @Test
+  void aNameThatDoesNotResolveIsSaidOnceAndDialledLessOften() {
+    var dials = new AtomicInteger();
+    var complaints = new ArrayList<String>();
+    Supplier<ManagedChannel> dial =
+        () -> {
+          dials.incrementAndGet();
+          // This fails the look-up before a name server is asked.
+          return NettyChannelBuilder.forTarget("dns:///localhost:7102")
+              .proxyDetector(
+                  _ -> {
+                    throw new UnknownHostException("withdrawn");
+                  })
+              .build();
+        };
+    try (var lane = new PeerConnection(dial, complaints::add)) {
+      for (int check = 0; check < 30; check++) {
+        lane.check();
+        await().pollInterval(1, MILLISECONDS).until(() -> lane.dialledChannel().isEmpty());
+      }
+    }
+
+    assertThat(dials).hasValue(3);
+    assertThat(complaints).singleElement().asString().contains("withdrawn");
   }
 
   @Test
@@ -58,7 +90,8 @@ class PeerConnectionTest {
             .start();
     SocketAddress address = starting.getListenSockets().getFirst();
     try (var lane =
-        new PeerConnection(() -> NettyChannelBuilder.forAddress(address).usePlaintext().build())) {
+        new PeerConnection(
+            () -> NettyChannelBuilder.forAddress(address).usePlaintext().build(), _ -> {})) {
       lane.check();
       var first = (ManagedChannel) lane.dialledChannel().orElseThrow();
       var signature =

@@ -18,6 +18,7 @@ import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -292,6 +293,7 @@ public final class Transport implements AutoCloseable {
       var builder =
           NettyChannelBuilder.forTarget(HostAndPort.asGrpcTarget(address))
               .channelType(NioSocketChannel.class)
+              .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, HostAndPort.MS_FOR_EACH_ADDRESS)
               .eventLoopGroup(network)
               .directExecutor()
               .disableRetry()
