@@ -15,6 +15,9 @@ public final class SwitchId implements Comparable<SwitchId> {
   private final long first;
   private final long second;
 
+  /** See {@link SwitchIdentity#hashOf}. 0 until it is asked for. */
+  volatile long identityHash;
+
   public SwitchId(String value) {
     InvalidPolicyException.requireId("switch", value);
     this.value = value;

@@ -14,9 +14,13 @@ public record SwitchIdentity(ClusterId cluster, long nameHash, long instance) {
   /** Each of the two is kept in an Ethernet address. */
   private static final long MASK = (1L << 48) - 1;
 
+  /** It is kept with the id, since a survey needs it for the far end of every link. */
   public static long hashOf(SwitchId id) {
-    byte[] name = id.value().getBytes(StandardCharsets.UTF_8);
-    return UUID.nameUUIDFromBytes(name).getLeastSignificantBits() & MASK;
+    if (id.identityHash == 0) {
+      byte[] name = id.value().getBytes(StandardCharsets.UTF_8);
+      id.identityHash = UUID.nameUUIDFromBytes(name).getLeastSignificantBits() & MASK;
+    }
+    return id.identityHash;
   }
 
   /** Never 0, which stands for none. */

@@ -13,8 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /** The bindings of the fabric's switches. No datapath is ever bound to two. */
 public final class SwitchBindings {
@@ -22,7 +20,7 @@ public final class SwitchBindings {
   private static final int MAX_CLONES = 16;
 
   private final Store store;
-  private final SortedMap<SwitchId, SwitchBinding> bySwitch = new TreeMap<>();
+  private final Map<SwitchId, SwitchBinding> bySwitch = new HashMap<>();
   private final Map<DatapathId, SwitchId> byDatapath = new HashMap<>();
 
   SwitchBindings(Store store) {

@@ -2,11 +2,25 @@ package dev.hitless.controller.core.identity;
 
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.wire.agent.Report;
 import java.util.Optional;
 
 /** A hub is believed only about the switches that the fabric puts in its hall. */
 public final class HallCheck {
   private HallCheck() {}
+
+  /**
+   * Notes in a claim or a hello that a hub of that hall has brought it, whatever it says itself.
+   */
+  public static Report stamp(Report report, String hubHall) {
+    if (!report.hasHello() && !report.hasClaim()) {
+      return report;
+    }
+    Report.Builder stamped = report.toBuilder();
+    (report.hasHello() ? stamped.getHelloBuilder().getClaimBuilder() : stamped.getClaimBuilder())
+        .setHubHall(hubHall);
+    return stamped.build();
+  }
 
   /**
    * Why a hub of that hall may not speak for the switch. One that the fabric lacks gets no orders

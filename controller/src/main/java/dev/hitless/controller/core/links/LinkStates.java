@@ -79,7 +79,9 @@ public final class LinkStates {
     now.keySet().retainAll(ports);
     evidence.onReport(id, cabling, ports);
     var onlyBfd = new HashSet<>(now.keySet());
-    onlyBfd.removeAll(LinkFaults.in(cabling.toBuilder().clearBfdDown().build()).keySet());
+    if (!onlyBfd.isEmpty()) {
+      onlyBfd.removeAll(LinkFaults.in(cabling.toBuilder().clearBfdDown().build()).keySet());
+    }
     changes += onlyBfd.equals(downOnlyByBfd.getOrDefault(id, Set.of())) ? 0 : 1;
     downOnlyByBfd.compute(id, (_, _) -> onlyBfd.isEmpty() ? null : onlyBfd);
     SortedMap<Integer, State> before = now.isEmpty() ? faults.remove(id) : faults.put(id, now);

@@ -55,6 +55,9 @@ public final class AgentSessions {
   /** Ample for every agent that runs to dial a controller that has started. */
   private static final long DIALLING_MS = 60_000;
 
+  /** A controller that has started behind hubs waits this long for shards before it surveys. */
+  private static final long MAX_PUT_OFF_MS = 15_000;
+
   private final LedgerReplica replica;
   private final Outbox out;
   private final SurveyScheduler surveys;
@@ -82,6 +85,7 @@ public final class AgentSessions {
   private long allDialledMs = Long.MAX_VALUE;
   private long lastLedgerNewsMs;
   private int openLines;
+  private long putOffUntilMs = Long.MIN_VALUE;
   private long changes;
   private long lastOrderId;
   private long followedRevision;
@@ -550,7 +554,7 @@ public final class AgentSessions {
             if ((agentSession.open || agentSession.withheld) && agentSession.helloIsOld) {
               askAgain(agentSession);
             } else {
-              surveyIfStale(agentSession);
+              greet(agentSession);
             }
           }
         });
@@ -691,7 +695,10 @@ public final class AgentSessions {
     }
     unprovenStartCheck.flush(quarantines.hasUnrecorded());
     if (!quarantines.isHeld()) {
-      surveys.flush(out.nowMs());
+      // The shards that it is about to get would make it survey them all again.
+      if (out.nowMs() >= putOffUntilMs || !replica.ownedShards().isEmpty()) {
+        surveys.flush(out.nowMs());
+      }
       drains.flush();
     } else {
       restoreDrains.flush();
@@ -719,8 +726,20 @@ public final class AgentSessions {
         .orElse(Integer.MAX_VALUE);
   }
 
-  private void surveyIfStale(AgentSession agentSession) {
-    if (!quarantines.isHeld()) {
+  /**
+   * A hub brings the hellos of a whole hall at once. So an agent there that has its settings is
+   * surveyed in its turn, or with its first order if that comes sooner.
+   */
+  private void greet(AgentSession agentSession) {
+    Hello hello = agentSession.hello;
+    if (!hello.getClaim().getHubHall().isEmpty()
+        && replica
+            .ledger()
+            .surveyRevisions()
+            .isCurrent(agentSession.switchId, hello.getHighest().getRevision())) {
+      putOffUntilMs = awaitsAgents() ? out.nowMs() + MAX_PUT_OFF_MS : putOffUntilMs;
+      surveys.moveToFront(agentSession);
+    } else if (!quarantines.isHeld()) {
       surveys.sendIfStale(agentSession);
     }
   }

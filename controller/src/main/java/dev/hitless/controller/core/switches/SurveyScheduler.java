@@ -174,6 +174,13 @@ public final class SurveyScheduler {
         && suspectSlices.hasFirmSign(agentSession.switchId);
   }
 
+  /** If it is queued. */
+  void moveToFront(AgentSession agentSession) {
+    if (due.contains(agentSession)) {
+      due.addFirst(agentSession);
+    }
+  }
+
   /** Queues a survey even if the switch has heard all that there is. */
   void repeat(AgentSession agentSession) {
     agentSession.surveyedEpoch = Epoch.NONE;

@@ -3,6 +3,7 @@ package dev.hitless.controller.server.stream;
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.core.event.StreamId;
+import dev.hitless.controller.core.identity.HallCheck;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.protocol.RawReports;
@@ -252,15 +253,8 @@ public final class AgentConnection extends Conversation {
     }
   }
 
-  /** Whatever the agent or its hub has put there is replaced. */
   private Report withHubHall(Report report) {
-    if (hub.isEmpty() || !(report.hasHello() || report.hasClaim())) {
-      return report;
-    }
-    Report.Builder stamped = report.toBuilder();
-    (report.hasHello() ? stamped.getHelloBuilder().getClaimBuilder() : stamped.getClaimBuilder())
-        .setHubHall(hub.get().hall());
-    return stamped.build();
+    return hub.isEmpty() ? report : HallCheck.stamp(report, hub.get().hall());
   }
 
   /** An order has one answer, and saying anything else twice in a row adds nothing. */

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Every controller and switch of a run, and the log and the network between them. */
 public final class Cluster {
+  /** Of all switches, in a run that has hubs. */
+  public static final String HALL = "hall";
+
   private final List<ControllerNode> controllers = new ArrayList<>();
   private final List<ControllerNode> members = new ArrayList<>();
   private final List<SwitchNode> sites = new ArrayList<>();
@@ -50,7 +53,7 @@ public final class Cluster {
     sites.forEach(SwitchNode::start);
   }
 
-  /** Before the start. All switches are then in one hall. */
+  /** Before the start, and before the administrator is made. */
   public void addHubs() {
     hubs.addAll(List.of(new HubNode(this, "hub-a"), new HubNode(this, "hub-b")));
     hubs.forEach(HubNode::start);

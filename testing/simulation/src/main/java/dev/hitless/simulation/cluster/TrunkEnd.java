@@ -2,6 +2,7 @@ package dev.hitless.simulation.cluster;
 
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.core.event.StreamId;
+import dev.hitless.controller.core.identity.HallCheck;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.ChannelSteps;
 import dev.hitless.wire.agent.Carried;
@@ -38,7 +39,9 @@ final class TrunkEnd {
       SwitchNode site = cluster.site(new SwitchId(step.getStart().getSwitch()));
       channels.put(step.getChannel(), controller.accept(new Channel(step.getChannel(), site)));
     } else if (id != null && step.hasContent()) {
-      controller.deliver(new Event.AgentSaid(id, HubStream.parse(Report.parser(), step)));
+      controller.deliver(
+          new Event.AgentSaid(
+              id, HallCheck.stamp(HubStream.parse(Report.parser(), step), Cluster.HALL)));
     } else if (id != null) {
       lose(step.getChannel());
     }

@@ -35,6 +35,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
@@ -72,11 +73,16 @@ public final class Simulation {
   }
 
   private Simulation(Engine engine, int foundingLevel, Scenario scenario) {
+    this(engine, foundingLevel, scenario, _ -> {});
+  }
+
+  private Simulation(Engine engine, int foundingLevel, Scenario scenario, Consumer<Cluster> equip) {
     this.engine = engine;
     this.foundingLevel = foundingLevel;
     this.scenario = scenario;
     referee = new Referee(engine, scenario);
     cluster = new Cluster(engine, scenario, referee);
+    equip.accept(cluster);
     cluster.log().foundAt(foundingLevel);
     operators = new Operators(cluster, referee);
     administrator = new Administrator(cluster, referee, operators);
@@ -129,7 +135,7 @@ public final class Simulation {
       case UNPROVEN_STARTS ->
           new Simulation(scripted.apply(-seed), FormatLevel.SUPPORTED).playWithUnprovenStarts();
       case LAGGING_EDGES -> withRoom(scripted.apply(-seed)).playWithALaggingEdge(turn % 3 == 0);
-      case HUBS -> new Simulation(counted.apply(-seed), FormatLevel.SUPPORTED).playWithHubs();
+      case HUBS -> withHubs(counted.apply(-seed)).playWithHubs();
       case ISOLATION ->
           new Simulation(scripted.apply(-seed), FormatLevel.SUPPORTED).playWithIsolations(turn);
       case QUEUE -> new QueueTrial(counted.apply(seed)).play();
@@ -158,6 +164,11 @@ public final class Simulation {
             .findFirst()
             .orElseThrow();
     return new Simulation(engine, FormatLevel.SUPPORTED, scenario);
+  }
+
+  private static Simulation withHubs(Engine engine) {
+    return new Simulation(
+        engine, FormatLevel.SUPPORTED, Scenario.draw(engine.dice()), Cluster::addHubs);
   }
 
   private static int levelOfTurn(long turn) {
@@ -341,7 +352,6 @@ public final class Simulation {
   private void playWithHubs() {
     engine.note("hub trial", scenario::toString);
     var settling = new Settling(cluster, referee, operators);
-    cluster.addHubs();
     cluster.start();
     administrator.putFirstFabric();
     new Traffic(cluster, referee).start();

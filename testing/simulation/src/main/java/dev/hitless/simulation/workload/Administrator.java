@@ -52,6 +52,9 @@ public final class Administrator {
     engine = cluster.engine();
     dice = engine.workloadDice();
     FabricSpec.Builder spec = FabricSpecs.write(cluster.scenario().cabling()).toBuilder();
+    if (!cluster.hubs().isEmpty()) {
+      spec.getSwitchesBuilderList().forEach(each -> each.setHall(Cluster.HALL));
+    }
     if (dice.percent(60)) {
       for (SwitchSpec.Builder each : spec.getSwitchesBuilderList()) {
         each.setDatapathId(cluster.site(new SwitchId(each.getId())).datapath().toString());
