@@ -15,7 +15,10 @@ import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Isolation;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.Compile;
 import dev.hitless.wire.peer.Stage;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -360,6 +363,60 @@ class IsolationTest extends TwoSpines {
 
     assertThat(acme().committed().edges()).contains(EAST);
     assertThat(bench.agent(EAST).writes).allMatch(write -> write.getLatePortsCount() == 0);
+  }
+
+  @Test
+  void aSecondSpineIsNotTakenOutBeforeTheFirstIsBack() {
+    administer(SPINE, Isolation.Stage.LEAVING);
+
+    assertThat(administer(CORE, Isolation.Stage.LEAVING).getRefused().getMessage())
+        .contains("last way that works");
+    assertThat(administer(EAST, Isolation.Stage.LEAVING).hasDone()).isTrue();
+  }
+
+  @Test
+  void norWhileTheFirstIsDownButTheOnlySpineOfAFabricIs() {
+    say(WEST, Cabling.newBuilder().addBfdDown(TO_SPINE));
+    assertThat(administer(CORE, Isolation.Stage.LEAVING).hasRefused()).isTrue();
+
+    putFabric(linked().unlink(new Port(WEST, TO_SPINE)));
+    bench.run(500);
+    assertThat(administer(CORE, Isolation.Stage.LEAVING).hasDone()).isTrue();
+  }
+
+  @Test
+  void filesAreCompiledAroundAnIsolatedSwitchWhoseLinksAnswer() {
+    administer(SPINE, Isolation.Stage.LEAVING);
+    Call file = Call.newBuilder().setCompile(Compile.getDefaultInstance()).build();
+
+    assertThat(bench.controllers.lastEntry().getValue().links().noteIn(file).getDeadLinksList())
+        .hasSize(2);
+  }
+
+  @Test
+  void aCallerIsolatesNoMoreThanTheLimit() {
+    List.of(WEST, EAST, CORE).forEach(bench::disconnect);
+    var change = new Change.Builder().put(EAST, rule(2)).put(CORE, rule(2));
+
+    bench.await(submit(call(change, Stage.IN_FORCE).setIsolateSilent(true)));
+
+    assertThat(isolated()).hasSize(2);
+  }
+
+  @Test
+  void aDarkSwitchThatAloneHasALostCommitIsQuarantinedBeforeItsLinksOpen() {
+    bench.disconnect(EAST);
+    bench.agent(EAST).mark = bench.markOfALostRecord();
+    bench.recordUnprovenStart();
+    bench.restartAll(100);
+    darkenEast();
+    bench.runUntil(() -> isolated().contains(EAST) && !bench.ledger().quarantines().isHeld());
+
+    lightEast();
+    bench.run(5_000);
+
+    assertThat(bench.ledger().quarantines().current()).containsOnlyKeys(EAST);
+    assertThat(bench.agent(CORE).openLinks).containsExactly(1);
   }
 
   private void isolateEast() {

@@ -52,9 +52,13 @@ final class SpineLab implements AutoCloseable {
   private final List<HitlessClient> eachController = new ArrayList<>();
 
   SpineLab(Path scratch) throws IOException {
+    this(scratch, Dataplane.BUILTIN);
+  }
+
+  SpineLab(Path scratch, Dataplane dataplane) throws IOException {
     dir = scratch.resolve("lab");
     Files.writeString(scratch.resolve("fabric.json"), fabric(3));
-    own = new OwnLab(dir, Workload.in(scratch), Dataplane.BUILTIN, SWITCHES.size());
+    own = new OwnLab(dir, Workload.in(scratch), dataplane, SWITCHES.size());
     file = own.lab().start();
     file.write(dir.resolve("lab.json"));
     client = file.client();

@@ -13,6 +13,7 @@ import dev.hitless.wire.ledger.Isolation;
 import dev.hitless.wire.ledger.Isolation.Stage;
 import dev.hitless.wire.ledger.LedgerRecord;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -86,18 +87,36 @@ public final class Isolator {
         || evidence().heardForMs(id) < returnDamper.holdMs(id);
   }
 
-  /** Why an operator's change of an isolation can't be made now. Empty for any other change. */
-  public Optional<String> objectionTo(AdminRecord change) {
-    if (!change.hasIsolate()) {
-      return Optional.empty();
-    } else if (!replica.ledger().has(Feature.ISOLATION)) {
+  /** Why an operator's change of an isolation can't be made now. */
+  public Optional<String> objectionTo(IsolateSwitches change) {
+    if (!replica.ledger().has(Feature.ISOLATION)) {
       return Optional.of(
           "isolation needs format level %d. Raise the level first: hitless cluster raise-level"
               .formatted(Feature.ISOLATION.since()));
+    } else if (isHeld()) {
+      return Optional.of(
+          "the cluster is held, so no link can be closed or opened. See: hitless cluster status");
     }
-    return Optional.of(
-            "the cluster is held, so no link can be closed or opened. See: hitless cluster status")
-        .filter(_ -> isHeld());
+    return change.getStepsList().stream()
+        .filter(step -> step.getStage() == Stage.LEAVING)
+        .flatMap(step -> objectionToLeaving(new SwitchId(step.getSwitch())).stream())
+        .findFirst();
+  }
+
+  private Optional<String> objectionToLeaving(SwitchId id) {
+    Ledger ledger = replica.ledger();
+    if (!sessions.isUp(id) || ledger.isolations().stageOf(id) != Stage.IN) {
+      return Optional.empty();
+    }
+    var unusable = new HashSet<>(sessions.linkStates().down().keySet());
+    unusable.addAll(ledger.unreadyPorts());
+    return new LastWay(id, ledger)
+        .between(unusable)
+        .map(
+            edges ->
+                ("%s is the last way that works between the hosts on %s and those on %s. Wait until"
+                        + " another is back. See: hitless switch list --isolated, and hitless link list --down")
+                    .formatted(id, edges.getFirst(), edges.getLast()));
   }
 
   /** The hold of an unproven start may be waiting for just the switch that is to be isolated. */

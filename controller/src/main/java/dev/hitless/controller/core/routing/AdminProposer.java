@@ -191,8 +191,10 @@ public final class AdminProposer {
           && replica.ledger().quarantines().isRestoring()) {
         refuseFirst(
             "a restore is under way, which a hold can't stop. Hold the cluster once it has finished: hitless cluster status");
-      } else if (first != null && isolator.objectionTo(first.change()).isPresent()) {
-        isolator.objectionTo(first.change()).ifPresent(this::refuseFirst);
+      } else if (first != null && first.change().hasIsolate()) {
+        isolator
+            .objectionTo(first.change().getIsolate())
+            .ifPresentOrElse(this::refuseFirst, () -> propose(first));
       } else if (first != null && first.change().hasRelease()) {
         acceptance()
             .objectionTo(first.change().getRelease())

@@ -108,6 +108,15 @@ class AccessTest {
   }
 
   @Test
+  void onlyAnAdministratorsCommitIsolatesSwitches() {
+    Rest own = admin.as(secrets.getOrDefault("own", ""));
+
+    assertThat(own.commit("acme-web", "{'isolateSilent': true}").problem(403, "FORBIDDEN"))
+        .contains("admin token");
+    admin.commit("other", "{'isolateSilent': true}").ok();
+  }
+
+  @Test
   void anOperatorSeesTheGuardsOfItsTenantsAndLiftsNone() {
     admin.commit("other", "{}").ok();
     admin

@@ -1,0 +1,85 @@
+package dev.hitless.controller.core.isolation;
+
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.SwitchId;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Whether a switch is the last way between hosts that the fabric gives another. A rolling reboot
+ * must not take a leaf's second spine out before its first is back.
+ */
+record LastWay(SwitchId leaving, Ledger ledger) {
+  /**
+   * Two switches with hosts, which only this one still joins.
+   *
+   * @param unusable ends of links that carry nothing now
+   */
+  Optional<List<SwitchId>> between(Set<Port> unusable) {
+    Predicate<Port> works =
+        end -> !unusable.contains(end) && !ledger.isolations().all().containsKey(end.switchId());
+    List<Set<SwitchId>> parts = partsWithout(works);
+    if (parts.size() <= 1) {
+      return Optional.empty();
+    }
+    List<SwitchId> edges =
+        parts.stream()
+            .flatMap(part -> part.stream().filter(id -> ledger.use(id).attachments() > 0).limit(1))
+            .toList();
+    for (SwitchId edge : edges) {
+      Set<SwitchId> inWholeFabric = reach(edge, Set.of(), _ -> true);
+      for (SwitchId other : edges) {
+        if (!other.equals(edge) && inWholeFabric.contains(other)) {
+          return Optional.of(List.of(edge, other));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The parts that its neighbours fall into. If there is only one, that is not searched whole. */
+  private List<Set<SwitchId>> partsWithout(Predicate<Port> works) {
+    var rest = new LinkedHashSet<>(neighboursOf(leaving, works).toList());
+    Set<SwitchId> neighbours = Set.copyOf(rest);
+    var parts = new ArrayList<Set<SwitchId>>();
+    while (!rest.isEmpty()) {
+      parts.add(reach(rest.getFirst(), neighbours, works));
+      rest.removeAll(parts.getLast());
+    }
+    return parts;
+  }
+
+  /**
+   * The switches that can be reached from there. It stops once it has found all that are wanted.
+   */
+  private Set<SwitchId> reach(SwitchId from, Set<SwitchId> wanted, Predicate<Port> works) {
+    var found = new LinkedHashSet<>(List.of(from));
+    int missing = wanted.isEmpty() ? Integer.MAX_VALUE : wanted.size() - 1;
+    for (var next = new ArrayDeque<>(found); missing > 0 && !next.isEmpty(); ) {
+      for (SwitchId id : neighboursOf(next.remove(), works).toList()) {
+        if (found.add(id)) {
+          next.add(id);
+          missing -= wanted.contains(id) ? 1 : 0;
+        }
+      }
+    }
+    return found;
+  }
+
+  private Stream<SwitchId> neighboursOf(SwitchId id, Predicate<Port> works) {
+    Fabric.Switch on = ledger.fabric().require(id);
+    return on.links().entrySet().stream()
+        .filter(
+            link -> works.test(new Port(id, link.getKey())) && works.test(link.getValue().peer()))
+        .map(link -> link.getValue().peer().switchId())
+        .filter(peer -> !peer.equals(leaving));
+  }
+}
