@@ -345,6 +345,20 @@ public final class Slice implements Iterable<Entry> {
     return indexOf(new Attachment(port, vlan, Attachment.NO_MAC)) >= 0;
   }
 
+  /** Whether the two have the very same attachments. */
+  public boolean hasAttachmentsOf(Slice other) {
+    if (attachmentCount != other.attachmentCount) {
+      return false;
+    }
+    for (int index = 0; index < attachmentCount; index++) {
+      if (!EntryEncoding.same(words, index * WORDS, other.words, index * WORDS)
+          || !extensionAt(index).equals(other.extensionAt(index))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Whether some rule outputs to a port that passes the test. */
   public boolean sendsTo(IntPredicate port) {
     for (int at = attachmentCount * WORDS; at < words.length; at += WORDS) {

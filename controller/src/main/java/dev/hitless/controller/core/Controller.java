@@ -1,5 +1,6 @@
 package dev.hitless.controller.core;
 
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.core.cluster.ClusterClock;
 import dev.hitless.controller.core.cluster.LedgerReplica;
@@ -121,14 +122,12 @@ public final class Controller {
 
   public void on(Event event, long nowMs) {
     out.advanceTo(nowMs);
-    if (event instanceof Event.Recorded
-        || event instanceof Event.LedgerRead
-        || event instanceof Event.Restored) {
+    if (event instanceof Event.LedgerRead || event instanceof Event.Restored) {
       agentSessions.onLedgerNews();
     }
     switch (event) {
       case Event.Restored(Store store) -> restore(store);
-      case Event.Recorded(ByteString record) -> onApplied(replica.apply(record));
+      case Event.Recorded(ByteString record) -> onRecorded(record, nowMs, () -> {});
       case Event.LedgerRead(long id) -> replica.onRead(id);
       case Event.WallClockRead(long wallMs) -> replica.clocks().onWallClock(wallMs);
       case Event.Lagged(long waitedMs) -> replica.onLagged(waitedMs);
@@ -156,6 +155,31 @@ public final class Controller {
     }
   }
 
+  /**
+   * Takes a record, as {@link Event.Recorded} does.
+   *
+   * @param beforeSums may {@linkplain #flush flush}, so that a wide commit's writes needn't wait
+   *     until the sums of all its switches are counted and stored
+   */
+  public void onRecorded(ByteString record, long nowMs, Runnable beforeSums) {
+    out.advanceTo(nowMs);
+    agentSessions.onLedgerNews();
+    onApplied(replica.beginApplying(record));
+    beforeSums.run();
+    ledger().finishApplying();
+  }
+
+  /**
+   * As {@link #flush(long)}, but hands over the effects so far whenever there are some dozens. So
+   * the first switches of a wide commit work while the writes for the last are being made.
+   */
+  public List<Effect> flush(long nowMs, Consumer<List<Effect>> early) {
+    out.spillTo(early);
+    List<Effect> rest = flush(nowMs);
+    out.spillTo(null);
+    return rest;
+  }
+
   /** Acts on the events so far and on the time. Call it after each batch, and every 10 ms. */
   public List<Effect> flush(long nowMs) {
     out.advanceTo(nowMs);
@@ -178,6 +202,7 @@ public final class Controller {
       }
       rollouts.flush();
     } while (peerMessenger.hasLocal());
+    out.spill();
     // Background work goes last, so that it is behind the commits on every stream.
     guards.flush();
     underlay.flush();

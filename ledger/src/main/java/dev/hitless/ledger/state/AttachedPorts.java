@@ -28,16 +28,19 @@ final class AttachedPorts {
   private AttachedPorts() {}
 
   /** Empty unless the tenant's open wave adds an attachment there. */
-  static Optional<KnownPorts> beside(Tenant tenant, SwitchId on, Ledger ledger, SwitchTotals all) {
+  static Optional<KnownPorts> beside(Tenant tenant, SwitchId on, Ledger ledger, Tenants tenants) {
     Wave wave = tenant.open().orElse(null);
     if (wave == null) {
       return Optional.empty();
     }
     Slice committed = tenant.committed().sliceOn(on);
-    Set<Integer> added = portsAdded(Stream.of(wave.result().sliceOn(on)), committed);
+    Slice next = wave.result().sliceOn(on);
+    Set<Integer> added =
+        next.hasAttachmentsOf(committed) ? Set.of() : portsAdded(Stream.of(next), committed);
     if (added.isEmpty()) {
       return Optional.empty();
     }
+    SwitchTotals all = tenants.on(on);
     Set<Integer> returning = portsAdded(rolledBackBy(wave, on, ledger), committed);
     var known = KnownPorts.newBuilder().addAllRolledBack(returning);
     returning.addAll(all.reservations.portsKeptFrom(tenant));

@@ -133,14 +133,35 @@ public final class Ledger {
   }
 
   public Applied apply(LedgerRecord record) {
-    Applied applied = carryOut(record);
+    Applied applied = beginApplying(record, Optional.empty());
+    finishApplying();
+    return applied;
+  }
+
+  /**
+   * The first half of {@link #apply}. Every question then gets the answer that it would get after
+   * the second, but the store lacks part of the record.
+   *
+   * @param drafted what the record's wave makes of the committed policy, if its author is this
+   *     replica's controller, which has worked that out already
+   */
+  public Applied beginApplying(LedgerRecord record, Optional<Policy> drafted) {
+    Applied applied = carryOut(record, drafted);
     sealedMark = null;
     ownEpochSeal = 0;
-    tenants.sums.endRecord();
     if (!(applied instanceof Applied.Stale) && !changesOnlyTheNote(record)) {
       marks.add(record, ownership.epoch());
     }
     return applied;
+  }
+
+  /** How many switches' sums {@link #finishApplying} would have to count. */
+  public int uncountedSwitches() {
+    return tenants.uncountedSwitches();
+  }
+
+  public void finishApplying() {
+    tenants.endRecord();
   }
 
   /** Earlier releases find such a record stale, and all replicas must have the same marks. */
@@ -149,14 +170,14 @@ public final class Ledger {
         || (record.hasUnprovenStart() && !has(Feature.UNPROVEN_STARTS));
   }
 
-  private Applied carryOut(LedgerRecord record) {
+  private Applied carryOut(LedgerRecord record, Optional<Policy> drafted) {
     requireUnderstood(record.getLevel());
     return switch (record.getKindCase()) {
       case OWNERSHIP -> reassign(record.getOwnership());
       case TENANT ->
           quarantines().awaitsRestore() || quarantines().isUnprovenOnRecord()
               ? new Applied.Stale()
-              : advance(record);
+              : advance(record, drafted);
       case ADMIN ->
           record.getAdmin().hasCall() && has(EarlierRules.ADMIN_REQUEST_IDS)
               ? administerOnce(record)
@@ -322,7 +343,7 @@ public final class Ledger {
     return record.hasRetention() ? record.getRetention() : Archive.USUAL_RETENTION;
   }
 
-  private Applied advance(LedgerRecord envelope) {
+  private Applied advance(LedgerRecord envelope, Optional<Policy> drafted) {
     TenantRecord record = envelope.getTenant();
     var id = new TenantId(record.getTenant());
     int shard = ownership.shardOf(id);
@@ -345,7 +366,7 @@ public final class Ledger {
     }
     long ageMs = ledgerClock.ms();
     var transition = new TenantTransition(this, tenants, envelope, ageMs);
-    Tenant next = transition.apply(tenant, record);
+    Tenant next = transition.apply(tenant, record, drafted);
     // A refusal alone doesn't make a tenant, or mistyped names would pile up.
     if (tenant.revision() > 0 || record.hasBegin()) {
       tenants.save(next);
@@ -712,7 +733,7 @@ public final class Ledger {
 
   /** For the agent there, if the tenant's open wave adds an attachment on that switch. */
   public Optional<KnownPorts> portsBeside(Tenant tenant, SwitchId on) {
-    return AttachedPorts.beside(tenant, on, this, tenants.on(on));
+    return AttachedPorts.beside(tenant, on, this, tenants);
   }
 
   /** Whether no live or open version, and no rollback, has a rule or an attachment there. */
@@ -780,7 +801,7 @@ public final class Ledger {
 
   /** The key of that switch's digests. */
   public DigestKey digestKey(SwitchId switchId) {
-    return tenants.on(switchId).key;
+    return tenants.keyOf(switchId);
   }
 
   public TableUsage.Use use(SwitchId switchId) {

@@ -1,5 +1,7 @@
 package dev.hitless.ledger.state;
 
+import dev.hitless.policy.Policy;
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
@@ -43,7 +45,7 @@ final class TenantTransition {
     return outcomes;
   }
 
-  Tenant apply(Tenant before, TenantRecord record) {
+  Tenant apply(Tenant before, TenantRecord record, Optional<Policy> drafted) {
     Tenant tenant = before.revised();
     if (record.hasProgress()) {
       tenant = progress(tenant, record.getProgress());
@@ -59,7 +61,7 @@ final class TenantTransition {
     }
     tenant =
         switch (record.getStepCase()) {
-          case BEGIN -> begin(tenant, record.getBegin());
+          case BEGIN -> begin(tenant, record.getBegin(), drafted);
           case COMMIT -> commit(tenant, tenant.open().orElseThrow(), record.getCommit());
           case ABORT ->
               tenants.recount(tenant, tenant.aborting(), tenant.open().orElseThrow().touched());
@@ -106,7 +108,7 @@ final class TenantTransition {
    * Room and attachments are shared with other shards, so they are settled here, in the log's
    * order: of two waves that race the earlier wins, and the later doesn't begin and holds nothing.
    */
-  private Tenant begin(Tenant before, Begin begin) {
+  private Tenant begin(Tenant before, Begin begin, Optional<Policy> drafted) {
     String token = begin.getSteps(0).getChargedTo();
     Retention limits = Ledger.retentionOf(envelope);
     // A wave that doesn't begin makes its tenant all the same.
@@ -120,19 +122,22 @@ final class TenantTransition {
             .allMatch(step -> isOpenTo(tenant, step.getRequestId(), step.getFingerprint()))) {
       return tenant;
     }
-    var wave = Wave.of(tenant.revision(), begin, tenant.committed(), ledger.fabric());
+    Wave wave =
+        drafted
+            .map(result -> Wave.leadingTo(result, tenant.revision(), begin, tenant.committed()))
+            .orElseGet(() -> Wave.of(tenant.revision(), begin, tenant.committed(), ledger.fabric()));
     boolean deletesTenant =
         wave.steps().stream().anyMatch(step -> step.getProvenance().getDeletes());
-    return ledger.stops(tenant, wave)
-            || ledger
-                .boundExceeded(token, tenant, wave.result(), wave.touched(), deletesTenant, limits)
-                .isPresent()
-        ? tenant
-        : tenants.recount(
-            tenant,
-            tenant.beginning(
-                wave, id -> getsEmptyRow(tenant, id), ledger.has(Feature.LAGGING_EDGES)),
-            wave.touched());
+    if (ledger.stops(tenant, wave)
+        || ledger
+            .boundExceeded(token, tenant, wave.result(), wave.touched(), deletesTenant, limits)
+            .isPresent()) {
+      return tenant;
+    }
+    Tenant begun =
+        tenant.beginning(wave, id -> getsEmptyRow(tenant, id), ledger.has(Feature.LAGGING_EDGES));
+    tenants.putOff(wave.touched().size(), () -> tenants.recount(tenant, begun, wave.touched()));
+    return begun;
   }
 
   /** It costs a row and a write. No commit is refused for it. */
@@ -182,7 +187,6 @@ final class TenantTransition {
       ledger.abandonedRollbacks().remove(tenant.id());
     }
     ledger.noteAdded(wave, tenant.committed());
-    tenants.stored.saveSlices(tenant.id(), wave.result(), wave.touched());
     Tenant committed =
         tenant.committing(
             wave,
@@ -190,6 +194,13 @@ final class TenantTransition {
             ledger.fabric(),
             ledger.isolatedSwitches(),
             step -> windowOf(step, tenant, wave));
+    tenants.putOff(Math.max(wave.touched().size(), wave.result().edgeCount()), () -> countAndStore(tenant, wave, committed));
+    return committed;
+  }
+
+  /** A tenant that has just committed is unfinished, so nobody reads its slices from the store. */
+  private void countAndStore(Tenant tenant, Wave wave, Tenant committed) {
+    tenants.stored.saveSlices(tenant.id(), wave.result(), wave.touched());
     var touched = new HashSet<>(wave.touched());
     for (SwitchId edge : wave.result().edges()) {
       if (!touched.contains(edge)) {
@@ -197,7 +208,6 @@ final class TenantTransition {
       }
     }
     wave.touched().forEach(id -> tenants.on(id).commit(id, tenant, committed));
-    return committed;
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.hitless.ledger.state;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Collections2;
@@ -42,6 +43,8 @@ final class Tenants {
   private static final int COUNT = 2;
   private static final int DELETED = 3;
 
+  private record Uncounted(int switches, Runnable counting) {}
+
   final StoredTenants stored;
   final StoredSums sums;
   private final Archive archive;
@@ -53,6 +56,7 @@ final class Tenants {
   private final Map<TenantId, String> tokensOfReturning = new HashMap<>();
   private final Map<SwitchId, SwitchTotals> holdings = new HashMap<>();
 
+  private @Nullable Uncounted uncounted;
   private int shards;
   private DigestKey key = new DigestKey(0, 0);
 
@@ -165,6 +169,40 @@ final class Tenants {
   }
 
   SwitchTotals on(SwitchId switchId) {
+    catchUp();
+    return totalsOf(switchId);
+  }
+
+  DigestKey keyOf(SwitchId switchId) {
+    return totalsOf(switchId).key;
+  }
+
+  /**
+   * For the last thing that a record does to the switches' sums. It is done when any of them is
+   * read, or else when the record ends, so the record's writes can leave first.
+   */
+  void putOff(int switches, Runnable counting) {
+    catchUp();
+    uncounted = new Uncounted(switches, counting);
+  }
+
+  int uncountedSwitches() {
+    return uncounted == null ? 0 : uncounted.switches();
+  }
+
+  void endRecord() {
+    catchUp();
+    sums.endRecord();
+  }
+
+  private void catchUp() {
+    if (uncounted instanceof Uncounted(_, Runnable counting)) {
+      uncounted = null;
+      counting.run();
+    }
+  }
+
+  private SwitchTotals totalsOf(SwitchId switchId) {
     SwitchTotals totals = holdings.get(switchId);
     if (totals == null) {
       totals = new SwitchTotals(switchId, sums, shards, key.forSwitch(switchId));

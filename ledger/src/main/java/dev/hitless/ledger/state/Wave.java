@@ -31,6 +31,11 @@ public record Wave(long attempt, Begin begin, Policy result, List<SwitchId> touc
       // A slice that the steps change and change back must keep its floor, as it isn't written.
       result = committed.after(committed.differenceTo(result), last);
     }
+    return leadingTo(result, attempt, begin, committed);
+  }
+
+  /** For one who has the policy that {@link #of} would work out. */
+  static Wave leadingTo(Policy result, long attempt, Begin begin, Policy committed) {
     return new Wave(attempt, begin, result, committed.switchesThatDifferFrom(result));
   }
 

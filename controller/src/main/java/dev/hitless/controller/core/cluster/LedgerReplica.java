@@ -1,5 +1,7 @@
 package dev.hitless.controller.core.cluster;
 
+import dev.hitless.policy.Policy;
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.core.compile.ParsedFiles;
 import dev.hitless.controller.core.event.CoreCounters;
@@ -49,6 +51,7 @@ public final class LedgerReplica {
     private final LedgerRecord record;
     private final long deadlineMs;
     private final Consumer<Applied> then;
+    private Optional<Policy> drafted = Optional.empty();
     private long sentMs;
     private int attempts;
 
@@ -56,6 +59,11 @@ public final class LedgerReplica {
       this.deadlineMs = deadlineMs;
       this.record = record;
       this.then = then;
+    }
+
+    /** Spares this replica working out again what the record's wave makes of the policy. */
+    public void willLeadTo(Policy result) {
+      drafted = Optional.of(result);
     }
 
     /** Stops proposing it. It may still land (rule 4). */
@@ -240,10 +248,15 @@ public final class LedgerReplica {
     }
   }
 
-  public Applied apply(ByteString bytes) {
+  /** As {@link Ledger#beginApplying}. */
+  public Applied beginApplying(ByteString bytes) {
     LedgerRecord record = LedgerRecords.read(bytes);
-    Applied applied = applyAndTimeFlips(record);
-    if (record.getIncarnation() == incarnation && record.getAuthor().equals(self.value())) {
+    boolean isOwn =
+        record.getIncarnation() == incarnation && record.getAuthor().equals(self.value());
+    Proposal awaited = isOwn ? proposals.get(record.getSequence()) : null;
+    Applied applied =
+        applyAndTimeFlips(record, awaited == null ? Optional.empty() : awaited.drafted);
+    if (isOwn) {
       // Every controller times each tick, and only two are needed.
       if (applied instanceof Applied.Stale && !record.hasTick()) {
         out.count(CoreCounters.Name.RECORDS_STALE);
@@ -258,16 +271,16 @@ public final class LedgerReplica {
     return applied;
   }
 
-  private Applied applyAndTimeFlips(LedgerRecord record) {
+  private Applied applyAndTimeFlips(LedgerRecord record, Optional<Policy> drafted) {
     if (record.hasRestore()) {
       flips.reset(out.nowMs());
     }
     if (record.getTenant().getProgress().getInForce() == 0) {
-      return ledger().apply(record);
+      return ledger().beginApplying(record, drafted);
     }
     var id = new TenantId(record.getTenant().getTenant());
     Version before = ledger().tenantOrUnborn(id).inForce();
-    Applied applied = ledger().apply(record);
+    Applied applied = ledger().beginApplying(record, drafted);
     flips.add(id, before, ledger().tenantOrUnborn(id).inForce(), out.nowMs());
     return applied;
   }

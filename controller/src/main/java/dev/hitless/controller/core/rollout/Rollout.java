@@ -381,6 +381,18 @@ final class Rollout {
                   each -> times.onLanded(each, replica.ledger().tenantOrUnborn(tenant.id())));
               onNews.run();
             });
+    if (record.getBegin().getStepsCount() == 1) {
+      resultOf(record.getBegin().getSteps(0)).ifPresent(proposal::willLeadTo);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The step was made from that very draft.
+  private Optional<Policy> resultOf(Step step) {
+    return pendingCommits
+        .find(step.getRequestId())
+        .flatMap(PendingCommit::edits)
+        .filter(edits -> edits.packed() == step.getDifference())
+        .map(ResolvedChange.Edits::result);
   }
 
   private void noteWave(List<Step> steps) {

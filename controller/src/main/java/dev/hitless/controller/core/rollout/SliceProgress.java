@@ -105,7 +105,7 @@ final class SliceProgress {
     freesAttachments |=
         old.attachmentCount() > 0
             && (desired.isAbsent()
-                || !old.attachments().equals(desired.rows().getLast().slice().attachments()));
+                || !old.hasAttachmentsOf(desired.rows().getLast().slice()));
   }
 
   /** The next write removes at most so many. */

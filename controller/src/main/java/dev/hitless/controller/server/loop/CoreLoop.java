@@ -39,7 +39,10 @@ public final class CoreLoop implements Executor, AutoCloseable {
 
   /** Carries out effects on the deciding thread, without blocking. */
   public interface Outside {
-    void carryOut(List<Effect> effects, long beganNanos);
+    /** In the middle of a flush, so it must not touch the core. */
+    void carryOut(List<Effect> effects);
+
+    void onFlushed(long beganNanos);
   }
 
   private record Task(Runnable work, long queuedNanos) {}
@@ -158,11 +161,11 @@ public final class CoreLoop implements Executor, AutoCloseable {
 
   /**
    * For a task that has more to do, which the core needn't wait for. So a wide commit's writes go
-   * out before its records are stored. On the deciding thread only.
+   * out before its records are counted and stored. On the deciding thread only.
    */
-  public void flushIfLate() {
-    if (!behind
-        && System.nanoTime() - unflushedSinceNanos >= Math.max(LONG_TASK_NANOS, lastFlushNanos)) {
+  public void flushIfLate(boolean restIsLong) {
+    long spentNanos = System.nanoTime() - unflushedSinceNanos;
+    if (!behind && (restIsLong || spentNanos >= Math.max(LONG_TASK_NANOS, lastFlushNanos))) {
       flush();
     }
   }
@@ -172,7 +175,9 @@ public final class CoreLoop implements Executor, AutoCloseable {
       long flushing = System.nanoTime();
       deliver(new Event.WallClockRead(System.currentTimeMillis()));
       Optional.ofNullable(verdict.getAndSet(null)).map(Event.Judged::new).ifPresent(this::deliver);
-      outside.carryOut(core.flush(nowMs()), unflushedSinceNanos);
+      // When it is behind, larger batches let more orders share a message.
+      outside.carryOut(behind ? core.flush(nowMs()) : core.flush(nowMs(), outside::carryOut));
+      outside.onFlushed(unflushedSinceNanos);
       progress = core.progress();
       OptionalLong leadMs = core.agreedTimeLeadMs();
       agreedTime.follow(leadMs, nowMs());

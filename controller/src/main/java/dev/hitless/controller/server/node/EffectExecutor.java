@@ -53,10 +53,14 @@ final class EffectExecutor implements CoreLoop.Outside {
   }
 
   @Override
-  public void carryOut(List<Effect> effects, long beganNanos) {
+  public void carryOut(List<Effect> effects) {
     effects.forEach(this::carryOut);
     parts.peers().flush();
     parts.agents().flush();
+  }
+
+  @Override
+  public void onFlushed(long beganNanos) {
     observe(coreLoop.core());
     batches.record(System.nanoTime() - beganNanos, TimeUnit.NANOSECONDS);
   }

@@ -32,6 +32,9 @@ import org.slf4j.Logger;
 
 /** Hands what the log delivers to the core, and keeps up what other threads need of the ledger. */
 final class LedgerListener implements ReplicatedState {
+  /** Counting the sums of so many takes longer than a flush. */
+  private static final int MANY_SWITCHES = 64;
+
   private final CoreLoop coreLoop;
   private final Tokens tokens;
   private final Revocations revocations;
@@ -77,7 +80,12 @@ final class LedgerListener implements ReplicatedState {
 
   @Override
   public void apply(byte[] record) {
-    coreLoop.deliver(new Event.Recorded(UnsafeByteOperations.unsafeWrap(record)));
+    coreLoop
+        .core()
+        .onRecorded(UnsafeByteOperations.unsafeWrap(record), coreLoop.nowMs(), this::followRecord);
+  }
+
+  private void followRecord() {
     cluster = coreLoop.core().ledger().clusterId();
     readiness.setLevel(coreLoop.core().ledger().ownership().level());
     if (coreLoop.core().ledger().adminRevision() != adminRevision
@@ -86,7 +94,7 @@ final class LedgerListener implements ReplicatedState {
       followSettings();
     }
     readiness.setAbandonedRollbacks(coreLoop.core().ledger().abandonedRollbacks().all());
-    coreLoop.flushIfLate();
+    coreLoop.flushIfLate(coreLoop.core().ledger().uncountedSwitches() >= MANY_SWITCHES);
   }
 
   @Override
