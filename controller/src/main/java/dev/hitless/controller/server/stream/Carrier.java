@@ -1,5 +1,7 @@
 package dev.hitless.controller.server.stream;
 
+import java.util.concurrent.Executor;
+import java.util.Optional;
 import dev.hitless.wire.agent.Orders;
 import io.grpc.Status;
 
@@ -16,6 +18,11 @@ interface Carrier {
 
   /** The message that has just come is delivered so, on the deciding thread. */
   void handOn(Runnable delivery);
+
+  /** The network's thread that writes it out, once that is known. It never changes after that. */
+  default Optional<Executor> thread() {
+    return Optional.empty();
+  }
 
   void end(Status why);
 }

@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.stream;
 
+import java.util.concurrent.Executor;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.core.event.StreamId;
@@ -387,6 +388,11 @@ public final class ConnectedAgents implements AutoCloseable {
         .ifPresent(
             agentConnection ->
                 agentConnection.end(Status.ABORTED.withDescription("a newer stream has come")));
+  }
+
+  /** Empty unless the caller is one of the port's own threads. */
+  Optional<Executor> currentThread() {
+    return Optional.ofNullable(mutualTlsServer).flatMap(MutualTlsServer::currentThread);
   }
 
   CoreLoop coreLoop() {

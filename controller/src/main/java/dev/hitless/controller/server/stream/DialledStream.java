@@ -1,5 +1,7 @@
 package dev.hitless.controller.server.stream;
 
+import java.util.concurrent.Executor;
+import java.util.Optional;
 import com.google.protobuf.BytesValue;
 import dev.hitless.protocol.OrderPieces;
 import dev.hitless.protocol.OutboundQueue;
@@ -25,6 +27,7 @@ final class DialledStream implements Carrier, StreamObserver<BytesValue> {
   private final InboundWindow inboundWindow;
   private final OutboundQueue<Orders> outboundQueue;
   private final Conversation conversation;
+  private volatile Optional<Executor> thread = Optional.empty();
   private volatile long signDueNanos =
       System.nanoTime() + ThreadLocalRandom.current().nextLong(MIN_SIGN_GAP_NANOS);
 
@@ -84,6 +87,11 @@ final class DialledStream implements Carrier, StreamObserver<BytesValue> {
   }
 
   @Override
+  public Optional<Executor> thread() {
+    return thread;
+  }
+
+  @Override
   public void end(Status why) {
     outboundQueue.end(why.asRuntimeException());
   }
@@ -114,6 +122,9 @@ final class DialledStream implements Carrier, StreamObserver<BytesValue> {
 
   @Override
   public void onNext(BytesValue raw) {
+    if (thread.isEmpty()) {
+      thread = connectedAgents.currentThread();
+    }
     conversation.onReports(raw.getValue());
   }
 

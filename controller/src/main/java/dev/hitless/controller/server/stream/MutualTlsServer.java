@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.stream;
 
+import io.netty.util.concurrent.EventExecutor;
 import com.linecorp.armeria.common.util.EventLoopGroups;
 import dev.hitless.protocol.RelayHeader;
 import dev.hitless.trust.Credentials;
@@ -124,6 +125,16 @@ final class MutualTlsServer implements AutoCloseable {
   /** Of the call that is being started. */
   static Optional<Relay> relayHeader() {
     return RelayHeader.read(HEADERS.get());
+  }
+
+  /** Empty unless the caller is one of those that read and write its connections. */
+  Optional<Executor> currentThread() {
+    for (EventExecutor loop : loops) {
+      if (loop.inEventLoop()) {
+        return Optional.of(loop);
+      }
+    }
+    return Optional.empty();
   }
 
   EventLoopGroup loops() {

@@ -1,5 +1,8 @@
 package dev.hitless.controller.server.stream;
 
+import java.util.concurrent.RejectedExecutionException;
+import java.util.Optional;
+import java.util.HashMap;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.StreamId;
 import dev.hitless.wire.agent.Orders;
@@ -15,8 +18,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Encodes the core's orders and wakes the streams' threads, so that the deciding thread needn't.
- * All the orders that wait for a stream share a message. A slice has one write on its way at most,
+ * Deals the core's orders out to the streams' own threads, which encode them, so that the deciding
+ * thread needn't. Each thread is woken once for all its streams, and they work side by side. All the orders that wait for a stream share a message. A slice has one write on its way at most,
  * which bounds them.
  */
 final class OrderSender {
@@ -34,6 +37,11 @@ final class OrderSender {
 
   private final BlockingQueue<List<Effect.TellAgent>> flushed = new LinkedBlockingQueue<>();
 
+  /** What waits for each of the network's threads. Only {@link #thread} uses the map. */
+  private final Map<Executor, BlockingQueue<List<Effect.TellAgent>>> handedOver = new HashMap<>();
+
+  private final Consumer<Throwable> onFailure;
+
   /** It ends by itself when it is idle. */
   private final Executor thread;
 
@@ -45,6 +53,7 @@ final class OrderSender {
       Consumer<Throwable> onFailure) {
     this.gathering = gathering;
     this.streams = streams;
+    this.onFailure = onFailure;
     thread =
         new ThreadPoolExecutor(
             0,
@@ -69,16 +78,53 @@ final class OrderSender {
     if (!added.isEmpty()) {
       flushed.add(added);
       added = new ArrayList<>();
-      thread.execute(() -> gathering.accept(this::sendFlushed));
+      thread.execute(this::dealOut);
     }
   }
 
-  private void sendFlushed() {
-    var batches = new ArrayList<List<Effect.TellAgent>>();
-    flushed.drainTo(batches);
+  private void dealOut() {
+    var byThread = new HashMap<Optional<Executor>, List<Effect.TellAgent>>();
+    for (Effect.TellAgent each : takeAll(flushed)) {
+      AgentConnection to = streams.get(each.stream());
+      if (to != null) {
+        byThread.computeIfAbsent(to.carrier.thread(), _ -> new ArrayList<>()).add(each);
+      }
+    }
+    byThread.forEach(
+        (other, orders) ->
+            other.ifPresentOrElse(
+                loop -> handOver(orders, loop), () -> gathering.accept(() -> send(orders))));
+  }
+
+  private void handOver(List<Effect.TellAgent> orders, Executor loop) {
+    var waiting = handedOver.computeIfAbsent(loop, _ -> new LinkedBlockingQueue<>());
+    waiting.add(orders);
+    try {
+      loop.execute(
+          () -> {
+            try {
+              send(takeAll(waiting));
+            } catch (RuntimeException failure) {
+              onFailure.accept(failure);
+            }
+          });
+    } catch (RejectedExecutionException _) {
+      // The port has closed, and its streams with it.
+      waiting.clear();
+    }
+  }
+
+  private static List<Effect.TellAgent> takeAll(BlockingQueue<List<Effect.TellAgent>> batches) {
+    var taken = new ArrayList<List<Effect.TellAgent>>();
+    batches.drainTo(taken);
+    var all = new ArrayList<Effect.TellAgent>();
+    taken.forEach(all::addAll);
+    return all;
+  }
+
+  private void send(List<Effect.TellAgent> orders) {
     var messages = new LinkedHashMap<StreamId, Message>();
-    for (List<Effect.TellAgent> batch : batches) {
-      for (Effect.TellAgent each : batch) {
+      for (Effect.TellAgent each : orders) {
         Message message = messages.computeIfAbsent(each.stream(), _ -> new Message());
         message.orders.addOrders(each.order());
         message.bytes += each.order().getSerializedSize();
@@ -87,7 +133,6 @@ final class OrderSender {
           messages.remove(each.stream());
         }
       }
-    }
     messages.forEach(this::send);
   }
 
