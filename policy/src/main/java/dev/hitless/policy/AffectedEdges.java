@@ -49,6 +49,9 @@ public final class AffectedEdges {
   public static Optional<Set<SwitchId>> of(Policy before, Policy after, Fabric fabric) {
     var search = new AffectedEdges(before, fabric);
     List<SwitchId> changed = before.switchesThatDifferFrom(after);
+    if (changed.size() > MAX_ARRIVALS) {
+      return Optional.empty();
+    }
     for (int i = 0; i < changed.size() && search.isNarrow(); i++) {
       SwitchId id = changed.get(i);
       Edit edit = Edit.between(before.sliceOn(id), after.sliceOn(id));

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * slice's own order. Rules can be chosen to defeat either way, hence the budget.
  */
 final class Ambiguity {
-  /** Up to this many added rules of one priority are looked up one by one. */
+  /** Up to this many added rules of one priority are looked up one by one, if among many. */
   private static final int MAX_LOOKUPS = 32;
 
   /** Up to this many pairs, comparing them all is cheaper than splitting. */
@@ -96,7 +96,8 @@ final class Ambiguity {
     Pair clash = null;
     int from = added.firstAt(priority);
     int until = added.firstAt(priority + 1);
-    if (until - from <= MAX_LOOKUPS) {
+    long pairs = (long) (until - from) * (result.firstAt(priority + 1) - result.firstAt(priority));
+    if (until - from <= MAX_LOOKUPS && (until - from == 1 || pairs > MAX_PAIRS)) {
       for (int index = from; index < until && clash == null; index++) {
         clash = lookUp(sides.ternary(added, index), sides, priority);
       }

@@ -314,8 +314,13 @@ public final class Slice implements Iterable<Entry> {
     return search(0, key.head(), 0, key.extension());
   }
 
+  /** The entries of an edit mostly lie side by side, so it looks first where the last one ended. */
   private int search(int from, Slice keys, int key) {
-    return search(from, keys.words, key, keys.extensionAt(key));
+    int order = from < size ? compareIdentity(from, keys, key) : 1;
+    if (order >= 0) {
+      return order == 0 ? from : -1 - from;
+    }
+    return search(from + 1, keys.words, key, keys.extensionAt(key));
   }
 
   private int search(int from, long[] keys, int key, Extension extension) {
@@ -503,21 +508,27 @@ public final class Slice implements Iterable<Entry> {
     boolean searches = size() <= other.size() / MUCH_LARGER;
     int mine = 0;
     int theirs = 0;
+    int keptFrom = 0;
     while (mine < size() && theirs < other.size()) {
       // Versions of a slice are mostly alike, so a run of equal entries is skipped at once.
       int run = equalRun(mine, other, theirs);
       if (run > 0) {
+        kept.add(words, extensions(), keptFrom, mine - keptFrom);
         mine += run;
+        keptFrom = mine;
         theirs += run;
       } else if (compareIdentity(mine, other, theirs) > 0) {
         int next = searches ? other.search(theirs, this, mine) : theirs + 1;
         theirs = next < 0 ? -1 - next : next;
       } else {
-        kept.add(words, extensions(), mine++, 1);
+        mine++;
       }
     }
-    kept.add(words, extensions(), mine, size() - mine);
-    return kept.size() == size() ? this : kept.slice();
+    if (keptFrom == 0) {
+      return this;
+    }
+    kept.add(words, extensions(), keptFrom, size() - keptFrom);
+    return kept.slice();
   }
 
   /** How many entries from there on are the very same in both. */

@@ -23,8 +23,11 @@ final class SliceAppender {
 
   /** Adds a run of entries. Null stands for extensions that are all empty. */
   void add(long[] theirWords, Extension @Nullable [] theirExtensions, int from, int count) {
-    if ((size + count) * WORDS > words.length) {
-      words = Arrays.copyOf(words, Math.max(2 * size + count, MIN_ENTRIES) * WORDS);
+    if (count == 0) {
+      return;
+    } else if ((size + count) * WORDS > words.length) {
+      // The first run is often the only one, and then needs no second copy.
+      words = Arrays.copyOf(words, (size == 0 ? count : Math.max(2 * size + count, MIN_ENTRIES)) * WORDS);
     }
     System.arraycopy(theirWords, from * WORDS, words, size * WORDS, count * WORDS);
     if (theirExtensions != null) {

@@ -1,5 +1,6 @@
 package dev.hitless.policy;
 
+import java.util.List;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.Optional;
@@ -11,6 +12,7 @@ public final class Validation {
   public static final long MAX_STEPS = 2_000_000_000;
 
   private static final int STEPS_TO_UNPACK = 32;
+  private static final int MAX_UNPACKED = 10_000;
 
   private Validation() {}
 
@@ -214,15 +216,17 @@ public final class Validation {
         throw invalid(on, attachment, "is on the link to " + link.peer() + ". Use an edge port");
       }
     }
-    for (Rule rule : edit.put().rules()) {
+    // A slice unpacks a rule each time that it is asked for it.
+    List<Rule> rules = edit.put().size() > MAX_UNPACKED ? edit.put().rules() : List.copyOf(edit.put().rules());
+    for (Rule rule : rules) {
       checkLink(on, rule);
       checkCopy(on, rule);
       checkConnection(on, rule);
       checkTarget(fabric, on, rule);
     }
-    checkDraining(fabric, on, edit, policy, id -> sliceBefore(difference, policy, id));
+    checkDraining(fabric, on, edit, rules, policy, id -> sliceBefore(difference, policy, id));
     new DrainingWays(fabric).check(on, edit, difference, policy);
-    for (Rule rule : delivering(edit, result).rules()) {
+    for (Rule rule : edit.delete().attachmentCount() > 0 ? result.rules() : rules) {
       if (rule.action() instanceof Action.Output to
           && to.delivers()
           && !result.hasAttachment(to.port(), to.vlan())) {
@@ -299,7 +303,7 @@ public final class Validation {
    * it may go on changing its rules, and any may drop.
    */
   private static void checkDraining(
-      Fabric fabric, Fabric.Switch on, Edit edit, Policy policy, Function<SwitchId, Slice> before) {
+      Fabric fabric, Fabric.Switch on, Edit edit, List<Rule> put, Policy policy, Function<SwitchId, Slice> before) {
     if (on.draining()) {
       Slice own = before.apply(on.id());
       boolean isUsed = own.attachmentCount() > 0 || own.passesOn();
@@ -310,7 +314,7 @@ public final class Validation {
       }
     }
     var allowed = new BitSet();
-    for (Rule rule : edit.put().rules()) {
+    for (Rule rule : put) {
       if (rule.action() instanceof Action.Output to && !to.delivers() && !allowed.get(to.port())) {
         Fabric.LinkEnd link = Objects.requireNonNull(on.links().get(to.port()));
         SwitchId peer = link.peer().switchId();
