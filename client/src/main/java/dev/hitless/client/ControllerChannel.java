@@ -1,5 +1,6 @@
 package dev.hitless.client;
 
+import dev.hitless.protocol.Feature;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -64,6 +65,7 @@ final class ControllerChannel {
   private final ControllerClock clock = new ControllerClock();
   private int unanswered;
   private boolean keepsRequestIds;
+  private volatile boolean readsPackedCommits;
   private boolean usesBulk;
   private List<Boolean> ownsShard = List.of();
 
@@ -99,6 +101,11 @@ final class ControllerChannel {
   }
 
   /** As it last said. It is true of the whole cluster, since the format level never falls. */
+  /** Any thread. If one does, all do. */
+  boolean readsPackedCommits() {
+    return readsPackedCommits;
+  }
+
   boolean keepsRequestIds() {
     return keepsRequestIds;
   }
@@ -138,6 +145,7 @@ final class ControllerChannel {
             System.nanoTime());
       }
       keepsRequestIds = reply.answer().get().getKeepsRequestIds();
+      readsPackedCommits = Feature.PACKED_COMMITS.isOnAt(reply.answer().get().getFormatLevel());
       ownsShard = reply.answer().get().getOwnsShardList();
       // After a restart, the next large request shouldn't wait for a handshake.
       bulk.getState(usesBulk && reply.answer().get().getReady());
@@ -145,6 +153,7 @@ final class ControllerChannel {
       return;
     }
     keepsRequestIds = false;
+    readsPackedCommits = false;
     health.onPingFailed(CallFailure.describe(reply.status()));
     bulk.enterIdle();
     if (reply.status().getCode() == Status.Code.DEADLINE_EXCEEDED) {

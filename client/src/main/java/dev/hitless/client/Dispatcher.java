@@ -147,6 +147,11 @@ final class Dispatcher {
     return links.stream().anyMatch(ControllerChannel::keepsRequestIds);
   }
 
+  /** Any thread. */
+  boolean mayPackCommits() {
+    return links.stream().anyMatch(ControllerChannel::readsPackedCommits);
+  }
+
   boolean isOpen(ClientRequest<?> clientRequest) {
     return open.contains(clientRequest);
   }

@@ -1,5 +1,6 @@
 package dev.hitless.client;
 
+import dev.hitless.protocol.PackedRequests;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Struct;
 import dev.hitless.protocol.Edits;
@@ -99,8 +100,9 @@ public final class HitlessClient implements AutoCloseable {
         request.getRequestId().isEmpty()
             ? request.toBuilder().setRequestId(UUID.randomUUID().toString()).build()
             : request;
+    CommitRequest sent = dispatcher.mayPackCommits() ? PackedRequests.pack(named) : named;
     var clientRequest =
-        new ClientRequest<>(Payload.of(named), Timing.of(named, patience), _ -> false, dispatcher);
+        new ClientRequest<>(Payload.of(sent), Timing.of(named, patience), _ -> false, dispatcher);
     dispatcher.submit(clientRequest);
     return clientRequest
         .result()

@@ -23,9 +23,14 @@ public record Change(SortedMap<SwitchId, Edit> edits, boolean replace) {
   public static final Change NOTHING = new Change(Collections.emptySortedMap(), false);
 
   /** Several times the largest fabric. Much of what a change costs is for each switch. */
-  static final int MAX_SWITCHES = 100_000;
+  public static final int MAX_SWITCHES = 100_000;
 
   private static final int MAX_COMPARED_ENTRIES = 5_000;
+
+  public static InvalidPolicyException tooManySwitches() {
+    return new InvalidPolicyException(
+        "this change names more than %,d switches. Split it".formatted(MAX_SWITCHES));
+  }
 
   public int entryCount() {
     return edits.values().stream().mapToInt(edit -> edit.delete().size() + edit.put().size()).sum();
@@ -87,8 +92,7 @@ public record Change(SortedMap<SwitchId, Edit> edits, boolean replace) {
 
     private Lists listsOf(SwitchId switchId) {
       if (bySwitch.size() == MAX_SWITCHES && !bySwitch.containsKey(switchId)) {
-        throw new InvalidPolicyException(
-            "this change names more than %,d switches. Split it".formatted(MAX_SWITCHES));
+        throw tooManySwitches();
       }
       count++;
       return bySwitch.computeIfAbsent(

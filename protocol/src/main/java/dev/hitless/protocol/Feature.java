@@ -63,6 +63,9 @@ public enum Feature {
   /** Every port notes its tenants, and serves no other whose attachment comes back. */
   NOTED_PORT_TENANTS(FormatLevel.SEVENTH_RELEASE),
 
+  /** Every controller reads a commit whose items are packed, so clients may send one. */
+  PACKED_COMMITS(FormatLevel.EIGHTH_RELEASE),
+
   /** A commit goes on without an isolated switch, and without a late edge that may lag. */
   LAGGING_EDGES(FormatLevel.EIGHTH_RELEASE),
 

@@ -1,5 +1,6 @@
 package dev.hitless.protocol;
 
+import dev.hitless.wire.api.PackedItems;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.hitless.policy.Attachment;
@@ -39,8 +40,7 @@ public final class Fingerprints {
   /** Reads the change, which takes as long as it is large. */
   public static ByteString of(CommitRequest request) {
     try {
-      return of(
-          request, PolicyReader.read(request.getPut(), request.getDelete(), request.getReplace()));
+      return of(request, PackedRequests.changeOf(request));
     } catch (InvalidPolicyException _) {
       return ofMalformed(request);
     }
@@ -71,6 +71,9 @@ public final class Fingerprints {
     Items none = Items.getDefaultInstance();
     BigInteger puts = sum(request.getPut(), item -> PolicyReader.read(item, none, false));
     BigInteger deletes = sum(request.getDelete(), item -> PolicyReader.read(none, item, false));
+    for (PackedItems each : request.getPackedList()) {
+      puts = puts.add(new BigInteger(1, hash(each)));
+    }
     return of(request, MALFORMED, puts.shiftLeft(320).add(deletes).toByteArray());
   }
 

@@ -32,12 +32,7 @@ public final class PolicyReader {
 
   /** Throws {@link InvalidPolicyException}, naming the first item that makes no sense. */
   public static Change read(Items put, Items delete, boolean replace) {
-    long count = (long) size(put) + size(delete);
-    if (count > Change.MAX_ENTRIES) {
-      throw new InvalidPolicyException(
-          "the change names %d rules and attachments, and %d is the most. Split it"
-              .formatted(count, Change.MAX_ENTRIES));
-    }
+    requireFewItems((long) size(put) + size(delete));
     var change = new Change.Builder();
     each(
         "delete.attachments",
@@ -59,6 +54,27 @@ public final class PolicyReader {
         change::put);
     each("put.rules", put.getRulesList(), RuleSpec::getSwitch, PolicyReader::rule, change::put);
     return change.build(replace);
+  }
+
+  static void requireFewItems(long count) {
+    if (count > Change.MAX_ENTRIES) {
+      throw new InvalidPolicyException(
+          "the change names %d rules and attachments, and %d is the most. Split it"
+              .formatted(count, Change.MAX_ENTRIES));
+    }
+  }
+
+  /** Looks at every message that an item of 24 bytes can be read from. */
+  static boolean hasUnknownFields(Items items) {
+    for (RuleSpec rule : items.getRulesList()) {
+      if (!rule.getUnknownFields().isEmpty()
+          || !rule.getMatch().getUnknownFields().isEmpty()
+          || !rule.getAction().getUnknownFields().isEmpty()) {
+        return true;
+      }
+    }
+    return !items.getUnknownFields().isEmpty()
+        || items.getAttachmentsList().stream().anyMatch(each -> !each.getUnknownFields().isEmpty());
   }
 
   /** A policy of just these items, for a client that looks at rules and not at versions. */

@@ -1,5 +1,7 @@
 package dev.hitless.controller.server.api;
 
+import dev.hitless.policy.Slice;
+import dev.hitless.wire.api.PackedItems;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -168,6 +170,11 @@ public final class BinaryReader {
         int outer = in.pushLimit(in.readRawVarint32());
         items += inspect(field.getMessageType(), in, depth + 1);
         in.popLimit(outer);
+      } else if (type == PackedItems.getDescriptor()
+          && field.getType() == FieldDescriptor.Type.BYTES) {
+        int length = in.readRawVarint32();
+        in.skipRawBytes(length);
+        items += length / Slice.ENTRY_BYTES;
       } else {
         in.skipField(tag);
       }

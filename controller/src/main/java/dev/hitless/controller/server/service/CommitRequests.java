@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.service;
 
+import dev.hitless.protocol.PackedRequests;
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.server.access.Principal;
 import dev.hitless.controller.server.api.CallArrivalTime;
@@ -75,8 +76,7 @@ final class CommitRequests {
       return byId(call, request);
     }
     try {
-      Change change =
-          PolicyReader.read(request.getPut(), request.getDelete(), request.getReplace());
+      Change change = PackedRequests.changeOf(request);
       call.setFingerprint(Fingerprints.of(request, change));
       Optional<String> lacking = needsHigherLevel(request, level);
       require(lacking.isEmpty(), lacking.orElse("") + ". Raise the level first");
