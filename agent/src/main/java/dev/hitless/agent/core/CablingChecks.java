@@ -1,5 +1,7 @@
 package dev.hitless.agent.core;
 
+import java.util.LinkedHashSet;
+import java.util.Collections;
 import dev.hitless.agent.core.pipeline.BfdEntries;
 import dev.hitless.agent.core.pipeline.LeaseEntries;
 import dev.hitless.agent.core.pipeline.LinkEntries;
@@ -55,6 +57,7 @@ final class CablingChecks {
   private final MovedLinks moved;
   private final LinkLeases leases;
   private final SortedMap<Integer, CablingCheck> byPort = new TreeMap<>();
+  private Set<Integer> ports = Set.of();
   private final Map<Integer, Bound> instances = new HashMap<>();
   private final CarrierCounts counts = new CarrierCounts();
 
@@ -123,8 +126,9 @@ final class CablingChecks {
     nonces = new DigestKey(secret, secret);
   }
 
+  /** In order, and the same object for as long as they don't change. */
   Set<Integer> ports() {
-    return byPort.keySet();
+    return ports;
   }
 
   boolean passesFrames() {
@@ -256,6 +260,9 @@ final class CablingChecks {
         (port, farEnd) ->
             byPort.computeIfAbsent(
                 port, _ -> new CablingCheck(port, farEnd, lastAnswerFrom.applyAsLong(port))));
+    if (!ports.equals(byPort.keySet())) {
+      ports = Collections.unmodifiableSet(new LinkedHashSet<>(byPort.keySet()));
+    }
     hasNews = true;
   }
 

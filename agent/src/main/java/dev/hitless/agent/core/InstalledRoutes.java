@@ -144,7 +144,7 @@ final class InstalledRoutes {
     if (!watched.equals(new Effect.RunBfd(ports, !table.isNone(), turned, direct, readdresses))) {
       watched =
           new Effect.RunBfd(
-              new TreeSet<>(ports), !table.isNone(), new TreeSet<>(turned), direct, readdresses);
+              ports, !table.isNone(), new TreeSet<>(turned), direct, readdresses);
       outbox.emit(watched);
     }
     if (!dirty.exists() && cablingChecks.passesFrames()) {

@@ -129,6 +129,9 @@ public enum Field {
   private static final List<Field> ALL = List.of(values());
   private static final List<Field> WITHOUT_IPV6 = List.copyOf(ALL.subList(0, IPV6_SRC.ordinal()));
 
+  /** Those that need no {@link RareWords}. */
+  static final List<Field> COMMON = ALL.stream().filter(each -> each.word < Bits.WORDS).toList();
+
   final int word;
   final int shift;
   final Layer layer;

@@ -1,5 +1,6 @@
 package dev.hitless.openflow.flow;
 
+import java.util.List;
 import java.util.StringJoiner;
 
 /** The packets whose headers, under {@code masks}, equal {@code values}. */
@@ -15,6 +16,9 @@ public record FlowMatch(Bits values, Bits masks) {
     if (mask != 0 && mask != field.fullMask() && !field.maskable()) {
       throw new IllegalArgumentException(field.label() + " can only be matched exactly");
     }
+    if (mask == 0 && mask(field) == 0) {
+      return this;
+    }
     return new FlowMatch(values.with(field, value & mask), masks.with(field, mask));
   }
 
@@ -27,6 +31,11 @@ public record FlowMatch(Bits values, Bits masks) {
           case ARP -> value(Field.ETH_TYPE) == Field.ETH_TYPE_ARP;
           case ANY, TCP, IPV6, SOLICITATION, ADVERTISEMENT -> true;
         };
+  }
+
+  /** In their order, a few more than it {@link #has}. Each entry that is sent asks for them. */
+  public List<Field> possibleFields() {
+    return masks.rare().isZero() ? Field.COMMON : Field.allOf(value(Field.ETH_TYPE));
   }
 
   public long value(Field field) {

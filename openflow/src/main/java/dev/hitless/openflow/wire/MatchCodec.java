@@ -71,7 +71,7 @@ final class MatchCodec {
 
   static void write(ByteBuf out, FlowMatch match) {
     int start = Structures.begin(out, OXM_MATCH);
-    for (Field field : Field.allOf(match.value(Field.ETH_TYPE))) {
+    for (Field field : match.possibleFields()) {
       long mask = match.has(field) ? match.mask(field) : 0;
       if (mask != 0 && field == Field.TCP_OPENING) {
         out.writeInt(TCP_FLAGS).writeLong(ONF_OPENING);

@@ -1,5 +1,7 @@
 package dev.hitless.agent.core.tables;
 
+import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import dev.hitless.agent.core.pipeline.AttachmentFlows;
 import dev.hitless.agent.core.pipeline.GuardEntries;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
@@ -48,6 +50,10 @@ public final class InstalledTables {
 
   private final Int2IntMap tenantByPlace = new Int2IntOpenHashMap();
   private final SortedMap<Integer, Integer> placesByPort = new TreeMap<>();
+
+  /** The tenants that have IPv6 addresses here, which are asked for at every check. */
+  private final IntSet withIpv6 = new IntRBTreeSet();
+
   private final Zones zones = new Zones();
   private FlowDump.Key fingerprintKey = FlowDump.Key.OF_THIS_PROCESS;
   private Usage usage = Usage.NONE;
@@ -167,7 +173,9 @@ public final class InstalledTables {
 
   /** The attachments with IPv6 addresses, of each live version up to the one that is stamped. */
   public Stream<Attachment> stampedIpv6() {
-    return holdings.values().stream()
+    return withIpv6
+        .intStream()
+        .mapToObj(holdings::get)
         .map(InstalledSlice::live)
         .flatMap(
             live ->
@@ -215,6 +223,12 @@ public final class InstalledTables {
     for (Attachment claim : next.claims()) {
       if (tenantByPlace.put(claim.place(), tenant.value()) == 0) {
         placesByPort.merge(claim.port(), 1, Integer::sum);
+      }
+    }
+    withIpv6.remove(tenant.value());
+    for (LiveSlice.Row row : next.live().rows()) {
+      if (row.slice().hasIpv6Addresses()) {
+        withIpv6.add(tenant.value());
       }
     }
     if (next.equals(InstalledSlice.NOTHING)) {

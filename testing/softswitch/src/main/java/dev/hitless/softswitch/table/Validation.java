@@ -37,7 +37,7 @@ public final class Validation {
   }
 
   private static void checkMatch(FlowMatch match) {
-    for (Field field : Field.allOf(match.value(Field.ETH_TYPE))) {
+    for (Field field : match.possibleFields()) {
       OpenFlowError.BAD_PREREQUISITE.unless(!match.has(field) || match.guarantees(field));
     }
   }
