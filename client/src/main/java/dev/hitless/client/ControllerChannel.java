@@ -1,11 +1,11 @@
 package dev.hitless.client;
 
-import dev.hitless.protocol.Feature;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.Timestamp;
 import dev.hitless.protocol.DeadlineHeader;
+import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.RequestIdHeader;
 import dev.hitless.protocol.Shards;
 import dev.hitless.wire.api.OperatorGrpc;

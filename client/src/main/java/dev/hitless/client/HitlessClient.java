@@ -1,9 +1,9 @@
 package dev.hitless.client;
 
-import dev.hitless.protocol.PackedRequests;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Struct;
 import dev.hitless.protocol.Edits;
+import dev.hitless.protocol.PackedRequests;
 import dev.hitless.protocol.RequestIdHeader;
 import dev.hitless.wire.api.CancelCommitRequest;
 import dev.hitless.wire.api.Cancellation;

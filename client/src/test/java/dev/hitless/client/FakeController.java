@@ -52,6 +52,7 @@ final class FakeController extends OperatorGrpc.OperatorImplBase implements Serv
 
   final Queue<Received> received = new ConcurrentLinkedQueue<>();
   volatile Behaviour behaviour = COMMIT;
+  volatile int level;
   volatile boolean ready = true;
   volatile List<String> revoked = List.of();
   volatile List<Boolean> ownsShard = List.of();
@@ -124,6 +125,7 @@ final class FakeController extends OperatorGrpc.OperatorImplBase implements Serv
                       request.getCertificatesList().stream().filter(revoked::contains).toList())
                   .addAllOwnsShard(ownsShard)
                   .setKeepsRequestIds(keepsRequestIds)
+                  .setFormatLevel(level)
                   .setClock(
                       Timestamp.newBuilder()
                           .setSeconds(Instant.now().plus(clockError).getEpochSecond()))

@@ -1,5 +1,6 @@
 package dev.hitless.client;
 
+import dev.hitless.protocol.Feature;
 import static dev.hitless.client.FakeController.COMMIT;
 import static dev.hitless.client.FakeController.HANG;
 import static dev.hitless.client.FakeController.failWith;
@@ -108,6 +109,26 @@ class HitlessClientTest {
   @Test
   void hugeCommitLeavesAPausedController() {
     assertSurvives(huge(), FakeController::pause);
+  }
+
+  @Test
+  void largeChangeIsPackedOnlyOnceEveryControllerReadsThat() {
+    CommitRequest.Builder large = CHANGE.toBuilder();
+    for (int priority = 1; priority <= 1_000; priority++) {
+      var rule = large.getPutBuilder().addRulesBuilder().setSwitch("leaf").setPriority(priority);
+      rule.getActionBuilder().setDrop(true);
+    }
+    cluster.forEach(each -> each.level = Feature.PACKED_COMMITS.since() - 1);
+    commitAll(1);
+    client.commit(large.build()).join();
+    assertThat(received()).allMatch(each -> each.request().getPackedCount() == 0);
+
+    cluster.forEach(each -> each.level = Feature.PACKED_COMMITS.since());
+    while (received().getLast().request().getPackedCount() == 0) {
+      client.commit(large.build()).join();
+    }
+    assertThat(Fingerprints.of(received().getLast().request()))
+        .isEqualTo(Fingerprints.of(large.build()));
   }
 
   @Test

@@ -27,7 +27,9 @@ final class SliceAppender {
       return;
     } else if ((size + count) * WORDS > words.length) {
       // The first run is often the only one, and then needs no second copy.
-      words = Arrays.copyOf(words, (size == 0 ? count : Math.max(2 * size + count, MIN_ENTRIES)) * WORDS);
+      words =
+          Arrays.copyOf(
+              words, (size == 0 ? count : Math.max(2 * size + count, MIN_ENTRIES)) * WORDS);
     }
     System.arraycopy(theirWords, from * WORDS, words, size * WORDS, count * WORDS);
     if (theirExtensions != null) {

@@ -1,7 +1,7 @@
 package dev.hitless.policy;
 
-import java.util.List;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
@@ -217,7 +217,8 @@ public final class Validation {
       }
     }
     // A slice unpacks a rule each time that it is asked for it.
-    List<Rule> rules = edit.put().size() > MAX_UNPACKED ? edit.put().rules() : List.copyOf(edit.put().rules());
+    List<Rule> rules =
+        edit.put().size() > MAX_UNPACKED ? edit.put().rules() : List.copyOf(edit.put().rules());
     for (Rule rule : rules) {
       checkLink(on, rule);
       checkCopy(on, rule);
@@ -303,7 +304,12 @@ public final class Validation {
    * it may go on changing its rules, and any may drop.
    */
   private static void checkDraining(
-      Fabric fabric, Fabric.Switch on, Edit edit, List<Rule> put, Policy policy, Function<SwitchId, Slice> before) {
+      Fabric fabric,
+      Fabric.Switch on,
+      Edit edit,
+      List<Rule> put,
+      Policy policy,
+      Function<SwitchId, Slice> before) {
     if (on.draining()) {
       Slice own = before.apply(on.id());
       boolean isUsed = own.attachmentCount() > 0 || own.passesOn();

@@ -1,6 +1,5 @@
 package dev.hitless.protocol;
 
-import dev.hitless.wire.api.PackedItems;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.hitless.policy.Attachment;
@@ -12,6 +11,7 @@ import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.Items;
+import dev.hitless.wire.api.PackedItems;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.SortedMap;

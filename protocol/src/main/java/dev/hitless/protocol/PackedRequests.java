@@ -92,7 +92,8 @@ public final class PackedRequests {
   private static Slice sliceOf(ByteString bytes) {
     Slice slice = PackedChanges.unpack(bytes);
     if (slice.isWide() || slice.usesUnderlay()) {
-      throw new InvalidPolicyException("an item can't be packed. Send the change as put and delete");
+      throw new InvalidPolicyException(
+          "an item can't be packed. Send the change as put and delete");
     }
     return slice.requireWellFormed();
   }

@@ -1,7 +1,5 @@
 package dev.hitless.agent.core;
 
-import java.util.LinkedHashSet;
-import java.util.Collections;
 import dev.hitless.agent.core.pipeline.BfdEntries;
 import dev.hitless.agent.core.pipeline.LeaseEntries;
 import dev.hitless.agent.core.pipeline.LinkEntries;
@@ -23,8 +21,10 @@ import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -143,8 +143,7 @@ final class InstalledRoutes {
     boolean readdresses = cablingChecks.bfd().readdresses();
     if (!watched.equals(new Effect.RunBfd(ports, !table.isNone(), turned, direct, readdresses))) {
       watched =
-          new Effect.RunBfd(
-              ports, !table.isNone(), new TreeSet<>(turned), direct, readdresses);
+          new Effect.RunBfd(ports, !table.isNone(), new TreeSet<>(turned), direct, readdresses);
       outbox.emit(watched);
     }
     if (!dirty.exists() && cablingChecks.passesFrames()) {

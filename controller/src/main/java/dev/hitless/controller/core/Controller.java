@@ -1,6 +1,5 @@
 package dev.hitless.controller.core;
 
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.core.cluster.ClusterClock;
 import dev.hitless.controller.core.cluster.LedgerReplica;
@@ -60,6 +59,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**

@@ -1,9 +1,8 @@
 package dev.hitless.ledger.state;
 
-import dev.hitless.policy.Policy;
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.Feature;
@@ -24,6 +23,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 
 /** Carries out one tenant record that has passed the fence. */
@@ -125,7 +125,8 @@ final class TenantTransition {
     Wave wave =
         drafted
             .map(result -> Wave.leadingTo(result, tenant.revision(), begin, tenant.committed()))
-            .orElseGet(() -> Wave.of(tenant.revision(), begin, tenant.committed(), ledger.fabric()));
+            .orElseGet(
+                () -> Wave.of(tenant.revision(), begin, tenant.committed(), ledger.fabric()));
     boolean deletesTenant =
         wave.steps().stream().anyMatch(step -> step.getProvenance().getDeletes());
     if (ledger.stops(tenant, wave)
@@ -194,7 +195,9 @@ final class TenantTransition {
             ledger.fabric(),
             ledger.isolatedSwitches(),
             step -> windowOf(step, tenant, wave));
-    tenants.putOff(Math.max(wave.touched().size(), wave.result().edgeCount()), () -> countAndStore(tenant, wave, committed));
+    tenants.putOff(
+        Math.max(wave.touched().size(), wave.result().edgeCount()),
+        () -> countAndStore(tenant, wave, committed));
     return committed;
   }
 

@@ -1,6 +1,5 @@
 package dev.hitless.ledger.state;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Collections2;
@@ -30,6 +29,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every tenant, and what they add up to on each switch. The sums and the unfinished tenants are in

@@ -1,7 +1,5 @@
 package dev.hitless.agent.core.tables;
 
-import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import dev.hitless.agent.core.pipeline.AttachmentFlows;
 import dev.hitless.agent.core.pipeline.GuardEntries;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
@@ -21,6 +19,8 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,7 +1,5 @@
 package dev.hitless.controller.core.cluster;
 
-import dev.hitless.policy.Policy;
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.core.compile.ParsedFiles;
 import dev.hitless.controller.core.event.CoreCounters;
@@ -14,6 +12,7 @@ import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.LedgerRecords;
 import dev.hitless.ledger.store.Store;
+import dev.hitless.policy.Policy;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.Feature;
@@ -25,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;

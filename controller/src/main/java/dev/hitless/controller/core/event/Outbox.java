@@ -1,9 +1,9 @@
 package dev.hitless.controller.core.event;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The time as the core was last told it, and the effects that its parts have asked for. */
 public final class Outbox {

@@ -104,8 +104,7 @@ final class SliceProgress {
     freedEntries += old.size();
     freesAttachments |=
         old.attachmentCount() > 0
-            && (desired.isAbsent()
-                || !old.hasAttachmentsOf(desired.rows().getLast().slice()));
+            && (desired.isAbsent() || !old.hasAttachmentsOf(desired.rows().getLast().slice()));
   }
 
   /** The next write removes at most so many. */

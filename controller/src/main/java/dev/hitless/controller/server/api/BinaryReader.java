@@ -1,7 +1,5 @@
 package dev.hitless.controller.server.api;
 
-import dev.hitless.policy.Slice;
-import dev.hitless.wire.api.PackedItems;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -11,7 +9,9 @@ import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import dev.hitless.policy.Parallel;
+import dev.hitless.policy.Slice;
 import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.PackedItems;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,5 @@
 package dev.hitless.controller.server.service;
 
-import dev.hitless.protocol.PackedRequests;
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.server.access.Principal;
 import dev.hitless.controller.server.api.CallArrivalTime;
@@ -14,6 +13,7 @@ import dev.hitless.policy.TenantId;
 import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.Fingerprints;
 import dev.hitless.protocol.PackedChanges;
+import dev.hitless.protocol.PackedRequests;
 import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitState;

@@ -1,9 +1,9 @@
 package dev.hitless.controller.server.stream;
 
-import java.util.concurrent.Executor;
-import java.util.Optional;
 import dev.hitless.wire.agent.Orders;
 import io.grpc.Status;
+import java.util.Optional;
+import java.util.concurrent.Executor;
 
 /** What a {@link Conversation} travels on: a stream of its own, or a channel in a hub's. */
 interface Carrier {

@@ -1,7 +1,5 @@
 package dev.hitless.controller.server.stream;
 
-import java.util.concurrent.Executor;
-import java.util.Optional;
 import com.google.protobuf.BytesValue;
 import dev.hitless.protocol.OrderPieces;
 import dev.hitless.protocol.OutboundQueue;
@@ -9,6 +7,8 @@ import dev.hitless.wire.agent.Orders;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;

@@ -1,6 +1,5 @@
 package dev.hitless.controller.server.stream;
 
-import io.netty.util.concurrent.EventExecutor;
 import com.linecorp.armeria.common.util.EventLoopGroups;
 import dev.hitless.protocol.RelayHeader;
 import dev.hitless.trust.Credentials;
@@ -23,6 +22,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Instant;

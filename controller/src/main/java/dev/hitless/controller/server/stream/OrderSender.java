@@ -1,25 +1,26 @@
 package dev.hitless.controller.server.stream;
 
-import java.util.concurrent.RejectedExecutionException;
-import java.util.Optional;
-import java.util.HashMap;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.StreamId;
 import dev.hitless.wire.agent.Orders;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
  * Deals the core's orders out to the streams' own threads, which encode them, so that the deciding
- * thread needn't. Each thread is woken once for all its streams, and they work side by side. All the orders that wait for a stream share a message. A slice has one write on its way at most,
+ * thread needn't. Each thread is woken once for all its streams, and they work side by side. All
+ * the orders that wait for a stream share a message. A slice has one write on its way at most,
  * which bounds them.
  */
 final class OrderSender {
@@ -124,15 +125,15 @@ final class OrderSender {
 
   private void send(List<Effect.TellAgent> orders) {
     var messages = new LinkedHashMap<StreamId, Message>();
-      for (Effect.TellAgent each : orders) {
-        Message message = messages.computeIfAbsent(each.stream(), _ -> new Message());
-        message.orders.addOrders(each.order());
-        message.bytes += each.order().getSerializedSize();
-        if (message.bytes > MESSAGE_BYTES) {
-          send(each.stream(), message);
-          messages.remove(each.stream());
-        }
+    for (Effect.TellAgent each : orders) {
+      Message message = messages.computeIfAbsent(each.stream(), _ -> new Message());
+      message.orders.addOrders(each.order());
+      message.bytes += each.order().getSerializedSize();
+      if (message.bytes > MESSAGE_BYTES) {
+        send(each.stream(), message);
+        messages.remove(each.stream());
       }
+    }
     messages.forEach(this::send);
   }
 
