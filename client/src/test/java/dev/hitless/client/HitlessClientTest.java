@@ -1,6 +1,5 @@
 package dev.hitless.client;
 
-import dev.hitless.protocol.Feature;
 import static dev.hitless.client.FakeController.COMMIT;
 import static dev.hitless.client.FakeController.HANG;
 import static dev.hitless.client.FakeController.failWith;
@@ -13,6 +12,7 @@ import dev.hitless.client.FakeController.Received;
 import dev.hitless.client.Outcome.Committed;
 import dev.hitless.client.Outcome.Refused;
 import dev.hitless.client.Outcome.Unknown;
+import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.Fingerprints;
 import dev.hitless.trust.Authority;
 import dev.hitless.wire.api.CommitRequest;

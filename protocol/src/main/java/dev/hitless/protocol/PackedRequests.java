@@ -101,6 +101,7 @@ public final class PackedRequests {
   private static boolean hasAnotherKindOfChange(CommitRequest request) {
     return request.hasRollbackTo()
         || request.hasNetwork()
+        || request.hasEdit()
         || request.getRecompile()
         || request.getDeleteTenant();
   }

@@ -86,8 +86,7 @@ class PackedRequestsTest {
     assertRefused(
         "can't be packed",
         requestOf(good.toBuilder().setPut(PackedChanges.pack(Slice.of(toLabel))).build()));
-    assertRefused(
-        "middle", requestOf(good.toBuilder().setPut(good.getPut().substring(1)).build()));
+    assertRefused("middle", requestOf(good.toBuilder().setPut(good.getPut().substring(1)).build()));
     assertRefused("in place of", requestOf(good).toBuilder().setPut(LARGE.getPut()).build());
     assertRefused("in place of", requestOf(good).toBuilder().setRollbackTo(1).build());
   }

@@ -121,13 +121,27 @@ public final class Controller {
   }
 
   public void on(Event event, long nowMs) {
+    on(event, nowMs, () -> {});
+  }
+
+  /**
+   * @param beforeSums runs in the middle of a record. It may {@linkplain #flush flush}, so that a
+   *     wide commit's writes needn't wait until the sums of all its switches are counted and stored
+   */
+  public void on(Event event, long nowMs, Runnable beforeSums) {
     out.advanceTo(nowMs);
-    if (event instanceof Event.LedgerRead || event instanceof Event.Restored) {
+    if (event instanceof Event.Recorded
+        || event instanceof Event.LedgerRead
+        || event instanceof Event.Restored) {
       agentSessions.onLedgerNews();
     }
     switch (event) {
       case Event.Restored(Store store) -> restore(store);
-      case Event.Recorded(ByteString record) -> onRecorded(record, nowMs, () -> {});
+      case Event.Recorded(ByteString record) -> {
+        onApplied(replica.beginApplying(record));
+        beforeSums.run();
+        ledger().finishApplying();
+      }
       case Event.LedgerRead(long id) -> replica.onRead(id);
       case Event.WallClockRead(long wallMs) -> replica.clocks().onWallClock(wallMs);
       case Event.Lagged(long waitedMs) -> replica.onLagged(waitedMs);
@@ -153,20 +167,6 @@ public final class Controller {
       case Event.Unvouched _ -> replica.onUnvouched();
       case Event.HandOver(CallId id, long forMs) -> shardBalancer.handOver(id, forMs);
     }
-  }
-
-  /**
-   * Takes a record, as {@link Event.Recorded} does.
-   *
-   * @param beforeSums may {@linkplain #flush flush}, so that a wide commit's writes needn't wait
-   *     until the sums of all its switches are counted and stored
-   */
-  public void onRecorded(ByteString record, long nowMs, Runnable beforeSums) {
-    out.advanceTo(nowMs);
-    agentSessions.onLedgerNews();
-    onApplied(replica.beginApplying(record));
-    beforeSums.run();
-    ledger().finishApplying();
   }
 
   /**

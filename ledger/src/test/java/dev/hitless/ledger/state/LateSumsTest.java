@@ -33,8 +33,10 @@ class LateSumsTest extends OneSwitchLedger {
   }
 
   private void assertAnsweredAlike(int rule, Function<Ledger, Object> question) {
-    assertAnsweredAlike(begin(ACME, "r" + rule, rules(rule, rule + 1).with(Slice.of(HOST))), question);
-    assertAnsweredAlike(record(ACME, each -> each.setCommit(Commit.getDefaultInstance())), question);
+    assertAnsweredAlike(
+        begin(ACME, "r" + rule, rules(rule, rule + 1).with(Slice.of(HOST))), question);
+    assertAnsweredAlike(
+        record(ACME, each -> each.setCommit(Commit.getDefaultInstance())), question);
   }
 
   private void assertAnsweredAlike(LedgerRecord record, Function<Ledger, Object> question) {

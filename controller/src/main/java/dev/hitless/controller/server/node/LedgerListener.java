@@ -82,7 +82,10 @@ final class LedgerListener implements ReplicatedState {
   public void apply(byte[] record) {
     coreLoop
         .core()
-        .onRecorded(UnsafeByteOperations.unsafeWrap(record), coreLoop.nowMs(), this::followRecord);
+        .on(
+            new Event.Recorded(UnsafeByteOperations.unsafeWrap(record)),
+            coreLoop.nowMs(),
+            this::followRecord);
   }
 
   private void followRecord() {
