@@ -45,12 +45,15 @@ class RuleFlowsTest {
 
   /** Empty if that protocol has no such field. */
   private static Stream<Match> under(int ipProto, Condition condition) {
+    var all = new ArrayList<>(List.of(condition));
+    if (condition.field() != MatchField.IP_PROTO) {
+      all.add(Condition.of(MatchField.IP_PROTO, ipProto));
+    }
+    if (condition.field() == MatchField.CONNECTION_END && condition.prefix().isIpv6()) {
+      all.add(Condition.of(MatchField.IP_VERSION, 6));
+    }
     try {
-      return Stream.of(
-          Match.of(
-              condition.field() == MatchField.IP_PROTO
-                  ? List.of(condition)
-                  : List.of(condition, Condition.of(MatchField.IP_PROTO, ipProto))));
+      return Stream.of(Match.of(all));
     } catch (InvalidPolicyException lacking) {
       return Stream.empty();
     }
