@@ -126,6 +126,7 @@ class Clients:
                 "answered": now(),
                 "status": answer.status,
                 **{field: said.get(field) for field in ("version", "state", "reason", "message")},
+                "excepted": said["pendingSwitches"] if said.get("inForceElsewhere") else None,
             }
         )
         return answer

@@ -41,10 +41,18 @@ class Tenant:
             [(a["answered"], a["version"]) for a in in_force]
             + [(read["answered"], read["in_force"]) for read in reads]
         )
+        elsewhere = [a for _, a in self.acknowledged if a.get("excepted")]
+        self._in_force_at = {
+            leaf: Highest((a["answered"], a["version"]) for a in elsewhere if leaf not in a["excepted"])
+            for leaf in policy.LEAVES
+        }
 
-    def possible(self, began, ended):
+    def possible(self, began: float, ended: float, edge: str | None = None) -> dict[int, list[int]]:
         """The colours of each version that a packet entering in that time may be stamped with."""
-        span = range(self.in_force.before(began), self.submitted.before(ended) + 1)
+        oldest = self.in_force.before(began)
+        if edge:
+            oldest = max(oldest, self._in_force_at[edge].before(began))
+        span = range(oldest, self.submitted.before(ended) + 1)
         return {each: self.versions[each]["colours"] for each in span if each in self.versions}
 
 

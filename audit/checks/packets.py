@@ -54,7 +54,7 @@ def losses(history):
         if probe["arrivals"]:
             entered_by[lane] = min(entered_by[lane], probe["arrivals"][0][0])
             continue
-        possible = history.tenants[tenant].possible(sent, entered_by[lane])
+        possible = history.tenants[tenant].possible(sent, entered_by[lane], policy.LEAVES[lane])
         colours = {each[lane] for each in possible.values()}
         if any(policy.arrival(tenant, lane, colour) is None for colour in colours):
             yield probe, "denied"
@@ -66,7 +66,7 @@ def losses(history):
 
 def _versions_that_fit(tenant, probe):
     lane, (arrived, how) = probe["lane"], probe["arrivals"][0]
-    possible = tenant.possible(probe["sent"], arrived).items()
+    possible = tenant.possible(probe["sent"], arrived, policy.LEAVES[lane]).items()
     return [
         v for v, colours in possible if policy.arrival(tenant.number, lane, colours[lane]) == how
     ]

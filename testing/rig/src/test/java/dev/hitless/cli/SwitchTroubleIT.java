@@ -115,6 +115,20 @@ class SwitchTroubleIT {
   }
 
   @Test
+  void silentEdgeGetsAChangeForItsOwnPacketsWhenItIsBack() {
+    lab.silence("leaf-1");
+    var outcome = (Outcome.Committed) lab.client().commit(move(1, 2).build()).join();
+    assertThat(outcome.isInForce()).isFalse();
+    assertThat(outcome.isInForceElsewhere()).isTrue();
+    assertThat(outcome.status().getPendingSwitchesList()).containsExactly("leaf-1");
+    assertThat(probe()).contains("spine-1", "Delivered at leaf-2 port 1");
+
+    lab.revive("leaf-1");
+    eventually().until(() -> lab.rules("spine-1", number).isEmpty());
+    assertThat(probe()).contains("spine-2", "Delivered at leaf-2 port 1");
+  }
+
+  @Test
   void evictedEdgeLosesItsPacketsUntilItReturns() {
     lab.silence("leaf-1");
     lab.committed(change(deliver(2)).setWait(COMMITTED));
