@@ -4,6 +4,7 @@ import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 import static dev.hitless.simulation.engine.Engine.SECOND;
 
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.simulation.check.TenantHistory;
 import dev.hitless.simulation.cluster.Cluster;
@@ -17,6 +18,7 @@ import dev.hitless.simulation.engine.RarePath;
 import dev.hitless.simulation.engine.Trouble;
 import dev.hitless.simulation.reference.Amendment;
 import dev.hitless.simulation.reference.Intent;
+import dev.hitless.simulation.reference.Item;
 import dev.hitless.simulation.workload.Conversation;
 import dev.hitless.simulation.workload.Operators;
 import dev.hitless.wire.ledger.Refusal;
@@ -32,6 +34,8 @@ import java.util.function.Predicate;
  */
 final class FailedCommits {
   private static final long SILENT_MICROS = 25 * SECOND;
+
+  private static final int FIRST_SPARE_VLAN = 100;
 
   private enum Silence {
     REPORTS_LOST,
@@ -172,8 +176,13 @@ final class FailedCommits {
     return !tenant.at(tenant.latest()).on(switchNode.id()).isEmpty();
   }
 
+  /** An edge could lag behind a rule that nobody's packets meet, but not behind an attachment. */
   private Amendment change(SwitchId id) {
-    return Operators.addingRule(id, rules++);
+    var items = new ArrayList<>(Operators.addingRule(id, rules++).put());
+    if (tenant.at(tenant.latest()).isEdge(id)) {
+      items.add(new Item(id, new Attachment(1, FIRST_SPARE_VLAN + rules, Attachment.NO_MAC)));
+    }
+    return Amendment.putting(items);
   }
 
   /** Tables may be full, the more so since a silent edge pins its version. */

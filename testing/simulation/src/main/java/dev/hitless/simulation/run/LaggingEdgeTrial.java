@@ -123,6 +123,7 @@ final class LaggingEdgeTrial {
       flap();
     }
     catchUpWithAWaveThatIsAborted();
+    undoWhatItMayHaveGot();
   }
 
   private void begin() {
@@ -185,6 +186,22 @@ final class LaggingEdgeTrial {
     await(finale.operators().submitWithin(tenant, ownChange(), 400));
     engine.runFor(4 * SECOND);
     finale.settling().await("after " + edge + " had kept an aborted wave");
+  }
+
+  /** The edge holds what was undone only if it was not yet known to be silent. */
+  private void undoWhatItMayHaveGot() {
+    begin();
+    var undoing = new ArrayList<>(tenant.at(tenant.latest()).items());
+    undoing.add(route(SPARE));
+    silence(edge, dice.oneOf(List.of(Silence.REPORTS_LOST, Silence.AGENT_KILLED)), 6 * SECOND);
+    engine.runFor(10 * MILLISECOND);
+    var change = Amendment.putting(List.of(deliveryOf(SPARE)));
+    await(finale.operators().submitWithin(tenant, change, 500));
+    engine.runFor(4 * SECOND);
+    await(finale.operators().submitWithin(tenant, Amendment.NOTHING, 400));
+    await(finale.operators().submitWithin(tenant, Amendment.replacingWith(undoing), 400));
+    engine.runFor(2 * SECOND);
+    finale.settling().await("after " + edge + " had missed an undoing");
   }
 
   private void tryAnything(int count) {
