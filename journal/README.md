@@ -600,6 +600,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Against OVN](runs/against-ovn.md)
 - [What the tests take for granted](runs/assumptions.md)
 - [Benchmarks](runs/benchmarks.md)
+- [Commits beside faulty switches, with lagging edges and isolation](runs/beside-faulty-switches.md)
 - [Tests that changed on the way to 0.3.0, and whether they are as strict](runs/changed-tests-0.3.0.md)
 - [Changed tests](runs/changed-tests.md)
 - [The fixes of 0.3.0, checked from outside](runs/check-of-0.3.0.md)
