@@ -84,3 +84,21 @@ Full-size days [dropped probes at rebooted leaves](../runs/cloud-baseline.md), m
 | Every survey during a refill had the switch listed again, and what was on its way queued again. Controllers survey such a switch several times a second | 913 slices were written for 600 | Shards that are being listed or refilled are passed over, and surveyed once afterwards |
 | A new owner surveys all switches, two in a millisecond, and a rebooted one was last | Up to 1.2 s at full size, by that rate | A switch that is known to be wrong is surveyed and listed first |
 | With over 1% of the agents away, a controller that had just started always waited 3 s for more. So did the routes, even if the other controllers ran | 3 s | It waits for no evicted or distrusted switch, and routes wait only for as many agents as another controller has |
+
+### Traced in a lab
+
+`lab generate cloud --scale 0.03 --seed 70101 --rate 25 --seconds 100` then ran with isolation, on four cores, with a line in the log for each step. These are the first three leaves that were isolated and came back, all while a controller was being upgraded.
+
+| s | for |
+|---|---|
+| 1.3 to 2.3 | The agent's JVM, until its claim |
+| 0.5 to 0.7 | Admission. It took 0.08 s when all three controllers ran |
+| 0.1 to 0.4 | The survey, the listing, and sending 600 slices |
+| 0.6 to 0.9 | The new agent's writes, until the switch had been listed again |
+| 0.3 to 1.1 | The isolation's end, until the neighbours had opened their links |
+
+So two more waits went. Admission asked every controller whether the old instance was alive, and gave a stopped one 0.4 s. It now passes over one that has been silent for a second and that nobody else hears (`IdentityTest`).
+And a survey whose digests are all zero is as good as an empty listing, which saves one pass through a busy controller's queue. Neither gain was timed in a lab.
+
+**That run failed,** with 2,293 of 454,701 probes dropped. The ten that the report lists were sent from 89 s on. One controller then took 40 s to start, the leader was paused, and the third got 7 to 12% of a core, with events waiting for seconds.
+A refill passes that queue six times: for the claim, the others' answers, the binding, the hello, the read of the ledger and the survey. It has no lane of its own, so **U7 stays open** for starved controllers.

@@ -27,3 +27,10 @@ An edit of a silent switch alone leaves a mark nowhere until the next write, jus
 ## Checks
 
 The simulation compares every switch's survey before and after each administrative record (`SurveyWatch`), and catches the planted bug `neighbours-not-told-of-distrust`. `ConcernedSwitchesTest` counts the surveys in a ring of 100.
+
+In a lab of 480 switches, changing one capacity was followed by 3 surveys, one from each controller.
+
+## What an idle switch costs
+
+That lab had 15 links for each switch. Each took 340 µs of CPU a second in its agent's process, and 140 in the built-in switch's, not counting the compilers.
+We profiled both for something to take out, and found nothing above a seventh. It is many small wake-ups, for signs of life and the links' questions. 24,000 such switches would keep about 12 cores busy.

@@ -112,6 +112,19 @@ class IdentityTest extends ThreeSwitches {
   }
 
   @Test
+  void aRebootedSwitchDoesNotWaitForAControllerThatNobodyHasHeardForSeconds() {
+    bench.disconnect(CORE);
+    bench.kill(C1);
+    bench.run(3_000);
+    FakeAgent rebooted = newcomer(CORE);
+
+    bench.connect(rebooted, Report.newBuilder().setClaim(rebooted.claim).build(), List.of(C3));
+    bench.run(100);
+
+    assertThat(rebooted.verdicts).singleElement().matches(Order::hasAdmit);
+  }
+
+  @Test
   void aStreamThatARebootLeftOpenDoesNotWinTheBindingBack() {
     bench.agent(CORE).connected = false;
     bench.records.clear();

@@ -100,10 +100,20 @@ class RebootedLeafTest {
     assertThat(agent.slices).hasSize(TENANTS);
   }
 
+  @Test
+  void itsRefillBeginsWithNoListing() {
+    long before = bench.total(CoreCounters.Name.SHARDS_LISTED);
+    rebootUntil(1);
+
+    assertThat(bench.total(CoreCounters.Name.SHARDS_LISTED)).isEqualTo(before);
+  }
+
   private void rebootUntil(int slices) {
     bench.disconnect(LEAF);
     agent.slices.clear();
+    agent.saysItIsEmpty = true;
     bench.connect(LEAF);
+    agent.saysItIsEmpty = false;
     bench.runUntil(() -> agent.slices.size() >= slices);
   }
 

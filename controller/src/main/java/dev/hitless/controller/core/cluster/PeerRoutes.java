@@ -13,6 +13,8 @@ import java.util.TreeMap;
  * that each hears. A wrong guess costs a hop or a resend, and never an answer.
  */
 public record PeerRoutes(ControllerId self, ClusterHealth verdict) {
+  private static final long GONE_AFTER_MS = 1_000;
+
   /** That controller itself, or a third that reaches it. Empty if no way is known. */
   public Optional<ControllerId> nextHop(ControllerId to) {
     if (hears(self, to) && hears(to, self)) {
@@ -46,6 +48,13 @@ public record PeerRoutes(ControllerId self, ClusterHealth verdict) {
         .filter(other -> !other.equals(id) && isRunning(id) && isRunning(other))
         .filter(other -> misses(id, other) || misses(other, id))
         .toList();
+  }
+
+  /** Whether it has long been silent, to this controller and to all that this one hears. */
+  public boolean isGone(ControllerId id) {
+    long silentMs = verdict.of(id).silentMs();
+    // One that has never been heard may only be unknown, since this controller has just started.
+    return silentMs >= GONE_AFTER_MS && verdict.of(id).said().getRunning() && !isRunning(id);
   }
 
   private boolean misses(ControllerId listener, ControllerId speaker) {

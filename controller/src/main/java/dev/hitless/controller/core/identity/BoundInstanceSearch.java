@@ -2,6 +2,7 @@ package dev.hitless.controller.core.identity;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.cluster.PeerMessenger;
+import dev.hitless.controller.core.cluster.PeerRoutes;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.event.StreamId;
 import dev.hitless.ledger.state.ControllerId;
@@ -26,7 +27,7 @@ final class BoundInstanceSearch {
   /** What a rebooted switch loses if its old stream is still open. It must forward within 5 s. */
   static final long ECHO_TIMEOUT_MS = 1_200;
 
-  /** And what it loses if a controller is down. */
+  /** And what it loses if a controller has just gone down. */
   private static final long PEER_TIMEOUT_MS = 400;
 
   private static final long ASK_AGAIN_MS = 100;
@@ -113,7 +114,8 @@ final class BoundInstanceSearch {
       search.asking.add(from);
     }
     boolean alive = answer.getHolderState() == HolderState.ALIVE;
-    if (alive || (search.silent.isEmpty() && search.asking.isEmpty())) {
+    var routes = new PeerRoutes(replica.self(), replica.verdict());
+    if (alive || (search.asking.isEmpty() && search.silent.stream().allMatch(routes::isGone))) {
       searches.remove(answer.getCallId());
       search.then.accept(alive);
     }

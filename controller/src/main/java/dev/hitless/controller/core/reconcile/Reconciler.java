@@ -107,6 +107,13 @@ public final class Reconciler {
     }
     if (differing.isEmpty()) {
       toList.remove(id);
+    } else if (sessions.suspectSlices().hasFirmSign(id)
+        && differing.stream().allMatch(shard -> findings.digests().get(shard) == 0)
+        && queuedRepairs() < MAX_QUEUED) {
+      // A listing would be empty, and its answer would wait behind all of a busy controller's work.
+      toList.remove(id);
+      visit(id, differing);
+      compare(id, differing, SliceList.getDefaultInstance());
     } else if (sessions.suspectSlices().hasFirmSign(id)) {
       // Most others differ only by a write that is on its way.
       toList.putFirst(id, differing);
@@ -142,6 +149,12 @@ public final class Reconciler {
     }
   }
 
+  private Visit visit(SwitchId id, List<Integer> shards) {
+    Visit visit = visits.computeIfAbsent(id, _ -> new Visit());
+    visit.shards.addAll(shards);
+    return visit;
+  }
+
   private boolean endIfOver(SwitchId id, Visit visit) {
     boolean isOver = visit.listings == 0 && refills.sizeOf(id) == 0;
     if (isOver && visit.owesSurvey) {
@@ -159,8 +172,7 @@ public final class Reconciler {
     if (!sessions.reaches(id)) {
       return;
     }
-    Visit visit = visits.computeIfAbsent(id, _ -> new Visit());
-    visit.shards.addAll(shards);
+    Visit visit = visit(id, shards);
     visit.listings++;
     out.count(CoreCounters.Name.SHARDS_LISTED, shards.size());
     var order =
