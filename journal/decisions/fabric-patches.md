@@ -23,7 +23,7 @@ We guessed that the first four were all. A drain then still took each deciding t
 |---|---|
 | A persistent tree of switches | Not built. Copying an array of 24,000 references is cheaper than a commit, and a lookup stays one hash |
 | Keep the pieces up to date link by link | Not built. A removal needs a search anyway, and a walk over the arrays is exact and has no state |
-| Apply a hall's patch in slices, between other records | Not built, since the figure below is within the goal |
+| Apply a hall's patch in slices, between other records | Not built. It would take the last third of a second out of a hall |
 
 So an edit still does a little for every switch, at the speed of an array.
 
@@ -34,7 +34,10 @@ Three controllers on four shared cores. Halls of 2,406 switches and 40,131 links
 | ms of the busiest deciding thread's CPU; the slowest other commit | before | after |
 |---|---|---|
 | Two idle seconds beside nine halls | 1,532; 72 s | 122; 0.05 s |
-| The tenth hall is entered | 10,385; 71 s | 872; 1.4 s |
-| A spine drains | 10,588; no outcome | 669; 0.7 s |
+| The tenth hall is entered | 10,385; 71 s | 469; 0.81 s |
+| A spine drains | 10,588; no outcome | 153; 0.12 s |
 
-The last two rows still include `takenFrom`.
+Each figure includes two idle seconds. The first hall, on controllers that had just started, held a commit up for 1.4 s. So the goal of 0.5 s is met for a drain, and not for a hall.
+
+With an underlay, the same run showed one more cause. Each end of a waiting hall's links was listed as closed, for the routes and for the check of last paths, so removing one leaf held commits up for 6.9 s.
+`ClosedLinks` now names such switches and not their ports.

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -122,12 +123,19 @@ public final class Fabric {
 
   /** Whether links lead from the one to the other. */
   public boolean joins(SwitchId one, SwitchId other) {
-    return pieceOf(one) == pieceOf(other);
+    return pieceOf(one, pieces.get()) == pieceOf(other, pieces.get());
   }
 
-  private int pieceOf(SwitchId id) {
+  /** The same question, if the links of those switches count for none. */
+  public BiPredicate<SwitchId, SwitchId> joinsAround(Set<SwitchId> shut) {
+    int[] rest = adjacency.pieces(adjacency::peersAt, at -> !shut.contains(switches.get(at).id()));
+    return (one, other) -> pieceOf(one, rest) == pieceOf(other, rest);
+  }
+
+  /** {@link Adjacency#ABSENT} for a switch that it lacks. */
+  int pieceOf(SwitchId id, int[] byPlace) {
     int place = adjacency.find(id);
-    return place == Adjacency.ABSENT ? place : pieces.get()[place];
+    return place == Adjacency.ABSENT ? place : byPlace[place];
   }
 
   UndrainedPieces undrainedPieces() {

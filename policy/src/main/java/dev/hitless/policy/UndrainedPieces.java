@@ -65,8 +65,7 @@ final class UndrainedPieces {
   }
 
   private int pieceOf(SwitchId id) {
-    int place = fabric.adjacency().find(id);
-    return place == Adjacency.ABSENT ? place : pieces[place];
+    return fabric.pieceOf(id, pieces);
   }
 
   /** Whether its piece is larger than every other. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.agent.Cabling;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +19,24 @@ class LastWorkingPathTest extends TwoSpines {
 
     say(WEST, Cabling.newBuilder());
     putFabric(linked().remove(SPINE));
+  }
+
+  @Test
+  void aSpineWhoseAgentHasYetToComeIsNoPath() {
+    var north = new SwitchId("north");
+    Fabric.Builder three =
+        linked()
+            .add(north, 100, false)
+            .link(new Port(WEST, 51), new Port(north, 1), false)
+            .link(new Port(EAST, 51), new Port(north, 2), false);
+    putFabric(three);
+    bench.run(1_000);
+    say(WEST, Cabling.newBuilder().addBfdDown(TO_CORE));
+    assertRefused(three.remove(SPINE));
+
+    bench.connect(north);
+    bench.runUntil(() -> bench.ledger().unready().isEmpty());
+    putFabric(three);
   }
 
   @Test

@@ -194,6 +194,10 @@ final class AdminState {
     return unreadyCopy;
   }
 
+  ClosedLinks unreadyLinks() {
+    return unready.links(unreadyCopy(), fabric);
+  }
+
   /** Whether the level was raised without a look at its mark, which it has not shown since. */
   boolean wasEvictedAtRaise(SwitchId id) {
     return evictedAtRaise.contains(id);

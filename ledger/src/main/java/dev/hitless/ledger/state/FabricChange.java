@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -28,12 +29,14 @@ import java.util.stream.Stream;
  * The step from one fabric to the next, and what the tenants' live versions have against it.
  *
  * @param touched in order, the switches that come, go or change, and those that have a named port
+ * @param separation whether links led from one switch to another, and no longer do
  */
 record FabricChange(
     Fabric before,
     Fabric after,
     Map<SwitchId, Set<Integer>> namedPorts,
     List<SwitchId> touched,
+    BiPredicate<SwitchId, SwitchId> separation,
     Tenants tenants) {
   private static final int MAX_NAMED = 10;
 
@@ -47,6 +50,7 @@ record FabricChange(
             .sorted()
             .distinct()
             .toList(),
+        (one, other) -> before.joins(one, other) && !after.joins(one, other),
         tenants);
   }
 
@@ -224,11 +228,11 @@ record FabricChange(
   }
 
   /** Only its proposer can tell, since the ledger doesn't know which links are down. */
-  Optional<Blocker> obstacleOfWorkingPaths(Supplier<List<Set<Port>>> unusable) {
+  Optional<Blocker> obstacleOfWorkingPaths(Supplier<List<ClosedLinks>> unusable) {
     return unlinked().isEmpty()
         ? Optional.empty()
         : unusable.get().stream()
-            .flatMap(ends -> amongOldLinksBut(ends).obstacleOfLastPaths().stream())
+            .flatMap(closed -> amongOldLinksBut(closed).obstacleOfLastPaths().stream())
             .findFirst()
             .map(
                 last ->
@@ -238,8 +242,9 @@ record FabricChange(
                             + ". Every other path has a link that is new, closed or down. Add links in an edit of their own, and wait until they are up: hitless link list --down"));
   }
 
-  /** The same step, between the links that are there before it and have none of those ends. */
-  private FabricChange amongOldLinksBut(Set<Port> ends) {
+  /** The same step, between the links that are there before it and are not closed. */
+  private FabricChange amongOldLinksBut(ClosedLinks closed) {
+    Set<Port> ends = closed.ends();
     Fabric.Builder from = before.toBuilder();
     Fabric.Builder to = after.toBuilder();
     ends.stream().filter(end -> peerIn(before, end).isPresent()).forEach(from::unlink);
@@ -253,7 +258,11 @@ record FabricChange(
                         peerIn(after, end).isPresent()
                             && !peerIn(after, end).equals(peerIn(before, end)))
                 .forEach(to::unlink));
-    return new FabricChange(from.build(), to.build(), namedPorts, tenants);
+    var step = new FabricChange(from.build(), to.build(), namedPorts, tenants);
+    var joined = step.before.joinsAround(closed.switches());
+    var joins = step.after.joinsAround(closed.switches());
+    return new FabricChange(
+        step.before, step.after, namedPorts, step.touched, joined.and(joins.negate()), tenants);
   }
 
   /** The switches with a rule or a rollback that sends towards one to which no path would lead. */
@@ -277,11 +286,14 @@ record FabricChange(
   }
 
   private boolean separates(SwitchId one, SwitchId other) {
-    return before.joins(one, other) && !after.joins(one, other);
+    return separation.test(one, other);
   }
 
   /** The labels that its rules and rollbacks send towards, and that would have no path. */
   private BitSet targetsCutFrom(SwitchId id) {
+    if (tenants.on(id).tableUsage.fullest() == 0 && reservingOn(id).findAny().isEmpty()) {
+      return new BitSet();
+    }
     BitSet used = tenants.on(id).labels();
     reservingOn(id).forEach(tenant -> used.or(tenant.reservedOn(id).labels()));
     used.clear(SwitchLabels.UNLABELLED);

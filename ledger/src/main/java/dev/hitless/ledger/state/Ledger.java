@@ -830,9 +830,9 @@ public final class Ledger {
   /**
    * Present if that edit would leave a rule with {@code towards} no path, or none that works.
    *
-   * @param unusable ends of links. A path must remain without each set in turn, if there is one now
+   * @param unusable a path must remain without each of these in turn, if there is one now
    */
-  public Optional<Blocker> lastPathTakenBy(PutFabric edit, Supplier<List<Set<Port>>> unusable) {
+  public Optional<Blocker> lastPathTakenBy(PutFabric edit, Supplier<List<ClosedLinks>> unusable) {
     return !edit.hasPatch()
             || edit.getBaseRevision() != fabricRevision()
             || fabric().labels().isEmpty()
@@ -1042,12 +1042,8 @@ public final class Ledger {
     return administration.unready().mayBeClosed(switchId, port);
   }
 
-  public List<Port> unreadyPorts() {
-    return unready().stream()
-        .flatMap(
-            id -> fabric().require(id).links().keySet().stream().map(port -> new Port(id, port)))
-        .filter(end -> isUnready(end.switchId(), end.number()))
-        .toList();
+  public ClosedLinks unreadyLinks() {
+    return administration.unreadyLinks();
   }
 
   public Optional<ByteString> setting(String key) {

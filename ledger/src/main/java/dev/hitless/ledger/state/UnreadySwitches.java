@@ -1,9 +1,14 @@
 package dev.hitless.ledger.state;
 
+import com.google.common.collect.Sets;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.ledger.StoredAdmin;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -31,6 +36,20 @@ final class UnreadySwitches {
   boolean mayBeClosed(SwitchId id, int port) {
     SortedSet<Integer> ports = onlyAt.get(id);
     return ports == null ? switches.contains(id) : ports.contains(port);
+  }
+
+  /**
+   * @param copy of {@link #switches}, which the result may share
+   */
+  ClosedLinks links(Set<SwitchId> copy, Fabric fabric) {
+    var ends = new HashSet<Port>();
+    onlyAt.forEach(
+        (id, ports) ->
+            ports.stream()
+                .filter(fabric.require(id).links()::containsKey)
+                .forEach(port -> ends.add(new Port(id, port))));
+    return new ClosedLinks(
+        onlyAt.isEmpty() ? copy : Sets.difference(copy, onlyAt.keySet()).immutableCopy(), ends);
   }
 
   void addWhole(Collection<SwitchId> added) {

@@ -4,6 +4,7 @@ import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.links.LinkEvidence;
 import dev.hitless.controller.core.switches.AgentSessions;
+import dev.hitless.ledger.state.ClosedLinks;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.Feature;
@@ -13,7 +14,6 @@ import dev.hitless.wire.ledger.Isolation;
 import dev.hitless.wire.ledger.Isolation.Stage;
 import dev.hitless.wire.ledger.LedgerRecord;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -108,8 +108,7 @@ public final class Isolator {
     if (!sessions.isUp(id) || ledger.isolations().stageOf(id) != Stage.IN) {
       return Optional.empty();
     }
-    var unusable = new HashSet<>(sessions.linkStates().down().keySet());
-    unusable.addAll(ledger.unreadyPorts());
+    ClosedLinks unusable = ledger.unreadyLinks().and(sessions.linkStates().down().keySet());
     return new LastWay(id, ledger)
         .between(unusable)
         .map(

@@ -1,5 +1,6 @@
 package dev.hitless.controller.core.isolation;
 
+import dev.hitless.ledger.state.ClosedLinks;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
@@ -21,11 +22,11 @@ record LastWay(SwitchId leaving, Ledger ledger) {
   /**
    * Two switches with hosts, which only this one still joins.
    *
-   * @param unusable ends of links that carry nothing now
+   * @param unusable the links that carry nothing now
    */
-  Optional<List<SwitchId>> between(Set<Port> unusable) {
+  Optional<List<SwitchId>> between(ClosedLinks unusable) {
     Predicate<Port> works =
-        end -> !unusable.contains(end) && !ledger.isolations().all().containsKey(end.switchId());
+        end -> !unusable.includes(end) && !ledger.isolations().all().containsKey(end.switchId());
     List<Set<SwitchId>> parts = partsWithout(works);
     if (parts.size() <= 1) {
       return Optional.empty();

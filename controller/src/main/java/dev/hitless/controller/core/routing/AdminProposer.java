@@ -3,6 +3,7 @@ package dev.hitless.controller.core.routing;
 import static dev.hitless.controller.core.switches.SwitchState.Consequence.AWAITS_SURVEY;
 import static dev.hitless.controller.core.switches.SwitchState.Consequence.CONFIRMS_NOTHING;
 
+import com.google.common.collect.Maps;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.cluster.PeerMessenger;
 import dev.hitless.controller.core.event.CallAnswers;
@@ -17,6 +18,7 @@ import dev.hitless.controller.core.switches.SurveyScheduler;
 import dev.hitless.controller.core.switches.SwitchState;
 import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Blocker;
+import dev.hitless.ledger.state.ClosedLinks;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
@@ -32,7 +34,6 @@ import dev.hitless.wire.ledger.SwitchesReady;
 import dev.hitless.wire.peer.Answer;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -321,19 +322,15 @@ public final class AdminProposer {
   }
 
   /** Once without those that may only stall, since the last path may be one of them. */
-  private List<Set<Port>> unusableLinks() {
+  private List<ClosedLinks> unusableLinks() {
     SortedMap<Port, LinkStatus.State> down = sessions.linkStates().down();
-    var closed = new HashSet<>(replica.ledger().unreadyPorts());
-    closed.addAll(sessions.cablingReports().unprovenPorts());
-    down.forEach(
-        (link, state) -> {
-          if (!LinkFaults.mayBeAStall(state)) {
-            closed.add(link);
-          }
-        });
-    var all = new HashSet<>(closed);
-    all.addAll(down.keySet());
-    return List.of(closed, all);
+    ClosedLinks closed =
+        replica
+            .ledger()
+            .unreadyLinks()
+            .and(sessions.cablingReports().unprovenPorts())
+            .and(Maps.filterValues(down, state -> !LinkFaults.mayBeAStall(state)).keySet());
+    return List.of(closed, closed.and(down.keySet()));
   }
 
   private void proposeFor(Queued queued, AdminRecord.Builder change) {

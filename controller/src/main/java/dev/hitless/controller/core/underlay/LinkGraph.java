@@ -48,8 +48,8 @@ final class LinkGraph {
         for (Map.Entry<Integer, Fabric.LinkEnd> link : on.links().entrySet()) {
           var own = new Port(on.id(), link.getKey());
           Port peer = link.getValue().peer();
-          if (!topology.down().contains(own)
-              && !topology.down().contains(peer)
+          if (!topology.down().includes(own)
+              && !topology.down().includes(peer)
               && !peer.switchId().equals(on.id())) {
             drainingArcs.set(arc, link.getValue().draining());
             flappingArcs.set(

@@ -325,7 +325,10 @@ final class RouteWriter {
   }
 
   private boolean isReady(SwitchId id) {
-    return !target(id).isWriting && out.nowMs() >= target(id).retryMs && isWritable.test(id);
+    return !sessions.hasNoAgent(id)
+        && !target(id).isWriting
+        && out.nowMs() >= target(id).retryMs
+        && isWritable.test(id);
   }
 
   private void sendRound(SwitchId id, int label) {

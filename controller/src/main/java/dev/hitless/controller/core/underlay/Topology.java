@@ -1,5 +1,6 @@
 package dev.hitless.controller.core.underlay;
 
+import dev.hitless.ledger.state.ClosedLinks;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.RouteTable;
@@ -18,11 +19,11 @@ import java.util.Set;
  */
 public record Topology(
     Fabric fabric,
-    Set<Port> down,
+    ClosedLinks down,
     Set<Port> flapping,
     Map<SwitchId, RouteTable> unwritable,
     Set<SwitchId> unlabelled) {
   boolean avoids(Port link) {
-    return down.contains(link) || flapping.contains(link);
+    return down.includes(link) || flapping.contains(link);
   }
 }

@@ -9,6 +9,7 @@ import dev.hitless.controller.core.links.LinkStates;
 import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.controller.core.switches.PacketDrain;
 import dev.hitless.controller.core.work.JobScheduler;
+import dev.hitless.ledger.state.ClosedLinks;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.Fabric;
@@ -65,7 +66,7 @@ public final class Underlay {
   private Optional<RoutePlan> latest = Optional.empty();
   private Epoch ownedSince = Epoch.NONE;
   private @Nullable Topology planned;
-  private Set<Port> down = Set.of();
+  private ClosedLinks down = new ClosedLinks(Set.of(), Set.of());
   private Set<Port> flapping = Set.of();
   private long seenLinkChanges = -1;
   private long seenAdminRevision = -1;
@@ -153,7 +154,7 @@ public final class Underlay {
     }
     if (out.nowMs() >= nextLookMs) {
       followLinks(ledger);
-      nextLookMs = out.nowMs() + SHORTEST_GAP_MS + down.size() / DOWN_LINKS_PER_MS;
+      nextLookMs = out.nowMs() + SHORTEST_GAP_MS + down.ends().size() / DOWN_LINKS_PER_MS;
       isPlanOverdue = writer != null && writer.isGettingOn();
       if (writer != null && !isPlanning && !isPlanOverdue && isGapOver(writer)) {
         planIfChanged(writer, ledger.fabric());
@@ -245,10 +246,10 @@ public final class Underlay {
         || out.nowMs() >= damper.nextChangeMs()) {
       seenLinkChanges = links.changes();
       seenAdminRevision = ledger.adminRevision();
-      down = new HashSet<>(links.down().keySet());
-      flapping = damper.follow(down, out.nowMs());
-      down.removeAll(flapping);
-      down.addAll(ledger.unreadyPorts());
+      var faulty = new HashSet<>(links.down().keySet());
+      flapping = damper.follow(faulty, out.nowMs());
+      faulty.removeAll(flapping);
+      down = ledger.unreadyLinks().and(faulty);
       ledger.isolations().all().keySet().stream()
           .filter(id -> ledger.isolations().stageOf(id) == Isolation.Stage.LEAVING)
           .forEach(id -> flapping.addAll(links.linksOf(id)));

@@ -88,7 +88,11 @@ class RoutePlanTest {
     var tables = new HashMap<SwitchId, RouteTable>();
     RoutePlan.of(
             new Topology(
-                fabric, Set.of(), ports(fabric).collect(Collectors.toSet()), Map.of(), Set.of()))
+                fabric,
+                Topologies.closed(Set.of()),
+                ports(fabric).collect(Collectors.toSet()),
+                Map.of(),
+                Set.of()))
         .bySwitch()
         .forEach((id, routes) -> tables.put(id, routes.table()));
 
@@ -162,7 +166,11 @@ class RoutePlanTest {
     RoutePlan plan =
         RoutePlan.of(
             new Topology(
-                network.fabric(), down, Set.of(), Map.of(silent.id(), inferred), Set.of()));
+                network.fabric(),
+                Topologies.closed(down),
+                Set.of(),
+                Map.of(silent.id(), inferred),
+                Set.of()));
     for (int round = nextRound(plan, 0);
         round < RoutePlan.END;
         round = nextRound(plan, round + 1)) {
@@ -284,7 +292,7 @@ class RoutePlanTest {
 
   private static Topology changed(Topology before, Port at, int how) {
     Fabric fabric = before.fabric();
-    var down = new HashSet<>(before.down());
+    var down = new HashSet<>(before.down().ends());
     var flapping = new HashSet<>(before.flapping());
     var unwritable = new HashMap<>(before.unwritable());
     switch (how) {
@@ -298,7 +306,7 @@ class RoutePlanTest {
           ports(fabric).filter(port -> port.switchId().equals(at.switchId())).forEach(down::add);
       default -> fabric = fabric.toBuilder().put(at.switchId(), 1, true, DatapathId.NONE).build();
     }
-    return new Topology(fabric, down, flapping, unwritable, Set.of());
+    return new Topology(fabric, Topologies.closed(down), flapping, unwritable, Set.of());
   }
 
   private static List<List<Object>> byRound(RoutePlan plan) {

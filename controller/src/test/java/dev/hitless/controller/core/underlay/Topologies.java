@@ -1,5 +1,6 @@
 package dev.hitless.controller.core.underlay;
 
+import dev.hitless.ledger.state.ClosedLinks;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
@@ -65,7 +66,11 @@ final class Topologies {
   }
 
   static Topology without(Set<Port> down, Fabric fabric) {
-    return new Topology(fabric, down, Set.of(), Map.of(), Set.of());
+    return new Topology(fabric, closed(down), Set.of(), Map.of(), Set.of());
+  }
+
+  static ClosedLinks closed(Set<Port> ends) {
+    return new ClosedLinks(Set.of(), ends);
   }
 
   private void link(String one, String other) {
