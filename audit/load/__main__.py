@@ -21,14 +21,15 @@ import time
 import traceback
 from pathlib import Path
 
-from . import commands, compound, connections, drills, forgeries, judge, members, model, observe, procedures, upgrade
+from . import absences, commands, compound, connections, drills, forgeries, judge, members, model, observe, procedures, upgrade
 from .clients import Clients
 from .drill_judge import DrillJudge
 from .faults import LANES, ROOT, Faults, until
 from .intruders import Intruders
 
 # Later faults have lanes of their own, so that a seed still gives the first two lanes the schedule that it always did.
-LANES = [*LANES, compound.FAULTS, commands.FAULTS, members.FAULTS, compound.OF_COMMITS, compound.OF_THE_UNDERLAY, compound.OF_ROUTES]
+LANES = [*LANES, compound.FAULTS, commands.FAULTS, members.FAULTS, compound.OF_COMMITS, compound.OF_THE_UNDERLAY, compound.OF_ROUTES,
+         absences.FAULTS, absences.OF_HUBS]
 
 
 async def drive(options, folder, note):
@@ -73,7 +74,7 @@ async def break_things(options, faults, intruders, sending, run):
     began, undertaker = time.time(), asyncio.ensure_future(faults.undertaker())
     note(run | {"t0": began})
     for work in (clients.operators(options.rate), clients.watcher(), clients.pager(), clients.administrator(), clients.stopwatch(), *map(clients.reader, clients.ports),
-                 operator.operator(), *map(intruders.haunt, clients.ports)):
+                 operator.operator(), absences.watch(clients), *map(intruders.haunt, clients.ports)):
         clients.spawn(work)
     for tenant in model.FILED * options.network_files:
         clients.spawn(connections.operator(clients, tenant, options.seed, options.ipv6))
@@ -91,6 +92,7 @@ async def break_things(options, faults, intruders, sending, run):
     await asyncio.gather(lane(0, faults.of_controllers, 10), lane(1, faults.of_switches, 5), lane(2, compound.Compound(faults).act, 25),
                          lane(3, operator.act, 20), lane(4, members.Members(faults).act, 50), lane(5, compound.Compound(faults).act, 30),
                          lane(6, compound.Compound(faults).act, 40), lane(7, compound.Compound(faults).act, 50),
+                         lane(8, absences.Absences(faults).act, 40), lane(9, absences.Absences(faults).of_hubs, 20),
                          *([upgrade.there_and_back(faults, options.upgrade_from)] if options.upgrade_from else []))
     await asyncio.sleep(8)
     clients.running = False
@@ -137,6 +139,7 @@ def record(options, folder):
     flags = ["--relays"] * (not options.drills) + ["--controller-option=--refill-rate=60"] * ("refill-stall" in options.drills)
     flags += [f"--controller-option={flag}" for flag in procedures.RETENTION_FLAGS if "retention" in options.drills]
     flags += ["--controller-jvm=-XX:TieredStopAtLevel=1"] * options.quick_compiler
+    flags += ["--hubs=2"] * options.hubs
     try:
         up = subprocess.run([hitless, "lab", "up", "--dir", folder / "lab", "--workload", folder / "w", *flags, "--switches-per-process", "1",
                              "--dataplane", options.dataplane, "--controller-option=--warm-up-ms=0", *options.lab_option], capture_output=True, text=True)
@@ -164,6 +167,7 @@ def main():
     add("--leaves", type=int, default=4, help="4 or more. Above 16, one tenant has edges that IN_FORCE doesn't wait for")
     add("--network-files", action="store_true", help="three more tenants commit network files, and their hosts open and answer connections over the underlay")
     add("--ipv6", action="store_true", help="the same, and half of those connections are of IPv6")
+    add("--hubs", action="store_true", help="the agents reach the controllers through two hubs, which have faults too")
     add("--bulk", type=int, default=0, metavar="MB", help="commit this much first. From about 200 on, an empty disk is filled from a snapshot")
     add("--quick-compiler", action="store_true", help="for few cores: controllers that restart often then spend less of them on compiling")
     add("--lab-option", action="append", default=[], help="for `lab up`, such as --lab-option=--controller-option=--grace-ms=200")
@@ -184,11 +188,12 @@ def main():
     if unknown := set(options.drills) - set(drills.DRILLS):
         parser.error(f"no such drill: {unknown}")
     options.network_files |= options.ipv6
-    if not options.network_files:
-        need_files = {*compound.OF_THE_UNDERLAY, *compound.OF_ROUTES}
-        if named := set(words) & need_files:
-            parser.error(f"{named} needs --network-files")
-        options.faults = [name for name in options.faults if name not in need_files]
+    for is_met, need, names in ((options.network_files, "--network-files", {*compound.OF_THE_UNDERLAY, *compound.OF_ROUTES}),
+                                (options.hubs, "--hubs", {*absences.OF_HUBS}), (not options.upgrade_from, "a run without --upgrade-from", {*absences.FAULTS})):
+        if not is_met:
+            if named := set(words) & names:
+                parser.error(f"{named} needs {need}")
+            options.faults = [name for name in options.faults if name not in names]
     if options.network_files and options.drills:
         parser.error("the drills have no tenants with network files")
     if "retention" in options.drills and len(options.drills) > 1:

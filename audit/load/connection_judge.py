@@ -48,7 +48,7 @@ class ConnectionJudge:
         return f"{sent['tenant']}'s packet {sent['number']} {tuple(sent['packet'])} into {tuple(sent['entry'])}{answers}"
 
     def versions(self, sent: Event, end: float) -> range:
-        return range(self.j.in_force[sent["tenant"]](sent["t0"]), self.j.newest(sent["tenant"], end) + 1)
+        return range(self.j.in_force_at(sent["tenant"], sent["entry"].switch)(sent["t0"]), self.j.newest(sent["tenant"], end) + 1)
 
     def outcome(self, sent: Event, version: int, is_tracked: bool) -> Delivery | None:
         meaning = self.meaning(sent["tenant"], version)
@@ -91,8 +91,14 @@ class ConnectionJudge:
         """Whether the underlay has had time to leave that spine, and the way over the other is whole."""
         j, (other,) = self.j, set(model.SPINES) - {spine}
         links = {f"{leaf} {other}" for leaf in edges}
-        return not (any(off <= end and t < off + REROUTE for off, _, _ in j.rebuilds[spine]) or self.rebooted({other}, t, end)
+        return not (any(off <= end and t < off + REROUTE and not j.during("planned", off, off, [spine]) for off, _, _ in j.rebuilds[spine]) or self.rebooted({other}, t, end)
                     or j.during("link frozen", t - 10, end, links | edges | set(model.SPINES)) or any(j.unanswered(link, t, end) for link in links))
+
+    def lacks_other_way(self, isolated: set[str], links: set[str], t: float, end: float) -> bool:
+        """Beside an isolated spine, any failure on the way over the other may cost packets."""
+        others = set(model.SPINES) - isolated
+        return not others or self.rebooted(others, t, end) or any(
+            self.j.during("link", t - 8 * self.is_ovs, end, [link]) or self.j.unanswered(link, t, end) for link in links if link.split()[1] in others)
 
     def is_excused(self, entry: str, edges: set[str], takes_underlay: bool, t: float, end: float) -> bool:
         """As for any probe, but either spine may be on its way, and on the underlay a cut link or a spine's reboot excuses little unless something else fails too."""
@@ -101,7 +107,10 @@ class ConnectionJudge:
         links = {f"{leaf} {spine}" for leaf in edges for spine in switches - edges}
         if self.rebooted(edges, t, end) or j.mending("evicted", t, end, [entry]) or self.is_ovs and j.during("frozen", t - 1, end, switches):
             return True
-        if links and j.mending("shut", t, end, edges):
+        if links and j.mending("shut", t, end, edges) or j.during("overdue", t - 1, end, switches):
+            return True
+        isolated = {switch for switch in switches if j.absences.is_isolated([switch], t, end)}
+        if isolated & edges or isolated and (not takes_underlay or self.lacks_other_way(isolated, links, t, end)):
             return True
         if any(self.rebooted({spine}, t, end) and not (takes_underlay and self.is_gone_around(spine, edges, t, end)) for spine in switches - edges):
             return True

@@ -7,7 +7,8 @@
   overload    the controllers are flooded or starved            evicted what enters at that switch may be dropped
   clock       that controller's wall clock is wrong             shut    its neighbours may have closed their links to it
   detour      one controller is cut from those switches         upgrade the agent is being replaced, which excuses nothing
-  drain       that switch may refuse what is new on it
+  drain       that switch may refuse what is new on it          planned an operator has isolated it
+  overdue     it stands still for so long that its packets may be lost
 
 Processes get real signals. Cuts, slow disks and losses of power go to the lab's fault server, as `hitless lab fault` sends them.
 """

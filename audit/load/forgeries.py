@@ -63,7 +63,61 @@ def last_reply(j):
     return next(e for e in reversed(j.of["arrived"]) if e["t0"] < end and (asked := sent[e["number"]]["answers"]) and e["t0"] < sent[asked]["t0"] + .2)
 
 
+def isolate(j, fault, switch=None, cause="DARK"):
+    """One look at the switches, well into that fault, finds its switch isolated."""
+    for span in (s for s in j.spans["mute"] if s["do"].startswith(fault)):
+        name = switch or span["who"][0]
+        for poll in (p for p in j.of["isolations"] if span["t0"] + 13 < p["t0"] < span["t1"]):
+            if not j.during("off frozen link", span["t0"] - 40, poll["t1"]):
+                return poll["switches"].update({name: {"cause": cause, "since": "forged"}})
+    raise StopIteration
+
+
+def overstay(j):
+    """The last switch that was isolated never returns."""
+    stay = sorted(j.absences.stays, key=lambda stay: stay.seen)[-1]
+    shown = next(p["switches"][stay.switch] for p in j.of["isolations"] if p["t1"] == stay.seen)
+    last = j.of["isolations"][-1]
+    j.record[0].append(last | {"t0": last["t0"] + 90, "t1": last["t1"] + 90})
+    for poll in (p for p in (*j.of["isolations"], j.record[0][-1]) if p["t1"] >= stay.seen):
+        poll["switches"][stay.switch] = shown
+
+
+def beside(j, fault):
+    """An answer that had to pass a switch with that fault."""
+    return next(c for c in j.absences.judged if any(s["do"].startswith(fault) for s in j.during("mute off", c["t0"], c["t0"], [c["beside"]])))
+
+
+def deny_the_lag(j):
+    """The answer excepts no edge, though probes that entered at the mute one got the older version afterwards."""
+    beside(j, "long-mute")["body"].update(pendingSwitches=[])
+
+
+def escape(j):
+    c = next(c for c in j.ok("commit") if c["body"].get("isolatedSwitches"))
+    streams, leaf = model.streams(j.run["leaves"]), c["body"]["isolatedSwitches"][0]
+    before = next(p for p in reversed(j.probes) if p[1] < c["t0"] and len(p) == 3 and streams[p[0]][0] == leaf and streams[p[0]][3] == ["absent"])
+    (p := next(p for p in j.probes if p[1] > c["t1"] and p[0] == before[0])).append((p[1], before[2][1]))
+
+
+def lag_noticeably(j):
+    """At the end, a leaf lacks the rule for the packets that the spines send there."""
+    d = next(d for d in j.of["dump"] if d["switch"] == "leaf-2" and d.get("final"))
+    d["flows"][number(j, "absent")] = [flow for flow in d["flows"][number(j, "absent")] if model.dst("leaf-1") not in flow]
+
+
+# A name is that of the finding, and after a colon says which of several forgeries it is.
 FORGERIES = {
+    "needless-isolation: a mute edge": lambda j: isolate(j, "long-mute"),
+    "needless-isolation: no commit asked": lambda j: isolate(j, "long-mute", cause="COMMIT"),
+    "needless-isolation: both hubs gone": lambda j: isolate(j, ("killHubs", "pauseHubs"), "leaf-1"),
+    "stayed-isolated": overstay,
+    "waited-for-absent: mute": lambda j: (c := beside(j, "long-mute")).update(t1=c["t0"] + c["timeout"]),
+    "waited-for-absent: dark": lambda j: beside(j, "dark").update(status=503, body={}),
+    "waited-for-absent: planned": lambda j: beside(j, "planned").update(status=503, body={}),
+    "stale-packet: in force elsewhere": deny_the_lag,
+    "not-isolated": escape,
+    "flow-missing: at an edge": lag_noticeably,
     "network-file": lambda j: last_reply(j).update(vlan=1999),
     "dropped-connection": lambda j: last_reply(j).update(k="forged"),
     "mix": lambda j: arrive(p := probe(j), 4, p[2][1][4] ^ 9),
@@ -139,8 +193,9 @@ def noticed(name):
     except (StopIteration, IndexError, KeyError):
         return "this record has nothing to forge it from"
     events, probes = honest.record
-    record = events, probes if name in ("mix", "leak", "stale-packet", "refused-took-effect", "dropped") else []
-    return "noticed" if len(type(honest)(record).found[name]) > len(honest.found[name]) else "MISSED"
+    finding = name.partition(":")[0]
+    record = events, probes if finding in ("mix", "leak", "stale-packet", "refused-took-effect", "dropped", "not-isolated") else []
+    return "noticed" if len(type(honest)(record).found[finding]) > len(honest.found[finding]) else "MISSED"
 
 
 def all_noticed(judged):

@@ -11,6 +11,7 @@ import traceback
 from collections.abc import Iterable
 
 from . import model, unanswered
+from .absence_judge import AbsenceJudge
 from .alarms import Alarm
 from .connection_judge import ConnectionJudge
 
@@ -31,6 +32,7 @@ FINDINGS = {  # name: the promises of journal/runs/verdicts.md that it breaks
     "full-table": "P88", "audit-trail": "P67", "not-put-back": "P51",
     "retention": "P32", "network-file": "P70", "other-tables": "P73", "wrong-member": "P80", "renewal": "P83", "entered-switch": "P90", "unfair": "P91",
     "trace": "P94", "stale-plan": "P94", "agent-exit": "P48 P95", "new-hardware": "P96",
+    "needless-isolation": "P8 P180", "stayed-isolated": "P45 P181", "waited-for-absent": "P176 P177 P179", "not-isolated": "P184",
     "lab": "none: the lab failed", "unjudged": "none: a check could not finish"}
 REFUSALS = {"INVALID", "CONFLICT", "TABLE_FULL", "SWITCH_UNREACHABLE", "TIMED_OUT", "CANCELLED", "QUOTA"}
 STATES = {"COMMITTED": 1, "IN_FORCE": 2, "COLLECTED": 3}
@@ -98,7 +100,17 @@ class Judge:
 
     def checks(self):
         return (self.replay, self.outcomes, self.reads, self.refusals, self.unknowns, self.deadlines, self.tokens, self.packets, self.tables, self.epochs,
-                self.commands, self.members, self.intruders, self.zeros, self.connections)
+                self.commands, self.members, self.intruders, self.zeros, self.connections, self.absences.check)
+
+    @functools.cached_property
+    def absences(self) -> AbsenceJudge:
+        return AbsenceJudge(self)
+
+    @functools.cache
+    def in_force_at(self, tenant: str, edge: str) -> Floor:
+        """It counts the answers that were in force elsewhere, unless they excepted that edge."""
+        everywhere = self.in_force[tenant]
+        return Floor([*zip(everywhere.times, everywhere.values[1:]), *((t, version) for t, version, pending in self.elsewhere[tenant] if edge not in pending)])
 
     def find(self, name, t, text):
         self.found[name].append((t - self.run["t0"], text))
@@ -221,7 +233,7 @@ class Judge:
                 self.find("version-order", self.first[winner], f"{tenant} {id} got version {version}, which was known before it was sent")
             self.counts[f"ids {'committed' if version else told[0][1] if told else 'with no outcome'}"] += 1
         for c in itertools.chain(*self.calls.values()):
-            if c["status"] not in (0, 200, 400, 401, 403, 404, 409, 422, 503) or c["status"] in (400, 409, 422) and not c["body"].get("requestId") and c["what"] not in ("plan", "evict", "handover", "raced", "change") \
+            if c["status"] not in (0, 200, 400, 401, 403, 404, 409, 422, 503) or c["status"] in (400, 409, 422) and not c["body"].get("requestId") and c["what"] not in ("plan", "evict", "isolate", "handover", "raced", "change") \
                     or c["status"] in (401, 403) and "key" not in c:
                 self.find("odd-answer", c["t1"], self.describe(c))
             if c["body"].get("retryAfterMs", 0) > 1000:
@@ -300,8 +312,13 @@ class Judge:
         self.rising("the epoch", [(c, c["body"]["epoch"]) for c in self.ok("cluster")])
         for c in self.ok("cluster", "switch"):
             unasked = [alarm for alarm in c["body"].get("alarms", []) if c.get("final") and not Alarm(self, c["at"], alarm).is_true()]
-            if c["body"].get("hold") or c["body"].get("quarantine") or unasked:
+            if c["body"].get("hold") and not self.awaits_switches(c) or c["body"].get("quarantine") or unasked:
                 self.find("alarm", c["t1"], f"{c['at']}: " + str({k: c["body"].get(k) for k in ("hold", "quarantine")} | {"alarms": unasked}))
+
+    def awaits_switches(self, c: dict) -> bool:
+        """Whether its hold is the one that follows a loss of power, and lasts until every switch has been heard."""
+        losses = [s for s in self.during("controller", c["t0"], c["t1"]) if s["do"] == "powerLoss"]
+        return c["body"]["hold"]["cause"] == "UNPROVEN_START" and len({name for s in losses for name in s["who"]}) > 1
 
     @functools.cache
     def slice(self, tenant, version, switch):
@@ -450,9 +467,8 @@ class Judge:
     def follow(self, tenant, entry, probes, forward):
         """One port's probes are stamped in the order in which they were sent, so their versions may only rise."""
         mine, low, lost, passed = model.mac(tenant, 0)[:6], 0, [], 0
-        elsewhere = Floor([(t, version) for t, version, pending in self.elsewhere[tenant] if entry[0] not in pending])
         for t, *arrivals in probes:
-            floor = max(self.in_force[tenant](t), elsewhere(t))
+            floor = self.in_force_at(tenant, entry[0])(t)
             if not arrivals or not arrivals[0][1][3].startswith(mine):
                 lost.append((t, max(low, floor), passed))
                 continue
@@ -511,6 +527,8 @@ class Judge:
             self.counts["probes excused by tampering"] += 1
         elif self.mending("evicted", t, end, [entry[0]]) or links and self.mending("shut", t, end, switches):
             self.counts["probes excused by an eviction"] += 1
+        elif links and self.absences.is_isolated(switches, t, end) or self.absences.is_isolated([entry[0]], t, end) or self.during("overdue", t - 1, end, switches):
+            self.counts["probes excused by an isolation"] += 1
         elif any(self.unanswered(link, t, end) for link in links):
             self.counts["probes excused by a link that could not answer"] += 1
         elif stalls and (not reboots or self.served(reboots, t)):
@@ -555,6 +573,20 @@ class Judge:
                     d["lacks"][tenant] = (versions[0], sorted(self.slice(tenant, versions[0], d["switch"]) - held)[:2])
         return self.of["dump"]
 
+    def may_lag(self, d: dict) -> bool:
+        """An isolated switch may lack anything. An edge may hold an older version that is still in force there, if only its own packets can tell."""
+        def lags_unnoticed(tenant: str) -> bool:
+            held = {flow for number, flows in d["flows"].items() if self.numbers.get(number) == tenant for flow in flows}
+            policies, top = self.policy[tenant], self.newest(tenant, d["t1"])
+            older = range(max(1, self.in_force_at(tenant, d["switch"])(d["t0"])), top + 1)
+            return (any((own := self.slice(tenant, v, d["switch"])) and own <= held for v in older)
+                    and any(model.met_from_outside(policies[v], d["switch"]) <= held for v in range(d["lacks"][tenant][0], top + 1)))
+        if self.absences.is_isolated([d["switch"]], d["t0"], d["t1"]):
+            return True
+        lags = d["switch"] not in model.SPINES and all(map(lags_unnoticed, d["lacks"]))
+        self.counts["dumps of an edge that lagged"] += lags
+        return lags
+
     def tables(self):
         last, counted = {}, {}
         strays = collections.defaultdict(list)
@@ -571,7 +603,7 @@ class Judge:
             switch, t0, t1 = d["switch"], d["t0"], d["t1"]
             self.counts["dumps"] += 1
             reboots = [(switch, *r) for r in self.rebuilds[switch] if r[0] <= t1 and t0 <= r[2]]
-            if d["lacks"] and not self.mending("damage", t0, t1, [switch]) and not any(t0 <= r[2] and not self.served([r], t0) for r in reboots):
+            if d["lacks"] and not self.may_lag(d) and not self.mending("damage", t0, t1, [switch]) and not any(t0 <= r[2] and not self.served([r], t0) for r in reboots):
                 self.find("flow-missing" if self.served(reboots, t0) else "rebuilt-late", t0, f"{switch} lacked, by tenant, (version, flows): {str(d['lacks'])[:300]}")
             d["rules"] > model.CAPACITY and self.find("overflow", t0, f"{switch} held {d['rules']} rules")
             for number, flows in d["flows"].items():

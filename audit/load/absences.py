@@ -1,0 +1,134 @@
+"""Switches that stay away for long: mute ones, dark ones, planned reboots, and a hall's hubs. Commits go on beside them.
+
+The tenant `absent` is on every leaf and commits only here, one change at a time, so no failed commit of its own stands in its way.
+Each of its calls names the switch that it is `beside`, and `absence_judge.py` holds the answer against what the manual promises.
+"""
+
+import asyncio
+import itertools
+import random
+from asyncio import sleep
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from . import model
+from .clients import Clients, rule
+from .faults import Faults, until
+
+FAULTS = {"long-mute": 3, "dark": 2, "dark-intact": 1, "planned-reboot": 2, "urgent-deny": 1}
+OF_HUBS = {"hub-kill": 3, "hub-pause": 2, "hub-cut": 2, "hubs-gone": 1}  # They need --hubs.
+TENANT, HUBS = "absent", ["hub-1", "hub-2"]
+# Seconds, as in the manual: until no caller waits for a silent switch, and until a dark one is isolated.
+GIVEN_UP, ISOLATED = 10, 15
+
+
+async def watch(clients: Clients) -> None:
+    """Records which switches are isolated."""
+    while clients.running:
+        call = await clients.http(clients.any(), "GET", "/v1/switches", patience=1.5)
+        if call["status"] == 200:
+            isolated = {switch["id"]: switch["isolation"] for switch in call["body"]["switches"] if "isolation" in switch}
+            clients.note({"k": "isolations", "t0": call["t0"], "t1": call["t1"], "switches": isolated})
+        await sleep(.2)
+
+
+class Absences:
+    def __init__(self, faults: Faults) -> None:
+        self.faults, self.clients, self.turn = faults, faults.clients, asyncio.Lock()
+
+    async def act(self, do: str, rng: random.Random) -> None:
+        async with self.turn:
+            await getattr(self, do.replace("-", "_"))(do, rng)
+
+    async def commit(self, beside: str, change: dict[str, Any] | None = None) -> dict[str, Any]:
+        """With no change, it replaces the policy, and so changes every switch."""
+        draft = self.clients.draft(TENANT, change=change, whole=change is None, unconditional=True)
+        self.clients.ids.append((TENANT, draft["id"]))
+        return (await self.clients.send(draft, seconds=0, beside=beside))[1]
+
+    async def silence(self, do: str, rng: random.Random, leaf: str, meanwhile: Callable[[], Awaitable[Any]]) -> None:
+        if rng.random() < .5:
+            await self.faults.kill_agent(do, leaf, meanwhile(), rng.choice(("kept", "empty")))
+        else:
+            async with self.faults.locks[leaf]:
+                with self.faults.span(do, [leaf], "mute"):
+                    await self.faults.freeze([self.faults.agent[leaf]], meanwhile)
+
+    async def long_mute(self, do: str, rng: random.Random) -> None:
+        """An edge's agent is away for longer than it takes to isolate a dark switch. The commits change only what its own packets meet."""
+        leaf = rng.choice(model.leaves(4))
+
+        async def meanwhile() -> None:
+            for pause, spine in zip((GIVEN_UP + 4, 2, 2), itertools.cycle(model.SPINES)):
+                await sleep(pause)
+                await self.commit(leaf, {"put": {"rules": self.clients.changes.first_hop(leaf, spine)}})
+        await self.silence(do, rng, leaf, meanwhile)
+
+    async def go_on_without(self, switch: str, pause: float) -> None:
+        for seconds in pause, 1:
+            await sleep(seconds)
+            await self.commit(switch)
+
+    async def power_cycle(self, do: str, rng: random.Random, switch: str, meanwhile: Awaitable[None]) -> None:
+        faults = self.faults
+        async with faults.locks[switch]:
+            with faults.span(do, [switch], "off"):
+                await faults.end(faults.switch[switch])
+                await faults.end(faults.agent[switch])
+                faults.lose_agent_disk(switch, rng.choice(("empty", "old", "kept")))
+                await meanwhile
+                faults.start(faults.switch[switch])
+                faults.start_agent(switch)
+        with faults.span(do, [switch], "boot") as span:
+            await faults.serving(switch, span["t0"])
+
+    async def dark(self, do: str, rng: random.Random) -> None:
+        """A switch is off through commits that change it, and comes back blank."""
+        switch = rng.choice(self.faults.switches)
+        await self.power_cycle(do, rng, switch, self.go_on_without(switch, ISOLATED + 2))
+
+    async def dark_intact(self, do: str, rng: random.Random) -> None:
+        """The same, but it stands still, and wakes with the old tables and with old packets in its queues."""
+        faults, switch = self.faults, rng.choice(self.faults.switches)
+        async with faults.locks[switch]:
+            with faults.span(do, [switch], "frozen", "mute", "overdue"):
+                await faults.freeze([faults.switch[switch], faults.agent[switch]], lambda: self.go_on_without(switch, ISOLATED + 3))
+
+    async def planned_reboot(self, do: str, rng: random.Random) -> None:
+        """At times the operator thinks better of it."""
+        switch, clients = rng.choice(self.faults.switches + list(model.SPINES)), self.clients
+
+        async def is_closed() -> bool:
+            isolation = (await clients.call("switch", "GET", f"/v1/switches/{switch}"))[1].get("isolation", {"state": "LEAVING"})
+            return isolation["state"] != "LEAVING" and not isolation.get("openAt")
+        with self.faults.span(do, [switch], "planned"):
+            await clients.administer("isolate", "POST", f"/v1/switches/{switch}/isolate", {})
+            if not await until(is_closed, 20) or rng.random() < .25:
+                await self.commit(switch)
+                await clients.administer("isolate", "POST", f"/v1/switches/{switch}/return", {})
+            else:
+                await self.power_cycle(do, rng, switch, self.go_on_without(switch, 0))
+
+    async def urgent_deny(self, do: str, rng: random.Random) -> None:
+        """A deny must stop the hosts behind a mute edge, so its caller has that edge isolated."""
+        leaf = rng.choice(model.leaves(4))
+        deny = {"rules": [rule(leaf, model.dst(leaf), {"drop": True}, 200)]}
+
+        async def meanwhile() -> None:
+            await sleep(4)
+            await self.commit(leaf, {"put": deny, "isolateSilent": True})
+            await sleep(4)
+        await self.silence(do, rng, leaf, meanwhile)
+        await self.commit("", {"delete": deny})
+
+    async def of_hubs(self, do: str, rng: random.Random) -> None:
+        """One hub's fault costs a detour, and that of both makes every switch mute."""
+        faults, hubs, seconds = self.faults, [rng.choice(HUBS)], rng.uniform(1, 8)
+        async with faults.locks["hubs"]:
+            if do == "hubs-gone":
+                await faults.server("mute", faults.switches, ISOLATED + 3, do=rng.choice(("killHubs", "pauseHubs")), hubs=HUBS)
+            elif do == "hub-cut":
+                await faults.server("detour", faults.switches, seconds, do="cutHubs", hubs=hubs, side=rng.choice(("agents", "controllers", "both")))
+            else:
+                await faults.server("detour", faults.switches, seconds, do="killHubs" if do == "hub-kill" else "pauseHubs", hubs=hubs)
+            await sleep(5)
