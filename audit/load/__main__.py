@@ -1,4 +1,4 @@
-"""Loads a lab, breaks it, records what clients and packets see, and judges the record against journal/runs/verdicts.md.
+"""Loads a lab, breaks it, records what clients and packets see, and judges the record against docs/promises.md.
 
 Every controller, agent and switch is a process of its own. It needs ovs-ofctl, openssl and cc.
 It exits with 0 if nothing was found, 1 if something was, and 2 if the run couldn't be made. Unless it is 0, the record and the logs are kept.

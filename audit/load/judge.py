@@ -15,23 +15,23 @@ from .absence_judge import AbsenceJudge
 from .alarms import Alarm
 from .connection_judge import ConnectionJudge
 
-FINDINGS = {  # name: the promises of journal/runs/verdicts.md that it breaks
-    "mix": "P1 P4 P40", "leak": "P38 P39", "refused-took-effect": "P6 P15 P26", "stale-packet": "P22 P23", "packet-order": "P5", "early-packet": "P1",
+FINDINGS = {  # name: the promises of docs/promises.md that it breaks
+    "mix": "P1 P4 P40", "leak": "P38 P39", "refused-took-effect": "P6 P15 P26", "stale-packet": "P22 P23 P178", "packet-order": "P5", "early-packet": "P1",
     "dropped": "P8 P47", "dropped-after-stall": "P8 P11", "dropped-after-reboot": "P8 P45", "flow-missing": "P7 P49", "rebuilt-late": "P45",
     "rewritten": "P10", "not-collected": "P24", "overflow": "P42", "tables-not-exact": "P3 P43 P46", "old-epoch": "P9", "switch-epoch-fell": "P12 P34",
     "lost-commit": "P2 P12 P13 P52", "two-outcomes": "P14 P15 P26", "reused-id": "P16", "version-order": "P17", "base-version": "P19",
     "wrongly-accepted": "P25 P30", "committed-late": "P20", "timed-out-early": "P20", "answered-late": "P21", "bad-rollback": "P27",
     "wrong-refusal": "P28", "waited-for-unchanged": "P28 P29", "wrong-reason": "P30 P42", "overload": "P44", "stale-read": "P12 P33 P34 P35",
     "needless-503": "P28 P33", "no-outcome": "P28 P29", "dropped-connection": "P8 P70",
-    "wrong-read": "P18 P25 P36", "watch": "P37", "shared-attachment": "P39", "token": "P63 P64 P81", "odd-answer": "P11",
+    "wrong-read": "P18 P25 P36", "watch": "P37", "shared-attachment": "P39", "token": "P63 P64 P150", "odd-answer": "P11",
     "crash": "P56", "alarm": "P56", "no-exit": "P48 P54", "never-ready": "P53", "never-serves": "P50", "never-settles": "P3 P46",
-    "undone": "P69 P13", "exit-code": "P68 P85", "members": "P60", "certificate": "P65 P81", "member-certificate": "P65 P81", "protocol-zero": "P71",
-    "agent-came-back": "P48 P9", "upgrade": "P62 P78", "reused-number": "P59 P74", "backup": "P13 P75", "restore": "P58 P59 P74",
-    "outage": "P66 P72 P82", "full-disk": "P57 P75", "taken-back": "P14 P33 P35", "in-force-on-drift": "P22", "in-force-after-removal": "P22 P24",
-    "cancel-missed": "P26", "stolen-switch": "P65", "held-by-agents": "P56 P82", "same-as": "P31", "forged-frame": "P41", "fabric-edit": "P89",
-    "full-table": "P88", "audit-trail": "P67", "not-put-back": "P51",
-    "retention": "P32", "network-file": "P70", "other-tables": "P73", "wrong-member": "P80", "renewal": "P83", "entered-switch": "P90", "unfair": "P91",
-    "trace": "P94", "stale-plan": "P94", "agent-exit": "P48 P95", "new-hardware": "P96",
+    "undone": "P69 P13", "exit-code": "P68 P165", "members": "P60", "certificate": "P65 P150", "member-certificate": "P65 P150", "protocol-zero": "P71",
+    "agent-came-back": "P48 P9", "upgrade": "P62 P140", "reused-number": "P59 P132", "backup": "P13 P143", "restore": "P58 P59 P132",
+    "outage": "P56 P66 P72", "full-disk": "P57 P143", "taken-back": "P14 P33 P35", "in-force-on-drift": "P22", "in-force-after-removal": "P22 P24",
+    "cancel-missed": "P26", "stolen-switch": "P65", "held-by-agents": "P56", "same-as": "P31", "forged-frame": "P41", "fabric-edit": "P112",
+    "full-table": "P42", "audit-trail": "P67", "not-put-back": "P51",
+    "retention": "P32", "network-file": "P70", "other-tables": "P73", "wrong-member": "P134", "renewal": "P151", "entered-switch": "P147", "unfair": "P154",
+    "trace": "P79", "stale-plan": "P161", "agent-exit": "P48 P130", "new-hardware": "P50",
     "needless-isolation": "P8 P180", "stayed-isolated": "P45 P181", "waited-for-absent": "P176 P177 P179", "not-isolated": "P184",
     "lab": "none: the lab failed", "unjudged": "none: a check could not finish"}
 REFUSALS = {"INVALID", "CONFLICT", "TABLE_FULL", "SWITCH_UNREACHABLE", "TIMED_OUT", "CANCELLED", "QUOTA"}
