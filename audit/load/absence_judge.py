@@ -109,7 +109,7 @@ class AbsenceJudge:
         else:
             since = min(span["t0"] for span in dark) + ISOLATED if dark else min([NEVER] + [span["t0"] for span in mute]) + NOTICED + GIVEN_UP * (not is_urgent)
         others = set(model.leaves(j.run["leaves"]) + list(model.SPINES)) - {switch}
-        lead = NOTICED if planned else ISOLATED + 2
+        lead = NOTICED if planned or is_urgent else ISOLATED if dark else GIVEN_UP
         if since > t0 or j.during("controller overload lag", t0 - lead, t0 + PROMPT) or j.during(ANY_FAULT, t0 - lead, t0 + PROMPT, others) \
                 or j.during("link", t0 - lead, t0 + PROMPT) or self.is_isolated(others, t0, t0 + PROMPT):
             return

@@ -39,6 +39,7 @@ class Absences:
     async def act(self, do: str, rng: random.Random) -> None:
         async with self.turn:
             await getattr(self, do.replace("-", "_"))(do, rng)
+            await sleep(5)
 
     async def commit(self, beside: str, change: dict[str, Any] | None = None) -> dict[str, Any]:
         """With no change, it replaces the policy, and so changes every switch."""
