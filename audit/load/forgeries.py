@@ -68,7 +68,7 @@ def isolate(j, fault, switch=None, cause="DARK"):
     for span in (s for s in j.spans["mute"] if s["do"].startswith(fault)):
         name = switch or span["who"][0]
         for poll in (p for p in j.of["isolations"] if span["t0"] + 13 < p["t0"] < span["t1"]):
-            if not j.during("off frozen link", span["t0"] - 40, poll["t1"]):
+            if not j.absences.seems_dead(name, poll["t0"] - 10, poll["t1"]) and not j.during("off frozen link", span["t0"], poll["t1"]):
                 return poll["switches"].update({name: {"cause": cause, "since": "forged"}})
     raise StopIteration
 
