@@ -165,7 +165,7 @@ def main():
     add("--rate", type=int, default=50, help="commits a second (50)")
     add("--probe-rate", type=int, help="probes a second (2,000, and 600 on Open vSwitch)")
     add("--leaves", type=int, default=4, help="4 or more. Above 16, one tenant has edges that IN_FORCE doesn't wait for")
-    add("--network-files", action="store_true", help="three more tenants commit network files, and their hosts open and answer connections over the underlay")
+    add("--network-files", action="store_true", help="four more tenants commit network files and edits, and their hosts open and answer connections over the underlay")
     add("--ipv6", action="store_true", help="the same, and half of those connections are of IPv6")
     add("--hubs", action="store_true", help="the agents reach the controllers through two hubs, which have faults too")
     add("--bulk", type=int, default=0, metavar="MB", help="commit this much first. From about 200 on, an empty disk is filled from a snapshot")

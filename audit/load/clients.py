@@ -7,6 +7,7 @@ import json
 import random
 import ssl
 import time
+from urllib.parse import urlencode
 
 from . import model
 from .model import SPINES, TENANTS, dst, number
@@ -177,7 +178,12 @@ class Clients:
 
     async def send(self, draft, timeout=10_000, wait="IN_FORCE", seconds=15, patience=None, **facts):
         tenant, body = draft["tenant"], draft["body"] | {"timeoutMs": timeout, "wait": wait, "timed": self.rng.random() < .8}
-        status, answer = await self.insist("commit", "POST", f"/v1/tenants/{tenant}/commits", body, seconds=seconds, tenant=tenant, id=draft["id"],
+        method, path = "POST", f"/v1/tenants/{tenant}/commits"
+        if "edit" in body and self.rng.random() < .7:  # The short form, which a repeat may or may not use.
+            (name, endpoint), = body.pop("edit")["endpoints"].items()
+            facts["call_id"] = body.pop("requestId")
+            method, path, body = "PUT" if endpoint else "DELETE", f"/v1/tenants/{tenant}/endpoints/{name}?{urlencode(body | {'timed': 'true'})}", endpoint
+        status, answer = await self.insist("commit", method, path, body, seconds=seconds, tenant=tenant, id=draft["id"],
                                            n=draft["n"], timeout=timeout / 1000, wait=wait, patience=patience or timeout / 1000 + 5, **facts)
         if status == 200:
             self.version[tenant] = max(self.version[tenant], answer["version"])

@@ -150,7 +150,7 @@ class Compound:
 
     async def evicts_after_refusals(self, do: str, rng: random.Random, _: str) -> None:
         """A leaf that rules send `towards` falls silent during a commit that is refused, and is evicted. The tenant commits again, at times while a spine is silent too."""
-        faults, tenant = self.faults, rng.choice(model.FILED)
+        faults, tenant = self.faults, rng.choice(model.FILED[:-1])
         endpoints = json.loads(Files(tenant, rng, False).next(0))["endpoints"]
         first, victim, sender = (endpoints[name]["switch"] for name in ("office", "gateway", "web-1"))
 

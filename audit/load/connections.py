@@ -26,17 +26,23 @@ ICMPV6, ECHO_V6 = 58, 128
 
 
 async def operator(clients: Clients, tenant: str, seed: int, has_ipv6: bool) -> None:
-    """It begins once the format level allows network files."""
+    """It begins once the format level allows network files, or edits."""
     rng = random.Random(f"{tenant} {seed}")
     files, serials = Files(tenant, rng, has_ipv6), itertools.count(1)
-    while clients.running and (await clients.call("cluster", "GET", "/v1/cluster"))[1].get("level", 0) < 6:
+
+    def next_change(version: int) -> dict[str, Any]:
+        if version and rng.random() < .08:
+            return {"rollbackTo": rng.randint(max(1, version - 20), version)}
+        if tenant != model.EDITED:
+            return {"network": files.next(next(serials))}
+        return {"edit": files.edit(next(serials))} if version and rng.random() < .8 else {"network": files.without_machines()}
+    while clients.running and (await clients.call("cluster", "GET", "/v1/cluster"))[1].get("level", 0) < (11 if tenant == model.EDITED else 6):
         await asyncio.sleep(1)
     while clients.running:
         version = clients.version[tenant]
         if clients.open[tenant] < 6:
-            goes_back = version and rng.random() < .08
-            clients.spawn(clients.commit(tenant, {"rollbackTo": rng.randint(max(1, version - 20), version)} if goes_back else {"network": files.next(next(serials))}))
-        await asyncio.sleep(rng.expovariate(COMMITS_A_SECOND / (1 + 3 * model.FILED.index(tenant))))
+            clients.spawn(clients.commit(tenant, next_change(version)))
+        await asyncio.sleep(rng.expovariate(COMMITS_A_SECOND / (1 + 3 * (model.FILED.index(tenant) % 3))))
 
 
 async def leave(clients: Clients, lab: dict[str, Any]) -> None:

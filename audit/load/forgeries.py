@@ -106,6 +106,14 @@ def lag_noticeably(j):
     d["flows"][number(j, "absent")] = [flow for flow in d["flows"][number(j, "absent")] if model.dst("leaf-1") not in flow]
 
 
+def lose_an_edit(j):
+    """A machine whose packets arrived had been removed by its edit, as if that had been lost."""
+    tenants = {e["number"]: e["tenant"] for e in j.of["sent"]}
+    mac = next(e["mac"] for e in j.of["arrived"] if tenants.get(e["number"]) == model.EDITED)
+    for endpoints in (r["change"]["edit"]["endpoints"] for r in j.requests.values() if "edit" in r["change"]):
+        endpoints.update({name: None for name, endpoint in endpoints.items() if endpoint and endpoint["mac"] == mac})
+
+
 # A name is that of the finding, and after a colon says which of several forgeries it is.
 FORGERIES = {
     "needless-isolation: a mute edge": lambda j: isolate(j, "long-mute"),
@@ -117,6 +125,7 @@ FORGERIES = {
     "waited-for-absent: planned": lambda j: beside(j, "planned").update(status=503, body={}),
     "stale-packet: in force elsewhere": deny_the_lag,
     "not-isolated": escape,
+    "network-file: an edit is lost": lose_an_edit,
     "flow-missing: at an edge": lag_noticeably,
     "network-file": lambda j: last_reply(j).update(vlan=1999),
     "dropped-connection": lambda j: last_reply(j).update(k="forged"),

@@ -167,6 +167,7 @@ class Judge:
             born.append(max(born[-1], earliest))
             self.maker[tenant, version], self.won[tenant, v["requestId"]] = request, (version, request["n"])
         self.counts["versions"] = len(self.maker)
+        self.counts.update("edits of machines" for request in self.maker.values() if "edit" in request["change"])
         seen = {state: collections.defaultdict(list) for state in ("COMMITTED", "IN_FORCE", "COLLECTED")}
         self.elsewhere = collections.defaultdict(list)  # (time, version, the edges that it excepts)
         self.snapshots = []  # (call, tenant, the latest version that it shows)

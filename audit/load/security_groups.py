@@ -82,6 +82,18 @@ class Files:
                 endpoint["mac"] = bytes([6, model.FILED.index(self.tenant), i, *serial.to_bytes(3, "big")]).hex(":")
         return json.dumps(self.file, indent=1)
 
+    def without_machines(self) -> str:
+        self.rng.choice((self._edit_rules, self._regroup))()
+        return json.dumps(self.file | {"endpoints": {}, "absent": list(ADDRESSES)}, indent=1)
+
+    def edit(self, serial: int) -> dict[str, Any]:
+        """A machine boots, moves, changes its groups or goes."""
+        rng, name = self.rng, self.rng.choice(list(ADDRESSES))
+        self._place(name, rng.random() < .25)
+        mac = bytes([6, model.FILED.index(self.tenant), list(ADDRESSES).index(name), *serial.to_bytes(3, "big")]).hex(":")
+        endpoint = self.file["endpoints"][name] | {"mac": mac, "addresses": self._twinned(ADDRESSES[name]), "groups": rng.sample(["g1", "g2"], rng.randint(0, 2))}
+        return {"endpoints": {name: endpoint if rng.random() < .85 else None}}
+
     def _twinned(self, prefixes: list[str]) -> list[str]:
         return prefixes + [in_ipv6(prefix) for prefix in prefixes if self.has_ipv6]
 
