@@ -32,7 +32,8 @@ def stays_in(polls: list[Event]) -> list[Stay]:
     """The ledger's time of an isolation tells it from the next."""
     polls, found = sorted(polls, key=lambda poll: poll["t0"]), []
     for switch in {switch for poll in polls for switch in poll["switches"]}:
-        for since, run in itertools.groupby(range(len(polls)), lambda i: polls[i]["switches"].get(switch, {}).get("since")):
+        times = [poll["switches"].get(switch, {}).get("since") for poll in polls]
+        for since, run in itertools.groupby(range(len(polls)), times.__getitem__):
             if since:
                 first, *_, last = 2 * list(run)
                 over = polls[last + 1]["t1"] if last + 1 < len(polls) else NEVER

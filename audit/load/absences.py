@@ -7,8 +7,10 @@ Each of its calls names the switch that it is `beside`, and `absence_judge.py` h
 import asyncio
 import itertools
 import random
+import subprocess
 from asyncio import sleep
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 from typing import Any
 
 from . import model
@@ -30,6 +32,16 @@ async def watch(clients: Clients) -> None:
             isolated = {switch["id"]: switch["isolation"] for switch in call["body"]["switches"] if "isolation" in switch}
             clients.note({"k": "isolations", "t0": call["t0"], "t1": call["t1"], "switches": isolated})
         await sleep(.2)
+
+
+def _dial_again(folder: Path, port: int) -> None:
+    """It leaves a link alone that a fault has cut, or whose switch is off."""
+    def vsctl(*words: str) -> str:
+        return subprocess.run(["ovs-vsctl", f"--db=unix:{folder}/db.sock", "--timeout=2", *words], capture_output=True, text=True).stdout.strip()
+    stream = vsctl("get", "interface", f"p{port}", "options:stream")
+    if stream and not stream.endswith('-cut"'):
+        for value in stream[:-1] + '-elsewhere"', stream:
+            vsctl("set", "interface", f"p{port}", f"options:stream={value}")
 
 
 class Absences:
@@ -81,7 +93,17 @@ class Absences:
                 faults.start(faults.switch[switch])
                 faults.start_agent(switch)
         with faults.span(do, [switch], "boot") as span:
-            await faults.serving(switch, span["t0"])
+            await asyncio.gather(faults.serving(switch, span["t0"]), self.plug_in(switch))
+
+    async def plug_in(self, switch: str) -> None:
+        """Open vSwitch dials a dummy link ever more seldom while that is down, up to every 32 s. A cable is back at once."""
+        if self.faults.lab["dataplane"] != "ovs":
+            return
+        await sleep(1.5)
+        folders = {each["id"]: Path(each["openflow"].removeprefix("unix:")).parent for each in self.faults.lab["switches"]}
+        for link in model.fabric(self.clients.count)["links"]:
+            if link["a"]["switch"] == switch and (far := link["b"]):
+                await asyncio.to_thread(_dial_again, folders[far["switch"]], far["port"])
 
     async def dark(self, do: str, rng: random.Random) -> None:
         """A switch is off through commits that change it, and comes back blank."""
@@ -103,8 +125,9 @@ class Absences:
             isolation = (await clients.call("switch", "GET", f"/v1/switches/{switch}"))[1].get("isolation", {"state": "LEAVING"})
             return isolation["state"] != "LEAVING" and not isolation.get("openAt")
         with self.faults.span(do, [switch], "planned"):
-            await clients.administer("isolate", "POST", f"/v1/switches/{switch}/isolate", {})
-            if not await until(is_closed, 20) or rng.random() < .25:
+            if (await clients.administer("isolate", "POST", f"/v1/switches/{switch}/isolate", {}))[0] == 409:
+                clients.note({"k": "count", "what": "isolations refused"})
+            elif not await until(is_closed, 20) or rng.random() < .25:
                 await self.commit(switch)
                 await clients.administer("isolate", "POST", f"/v1/switches/{switch}/return", {})
             else:
