@@ -41,6 +41,9 @@ The limit is a twentieth of a hall, but at least two, so that the smallest fabri
 | Commits wait for it whenever it answers | Each planned reboot then delays commits twice: until its silence is noticed, and during its refill |
 | A stage `RETURNING`, entered only when its digests have been right for 400 ms and it is still a leftover | **Chosen.** Commits then wait for it as for any cut-off switch, for 2 s at most. Most returns never need it |
 
+A leaf that had been off for 18 s was back in the ledger 0.1 to 0.9 s after its agent served, and forwarded 2.2 s later. We guessed that the routes were slow. But its neighbours still called their links silent until their next question,
+so they now ask again as soon as the leaf prompts them.
+
 ## Where it meets other features
 
 | assumption that it makes false | what holds now | test |

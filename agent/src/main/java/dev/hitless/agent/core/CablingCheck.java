@@ -106,7 +106,8 @@ final class CablingCheck {
 
   /** Something shows that a question may get an answer now. */
   void prompt() {
-    if (prompts < MAX_PROMPTS_PER_CHECK && (closedFor != 0 || farEndIsClosed)) {
+    if (prompts < MAX_PROMPTS_PER_CHECK
+        && (closedFor != 0 || farEndIsClosed || state() == State.SILENT)) {
       prompts++;
       checksToWait = 0;
     }

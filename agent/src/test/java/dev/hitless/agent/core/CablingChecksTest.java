@@ -86,6 +86,16 @@ class CablingChecksTest {
   }
 
   @Test
+  void aSilentLinkIsAskedAgainAsSoonAsItsFarEndSaysThatItIsBack() {
+    pass(30);
+    int asked = questions().size();
+
+    arrive(LinkFrames.prompt(RIGHT));
+
+    assertThat(questions()).hasSize(asked + 1);
+  }
+
+  @Test
   void silenceIsToldAndNeitherClosesALinkNorOpensOne() {
     pass(30);
 

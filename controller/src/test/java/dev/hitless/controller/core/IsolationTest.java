@@ -69,7 +69,7 @@ class IsolationTest extends TwoSpines {
 
     for (int number = 0; !isolated().isEmpty(); number++) {
       assertThat(number).as("commits meanwhile").isLessThan(60);
-      submit(call(new Change.Builder().put(EAST, rule(2 + number % 40)), Stage.COMMITTED));
+      submit(call(new Change.Builder().put(EAST, rule(2 + number)), Stage.COMMITTED));
       bench.run(80);
     }
   }
