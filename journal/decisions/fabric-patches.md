@@ -40,4 +40,10 @@ Three controllers on four shared cores. Halls of 2,406 switches and 40,131 links
 Each figure includes two idle seconds. The first hall, on controllers that had just started, held a commit up for 1.4 s. So the goal of 0.5 s is met for a drain, and not for a hall.
 
 With an underlay, the same run showed one more cause. Each end of a waiting hall's links was listed as closed, for the routes and for the check of last paths, so removing one leaf held commits up for 6.9 s.
-`ClosedLinks` now names such switches and not their ports.
+`ClosedLinks` now names such switches and not their ports. The slowest other commit then took 1.2 s beside the tenth hall, 0.2 s beside a drain and 1.5 s beside the removal.
+Beside the first hall it took 3.1 s, on controllers that had just started and filled the four cores.
+
+## What is left
+
+**Nine halls in one edit still hold other commits up for 7.9 s,** though none is refused, where 224 of 501 had no outcome before. One record is applied in one piece, and its proposer works the patch out up to three times.
+To remove a linked switch from a fabric with an underlay still asks every switch whether it sends there.
