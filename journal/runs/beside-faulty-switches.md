@@ -32,5 +32,8 @@ Our explanation is that the rounds of routes had not ended by then, and waited f
 A smaller run with the controllers' faults too **failed**. On those cores the controllers' upgrade took 170 s, so the kill of the leader took the majority, and commits stood still for over a minute.
 It dropped 3,924 probes. Those that we read met a leaf that had rebooted during that time. Ten commits found an attachment still taken, because the commit that freed it came later. None was wrongly refused for a switch.
 
+With two of the leaves of 240 switches dark for 15 s, none of 865 commits was refused, among them 19 wide ones and 22 files on 100 leaves. 114 took over a second, as did 14 of 385 while the fabric was whole.
+The cores were full in both, so that run can't show whether the dark leaves cost time. **`cloud` has not been run at full size with these changes.**
+
 Beside one dark edge, a tenant's 60 commits in a row took 0.09 s at the median, and up to 1 s until the edge was isolated. A file that adds a deny was in force elsewhere after 0.13 s.
 When 21 of a tenant's edges went dark within half a minute, no commit was refused, and one waited 8 s.
