@@ -17,6 +17,9 @@ final class AgentLink implements StreamObserver<BytesValue> {
   /** One agent that says more than this between two checks waits, or it could choke its hall. */
   private static final long BYTES_PER_CHECK = 8 << 20;
 
+  /** A channel costs a controller far more than its few bytes, so only 100 a second are opened. */
+  private static final long BYTES_PER_START = BYTES_PER_CHECK / 100;
+
   /** As much as an agent lets wait. */
   private static final long MAX_QUEUED_BYTES = 256 << 20;
 
@@ -81,11 +84,16 @@ final class AgentLink implements StreamObserver<BytesValue> {
     silentChecks = 0;
     try {
       long bytes = RawReports.weigh(raw.getValue());
-      if (bytes > BYTES_PER_CHECK) {
-        throw new IOException("a message has too many reports");
-      }
+      requireWithinBudget(bytes);
+      Reports reports = RawReports.parse(raw.getValue());
+      bytes +=
+          BYTES_PER_START
+              * reports.getReportsList().stream()
+                  .filter(each -> each.getCarried().hasStart())
+                  .count();
+      requireWithinBudget(bytes);
       if (bytes > 0 && !ended) {
-        listener.onReports(this, RawReports.parse(raw.getValue()));
+        listener.onReports(this, reports);
       }
       bytesSinceCheck += bytes;
       if (bytesSinceCheck <= BYTES_PER_CHECK) {
@@ -93,6 +101,12 @@ final class AgentLink implements StreamObserver<BytesValue> {
       }
     } catch (IOException e) {
       end(Status.INVALID_ARGUMENT.withDescription(e.getMessage()));
+    }
+  }
+
+  private static void requireWithinBudget(long bytes) throws IOException {
+    if (bytes > BYTES_PER_CHECK) {
+      throw new IOException("a message has too many reports");
     }
   }
 

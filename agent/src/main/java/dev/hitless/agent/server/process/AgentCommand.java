@@ -25,6 +25,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -164,6 +166,9 @@ public final class AgentCommand implements Callable<Integer> {
       description = "Takes the commands status, stop ID... and start ID...")
   private @Nullable Path controlSocket;
 
+  /** All agents have the same authorities, and so can share what they have checked. */
+  private final AtomicReference<X509TrustManager> trust = new AtomicReference<>();
+
   /** Starts without loading the other commands. */
   public static void main(String[] args) {
     System.exit(new CommandLine(new AgentCommand()).execute(args));
@@ -212,6 +217,9 @@ public final class AgentCommand implements Callable<Integer> {
       if (hubs.isEmpty() != hall.isEmpty() || (hubs.isEmpty() && !hubsOf.isEmpty())) {
         throw new IllegalArgumentException("--hub and --hall go together, and --hub-of needs both");
       }
+      if (!hall.isEmpty() && !Identity.isName(hall)) {
+        throw new IllegalArgumentException("--hall takes lower-case letters, digits and hyphens");
+      }
       if (!hubs.isEmpty()
           && !(controllers.isEmpty() && controllersOf.isEmpty() && !loneController)) {
         throw new IllegalArgumentException(
@@ -253,7 +261,8 @@ public final class AgentCommand implements Callable<Integer> {
             ? new ControllerList(addresses, own != null, loneController)
             : ControllerList.ofHubs(addresses),
         hubs.isEmpty() ? credentials.forDialingControllers() : credentials.forDialingHubsOf(hall),
-        credentials.trusting(Identity.Kind.CONTROLLER),
+        trust.updateAndGet(
+            first -> first != null ? first : credentials.trusting(Identity.Kind.CONTROLLER)),
         new FenceFile(dataDir.resolve(name)),
         new RevokedFolder(dataDir.resolve(name).resolve("revoked")));
   }

@@ -222,7 +222,12 @@ public final class ControllerConnections implements ControllerStreams {
     return CompletableFuture.supplyAsync(this::isAnyHeard, dialer.loop());
   }
 
-  boolean isAnyHeard() {
+  /** If not, its hubs say that the controllers are away. */
+  boolean isAnyControllerOffered() {
+    return clearances().stream().anyMatch(EndorsementGate::offersControllers);
+  }
+
+  private boolean isAnyHeard() {
     return links.values().stream().anyMatch(ControllerConnection::isHeard);
   }
 

@@ -2,6 +2,8 @@ package dev.hitless.agent.server.stream;
 
 import static dev.hitless.trust.Endorsement.LEASE;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
 import dev.hitless.protocol.ChannelSteps;
 import dev.hitless.trust.Endorsement;
 import dev.hitless.trust.SerialNumber;
@@ -14,8 +16,10 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import javax.net.ssl.X509TrustManager;
 
 /**
  * When a second controller last vouched for the one at the end of a direct stream, and what that
@@ -28,6 +32,17 @@ final class EndorsementGate {
   private static final long MAX_WAITING_BYTES = 64 << 20;
   private static final int BYTES_PER_MESSAGE = 1_000;
   private static final SecureRandom RANDOM = new SecureRandom();
+
+  private record Batch(
+      X509TrustManager trust, String words, ByteString certificates, ByteString signature) {}
+
+  /** Many agents of one process get the same signature from a hub, and a check takes 2 ms. */
+  private static final Map<Batch, Optional<Endorsement.Signer>> CHECKED_BATCHES =
+      CacheBuilder.newBuilder()
+          .maximumSize(64)
+          .expireAfterWrite(LEASE)
+          .<Batch, Optional<Endorsement.Signer>>build()
+          .asMap();
 
   private final ControllerStream call;
   private final SerialNumber certificate;
@@ -151,6 +166,9 @@ final class EndorsementGate {
       return endorsement.signer(certificate, given.getNonce(), dialer.trust());
     }
     byte[] digest = ChannelSteps.digestOf(given.getNoncesList()).toByteArray();
-    return endorsement.signer(Endorsement.notRevokedAtAll(certificate, digest), dialer.trust());
+    String words = Endorsement.notRevokedAtAll(certificate, digest);
+    return CHECKED_BATCHES.computeIfAbsent(
+        new Batch(dialer.trust(), words, given.getCertificates(), given.getSignature()),
+        _ -> endorsement.signer(words, dialer.trust()));
   }
 }

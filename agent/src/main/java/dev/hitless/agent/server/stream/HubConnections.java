@@ -234,7 +234,7 @@ final class HubConnections implements ControllerStreams {
 
   private int missingCount() {
     long unheard = channels.values().stream().filter(channel -> !channel.isHeard).count();
-    boolean awaitsOffer = channels.isEmpty() && hubs.isAnyHeard();
+    boolean awaitsOffer = channels.isEmpty() && hubs.isAnyControllerOffered();
     return hubs.missingCount() + (int) unheard + (awaitsOffer ? 1 : 0);
   }
 

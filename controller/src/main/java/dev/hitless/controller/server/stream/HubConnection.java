@@ -153,7 +153,12 @@ public final class HubConnection extends Conversation {
         open(step.getChannel(), step.getStart());
       }
     } else if (step.hasContent()) {
-      channel.onReports(step.getContent());
+      try {
+        channel.onReports(step.getContent());
+      } catch (RuntimeException senseless) {
+        // One agent must not be able to end the streams of its whole hall.
+        channel.end(Status.INVALID_ARGUMENT.withDescription(senseless.getMessage()));
+      }
     } else {
       channel.end(Status.CANCELLED);
     }

@@ -41,6 +41,9 @@ final class HubTrial {
   private static final long CALM_MICROS = 11 * SECOND;
   private static final long ALONE_MICROS = 8 * SECOND;
 
+  /** Longer than a dark switch is waited for. */
+  private static final long BOTH_GONE_MICROS = 20 * SECOND;
+
   private final Cluster cluster;
   private final Engine engine;
   private long overAtMicros;
@@ -123,7 +126,11 @@ final class HubTrial {
         dice.oneOf(
             Stream.of(Kind.values()).filter(each -> each != Kind.ORDERS_OF_A_ZOMBIE).toList());
     Set<SwitchId> evicted = Set.copyOf(finale.referee().ledger().evicted());
-    strike(kind, dice.oneOf(cluster.hubs()), dice.oneOf(cluster.controllers()), ALONE_MICROS);
+    strike(
+        kind,
+        dice.oneOf(cluster.hubs()),
+        dice.oneOf(cluster.controllers()),
+        kind == Kind.BOTH_GONE ? BOTH_GONE_MICROS : ALONE_MICROS);
     if (kind != Kind.BOTH_GONE) {
       // The second commit undoes the first, whose write may still wait in the hub.
       SwitchId on = dice.oneOf(cluster.sites()).id();
