@@ -19,13 +19,23 @@ public final class FabricSpecs {
 
   /** Throws {@link InvalidPolicyException}, naming the item, if it makes no sense. */
   public static Fabric read(FabricSpec spec) {
+    return readOver(Fabric.EMPTY, spec);
+  }
+
+  /**
+   * Likewise, to replace that fabric. A switch whose hall is left out keeps it, or a tool that
+   * knows of no halls would cut every agent off from its hubs.
+   */
+  public static Fabric readOver(Fabric before, FabricSpec spec) {
     var fabric = new Fabric.Builder();
     var ids = new HashMap<String, SwitchId>();
     Function<String, SwitchId> shared = name -> ids.computeIfAbsent(name, SwitchId::new);
     for (SwitchSpec each : spec.getSwitchesList()) {
       SwitchId id = shared.apply(each.getId());
       fabric.add(id, each.getCapacity(), each.getDraining(), datapathOf(each));
-      fabric.setHall(id, each.getHall());
+      fabric.setHall(
+          id,
+          each.hasHall() ? each.getHall() : before.find(id).map(Fabric.Switch::hall).orElse(""));
     }
     spec.getLinksList().forEach(link -> add(link, fabric, shared));
     return fabric.build();

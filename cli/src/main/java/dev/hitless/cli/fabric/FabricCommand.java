@@ -138,7 +138,8 @@ public final class FabricCommand extends AdminCommand {
     try {
       return FabricPlan.between(
           present,
-          FabricSpecs.read(
+          FabricSpecs.readOver(
+              present,
               FabricSpec.newBuilder()
                   .addAllSwitches(file.getSwitchesList())
                   .addAllLinks(file.getLinksList())

@@ -70,19 +70,22 @@ final class FabricHandler {
             .addAllSwitches(request.getSwitchesList())
             .addAllLinks(request.getLinksList())
             .build();
-    return call.once(FabricRevision.parser(), () -> put(call, request, FabricSpecs.read(spec)));
+    return call.once(FabricRevision.parser(), () -> put(call, request, spec));
   }
 
-  private FabricRevision put(AdminCall call, PutFabricRequest request, Fabric wanted) {
+  private FabricRevision put(AdminCall call, PutFabricRequest request, FabricSpec spec) {
     if (!request.hasRevision()) {
       return change(
           call,
-          before ->
-              FabricPatches.between(
-                  before, request.getUndoNothing() ? undoingNothing(before, wanted) : wanted),
+          before -> {
+            Fabric wanted = FabricSpecs.readOver(before, spec);
+            return FabricPatches.between(
+                before, request.getUndoNothing() ? undoingNothing(before, wanted) : wanted);
+          },
           false);
     }
     Snapshot now = snapshot();
+    Fabric wanted = FabricSpecs.readOver(now.fabric, spec);
     int base = request.getRevision();
     if (base == now.revision) {
       return make(call, now, FabricPatches.between(now.fabric, wanted), false);

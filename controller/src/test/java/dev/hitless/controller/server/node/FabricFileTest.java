@@ -26,8 +26,7 @@ class FabricFileTest {
   }
 
   @Test
-  void aSwitchKeepsItsHallThroughOtherEditsAndAFileWithoutItUndoesSomething(@TempDir Path folder)
-      throws Exception {
+  void aSwitchKeepsItsHallUntilAFileOrAnEditNamesAnother(@TempDir Path folder) throws Exception {
     try (var cluster = new TestCluster(folder, "c1")) {
       Rest admin = cluster.api(0);
       admin.send("POST", "/v1/fabric/edits", TO_THE_EAST).ok();
@@ -37,8 +36,14 @@ class FabricFileTest {
 
       assertThat(admin.send("GET", "/v1/fabric", "").ok().findValuesAsText("hall"))
           .containsExactly("east");
-      String file = TestCluster.FABRIC.replaceFirst("\\{", "{'undoNothing': true, ");
+      admin.send("PUT", "/v1/fabric", TestCluster.FABRIC).ok();
+      assertThat(admin.send("GET", "/v1/fabric", "").ok().findValuesAsText("hall"))
+          .containsExactly("east");
+      String inNoHall = TestCluster.FABRIC.replace("5},", "5, 'hall': ''},");
+      String file = inNoHall.replaceFirst("\\{", "{'undoNothing': true, ");
       assertThat(admin.send("PUT", "/v1/fabric", file).problem(409, "CONFLICT")).contains("halls");
+      admin.send("PUT", "/v1/fabric", inNoHall).ok();
+      assertThat(admin.send("GET", "/v1/fabric", "").ok().findValuesAsText("hall")).isEmpty();
       assertThat(
               admin
                   .send("POST", "/v1/fabric/edits", TO_THE_EAST.replace("east", "East!"))
