@@ -123,6 +123,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Laying slices out as flows, so that the tables are the agent's memory](decisions/flow-layout.md)
 - [Learning of foreign writes](decisions/foreign-writes.md)
 - [One tenant's lone fragments no longer fill the tracker's store](decisions/fragment-floods.md)
+- [Hubs](decisions/hubs.md)
 - [A binding by name also names the interface's row](decisions/interface-origins.md)
 - [IPv6 uses the same rules, tables and compiler as IPv4](decisions/ipv6.md)
 - [A dark switch is isolated without a person](decisions/isolation.md)
