@@ -10,7 +10,7 @@ public record Edit(Slice delete, Slice put) {
   }
 
   public Slice applyTo(Slice slice) {
-    return slice.edited(delete, put);
+    return slice.after(delete, put);
   }
 
   /** The exact edit that this one comes to on that slice. It costs as much as the edit is large. */

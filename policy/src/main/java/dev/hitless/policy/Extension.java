@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an entry says beyond the three words of {@link EntryEncoding}. Those words alone are the
@@ -28,6 +29,9 @@ final class Extension {
 
   private final long[] words;
   private final int identityWords;
+
+  /** An attachment's, if {@link #keptAddressing} has been asked. A race only reads it twice. */
+  private @Nullable Addressing addressing;
 
   /** The identity words come first. */
   Extension(long[] words, int identityWords) {
@@ -97,6 +101,16 @@ final class Extension {
             (isIpv6Rule() ? match.between(ipv6Source(), ipv6Target()) : match).and(conditions()),
             extend(action))
         : head;
+  }
+
+  /** An attachment's. All versions of a slice share it, so it is read once for all of them. */
+  Addressing keptAddressing() {
+    Addressing known = addressing;
+    if (known == null) {
+      known = Addressing.fromWords(words);
+      addressing = known;
+    }
+    return known;
   }
 
   /** A rule that leads to a later stage sends nothing anywhere, so its three words say drop. */
@@ -236,9 +250,10 @@ final class Extension {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof Extension that
-        && identityWords == that.identityWords
-        && Arrays.equals(words, that.words);
+    return this == other
+        || (other instanceof Extension that
+            && identityWords == that.identityWords
+            && Arrays.equals(words, that.words));
   }
 
   @Override

@@ -43,6 +43,18 @@ public final class Generations {
                 .count();
   }
 
+  /** Those that any of them has, each once for every time that it appears anew. */
+  public static List<Attachment> attachmentsOf(List<Slice> generations) {
+    var attachments = new ArrayList<Attachment>();
+    Slice previous = Slice.EMPTY;
+    for (Slice generation : generations) {
+      Slice own = generation.attachmentsAlone();
+      attachments.addAll(own.minus(previous).attachments());
+      previous = own;
+    }
+    return attachments;
+  }
+
   /** Each of them, without the entries that all of them have. */
   public static List<Slice> varyingParts(List<Slice> generations) {
     var edits = new ArrayList<Edit>(generations.size());

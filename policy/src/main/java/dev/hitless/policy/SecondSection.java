@@ -3,7 +3,6 @@ package dev.hitless.policy;
 import static dev.hitless.policy.EntryEncoding.WORDS;
 
 import java.util.Arrays;
-import java.util.stream.LongStream;
 
 /**
  * The stored and wire form of a slice's {@link Extension}s. It follows the entries' own words, and
@@ -39,15 +38,19 @@ final class SecondSection {
   }
 
   static long[] appendTo(long[] heads, Extension[] extensions) {
-    LongStream.Builder section = LongStream.builder().add(BEGINNING);
+    long[] all = Arrays.copyOf(heads, Math.toIntExact(heads.length + wordsOf(extensions)));
+    int at = heads.length;
+    all[at++] = BEGINNING;
     for (int index = 0; index < extensions.length; index++) {
       Extension each = extensions[index];
       if (!each.isNone()) {
-        section.add((long) index << 32 | (long) each.identityWords() << 16 | each.words().length);
-        Arrays.stream(each.words()).forEach(section);
+        all[at++] = (long) index << 32 | (long) each.identityWords() << 16 | each.words().length;
+        for (long word : each.words()) {
+          all[at++] = word;
+        }
       }
     }
-    return LongStream.concat(Arrays.stream(heads), section.build()).toArray();
+    return all;
   }
 
   /** One for each entry. Refuses all that {@link #appendTo} can't have written. */

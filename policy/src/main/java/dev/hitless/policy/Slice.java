@@ -13,9 +13,11 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,12 @@ public final class Slice implements Iterable<Entry> {
 
   /** A slice counts as small beside one of so many times its size. */
   private static final int MUCH_LARGER = 32;
+
+  /** From so many entries on, a slice takes what is known of it from the one it is edited from. */
+  private static final int LARGE = 128;
+
+  /** So many attachments are worth the memory that it takes not to read them again. */
+  private static final int MANY_ATTACHMENTS = 8;
 
   private record Origin(WeakReference<Slice> earlier, Edit edit) {}
 
@@ -55,6 +63,9 @@ public final class Slice implements Iterable<Entry> {
 
     /** Of the second section; 0 until they are counted. */
     volatile long words;
+
+    /** Only a large slice keeps it. */
+    volatile @Nullable WideCounts counts;
 
     Wide(Extension[] extensions) {
       this.extensions = extensions;
@@ -190,10 +201,72 @@ public final class Slice implements Iterable<Entry> {
 
   /** How many flow entries its wide rules make if none is shared, without making them. */
   public long wideFlowCount() {
-    return wide == null
-        ? 0
-        : IntStream.range(attachmentCount, size()).filter(this::isWideAt).count()
-            + rulesWithRanges().mapToLong(rule -> rule.match().flowCount() - 1).sum();
+    return wide == null ? 0 : size < LARGE ? countWideFlows() : counts(wide).wideFlows();
+  }
+
+  private long countWideFlows() {
+    return IntStream.range(attachmentCount, size()).filter(this::isWideAt).count()
+        + rulesWithRanges().mapToLong(rule -> rule.match().flowCount() - 1).sum();
+  }
+
+  private WideCounts counts(Wide own) {
+    WideCounts known = own.counts;
+    if (known == null) {
+      known = count();
+      own.counts = known;
+    }
+    return known;
+  }
+
+  private WideCounts count() {
+    return new WideCounts(
+        countWideFlows(),
+        countAttachmentFlows(),
+        IntStream.range(attachmentCount, size()).filter(at -> extensionAt(at).isIpv6Rule()).count(),
+        rulesAboutConnections().count(),
+        rulesWithRanges().map(Rule::priority).collect(Collectors.toUnmodifiableSet()));
+  }
+
+  /**
+   * The same as {@link #edited}. A large slice passes on what has been worked out about it, so that
+   * one machine more doesn't cost a look at all the others.
+   */
+  Slice after(Slice delete, Slice put) {
+    Slice result = edited(delete, put);
+    if (wide == null
+        || result.wide == null
+        || result.wide == wide
+        || result.size < LARGE
+        || delete.size + put.size > size / 4) {
+      return result;
+    }
+    Slice gone = withIdentities(delete.with(put));
+    WideCounts before = counts(wide);
+    WideCounts less = gone.count();
+    WideCounts more = put.count();
+    WideCounts after = before.replacing(less, more);
+    result.wide.counts = after;
+    if (wide.words != 0) {
+      result.wide.words = wide.words - gone.secondSectionWords() + put.secondSectionWords();
+    }
+    // The blocks of a range may be other rules' flow entries too, but only at their own priority.
+    if (wide.asFlows instanceof Slice flows
+        && !gone.hasRuleAt(after.rangedPriorities())
+        && !put.hasRuleAt(after.rangedPriorities())) {
+      Slice flowsPut = put.asFlows();
+      result.wide.asFlows =
+          flows.wide == wide && flowsPut.equals(put) ? result : flows.after(gone, flowsPut);
+    }
+    return result;
+  }
+
+  private long secondSectionWords() {
+    return wide == null ? 0 : SecondSection.wordsOf(wide.extensions) - 1;
+  }
+
+  private boolean hasRuleAt(Set<Integer> priorities) {
+    return IntStream.range(attachmentCount, size)
+        .anyMatch(at -> priorities.contains(priorityAt(at)));
   }
 
   private Stream<Rule> rulesWithRanges() {
@@ -204,7 +277,10 @@ public final class Slice implements Iterable<Entry> {
 
   /** Whether some rule asks about a packet's connection, so that the switch must track them. */
   public boolean tracksConnections() {
-    return wide != null && rulesAboutConnections().findAny().isPresent();
+    return wide != null
+        && (size < LARGE
+            ? rulesAboutConnections().findAny().isPresent()
+            : counts(wide).connectionRules() > 0);
   }
 
   /** Those that name {@link MatchField#REPLY} or {@link MatchField#RELATED}. */
@@ -218,7 +294,10 @@ public final class Slice implements Iterable<Entry> {
   }
 
   public boolean hasIpv6Rules() {
-    return wide != null && Arrays.stream(wide.extensions).anyMatch(Extension::isIpv6Rule);
+    return wide != null
+        && (size < LARGE
+            ? Arrays.stream(wide.extensions).anyMatch(Extension::isIpv6Rule)
+            : counts(wide).ipv6Rules() > 0);
   }
 
   public boolean hasIpv6Addresses() {
@@ -261,7 +340,18 @@ public final class Slice implements Iterable<Entry> {
   public int attachmentFlowCount() {
     return wide == null
         ? attachmentCount
-        : attachments().stream().mapToInt(each -> each.addressing().flowCount()).sum();
+        : size < LARGE ? countAttachmentFlows() : counts(wide).attachmentFlows();
+  }
+
+  private int countAttachmentFlows() {
+    return attachments().stream().mapToInt(each -> each.addressing().flowCount()).sum();
+  }
+
+  /** The slice without its rules. */
+  public Slice attachmentsAlone() {
+    var alone = new SliceAppender(attachmentCount);
+    alone.add(words, extensions(), 0, attachmentCount);
+    return alone.slice();
   }
 
   public int ruleCount() {
@@ -286,7 +376,11 @@ public final class Slice implements Iterable<Entry> {
   }
 
   public Entry get(int index) {
-    return extensionAt(index).extend(EntryEncoding.unpack(words, index * WORDS));
+    Entry head = EntryEncoding.unpack(words, index * WORDS);
+    return attachmentCount >= MANY_ATTACHMENTS
+            && head instanceof Attachment(int port, int vlan, long mac, _)
+        ? new Attachment(port, vlan, mac, extensionAt(index).keptAddressing())
+        : extensionAt(index).extend(head);
   }
 
   public List<Attachment> attachments() {
@@ -304,8 +398,11 @@ public final class Slice implements Iterable<Entry> {
 
   /** Whether this very entry is here, action or address included. */
   public boolean contains(Entry entry) {
-    int index = indexOf(entry);
-    return index >= 0 && get(index).equals(entry);
+    Packed key = Packed.of(entry);
+    int index = search(0, key.head(), 0, key.extension());
+    return index >= 0
+        && EntryEncoding.same(words, index * WORDS, key.head(), 0)
+        && extensionAt(index).equals(key.extension());
   }
 
   /** The index of the entry with that one's identity; negative if there is none. */
@@ -536,7 +633,14 @@ public final class Slice implements Iterable<Entry> {
     if (!EntryEncoding.same(words, mine * WORDS, other.words, theirs * WORDS)) {
       return 0;
     } else if (isWide() || other.isWide()) {
-      return extensionAt(mine).equals(other.extensionAt(theirs)) ? 1 : 0;
+      int run = 0;
+      while (mine + run < size
+          && theirs + run < other.size
+          && EntryEncoding.same(words, (mine + run) * WORDS, other.words, (theirs + run) * WORDS)
+          && extensionAt(mine + run).equals(other.extensionAt(theirs + run))) {
+        run++;
+      }
+      return run;
     }
     int alike =
         Arrays.mismatch(

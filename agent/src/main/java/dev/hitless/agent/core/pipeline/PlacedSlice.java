@@ -111,9 +111,12 @@ public record PlacedSlice(
 
   /** The attachments of all generations that learn their hosts' addresses. */
   Stream<Attachment> learning() {
-    return generations.stream()
-        .flatMap(each -> each.slice().attachments().stream())
-        .filter(each -> each.addressing().learnsMac());
+    return attachments().stream().filter(each -> each.addressing().learnsMac());
+  }
+
+  /** Those of all generations, oldest first. */
+  List<Attachment> attachments() {
+    return Generations.attachmentsOf(generations.stream().map(Generation::slice).toList());
   }
 
   /** Only for one that has a zone. */

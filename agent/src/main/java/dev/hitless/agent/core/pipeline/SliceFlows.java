@@ -42,7 +42,7 @@ public final class SliceFlows {
     Consumer<Flow> flows = finishing(placement, sink);
     addEntries(flows, Generation::slice, tenant, placement);
     addRows(flows, tenant, placement);
-    addEdge(flows, tenant, placement);
+    addEdge(flows, tenant, placement, Slice.EMPTY);
   }
 
   private static Consumer<Flow> finishing(PlacedSlice placement, Consumer<Flow> sink) {
@@ -85,11 +85,26 @@ public final class SliceFlows {
       addEntries(toOld, varying, tenant, before);
       addEntries(toFresh, varying, tenant, after);
     }
+    Slice admittedAlike = admittedAlikeBy(stampedIn(before), stampedIn(after));
     addRows(toOld, tenant, before);
-    addEdge(toOld, tenant, before);
+    addEdge(toOld, tenant, before, admittedAlike);
     addRows(toFresh, tenant, after);
-    addEdge(toFresh, tenant, after);
+    addEdge(toFresh, tenant, after, admittedAlike);
     return FlowDiff.between(old, fresh);
+  }
+
+  private static Slice stampedIn(PlacedSlice placement) {
+    Stamp stamp = placement.live().stamp();
+    return stamp.isNone() ? Slice.EMPTY : placement.live().at(stamp.version());
+  }
+
+  /** The attachments that have the same entries whichever of the two is stamped. */
+  private static Slice admittedAlikeBy(Slice one, Slice other) {
+    if (one.attachmentCount() == 0 || one.hasIpv6Rules() != other.hasIpv6Rules()) {
+      return Slice.EMPTY;
+    }
+    Slice own = one.attachmentsAlone();
+    return own.minus(own.minus(other));
   }
 
   /** Most writes are this one: a new stamp at an edge where nothing else changes. */
@@ -163,10 +178,15 @@ public final class SliceFlows {
       for (int earlier = i - 1; earlier >= 0; earlier--) {
         born = born.minus(varying.get(earlier));
       }
+      var gone = new ArrayList<Slice>();
+      for (int later = i + 1; later < generations.size(); later++) {
+        gone.add(born.minus(varying.get(later)));
+      }
       for (Entry entry : born) {
         int lacking = earlierBits;
         for (int later = i + 1; later < generations.size(); later++) {
-          lacking |= varying.get(later).contains(entry) ? 0 : generations.get(later).bit();
+          Slice lacked = gone.get(later - i - 1);
+          lacking |= !lacked.isEmpty() && lacked.contains(entry) ? generations.get(later).bit() : 0;
         }
         boolean isOld = (lacking & generations.getLast().bit()) != 0;
         flows.accept(flowOf(tenant, entry, isOld ? lacking | unused : lacking));
@@ -214,11 +234,11 @@ public final class SliceFlows {
     return List.of(new WriteMetadata(metadata, -1L), new GotoTable(table));
   }
 
-  private static void addEdge(Consumer<Flow> flows, TenantNumber tenant, PlacedSlice placement) {
+  private static void addEdge(
+      Consumer<Flow> flows, TenantNumber tenant, PlacedSlice placement, Slice leftOut) {
     Stamp stamp = placement.live().stamp();
-    Slice stamped = Slice.EMPTY;
+    Slice stamped = stampedIn(placement);
     if (!stamp.isNone()) {
-      stamped = placement.live().at(stamp.version());
       flows.accept(stamp(tenant, stamp));
     }
     if (placement.form() == EntryForm.PASSING_FRAGMENTS) {
@@ -226,18 +246,16 @@ public final class SliceFlows {
     }
     var places = new HashSet<Integer>();
     boolean hasIpv6 = stamped.hasIpv6Rules();
-    for (Attachment attachment : stamped.attachments()) {
-      places.add(attachment.place());
+    stamped.attachments().forEach(attachment -> places.add(attachment.place()));
+    for (Attachment attachment : stamped.attachmentsAlone().minus(leftOut).attachments()) {
       AttachmentFlows.admitting(tenant, attachment).forEach(flows);
       if (hasIpv6 && attachment.addressing().isNone()) {
         flows.accept(new Ipv6HostFlows(tenant, attachment).admittingAll());
       }
     }
-    for (Generation generation : placement.generations()) {
-      for (Attachment attachment : generation.slice().attachments()) {
-        if (places.add(attachment.place())) {
-          flows.accept(AttachmentFlows.ingress(tenant, attachment, false));
-        }
+    for (Attachment attachment : placement.attachments()) {
+      if (places.add(attachment.place())) {
+        flows.accept(AttachmentFlows.ingress(tenant, attachment, false));
       }
     }
     if (placement.form() != EntryForm.EARLIER) {

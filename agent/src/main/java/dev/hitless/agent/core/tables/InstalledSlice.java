@@ -13,13 +13,13 @@ import dev.hitless.agent.core.pipeline.TrackerFlows;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.DigestKey;
+import dev.hitless.policy.Generations;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.Stamp;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -114,9 +114,7 @@ public sealed interface InstalledSlice {
 
     @Override
     default List<Attachment> claims() {
-      var claims = new ArrayList<Attachment>();
-      live().generations().forEach(slice -> claims.addAll(slice.attachments()));
-      return claims;
+      return Generations.attachmentsOf(live().generations());
     }
 
     @Override
