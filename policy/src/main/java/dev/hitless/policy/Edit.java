@@ -18,6 +18,11 @@ public record Edit(Slice delete, Slice put) {
     return between(slice.withIdentities(delete.with(put)), put);
   }
 
+  /** Of two exact edits, the one that does what both do in turn. */
+  public Edit then(Edit later) {
+    return between(delete.with(later.delete.minus(put)), put.minus(later.delete).with(later.put));
+  }
+
   public Edit inverse() {
     return new Edit(put, delete);
   }

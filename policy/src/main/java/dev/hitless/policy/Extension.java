@@ -93,7 +93,8 @@ final class Extension {
   /** The entry of which that is the first three words, and this the rest. */
   Entry extend(Entry head) {
     if (!isNone() && head instanceof Attachment(int port, int vlan, long mac, _)) {
-      return new Attachment(port, vlan, mac, Addressing.fromWords(words));
+      Addressing known = addressing;
+      return new Attachment(port, vlan, mac, known == null ? Addressing.fromWords(words) : known);
     }
     return !isNone() && head instanceof Rule(int priority, Match match, Action action)
         ? new Rule(

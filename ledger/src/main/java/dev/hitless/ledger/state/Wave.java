@@ -23,14 +23,19 @@ import java.util.TreeMap;
 public record Wave(long attempt, Begin begin, Policy result, List<SwitchId> touched) {
   static Wave of(long attempt, Begin begin, Policy committed, Fabric fabric) {
     Version last = committed.version().plus(begin.getStepsCount() + begin.getSteps(0).getSkipped());
-    Policy result = committed;
-    for (Step step : begin.getStepsList()) {
-      result = result.after(PackedChanges.unpack(step.getDifference(), fabric), last);
-    }
+    Change all = PackedChanges.unpack(begin.getSteps(0).getDifference(), fabric);
     if (begin.getStepsCount() > 1) {
+      var edits = new TreeMap<>(all.edits());
+      for (Step step : begin.getStepsList().subList(1, begin.getStepsCount())) {
+        PackedChanges.unpack(step.getDifference(), fabric)
+            .edits()
+            .forEach((id, edit) -> edits.merge(id, edit, Edit::then));
+      }
       // A slice that the steps change and change back must keep its floor, as it isn't written.
-      result = committed.after(committed.differenceTo(result), last);
+      edits.values().removeIf(Edit::isEmpty);
+      all = new Change(edits, false);
     }
+    Policy result = committed.after(all, last);
     return leadingTo(result, attempt, begin, committed);
   }
 
