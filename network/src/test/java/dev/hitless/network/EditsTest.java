@@ -200,7 +200,11 @@ class EditsTest {
   @Test
   void theKeysThatCameWithEditsNeedLevel11() {
     for (String text :
-        Set.of(FILE + "absent: [vm]", FILE + "replies: true", FILE + "  name: orders")) {
+        Set.of(
+            FILE + "absent: [vm]",
+            FILE + "replies: true",
+            FILE + "  name: orders",
+            FILE.replace("port: 1, vlan: 7", "interface: tap1"))) {
       NetworkReader.read("network", text);
       assertThatThrownBy(() -> NetworkReader.readBelowLevel11("network", text))
           .hasMessageContaining("needs format level 11");

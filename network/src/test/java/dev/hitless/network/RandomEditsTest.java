@@ -14,13 +14,17 @@ import dev.hitless.network.source.NetworkReader;
 import dev.hitless.network.source.Splice;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Slice;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Validation;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -53,7 +57,7 @@ class RandomEditsTest {
       String what = "seed %d, edit %d, %s, of\n%s".formatted(seed, step, json, text);
       EditCommit commit;
       try {
-        commit = commit(file, json, policy, true);
+        commit = commit(file, json, policy);
       } catch (NetworkException _) {
         refused++;
         continue;
@@ -64,9 +68,13 @@ class RandomEditsTest {
       Policy expected = after(policy, EndedLeases.allOf(policy).addTo(whole));
       policy = after(policy, commit.change());
       if (commit.change().replace() && Compiler.learnsOpenConnections(policy)) {
+        // That depends on the tenant's past, and the owner then goes on compiling it whole.
         policy = expected;
       }
       assertThat(policy.differenceTo(expected).edits()).as(what).isEmpty();
+      for (SwitchId id : policy.switches()) {
+        assertKnowsWhatACopyWouldCount(policy.sliceOn(id));
+      }
 
       var spliced = new StringBuilder(text);
       for (Splice each : commit.file().text().splicesFrom(file.text())) {
@@ -81,18 +89,34 @@ class RandomEditsTest {
     }
   }
 
-  static EditCommit commit(EditableFile file, String json, Policy policy, boolean isCompiled) {
+  /** A large slice takes these from the one that it was edited from. */
+  private static void assertKnowsWhatACopyWouldCount(Slice slice) {
+    Function<Slice, List<Object>> facts =
+        each ->
+            List.of(
+                each.asFlows(),
+                each.asFlows().byteCount(),
+                each.byteCount(),
+                each.wideFlowCount(),
+                each.attachmentFlowCount(),
+                each.hasIpv6Rules(),
+                each.tracksConnections());
+    assertThat(facts.apply(slice))
+        .isEqualTo(facts.apply(Slice.fromBytes(ByteBuffer.wrap(slice.toBytes()))));
+  }
+
+  private static EditCommit commit(EditableFile file, String json, Policy policy) {
     return EditCommit.of(
         file,
         FileEdit.parse(json),
         Clos.WHOLE,
         PathLimits.lenient(Set.of(), policy),
         policy,
-        isCompiled,
+        true,
         () -> new TenantState(policy, file.text().text(), policy, false));
   }
 
-  static Policy after(Policy policy, Change change) {
+  private static Policy after(Policy policy, Change change) {
     return policy.after(Validation.check(Clos.WHOLE, policy, change), policy.version().plus(1));
   }
 
@@ -218,6 +242,14 @@ class RandomEditsTest {
     }
 
     private String placed(String host) {
+      if (random.nextInt(4) == 0) {
+        // The first four have one hash, and so compete for the same ports.
+        String id =
+            random.nextBoolean()
+                ? pick(List.of("AaAa", "AaBB", "BBAa", "BBBB"))
+                : "tap" + random.nextInt(names);
+        return "{switch: leaf-%d, interface: %s, %s}".formatted(random.nextInt(leaves), id, host);
+      }
       return "{switch: leaf-%d, port: %d, vlan: %d, %s}"
           .formatted(random.nextInt(leaves), 1 + random.nextInt(20), 1 + random.nextInt(8), host);
     }

@@ -13,9 +13,14 @@ import java.util.stream.Stream;
  * @param subnets at most one of each version
  * @param proxyArp addresses within those that are somewhere else
  * @param learnsMac whether the edge finds out its hosts' Ethernet addresses, and sends TCP to those
+ * @param interfaceId of the one interface that may serve the port, or {@link InterfaceIds#NONE}
  */
 public record Addressing(
-    List<Prefix> addresses, List<Subnet> subnets, List<Prefix> proxyArp, boolean learnsMac) {
+    List<Prefix> addresses,
+    List<Subnet> subnets,
+    List<Prefix> proxyArp,
+    boolean learnsMac,
+    String interfaceId) {
   // Both are limits of weightOf.
   public static final int MAX_PROXY_ARP = 256;
   public static final int MAX_ADDRESSES = 1_024;
@@ -40,6 +45,14 @@ public record Addressing(
     if ((!subnets.isEmpty() || !proxyArp.isEmpty()) && addresses.isEmpty()) {
       throw new InvalidPolicyException("subnet and proxyArp go with addresses. Give the host's");
     }
+    if (!interfaceId.isEmpty()) {
+      // The id takes the room of some addresses in the entry that notes them.
+      InvalidPolicyException.requireRange(
+          "the number of addresses beside an interface",
+          weightOf(addresses),
+          1,
+          MAX_ADDRESSES - Math.ceilDiv(interfaceId.length(), Integer.BYTES));
+    }
     if (learnsMac && (addresses.isEmpty() || addresses.getLast().isIpv6())) {
       throw new InvalidPolicyException("learnMac goes with addresses, which must all be IPv4");
     }
@@ -50,6 +63,11 @@ public record Addressing(
                 .formatted(subnet.prefix()));
       }
     }
+  }
+
+  public Addressing(
+      List<Prefix> addresses, List<Subnet> subnets, List<Prefix> proxyArp, boolean learnsMac) {
+    this(addresses, subnets, proxyArp, learnsMac, InterfaceIds.NONE);
   }
 
   public Addressing(List<Prefix> addresses, Optional<Subnet> subnet) {

@@ -1,6 +1,7 @@
 package dev.hitless.policy;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +24,9 @@ final class AddressingWords {
   private static final int LEARNS_MAC = 8;
   private static final int ENDED_DHCP = 9;
 
+  /** Four letters, of which the last may be zeros. */
+  private static final int INTERFACE_ID = 10;
+
   /** Is added to a kind. */
   private static final int OF_IPV6 = 0x100;
 
@@ -37,6 +41,12 @@ final class AddressingWords {
     addressing.proxyArp().forEach(prefix -> add(words, PROXY_ARP, prefix));
     if (addressing.learnsMac()) {
       words.add(word(LEARNS_MAC, IpVersion.V4, 0));
+    }
+    byte[] id = addressing.interfaceId().getBytes(StandardCharsets.US_ASCII);
+    var letters =
+        ByteBuffer.wrap(Arrays.copyOf(id, Math.ceilDiv(id.length, Integer.BYTES) * Integer.BYTES));
+    while (letters.hasRemaining()) {
+      words.add(word(INTERFACE_ID, IpVersion.V4, letters.getInt()));
     }
     return words.build().toArray();
   }
@@ -93,7 +103,21 @@ final class AddressingWords {
       }
     }
     return new Addressing(
-        addresses, subnets, proxyArp, ofKind(words, LEARNS_MAC, IpVersion.V4).length > 0);
+        addresses,
+        subnets,
+        proxyArp,
+        ofKind(words, LEARNS_MAC, IpVersion.V4).length > 0,
+        interfaceId(words));
+  }
+
+  private static String interfaceId(long[] words) {
+    if (words[words.length - 1] >>> KIND_SHIFT != INTERFACE_ID) {
+      return InterfaceIds.NONE;
+    }
+    long[] own = ofKind(words, INTERFACE_ID, IpVersion.V4);
+    ByteBuffer letters = ByteBuffer.allocate(own.length * Integer.BYTES);
+    Arrays.stream(own).forEach(word -> letters.putInt((int) word));
+    return InterfaceIds.require(new String(letters.array(), StandardCharsets.US_ASCII).trim());
   }
 
   private static Optional<Subnet.Dhcp> dhcp(long[] words, IpVersion version) {

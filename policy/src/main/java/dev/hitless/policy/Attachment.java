@@ -57,6 +57,11 @@ public record Attachment(int port, int vlan, long mac, Addressing addressing) im
     return Optional.of(HexFormat.ofDelimiter(":").formatHex(octets));
   }
 
+  /** {@link InterfaceIds#NONE} if its port is known by its number. */
+  public String interfaceId() {
+    return addressing.interfaceId();
+  }
+
   /** Port and VLAN in one number, unique on a switch. */
   public int place() {
     return port << 12 | vlan;
@@ -72,6 +77,11 @@ public record Attachment(int port, int vlan, long mac, Addressing addressing) im
 
   @Override
   public String toString() {
-    return "attachment [port " + port + ", " + describeVlan("vlan ", vlan) + "]";
+    return "attachment [port "
+        + port
+        + ", "
+        + describeVlan("vlan ", vlan)
+        + (interfaceId().isEmpty() ? "" : ", interface " + interfaceId())
+        + "]";
   }
 }

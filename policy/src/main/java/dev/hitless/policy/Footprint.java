@@ -72,11 +72,13 @@ public record Footprint(
                     targets.set(target);
                   });
         }
-        legs =
-            Math.max(
-                legs,
-                LongestPath.of(version, fabric, new WorkBudget(steps))
-                    .orElse(LongestPath.MAX_LINKS));
+        if (!LongestPath.isOneTrip(version, fabric)) {
+          legs =
+              Math.max(
+                  legs,
+                  LongestPath.of(version, fabric, new WorkBudget(steps))
+                      .orElse(LongestPath.MAX_LINKS));
+        }
       }
     }
     return targets.isEmpty() ? Optional.empty() : Optional.of(new Carried(sources, targets, legs));

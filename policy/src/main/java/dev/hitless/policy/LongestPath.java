@@ -63,6 +63,29 @@ final class LongestPath {
     }
   }
 
+  /**
+   * Whether no rule uses a link, and whatever the underlay brings is delivered or dropped at once.
+   * So it is with most networks, in which a search would try each machine from each switch.
+   */
+  static boolean isOneTrip(Policy policy, Fabric fabric) {
+    for (SwitchId id : policy.switches()) {
+      Slice slice = policy.sliceOn(id);
+      if (fabric.find(id).filter(on -> !slice.sendsTo(on.links()::containsKey)).isEmpty()) {
+        return false;
+      }
+      for (int index = slice.attachmentCount(); index < slice.size(); index++) {
+        if (slice.extensionAt(index).stage() <= 0
+            && slice.get(index) instanceof Rule(_, Match match, Action action)
+            && match.inPort() == Match.ANY
+            && !(action instanceof Action.Drop
+                || (action instanceof Action.Output to && !to.copies()))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
   private void follow(SwitchId at, Ternary packets) {
     Fabric.Switch spec = fabric.find(at).orElse(null);
     if (spec == null || path.size() == MAX_LINKS) {

@@ -347,6 +347,16 @@ public final class Slice implements Iterable<Entry> {
     return attachments().stream().mapToInt(each -> each.addressing().flowCount()).sum();
   }
 
+  /** Those that name their interfaces. Most slices have no port that high, and are not read. */
+  public Stream<Attachment> attachmentsWithIds() {
+    return wide == null
+            || attachmentCount == 0
+            || ((Attachment) EntryEncoding.unpack(words, (attachmentCount - 1) * WORDS)).port()
+                < InterfaceIds.FIRST_PORT
+        ? Stream.empty()
+        : attachments().stream().filter(each -> !each.interfaceId().isEmpty());
+  }
+
   /** The slice without its rules. */
   public Slice attachmentsAlone() {
     var alone = new SliceAppender(attachmentCount);

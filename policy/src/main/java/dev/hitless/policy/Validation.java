@@ -215,6 +215,7 @@ public final class Validation {
       if (link != null) {
         throw invalid(on, attachment, "is on the link to " + link.peer() + ". Use an edge port");
       }
+      checkInterface(on, attachment);
     }
     // A slice unpacks a rule each time that it is asked for it.
     List<Rule> rules =
@@ -236,6 +237,16 @@ public final class Validation {
             rule,
             "delivers to an attachment that this tenant would not have. Put the attachment, or delete the rule");
       }
+    }
+  }
+
+  private static void checkInterface(Fabric.Switch on, Attachment attachment) {
+    String id = attachment.interfaceId();
+    if (!id.isEmpty()
+        && (attachment.vlan() != Attachment.UNTAGGED
+            || !InterfaceIds.portsOf(id).contains(attachment.port()))) {
+      throw invalid(
+          on, attachment, "must be untagged, and at one of the ports " + InterfaceIds.portsOf(id));
     }
   }
 

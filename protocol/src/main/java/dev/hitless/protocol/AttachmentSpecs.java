@@ -2,6 +2,7 @@ package dev.hitless.protocol;
 
 import dev.hitless.policy.Addressing;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.InterfaceIds;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Prefix;
@@ -48,7 +49,8 @@ final class AttachmentSpecs {
         && !spec.hasSubnet()
         && !spec.hasSubnet6()
         && spec.getProxyArpCount() == 0
-        && !spec.getLearnMac()) {
+        && !spec.getLearnMac()
+        && !spec.hasInterface()) {
       return Addressing.NONE;
     }
     var subnets = new ArrayList<Subnet>();
@@ -62,7 +64,8 @@ final class AttachmentSpecs {
         spec.getAddressesList().stream().map(Prefix::parse).toList(),
         subnets,
         spec.getProxyArpList().stream().map(Prefix::parse).toList(),
-        spec.getLearnMac());
+        spec.getLearnMac(),
+        spec.hasInterface() ? InterfaceIds.require(spec.getInterface()) : InterfaceIds.NONE);
   }
 
   private static Subnet subnet(SubnetSpec spec, IpVersion version) {
@@ -100,6 +103,9 @@ final class AttachmentSpecs {
       spec.setVlan(attachment.vlan());
     }
     attachment.macText().ifPresent(spec::setMac);
+    if (!attachment.interfaceId().isEmpty()) {
+      spec.setInterface(attachment.interfaceId());
+    }
     if (attachment.addressing().learnsMac()) {
       spec.setLearnMac(true);
     }

@@ -42,6 +42,9 @@ public enum Feature {
   /** A commit can edit items of a network file, and the ledger keeps each tenant's last file. */
   FILE_EDITS(FormatLevel.EIGHTH_RELEASE),
 
+  /** An attachment can name its interface by the id that a hypervisor gives it. */
+  NAMED_INTERFACES(FormatLevel.EIGHTH_RELEASE),
+
   /** An operator's token can name the ports at which it may attach tenants. */
   TOKEN_PORTS(FormatLevel.SEVENTH_RELEASE),
 

@@ -91,6 +91,10 @@ public final class PolicyReader {
                     at.getSubnet().getDhcp().getEnded() || at.getSubnet6().getDhcp().getEnded())) {
       return Optional.of("dhcp that has ended needs format level " + Feature.ENDED_LEASES.since());
     }
+    if (!Feature.NAMED_INTERFACES.isOnAt(level)
+        && items.getAttachmentsList().stream().anyMatch(AttachmentSpec::hasInterface)) {
+      return Optional.of("interface needs format level " + Feature.NAMED_INTERFACES.since());
+    }
     return level >= MatchSpecs.LEVEL_OF_ALL
         ? Optional.empty()
         : items.getRulesList().stream()

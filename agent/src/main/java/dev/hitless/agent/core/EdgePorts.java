@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps each port that has attachments on the interface that it is bound to, and closed to any
  * other. The bindings are stored in the switch, beside its interfaces, so they outlast the agent
- * and its disk. A switch that names no interfaces has none of this.
+ * and its disk. A switch that names no interfaces has none of this. A port whose attachment names
+ * its interface needs no binding, and no note of its past.
  */
 final class EdgePorts {
   private final Outbox outbox;
@@ -80,6 +81,7 @@ final class EdgePorts {
   /** What the next four were worked out for. Null if something else has changed since. */
   private @Nullable Set<Integer> decidedFor;
 
+  private Map<Integer, String> decidedForIds = Map.of();
   private StoredBindings wantedBindings = StoredBindings.NONE;
   private Map<BridgeInterface, Integer> pinChanges = Map.of();
   private Set<Integer> missing = Set.of();
@@ -153,6 +155,7 @@ final class EdgePorts {
     StoredBindings stored = bridge.bindings();
     PortBindings now = resolve(bridge, tables.edgePorts());
     return next.claims().stream()
+        .filter(claim -> claim.interfaceId().isEmpty())
         .map(Attachment::port)
         .filter(use::isKeptForAnother)
         .filter(port -> !tables.edgePorts().contains(port) && !stored.present().containsKey(port))
@@ -189,7 +192,10 @@ final class EdgePorts {
     if (bridge == null || !isOn(bridge)) {
       return ports;
     }
-    next.claims().stream().filter(next::isCurrent).forEach(claim -> ports.add(claim.port()));
+    next.claims().stream()
+        .filter(claim -> claim.interfaceId().isEmpty())
+        .filter(next::isCurrent)
+        .forEach(claim -> ports.add(claim.port()));
     held.claims().stream().filter(held::isCurrent).forEach(claim -> ports.remove(claim.port()));
     StoredBindings stored = bridge.bindings();
     List<Integer> passedOn = write.getKnownPorts().getPassedOnList();
@@ -240,6 +246,7 @@ final class EdgePorts {
     var added = new TreeSet<>(after);
     added.removeAll(before);
     notNew.keySet().removeAll(added);
+    added.removeAll(tables.interfaceIds().keySet());
     PortBindings others = resolve(bridge, before);
     for (int port : added) {
       arrivals.put(port, use.arrivalAt(port));
@@ -266,16 +273,16 @@ final class EdgePorts {
     }
     var all = new ArrayList<>(fixtures);
     all.removeIf(PortEntries::isAt);
-    all.addAll(entriesFor(tables.edgePorts()));
+    all.addAll(entriesFor(tables.edgePorts(), tables.interfaceIds()));
     return all;
   }
 
   /** A write that changes the ports in use has the difference of these in its bundle. */
-  List<Flow> entriesFor(Set<Integer> portsInUse) {
+  List<Flow> entriesFor(Set<Integer> portsInUse, Map<Integer, String> ids) {
     if (bridge == null || !isOn(bridge)) {
       return List.of();
     }
-    PortBindings bindings = resolve(bridge, portsInUse);
+    PortBindings bindings = resolve(bridge, portsInUse, ids);
     var routes = new TreeMap<Integer, PortEntries.Route>();
     for (int port : withoutLinks(portsInUse)) {
       List<BridgeInterface> serving = bindings.serving(port);
@@ -333,7 +340,10 @@ final class EdgePorts {
     if (!hasInterfaces) {
       return false;
     }
-    if (bridge != null && isOn(bridge) && !tables.edgePorts().equals(decidedFor)) {
+    if (bridge != null
+        && isOn(bridge)
+        && !(tables.edgePorts().equals(decidedFor)
+            && tables.interfaceIds().equals(decidedForIds))) {
       decide(bridge);
     }
     boolean mustStore =
@@ -440,7 +450,11 @@ final class EdgePorts {
   private void decide(Event.InterfacesRead known) {
     decidedFor = Set.copyOf(tables.edgePorts());
     PortBindings bindings = resolve(known, decidedFor);
+    decidedForIds = tables.interfaceIds();
+    Set<Integer> numbered = withoutLinks(decidedFor);
+    numbered.removeAll(decidedForIds.keySet());
     var wanted = new TreeMap<>(bindings.bindings());
+    wanted.keySet().removeAll(decidedForIds.keySet());
     handedOver.forEach(port -> wanted.replace(port, PortBindings.AWAITS));
     StoredBindings stored = known.bindings();
     // Only while no port shows that numbers have changed, or that the database was lost.
@@ -449,10 +463,9 @@ final class EdgePorts {
         && decidedFor.stream().anyMatch(stored.present()::containsKey)) {
       stored = stored.withFirstNotes(known.interfaces());
     }
-    wantedBindings =
-        stored.with(wanted, withoutLinks(decidedFor), bindings, arrivals, tables::tenantsAt, level);
+    wantedBindings = stored.with(wanted, numbered, bindings, arrivals, tables::tenantsAt, level);
     pinChanges = bindings.pinChanges();
-    missing = withoutLinks(decidedFor);
+    missing = new TreeSet<>(numbered);
     missing.removeIf(port -> !bindings.serving(port).isEmpty());
     releases.forgetUnless(missing::contains);
     EdgePortList now = PortReports.of(withoutLinks(decidedFor), bindings);
@@ -468,10 +481,16 @@ final class EdgePorts {
   private boolean isOn(Event.InterfacesRead known) {
     return level != DriftRepair.NO_LEVEL
         || !known.bindings().present().isEmpty()
-        || !notNew.isEmpty();
+        || !notNew.isEmpty()
+        || !tables.interfaceIds().isEmpty();
   }
 
   private PortBindings resolve(Event.InterfacesRead known, Set<Integer> portsInUse) {
+    return resolve(known, portsInUse, tables.interfaceIds());
+  }
+
+  private PortBindings resolve(
+      Event.InterfacesRead known, Set<Integer> portsInUse, Map<Integer, String> ids) {
     var stored = new TreeMap<>(known.bindings().present());
     ended.forEach(stored::remove);
     disputed.forEach(port -> stored.put(port, PortBindings.IN_DOUBT));
@@ -480,6 +499,7 @@ final class EdgePorts {
         known.interfaces().stream().filter(each -> !linkPorts.contains(each.number())).toList(),
         stored,
         withoutLinks(portsInUse),
+        ids,
         Feature.INTERFACE_ORIGINS.isOnAt(level));
   }
 

@@ -32,6 +32,7 @@ import dev.hitless.wire.agent.Write;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -328,14 +329,16 @@ final class OrderBatch {
       return;
     }
     SortedSet<Integer> before = settings.portsInUse(tables);
+    Map<Integer, String> idsBefore = tables.interfaceIds();
     tables.put(tenant, next);
     SortedSet<Integer> after = settings.portsInUse(tables);
-    if (!before.equals(after) || !disputed.isEmpty()) {
-      List<Flow> entries = driftRepair.ports().entriesFor(before);
+    if (!before.equals(after) || !disputed.isEmpty() || !idsBefore.equals(tables.interfaceIds())) {
+      List<Flow> entries = driftRepair.ports().entriesFor(before, idsBefore);
       driftRepair.ports().dispute(disputed);
       driftRepair.ports().onPortsAdded(before, after, new PortUse(write, next.live()));
       FlowDiff.between(BaseFlows.turnbacks(before), BaseFlows.turnbacks(after)).addTo(bundle);
-      FlowDiff.between(entries, driftRepair.ports().entriesFor(after)).addTo(bundle);
+      FlowDiff.between(entries, driftRepair.ports().entriesFor(after, tables.interfaceIds()))
+          .addTo(bundle);
     }
   }
 }

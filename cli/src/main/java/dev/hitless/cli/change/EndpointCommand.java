@@ -28,12 +28,13 @@ public final class EndpointCommand extends ItemCommand {
               paramLabel = "SWITCH",
               description = "Where it is plugged in.")
           String switchId,
+      @Option(names = "--port", paramLabel = "PORT", description = "An edge port of that switch.")
+          @Nullable Integer port,
       @Option(
-              names = "--port",
-              required = true,
-              paramLabel = "PORT",
-              description = "An edge port of that switch.")
-          int port,
+              names = "--interface",
+              paramLabel = "ID",
+              description = "In place of a port: the iface-id of its interface there.")
+          @Nullable String interfaceId,
       @Option(names = "--vlan", paramLabel = "VLAN", description = "Default: untagged.")
           @Nullable Integer vlan,
       @Option(names = "--mac", paramLabel = "MAC", description = "Its Ethernet address.")
@@ -56,6 +57,7 @@ public final class EndpointCommand extends ItemCommand {
         new Keys()
             .with("switch", switchId)
             .with("port", port)
+            .with("interface", interfaceId)
             .with("vlan", vlan)
             .with("mac", mac)
             .with("address", addresses.size() == 1 ? addresses.getFirst() : addresses)

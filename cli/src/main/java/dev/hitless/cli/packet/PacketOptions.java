@@ -3,6 +3,7 @@ package dev.hitless.cli.packet;
 import dev.hitless.cli.change.VersionHistory;
 import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.CommandFailure;
+import dev.hitless.network.source.InterfacePorts;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.network.source.NetworkReader;
@@ -12,14 +13,17 @@ import dev.hitless.network.trace.Packet;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Match;
+import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.TenantPolicy;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -110,11 +114,20 @@ public final class PacketOptions {
 
   public Sending resolve(ClusterSession session, TenantPolicy policy) {
     boolean usesNames = !to.matches(ADDRESS) || !ATTACHMENT.matcher(from).matches();
-    return resolve(usesNames ? VersionHistory.fileOf(session, policy).text() : "");
+    return resolve(
+        usesNames ? VersionHistory.fileOf(session, policy).text() : "",
+        () ->
+            PolicyReader.whole(
+                ClusterSession.itemsOf(session.policy(tenant, policy.getVersion(), true))));
   }
 
   /** Takes the tenant's network file; empty if it has none. */
   Sending resolve(String networkFile) {
+    return resolve(networkFile, () -> Policy.NONE);
+  }
+
+  /** The policy is asked for only to find the port of an interface. */
+  private Sending resolve(String networkFile, Supplier<Policy> policy) {
     IpVersion version = version(networkFile);
     Prefix destination =
         to.matches(ADDRESS)
@@ -129,7 +142,11 @@ public final class PacketOptions {
               : Attachment.requireVlanId(Integer.parseInt(attachment.group(3))),
           packet(givenSource().orElse(somewhereIn(version)), destination));
     }
-    Endpoint sender = endpoint(from, version, networkFile);
+    Endpoint written = endpoint(from, version, networkFile);
+    Endpoint sender =
+        written.attachment().interfaceId().isEmpty()
+            ? written
+            : InterfacePorts.givenTo(List.of(written), policy.get(), _ -> false).getFirst();
     return new Sending(
         new Port(sender.switchId(), sender.attachment().port()),
         sender.attachment().vlan(),

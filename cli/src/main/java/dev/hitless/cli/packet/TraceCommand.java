@@ -98,7 +98,8 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
                 delivered,
                 broken.orElseGet(() -> ending(journey)))
             .printAsForecast(this);
-    lineOfItsFile(stored, sending, journey).ifPresent((wantsJson() ? err() : out())::println);
+    lineOfItsFile(stored, policy, sending, journey)
+        .ifPresent((wantsJson() ? err() : out())::println);
     if (delivered) {
       Handshake.whyNoConnection(fabric, policy, sending.vlan(), sending.packet(), journey)
           .ifPresent(err()::println);
@@ -122,7 +123,8 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
   }
 
   /** A file of an earlier release may no longer be read. */
-  private Optional<String> lineOfItsFile(TenantPolicy stored, Sending sending, PacketPath journey) {
+  private Optional<String> lineOfItsFile(
+      TenantPolicy stored, Policy policy, Sending sending, PacketPath journey) {
     boolean isDelivered = journey.ending() == PacketPath.Ending.DELIVERED;
     String file = VersionHistory.fileOf(session(), stored).text();
     if (file.isEmpty()
@@ -133,7 +135,7 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
     try {
       DecidingLine.Finding found =
           DecidingLine.of(
-              NetworkReader.readStored(stored.getTenant(), file),
+              NetworkReader.readStored(stored.getTenant(), file).withPorts(policy, _ -> false),
               sending.entry(),
               sending.packet());
       return Optional.of(

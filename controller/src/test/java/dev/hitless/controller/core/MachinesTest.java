@@ -13,6 +13,7 @@ import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.InterfaceIds;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Policy;
@@ -417,6 +418,44 @@ class MachinesTest {
 
     assertThat(send(boot(2)).getRefused().getMessage()).contains("has no network file to edit");
     assertThat(shop().isDeleted()).isTrue();
+  }
+
+  private static String on(String id, int number) {
+    return machine(number).replaceFirst("port: \\d+", "interface: " + id);
+  }
+
+  private Call.Builder inBank(Call.Builder call) {
+    return call.setTenant("bank");
+  }
+
+  /** "Aa" and "BB" have one hash. */
+  @Test
+  void anInterfaceGetsAPortThatNoOtherTenantHasAndKeepsIt() {
+    commit(file(FILE));
+    commit(inBank(file(FILE.replace("shop", "bank").replace("999", "998"))));
+    commit(inBank(edit("vm", on("Aa", 1))));
+    int second = InterfaceIds.portsOf("BB").get(1);
+
+    assertThat(send(edit("vm", on("BB", 1)).setKind(Call.Kind.VALIDATE)).hasPreview()).isTrue();
+    commit(edit("vm", on("BB", 1)));
+    assertThat(ports()).containsExactly(999, second);
+
+    commit(inBank(edit("vm", "null")).setWait(Stage.COLLECTED).setTimeoutMs(60_000));
+    commit(file(RISKY));
+    assertThat(ports()).containsExactly(999, second);
+    assertThat(conflict(inBank(edit("thief", on("BB", 2)))))
+        .contains("interface BB", "belongs to tenant shop");
+  }
+
+  @Test
+  void aPortIsNotGivenToAnotherInterfaceWhileOldPacketsMayGoThere() {
+    commit(file(FILE));
+    commit(edit("old", on("Aa", 1)));
+    commit(edit("old", "null"));
+
+    commit(edit("new", on("BB", 1)));
+
+    assertThat(ports()).containsExactly(999, InterfaceIds.portsOf("BB").get(1));
   }
 
   private void startWith(Retention.Builder retention) {

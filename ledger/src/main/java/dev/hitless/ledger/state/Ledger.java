@@ -421,6 +421,7 @@ public final class Ledger {
               .ifPresent(other -> obstacles.add(reserved(each, attachment, other)));
         }
       }
+      addObstaclesToInterfaces(new NamedInterfaces(each, tenant, tenants), result, obstacles);
       TableCounts kept =
           reserving ? switchTotals.reservations.roomKeptFrom(tenant) : new TableCounts();
       Fabric.Switch on = fabric().require(each);
@@ -500,6 +501,37 @@ public final class Ledger {
                     ? tenants.returningBeside(tenant.id(), token)
                     : 0,
             limits);
+  }
+
+  private static void addObstaclesToInterfaces(
+      NamedInterfaces interfaces, Policy result, List<Blocker> obstacles) {
+    SwitchId on = interfaces.on();
+    for (Attachment named : interfaces.addedIn(result.sliceOn(on))) {
+      if (interfaces.isPortTaken(named)) {
+        obstacles.add(
+            Blocker.lasting(
+                Refusal.Reason.CONFLICT,
+                named
+                    + " on "
+                    + on
+                    + " is at a port that serves another interface. Use another port, or a network file"));
+      }
+      interfaces
+          .rivalFor(named)
+          .ifPresent(rival -> obstacles.add(claimed(on, rival.getValue(), rival.getKey())));
+    }
+  }
+
+  /** The ports that the policy would give to interfaces, though they serve others. */
+  public List<Port> portsTakenFrom(Tenant tenant, Policy result, Collection<SwitchId> switches) {
+    var taken = new ArrayList<Port>();
+    for (SwitchId on : switches) {
+      var interfaces = new NamedInterfaces(on, tenant, tenants);
+      interfaces.addedIn(result.sliceOn(on)).stream()
+          .filter(interfaces::isPortTaken)
+          .forEach(each -> taken.add(new Port(on, each.port())));
+    }
+    return taken;
   }
 
   private Optional<Tenant> keptFrom(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hitless.network.compile.Compiler;
 import dev.hitless.network.source.Effort;
+import dev.hitless.network.source.InterfacePorts;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.network.source.NetworkReader;
@@ -54,7 +55,10 @@ final class BlockPlacement {
     this.fabric = fabric;
     effort = new Effort(network.start());
     List<Endpoint> last =
-        lastFile.isEmpty() ? List.of() : NetworkReader.endpointsOf("the last file", lastFile);
+        lastFile.isEmpty()
+            ? List.of()
+            : InterfacePorts.givenTo(
+                NetworkReader.endpointsOf("the last file", lastFile), blocks.policy(), _ -> false);
     for (IpVersion version : IpVersion.values()) {
       var before = new Holdings(last, version, effort);
       var after = new Holdings(network.endpoints(), version, effort);

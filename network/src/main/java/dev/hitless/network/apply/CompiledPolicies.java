@@ -5,16 +5,20 @@ import dev.hitless.network.compile.PathLimits;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.source.NetworkReader;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Entry;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.InterfaceIds;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
+import dev.hitless.policy.SwitchId;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -113,6 +117,8 @@ public final class CompiledPolicies {
     PathLimits limits = PathLimits.lenient(deadLinks, tenant.policy());
     try {
       Network read = NetworkReader.readStored("the source", file);
+      // The owner may have passed over ports that others had.
+      limits = limits.without(portsPassedOverBy(policy));
       for (UnaryOperator<Network> form : FORMS) {
         Change compiled =
             EndedLeases.allOf(policy)
@@ -171,5 +177,21 @@ public final class CompiledPolicies {
   public static boolean differOnlyInBlocks(TenantState tenant) {
     return tenant.policy().switchesThatDifferFrom(tenant.compiled()).isEmpty()
         || Blocks.of(tenant.policy()).editsSince(tenant.compiled()).edits().isEmpty();
+  }
+
+  private static Set<Port> portsPassedOverBy(Policy policy) {
+    var ports = new HashSet<Port>();
+    for (SwitchId on : policy.switches()) {
+      Slice slice = policy.sliceOn(on);
+      slice
+          .attachmentsWithIds()
+          .forEach(
+              each ->
+                  InterfaceIds.portsOf(each.interfaceId()).stream()
+                      .takeWhile(port -> port != each.port())
+                      .filter(port -> !slice.hasAttachment(port, Attachment.UNTAGGED))
+                      .forEach(port -> ports.add(new Port(on, port))));
+    }
+    return ports;
   }
 }

@@ -53,7 +53,8 @@ public record EditCommit(Change change, EditableFile file, List<String> warnings
         isCompiled && !Blocks.areIn(policy) ? file.after(edit, text) : Optional.empty();
     Optional<Change> part =
         edited.flatMap(
-            after -> EditCompiler.compile(file.machines(), after.machines(), fabric, policy));
+            after ->
+                EditCompiler.compile(file.machines(), after.machines(), fabric, policy, limits));
     if (part.isPresent()) {
       return new EditCommit(
           EndedLeases.addAllOf(policy, part.get()), edited.orElseThrow(), List.of());

@@ -101,6 +101,7 @@ public final class EndedLeases {
         at.port(),
         at.vlan(),
         at.mac(),
-        new Addressing(now.addresses(), subnets, now.proxyArp(), now.learnsMac()));
+        new Addressing(
+            now.addresses(), subnets, now.proxyArp(), now.learnsMac(), now.interfaceId()));
   }
 }

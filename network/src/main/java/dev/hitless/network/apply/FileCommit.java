@@ -53,7 +53,13 @@ public record FileCommit(Change policy, Version base, String source, List<String
     if (blocks.all().isEmpty()) {
       return plain;
     }
-    var placement = new BlockPlacement(blocks, tenant.file(), network, plain.policy(), fabric);
+    var placement =
+        new BlockPlacement(
+            blocks,
+            tenant.file(),
+            limits.givingPortsTo(network, fabric, inUse),
+            plain.policy(),
+            fabric);
     var warnings = new ArrayList<>(plain.warnings());
     warnings.add(
         "%s keeps what blocks it has beside its file, %d in all, such as %s"

@@ -71,7 +71,8 @@ final class Attachments {
         own,
         subnets,
         othersWithin(own, all, otherGateways),
-        sharing.getFirst().attachment().mac() == Attachment.NO_MAC);
+        sharing.getFirst().attachment().mac() == Attachment.NO_MAC,
+        sharing.getFirst().attachment().interfaceId());
   }
 
   private static Optional<Subnet> subnetOf(List<Endpoint> sharing, IpVersion version) {

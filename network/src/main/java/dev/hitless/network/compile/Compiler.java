@@ -36,7 +36,8 @@ public final class Compiler {
   }
 
   /** The same, where links may be down, or paths may stay on what drains. */
-  public static Change compile(Network network, Fabric fabric, Policy inUse, PathLimits limits) {
+  public static Change compile(Network read, Fabric fabric, Policy inUse, PathLimits limits) {
+    Network network = limits.givingPortsTo(read, fabric, inUse);
     PlacedNetwork placement = PlacedNetwork.of(network, fabric, inUse, limits);
     var effort = new Effort(network.start());
     var policy = new Entries(effort);

@@ -9,6 +9,7 @@ import dev.hitless.network.source.NetworkException;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Edit;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.InterfaceIds;
 import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Slice;
@@ -19,8 +20,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /**
  * Compiles what a few machines change in a network. It gives the compiler a {@link Sample} of the
@@ -38,9 +39,10 @@ public final class EditCompiler {
     private final Map<IpVersion, StagePlan> plans = new EnumMap<>(IpVersion.class);
     private final Map<Integer, Endpoint> byKind = new HashMap<>();
 
-    Excerpt(Machines all, List<Machine> some, PlacedNetwork placement) {
+    Excerpt(
+        Machines all, List<Machine> some, UnaryOperator<Network> ports, PlacedNetwork placement) {
       this.placement = placement;
-      network = all.among(some);
+      network = ports.apply(all.among(some));
       effort = new Effort(network.start());
       some.forEach(each -> byKind.putIfAbsent(each.kind(), each.endpoint()));
       for (IpVersion version : network.versions()) {
@@ -107,33 +109,41 @@ public final class EditCompiler {
    * @return empty if only compiling the whole network can tell, or if that would refuse it
    */
   public static Optional<Change> compile(
-      Machines before, Machines after, Fabric fabric, Policy inUse) {
+      Machines before, Machines after, Fabric fabric, Policy inUse, PathLimits limits) {
     if (inUse.ruleCount() > MOST_ENTRIES) {
       return Optional.empty();
     }
     try {
       return Sample.of(before, after)
-          .flatMap(sample -> compile(sample, before, after, fabric, inUse));
+          .flatMap(sample -> compile(sample, before, after, fabric, inUse, limits));
     } catch (NetworkException _) {
       return Optional.empty();
     }
   }
 
   private static Optional<Change> compile(
-      Sample sample, Machines before, Machines after, Fabric fabric, Policy inUse) {
-    Network added = after.among(sample.added());
-    if (!added.usesUnderlay() || !added.throughOneOf().isEmpty()) {
+      Sample sample,
+      Machines before,
+      Machines after,
+      Fabric fabric,
+      Policy inUse,
+      PathLimits limits) {
+    UnaryOperator<Network> ports = network -> limits.givingPortsTo(network, fabric, inUse);
+    Network added = ports.apply(after.among(sample.added()));
+    if (!added.usesUnderlay()
+        || !added.throughOneOf().isEmpty()
+        || added.endpoints().stream().anyMatch(EditCompiler::mayTakeAnInterfacesPort)) {
       return Optional.empty();
     }
-    PlacedNetwork placement = PlacedNetwork.of(added, fabric, inUse, PathLimits.strict(Set.of()));
-    var old = new Excerpt(before, sample.before(), placement);
-    var fresh = new Excerpt(after, sample.after(), placement);
+    PlacedNetwork placement = PlacedNetwork.of(added, fabric, inUse, limits);
+    var old = new Excerpt(before, sample.before(), ports, placement);
+    var fresh = new Excerpt(after, sample.after(), ports, placement);
     Excerpt whole = null;
     var edits = new TreeMap<SwitchId, Edit>();
     for (SwitchId home : sample.homes()) {
       BitSet elsewhere = sample.kindsBeside(home);
       if (sample.changesThroughout(home)) {
-        whole = whole == null ? new Excerpt(after, after.all(), placement) : whole;
+        whole = whole == null ? new Excerpt(after, after.all(), ports, placement) : whole;
         edits.put(home, Edit.between(inUse.sliceOn(home), whole.sliceOf(home, elsewhere)));
       } else {
         edits.put(home, Edit.between(old.sliceOf(home, elsewhere), fresh.sliceOf(home, elsewhere)));
@@ -149,5 +159,10 @@ public final class EditCompiler {
             });
     edits.values().removeIf(Edit::isEmpty);
     return Optional.of(new Change(edits, false));
+  }
+
+  private static boolean mayTakeAnInterfacesPort(Endpoint endpoint) {
+    return endpoint.attachment().interfaceId().isEmpty()
+        && endpoint.attachment().port() >= InterfaceIds.FIRST_PORT;
   }
 }

@@ -3,6 +3,7 @@ package dev.hitless.network.source;
 import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.policy.Addressing;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.InterfaceIds;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.SwitchId;
@@ -51,13 +52,17 @@ final class EndpointReader {
           .line()
           .error("an endpoint can't be called \"%s\". Use a name like web-1", value.name());
     }
-    value.withKeys("switch", "port", "vlan", "address", "addresses", "mac", "groups");
+    value.withKeys("switch", "port", "interface", "vlan", "address", "addresses", "mac", "groups");
     SwitchId on = value.require("switch", "leaf-1").as(SwitchId::new);
-    int port = value.require("port", "3").number(1, Port.HIGHEST);
+    String id = interfaceOf(value);
+    int port =
+        id.isEmpty()
+            ? value.require("port", "3").number(1, Port.HIGHEST)
+            : InterfaceIds.portsOf(id).getFirst();
     int vlan =
         value
             .find("vlan")
-            .map(id -> id.number(1, Attachment.HIGHEST_VLAN))
+            .map(tag -> tag.number(1, Attachment.HIGHEST_VLAN))
             .orElse(Attachment.UNTAGGED);
     List<Prefix> addresses = addresses(value);
     long mac = macOf(value, addresses);
@@ -68,7 +73,8 @@ final class EndpointReader {
               List.of(address),
               subnets.around(address).stream().toList(),
               subnets.gatewaysIn(address),
-              false);
+              false,
+              id);
       endpoints.add(
           new Endpoint(
               value.name(),
@@ -78,6 +84,18 @@ final class EndpointReader {
               value.line()));
     }
     return endpoints;
+  }
+
+  private static String interfaceOf(YamlValue value) {
+    Optional<YamlValue> id = value.find("interface");
+    if (id.isPresent() && (value.find("port").isPresent() || value.find("vlan").isPresent())) {
+      throw value
+          .line()
+          .error(
+              "%s has an interface, which stands in place of port and vlan. Keep one or the other",
+              value.name());
+    }
+    return id.map(each -> each.as(InterfaceIds::require)).orElse(InterfaceIds.NONE);
   }
 
   static List<Prefix> addresses(YamlValue value) {
@@ -133,22 +151,20 @@ final class EndpointReader {
     return later.name().equals(first.name() + Network.SECOND_PLACE)
         && later.address().isSingle()
         && later.attachment().mac() == first.attachment().mac()
-        && !(later.switchId().equals(first.switchId())
-            && later.attachment().port() == first.attachment().port());
+        && !later.sharesPortWith(first);
   }
 
   /** Whether two that are not places of one machine may be in one file. */
   static boolean areDistinct(Endpoint one, Endpoint other) {
-    return !one.address().equals(other.address())
-        && (one.attachment().port() != other.attachment().port()
-            || !one.switchId().equals(other.switchId())
-            || clashOnOnePort(one, other).isEmpty());
+    return !one.address().equals(other.address()) && clashOnOnePort(one, other).isEmpty();
   }
 
   /** Rules can't see VLANs, so a wide prefix on one could send as an address on another. */
   private static Optional<NetworkException> clashOnOnePort(Endpoint earlier, Endpoint later) {
     boolean sameVlan = earlier.attachment().vlan() == later.attachment().vlan();
-    if (!sameVlan && earlier.address().overlaps(later.address())) {
+    if (!earlier.sharesPortWith(later)) {
+      return Optional.empty();
+    } else if (!sameVlan && earlier.address().overlaps(later.address())) {
       return Optional.of(
           clash(
               earlier,

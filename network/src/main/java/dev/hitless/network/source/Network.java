@@ -3,6 +3,8 @@ package dev.hitless.network.source;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Match;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
@@ -11,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -124,6 +127,22 @@ public record Network(
         learnsOpenConnections);
   }
 
+  /** With the ports that {@link InterfacePorts} gives its interfaces. */
+  public Network withPorts(Policy inUse, Predicate<Port> isTaken) {
+    return new Network(
+        tenant,
+        InterfacePorts.givenTo(endpoints, inUse, isTaken),
+        clauses,
+        throughOneOf,
+        avoid,
+        asksForExplicitPaths,
+        warnings,
+        start,
+        needOfStages,
+        level,
+        learnsOpenConnections);
+  }
+
   /** The same rules and paths for other endpoints. */
   Network with(List<Endpoint> others, UnaryOperator<Selection> sideAmongThem) {
     var sides = new HashMap<Selection, Selection>();
@@ -191,7 +210,15 @@ public record Network(
 
   /** Addresses behind an attachment. Where endpoints' addresses nest, the longest prefix wins. */
   public record Endpoint(
-      String name, SwitchId switchId, Attachment attachment, Prefix address, SourceLocation line) {}
+      String name, SwitchId switchId, Attachment attachment, Prefix address, SourceLocation line) {
+
+    /** Two interfaces may have one port number until {@link InterfacePorts} has chosen theirs. */
+    boolean sharesPortWith(Endpoint other) {
+      return attachment.port() == other.attachment.port()
+          && switchId.equals(other.switchId)
+          && attachment.interfaceId().equals(other.attachment.interfaceId());
+    }
+  }
 
   /**
    * Allows or denies one service in one direction.

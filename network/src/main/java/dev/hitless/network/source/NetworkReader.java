@@ -46,11 +46,14 @@ public final class NetworkReader {
   }
 
   private static Optional<YamlValue> needOfLevel11(YamlValue root) {
-    return Stream.concat(
+    return Stream.of(
             Stream.of(NetworkText.ABSENT, NetworkText.REPLIES).map(root::find),
+            root.require("endpoints", "{}").entries().values().stream()
+                .map(each -> each.find("interface")),
             root.find("rules").stream()
                 .flatMap(rules -> rules.items().stream())
                 .map(rule -> rule.find("name")))
+        .flatMap(keys -> keys)
         .flatMap(Optional::stream)
         .findFirst();
   }

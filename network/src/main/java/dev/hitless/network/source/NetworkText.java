@@ -205,7 +205,9 @@ public final class NetworkText {
   }
 
   private static List<Optional<String>> placeOf(YamlValue endpoint) {
-    return Stream.of("switch", "port").map(key -> endpoint.find(key).map(FlowStyle::of)).toList();
+    return Stream.of("switch", "port", "interface")
+        .map(key -> endpoint.find(key).map(FlowStyle::of))
+        .toList();
   }
 
   /** Adds to {@code gone} the names that may have lost their meaning with an endpoint. */

@@ -1,7 +1,6 @@
 package dev.hitless.network.source;
 
 import dev.hitless.policy.InvalidPolicyException;
-import java.io.StringReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,7 +14,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.yaml.snakeyaml.LoaderOptions;
-import org.yaml.snakeyaml.Yaml;
+import org.yaml.snakeyaml.composer.Composer;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
 import org.yaml.snakeyaml.nodes.MappingNode;
 import org.yaml.snakeyaml.nodes.Node;
@@ -23,6 +22,9 @@ import org.yaml.snakeyaml.nodes.NodeTuple;
 import org.yaml.snakeyaml.nodes.ScalarNode;
 import org.yaml.snakeyaml.nodes.SequenceNode;
 import org.yaml.snakeyaml.nodes.Tag;
+import org.yaml.snakeyaml.parser.ParserImpl;
+import org.yaml.snakeyaml.reader.StreamReader;
+import org.yaml.snakeyaml.resolver.Resolver;
 
 /**
  * A piece of a YAML document that knows its name and line. Scalars stay text until they are asked
@@ -47,6 +49,8 @@ record YamlValue(String name, SourceLocation line, Node node, Effort effort) {
   private static final Pattern TAG_DIRECTIVE = Pattern.compile("(?m)^\\x{feff}*+%TAG.*");
 
   private static final int MAX_TAG_CHARACTERS = 200;
+  private static final Resolver RESOLVER = new Resolver();
+  private static final Pattern NUMBER = Pattern.compile("[0-9]{1,9}");
 
   static YamlValue parse(String file, String text) {
     return parse(file, text, new Effort(new SourceLocation(file, 1)));
@@ -58,18 +62,25 @@ record YamlValue(String name, SourceLocation line, Node node, Effort effort) {
     var options = new LoaderOptions();
     options.setMaxAliasesForCollections(MAX_ALIASES);
     options.setCodePointLimit(2 * NetworkReader.LONGEST_FILE);
-    String spaced =
-        INDENTATION_OR_TAB
-            .matcher(text.replace(NO_BREAK_SPACE, ' '))
-            .replaceAll(found -> found.group(1) == null ? " " : "$1");
-    if (TAG_DIRECTIVE.matcher(spaced).results().mapToInt(found -> found.group().length()).sum()
-        > MAX_TAG_CHARACTERS) {
+    String spaced = text.replace(NO_BREAK_SPACE, ' ');
+    if (spaced.contains("\t")) {
+      spaced =
+          INDENTATION_OR_TAB
+              .matcher(spaced)
+              .replaceAll(found -> found.group(1) == null ? " " : "$1");
+    }
+    if (spaced.contains("%TAG")
+        && TAG_DIRECTIVE.matcher(spaced).results().mapToInt(found -> found.group().length()).sum()
+            > MAX_TAG_CHARACTERS) {
       throw new SourceLocation(file, 1)
           .error("the %%TAG directives are too long. A network needs none");
     }
     var documents = new ArrayList<YamlValue>();
     try {
-      for (Node root : new Yaml(options).composeAll(new StringReader(spaced))) {
+      var composer =
+          new Composer(new ParserImpl(new StreamReader(spaced), options), RESOLVER, options);
+      while (composer.checkNode()) {
+        Node root = composer.getNode();
         if (!root.getTag().equals(Tag.NULL)) {
           var line = new SourceLocation(file, root.getStartMark().getLine() + 1);
           documents.add(new YamlValue("the network", line, root, effort));
@@ -124,7 +135,7 @@ record YamlValue(String name, SourceLocation line, Node node, Effort effort) {
   }
 
   int number(int least, int most) {
-    int number = text().matches("[0-9]{1,9}") ? Integer.parseInt(text()) : -1;
+    int number = NUMBER.matcher(text()).matches() ? Integer.parseInt(text()) : -1;
     if (number < least || number > most) {
       throw line.error("%s is %s, and must be a number from %d to %d", name, text(), least, most);
     }
@@ -169,6 +180,12 @@ record YamlValue(String name, SourceLocation line, Node node, Effort effort) {
    * A mapping's values by key, in the order written, and then those that it merges with {@code <<}.
    */
   Map<String, YamlValue> entries() {
+    Map<String, YamlValue> plain = ownEntries();
+    return plain.containsKey("<<") ? mergedEntries() : plain;
+  }
+
+  private Map<String, YamlValue> mergedEntries() {
+
     var entries = new LinkedHashMap<String, YamlValue>();
     Set<Node> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     var mappings = new ArrayDeque<>(List.of(this));

@@ -34,19 +34,23 @@ public final class PortBindings {
   private final Map<String, List<BridgeInterface>> byGroup = new HashMap<>();
   private final Map<String, List<BridgeInterface>> byId = new HashMap<>();
   private final Set<Integer> inUse;
+  private final Set<Integer> named;
   private final boolean addsOrigins;
   private final SortedMap<Integer, String> bindings;
   private Map<Integer, List<BridgeInterface>> serving;
 
   /**
    * @param interfaces without those at a link's port
+   * @param ids by port, what its attachment names in place of a stored binding; empty if in doubt
    * @param addsOrigins whether a binding by name is to get its {@link Origin}
    */
   public PortBindings(
       List<BridgeInterface> interfaces,
       Map<Integer, String> stored,
       Set<Integer> inUse,
+      Map<Integer, String> ids,
       boolean addsOrigins) {
+    named = ids.keySet();
     this.addsOrigins = addsOrigins;
     this.inUse = new TreeSet<>(inUse);
     for (BridgeInterface each : interfaces) {
@@ -64,12 +68,20 @@ public final class PortBindings {
       }
     }
     bindings = new TreeMap<>(stored);
-    this.inUse.forEach(this::followToNewBridge);
+    ids.forEach(
+        (port, id) -> bindings.put(port, id.isEmpty() ? IN_DOUBT : BridgeInterface.BY_ID + id));
+    List<Integer> numbered = this.inUse.stream().filter(port -> !named.contains(port)).toList();
+    numbered.forEach(this::followToNewBridge);
     serving = resolve();
-    this.inUse.forEach(this::bindIfUnbound);
+    numbered.forEach(this::bindIfUnbound);
     serving = resolve();
-    this.inUse.forEach(this::nameDurably);
+    numbered.forEach(this::nameDurably);
     serving = resolve();
+  }
+
+  /** Whether its attachment names its interface, whose number then doesn't matter. */
+  public boolean isNamed(int port) {
+    return named.contains(port);
   }
 
   /** As they should be stored. Those of ports without attachments stay: a refill may bring some. */
@@ -128,7 +140,9 @@ public final class PortBindings {
   public boolean showsNoRenumbering() {
     return inUse.stream()
         .allMatch(
-            port -> holderOf(port).map(serving(port)::contains).orElse(serving(port).isEmpty()));
+            port ->
+                isNamed(port)
+                    || holderOf(port).map(serving(port)::contains).orElse(serving(port).isEmpty()));
   }
 
   /** Whether some member of that interface's bond doesn't serve the port. */
@@ -264,9 +278,10 @@ public final class PortBindings {
     return found;
   }
 
-  /** Only an operator's edit binds two ports to one interface. */
+  /** Naming an interface doesn't take it from a port that has it by its number. */
   private Comparator<Integer> strongestClaimFirst() {
     return Comparator.comparing((Integer port) -> !inUse.contains(port))
+        .thenComparing(this::isNamed)
         .thenComparing(
             port ->
                 holderOf(port)

@@ -58,7 +58,7 @@ public final class PortReports {
     } else if (!serving.stream().allMatch(BridgeInterface::hasCarrier)) {
       return PortStatus.State.DEGRADED;
     }
-    return serving.stream().anyMatch(each -> each.number() == port)
+    return bindings.isNamed(port) || serving.stream().anyMatch(each -> each.number() == port)
         ? PortStatus.State.UP
         : PortStatus.State.MOVED;
   }

@@ -8,6 +8,7 @@ import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.DatapathId;
 import dev.hitless.policy.DigestKey;
+import dev.hitless.policy.InterfaceIds;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +52,7 @@ public final class InstalledTables {
 
   private final Int2IntMap tenantByPlace = new Int2IntOpenHashMap();
   private final SortedMap<Integer, Integer> placesByPort = new TreeMap<>();
+  private Map<Integer, String> interfaceIds = Map.of();
 
   /** The tenants that have IPv6 addresses here, which are asked for at every check. */
   private final IntSet withIpv6 = new IntRBTreeSet();
@@ -225,6 +228,7 @@ public final class InstalledTables {
         placesByPort.merge(claim.port(), 1, Integer::sum);
       }
     }
+    noteInterfaceIds(old, next);
     withIpv6.remove(tenant.value());
     for (LiveSlice.Row row : next.live().rows()) {
       if (row.slice().hasIpv6Addresses()) {
@@ -393,5 +397,39 @@ public final class InstalledTables {
       }
     }
     return digests;
+  }
+
+  /**
+   * By port, the id of the interface that its attachment names. It is empty while two versions name
+   * different ones. The map never changes: there is a new one.
+   */
+  public Map<Integer, String> interfaceIds() {
+    return interfaceIds;
+  }
+
+  /** Damaged entries go on forwarding, and don't show their ids. */
+  private void noteInterfaceIds(InstalledSlice old, InstalledSlice next) {
+    if (interfaceIds.isEmpty()
+        && next.live().rows().stream()
+            .allMatch(row -> row.slice().attachmentsWithIds().findAny().isEmpty())) {
+      return;
+    }
+    var ids = new HashMap<>(interfaceIds);
+    for (Attachment claim : old.claims()) {
+      if (claim.vlan() == Attachment.UNTAGGED
+          && !(next instanceof InstalledSlice.Damaged
+              && tenantByPlace.containsKey(claim.place()))) {
+        ids.remove(claim.port());
+      }
+    }
+    for (Attachment claim : next.claims()) {
+      if (!claim.interfaceId().isEmpty()) {
+        ids.merge(
+            claim.port(),
+            claim.interfaceId(),
+            (one, other) -> one.equals(other) ? one : InterfaceIds.NONE);
+      }
+    }
+    interfaceIds = ids.equals(interfaceIds) ? interfaceIds : Map.copyOf(ids);
   }
 }

@@ -49,24 +49,41 @@ class PortBindingsTest {
       }
       String given = interfaces + " " + stored + " " + inUse;
       for (int time = 0; time < PORTS; time++) {
-        var decided = new PortBindings(interfaces, stored, inUse, round % 2 == 0);
+        var decided = new PortBindings(interfaces, stored, inUse, Map.of(), round % 2 == 0);
         assertThat(inUse.stream().flatMap(port -> decided.serving(port).stream()))
             .as(given)
             .doesNotHaveDuplicates();
         stored = decided.bindings();
       }
 
-      assertThat(new PortBindings(interfaces, stored, inUse, round % 2 == 0).bindings())
+      assertThat(new PortBindings(interfaces, stored, inUse, Map.of(), round % 2 == 0).bindings())
           .as(given)
           .isEqualTo(stored);
     }
   }
 
   @Test
+  void anAttachmentThatNamesAnInterfaceDoesNotTakeItFromAPortThatHasItByNumber() {
+    var tap =
+        new BridgeInterface(
+            "tap", "x", FIRST, "tap", FIRST, 9, 0, 0, true, BridgeInterface.Role.ALONE);
+    Map<Integer, String> ids = Map.of(40_000, "x");
+
+    assertThat(new PortBindings(List.of(tap), Map.of(), Set.of(40_000), ids, true).serving(40_000))
+        .containsExactly(tap);
+    assertThat(
+            new PortBindings(
+                    List.of(tap), Map.of(50_000, "iface-id:x"), Set.of(40_000, 50_000), ids, true)
+                .serving(40_000))
+        .isEmpty();
+  }
+
+  @Test
   void aNewPortDoesNotTakeAnotherPortsInterfaceThatHasItsNumberByChance() {
     var vault = vault(FIRST, 0);
 
-    var bindings = new PortBindings(List.of(vault), Map.of(5, "vault"), Set.of(5, 9), false);
+    var bindings =
+        new PortBindings(List.of(vault), Map.of(5, "vault"), Set.of(5, 9), Map.of(), false);
 
     assertThat(bindings.serving(5)).containsExactly(vault);
     assertThat(bindings.serving(9)).isEmpty();
@@ -76,7 +93,8 @@ class PortBindingsTest {
   void anInterfaceGoesToANewPortWhoseNumberItWasGivenOnPurpose() {
     var vault = vault(FIRST, 9);
 
-    var bindings = new PortBindings(List.of(vault), Map.of(5, "vault"), Set.of(5, 9), false);
+    var bindings =
+        new PortBindings(List.of(vault), Map.of(5, "vault"), Set.of(5, 9), Map.of(), false);
 
     assertThat(bindings.bindings()).isEqualTo(Map.of(5, PortBindings.AWAITS, 9, "vault"));
   }
@@ -95,10 +113,10 @@ class PortBindingsTest {
       String bridge, String row, String hardware, int requested, boolean isServed) {
     BridgeInterface first = vault(new Origin("bridge", "row1", "card1"), 0);
     Map<Integer, String> stored =
-        new PortBindings(List.of(first), Map.of(5, "vault"), Set.of(5), true).bindings();
+        new PortBindings(List.of(first), Map.of(5, "vault"), Set.of(5), Map.of(), true).bindings();
     BridgeInterface next = vault(new Origin(bridge, row, hardware), requested);
 
-    var bindings = new PortBindings(List.of(next), stored, Set.of(5), true);
+    var bindings = new PortBindings(List.of(next), stored, Set.of(5), Map.of(), true);
 
     assertThat(bindings.serving(5).contains(next)).isEqualTo(isServed);
   }

@@ -129,7 +129,8 @@ public final class NetworkCompiler {
     }
     Set<Port> dead = deadLinksOf(call);
     PathLimits limits =
-        how.getAgain() ? PathLimits.strict(dead) : PathLimits.lenient(dead, state.policy());
+        (how.getAgain() ? PathLimits.strict(dead) : PathLimits.lenient(dead, state.policy()))
+            .without(takenPortsOf(call));
     FileCommit commit =
         how.getOverwrite()
             ? FileCommit.overwriting(text, network, files.fabric(), limits, state)
@@ -185,7 +186,7 @@ public final class NetworkCompiler {
             file,
             edit,
             files.fabric(),
-            PathLimits.lenient(deadLinksOf(call), files.policy()),
+            PathLimits.lenient(deadLinksOf(call), files.policy()).without(takenPortsOf(call)),
             files.policy(),
             files.isCompiledAt(level),
             files::state);
@@ -210,6 +211,10 @@ public final class NetworkCompiler {
         .addAllWarnings(
             warnings.stream().limit(MAX_WARNINGS).map(NetworkCompiler::shortened).toList())
         .build();
+  }
+
+  private static Set<Port> takenPortsOf(Call call) {
+    return call.getTakenPortsList().stream().map(FabricSpecs::port).collect(Collectors.toSet());
   }
 
   static Set<Port> deadLinksOf(Call call) {

@@ -81,6 +81,9 @@ final class Admission {
     return switch (pendingCommit.changeResolver().draft(tenant, base, budget).orElse(null)) {
       case null -> new Pending();
       case ResolvedChange.Invalid invalid -> new Stop(invalid.obstacle());
+      case ResolvedChange.Edits edits
+          when pendingCommit.changeResolver().dropsForTakenPorts(tenant, edits) ->
+          judge(pendingCommit, tenant, base, budget);
       case ResolvedChange.Edits edits -> judge(pendingCommit, tenant, edits, budget);
     };
   }

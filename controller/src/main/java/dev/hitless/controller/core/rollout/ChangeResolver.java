@@ -13,6 +13,7 @@ import dev.hitless.ledger.state.Tenant;
 import dev.hitless.network.source.Effort;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.WorkBudget;
+import dev.hitless.wire.api.PortSpec;
 import dev.hitless.wire.peer.Call;
 import java.util.List;
 import java.util.Optional;
@@ -34,7 +35,7 @@ final class ChangeResolver {
   private final LedgerReplica replica;
   private final JobScheduler jobScheduler;
   private final Outbox out;
-  private final Call call;
+  private Call call;
 
   /**
    * It is a network file, or names many switches, each of which misses the caches. One job drafts
@@ -90,12 +91,13 @@ final class ChangeResolver {
     } else {
       out.count(CoreCounters.Name.DRAFTS_OUTDATED, draft == null ? 0 : 1);
       List<ChangeResolver> others = wide ? followers.get() : List.of();
+      Call first = call;
       List<Call> later = others.stream().map(other -> other.call).toList();
       Function<List<Call>, List<ResolvedChange>> drafts =
           then ->
               wide
-                  ? ResolvedChange.inTurn(call, then, basis, tenant, archive, parsedFiles)
-                  : List.of(ResolvedChange.of(call, basis, tenant, archive, parsedFiles));
+                  ? ResolvedChange.inTurn(first, then, basis, tenant, archive, parsedFiles)
+                  : List.of(ResolvedChange.of(first, basis, tenant, archive, parsedFiles));
       // All but the compiling of a file takes only as long as the change is large.
       submit(
           tenant,
@@ -106,6 +108,34 @@ final class ChangeResolver {
       return Optional.empty();
     }
     return Optional.of(draft);
+  }
+
+  /**
+   * Whether that draft of a file has given interfaces ports that others have, which a worker can't
+   * know. It is then dropped, and the next one passes over those.
+   */
+  boolean dropsForTakenPorts(Tenant tenant, ResolvedChange.Edits edits) {
+    if (!call.hasCompile()) {
+      return false;
+    }
+    List<PortSpec> taken =
+        replica
+            .ledger()
+            .portsTakenFrom(tenant, edits.result(), edits.difference().edits().keySet())
+            .stream()
+            .map(
+                port ->
+                    PortSpec.newBuilder()
+                        .setSwitch(port.switchId().value())
+                        .setPort(port.number())
+                        .build())
+            .filter(port -> !call.getTakenPortsList().contains(port))
+            .toList();
+    if (!taken.isEmpty()) {
+      call = call.toBuilder().addAllTakenPorts(taken).build();
+      draft = null;
+    }
+    return !taken.isEmpty();
   }
 
   /** Takes what {@link #draft} has just given. Empty if the budget is too small. */

@@ -150,6 +150,8 @@ final class DryRuns {
     private void onDraft(Tenant tenant, ResolvedChange draft) {
       switch (draft) {
         case ResolvedChange.Invalid invalid -> answer(refusal(invalid.obstacle()));
+        case ResolvedChange.Edits edits when changeResolver.dropsForTakenPorts(tenant, edits) ->
+            advance();
         case ResolvedChange.Edits edits -> {
           Optional<Blocker> obstacle =
               admission.obstacleToEdits(call, tenant, edits).filter(found -> !found.passing());

@@ -7,6 +7,7 @@ import dev.hitless.controller.server.access.Principal;
 import dev.hitless.controller.server.stream.AgentConnection;
 import dev.hitless.controller.server.stream.ConnectedAgents;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.InterfaceIds;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.api.PortStatus;
@@ -134,6 +135,10 @@ public record PortStatuses(ConnectedAgents agents) {
   }
 
   private static String whyClosed(PortStatus port) {
+    if (port.getPort() >= InterfaceIds.FIRST_PORT && port.getInterface().startsWith("iface-id:")) {
+      return "is closed: the switch has no free interface with external_ids:"
+          + port.getInterface().replaceFirst(":", "=");
+    }
     String refused =
         port.getNumberHeldBy().isEmpty()
             ? ""

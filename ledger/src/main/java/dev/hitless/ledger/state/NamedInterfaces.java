@@ -1,0 +1,72 @@
+package dev.hitless.ledger.state;
+
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.InterfaceIds;
+import dev.hitless.policy.Slice;
+import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantNumber;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Keeps an interface that an attachment names to one tenant of its switch, and its port to that
+ * interface.
+ */
+record NamedInterfaces(SwitchId on, Tenant tenant, Tenants tenants) {
+
+  /** The attachments with ids that the tenant would gain. */
+  List<Attachment> addedIn(Slice result) {
+    return result.attachmentsWithIds().findAny().isEmpty()
+        ? List.of()
+        : result
+            .attachmentsAlone()
+            .minus(tenant.committed().sliceOn(on))
+            .attachmentsWithIds()
+            .toList();
+  }
+
+  /** Whether anybody has its port, or may get it back, for anything but that interface. */
+  boolean isPortTaken(Attachment named) {
+    SwitchTotals totals = tenants.on(on);
+    boolean hasOthersVlan =
+        IntStream.rangeClosed(1, Attachment.HIGHEST_VLAN)
+            .anyMatch(
+                vlan ->
+                    totals
+                        .claimant(new Attachment(named.port(), vlan, Attachment.NO_MAC))
+                        .filter(holder -> !holder.equals(tenant.number()))
+                        .isPresent());
+    return hasOthersVlan
+        || untaggedAt(named.port())
+            .anyMatch(held -> !held.getValue().interfaceId().equals(named.interfaceId()));
+  }
+
+  /** Another tenant that has the same interface at any of its ports, and that attachment. */
+  Optional<Map.Entry<Tenant, Attachment>> rivalFor(Attachment named) {
+    return InterfaceIds.portsOf(named.interfaceId()).stream()
+        .filter(port -> port != named.port())
+        .flatMap(this::untaggedAt)
+        .filter(held -> !held.getKey().number().equals(tenant.number()))
+        .filter(held -> held.getValue().interfaceId().equals(named.interfaceId()))
+        .findFirst();
+  }
+
+  private Stream<Map.Entry<Tenant, Attachment>> untaggedAt(int port) {
+    SwitchTotals totals = tenants.on(on);
+    var place = new Attachment(port, Attachment.UNTAGGED, Attachment.NO_MAC);
+    Stream<TenantNumber> holders =
+        Stream.concat(
+            totals.claimant(place).stream(), totals.reservations.claimants(place).stream());
+    return holders
+        .flatMap(number -> tenants.find(number).stream())
+        .flatMap(
+            holder ->
+                holder
+                    .possibleSlicesOn(on)
+                    .flatMap(slice -> slice.attachmentAt(port, Attachment.UNTAGGED).stream())
+                    .map(held -> Map.entry(holder, held)));
+  }
+}
