@@ -358,7 +358,41 @@ class MachinesTest {
     commit(edit("db", "null"));
     assertThat(conflict(file(FILE))).contains("the removal of the endpoint db");
 
-    commit(file(FILE).setBaseVersion(shop().version().value()));
+    }
+
+  @Test
+  void aBaseRemovesMachinesOnlyWithAFileThatWasReadWithThem() {
+    commit(file(FILE));
+    commit(boot(1));
+    int base = commit(boot(2));
+
+    base = commit(file(RISKY).setBaseVersion(base));
+    assertThat(ports()).containsExactly(1, 2, 999);
+
+    commit(file(source().replaceAll(".*vm-1:.*\n", "")).setBaseVersion(base));
+    assertThat(ports()).containsExactly(2, 999);
+  }
+
+  @Test
+  void anEditThatSaysWhatTheUnconfirmedFileSaysOutlastsItsRollback() {
+    commit(file(withMachines(FILE, 1)));
+    commit(file(FILE.replace("rules:", "  vm-1: " + machine(1) + "\nrules:")).setConfirmWithinMs(3_000));
+    commit(edit("old-101", "null"));
+    commit(boot(1));
+
+    bench.runUntil(() -> bench.rollbacks.size() == 1);
+
+    assertThat(ports()).containsExactly(1, 999);
+  }
+
+  @Test
+  void aRemovalOutlastsARollbackThoughAFileCameBetween() {
+    commit(file(withMachines(FILE, 1)));
+    commit(edit("old-101", "null"));
+    commit(file(RISKY));
+
+    commit(rollbackTo(1));
+
     assertThat(ports()).containsExactly(999);
   }
 

@@ -62,7 +62,7 @@ public final class FileEdit {
 
   private static Item item(Section section, YamlValue value) {
     String name = value.name();
-    if (value.isNothing()) {
+    if (value.isNothing() && !name.isEmpty()) {
       return Item.removing(section, name);
     } else if (!SelectionReader.isName(name) || name.length() > LONGEST_NAME) {
       throw new NetworkException(

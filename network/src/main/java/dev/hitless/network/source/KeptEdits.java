@@ -55,58 +55,34 @@ public record KeptEdits(String text, List<String> kept, Optional<String> undone)
   }
 
   /**
-   * The file of an earlier version, or no text if it had none. It keeps what edits have done to
-   * endpoints since, because machines don't go back with it.
+   * The file of an earlier version, or no text if it had none. Machines don't go back with it.
+   *
+   * @param edited the endpoints that edits have set or removed since. They stay as they are now
    */
-  public static KeptEdits inRollback(String text, String present) {
-    if (haveNoEdits(text, present)) {
+  public static KeptEdits inRollback(String text, String present, Set<String> edited) {
+    if (edited.isEmpty() || present.isEmpty()) {
       return none(text);
     }
-    NetworkText now = NetworkText.parse("the last file", present);
-    Set<String> removals = now.removals();
-    return withEndpointsOf(
-        now,
-        text,
-        Piece::isEdited,
-        gone ->
-            gone.author() == Author.EDIT
-                || removals.contains(NetworkText.removalOf(Section.ENDPOINTS, gone.name())));
-  }
-
-  /** The same, where only the edits since the unconfirmed version are kept. */
-  public static KeptEdits inUndoing(String text, String unconfirmed, String present) {
-    if (unconfirmed.equals(present)) {
-      return none(text);
-    }
-    Map<String, Piece> undone =
-        NetworkText.parse("the unconfirmed file", unconfirmed).itemsOf(Section.ENDPOINTS);
-    return withEndpointsOf(
-        NetworkText.parse("the last file", present),
-        text,
-        each -> !(undone.get(each.name()) instanceof Piece then && then.saysTheSameAs(each)),
-        gone -> undone.containsKey(gone.name()));
-  }
-
-  private static KeptEdits withEndpointsOf(
-      NetworkText now, String text, Predicate<Piece> stays, Predicate<Piece> staysAway) {
-    Map<String, Piece> had = now.itemsOf(Section.ENDPOINTS);
-    List<Piece> staying = had.values().stream().filter(stays).toList();
+    Map<String, Piece> had = NetworkText.parse("the last file", present).itemsOf(Section.ENDPOINTS);
+    List<Piece> staying = had.values().stream().filter(each -> edited.contains(each.name())).toList();
     if (text.isEmpty()) {
-      return staying.isEmpty()
-          ? none(text)
-          : undoing(text, "the addition of", Section.ENDPOINTS, staying.getFirst());
+      return staying.isEmpty() ? none(text) : undoing(text, "the addition of", Section.ENDPOINTS, staying.getFirst());
     }
     NetworkText file = NetworkText.parse("that version's file", text);
     Map<String, Piece> brought = file.itemsOf(Section.ENDPOINTS);
     var since = new ArrayList<FileEdit.Item>();
-    brought.values().stream()
-        .filter(each -> !had.containsKey(each.name()) && staysAway.test(each))
-        .forEach(each -> since.add(FileEdit.Item.removing(Section.ENDPOINTS, each.name())));
+    brought.keySet().stream()
+        .filter(name -> edited.contains(name) && !had.containsKey(name))
+        .forEach(name -> since.add(FileEdit.Item.removing(Section.ENDPOINTS, name)));
     staying.stream()
-        .filter(
-            each -> !(brought.get(each.name()) instanceof Piece then && then.saysTheSameAs(each)))
+        .filter(each -> !(brought.get(each.name()) instanceof Piece then && then.saysTheSameAs(each)))
         .forEach(each -> since.add(setting(Section.ENDPOINTS, each)));
     return keeping(text, file, since);
+  }
+
+  /** Whether it has the comments that edits leave, and so was made from an edited file. */
+  public static boolean areShownIn(String text) {
+    return NetworkText.mayHaveEdits(text);
   }
 
   private static boolean haveNoEdits(String text, String present) {

@@ -42,10 +42,9 @@ class BootingHostsIT {
         "this user can't make Linux hosts");
     Files.createDirectories(folder.resolve("w/tenants"));
     Files.writeString(folder.resolve("w/fabric.json"), FABRIC);
-    try (var own =
-        new OwnLab(folder.resolve("lab"), Workload.in(folder.resolve("w")), Dataplane.OVS)) {
-      LabFile lab = own.lab().start();
-      commit("fabric apply -f " + folder.resolve("w/fabric.json"), "");
+    try (var own = new TestLab(folder, "lab")) {
+      own.lab("up --dir DIR --workload w --dataplane ovs").succeeded();
+      LabFile lab = own.file();
       commit(
           "apply -f "
               + Files.writeString(folder.resolve("shop.yaml"), "tenant: shop\nendpoints: {}\n"));
@@ -79,7 +78,7 @@ class BootingHostsIT {
         db.tell("move");
         web.tell("await", QUESTIONS);
         commit("endpoint set shop db --switch leaf-1 --interface db-id " + DB);
-        own.lab().agents().upgrade(List.of("leaf-1", "leaf-2"), own.lab().site().jvm());
+        own.lab("fault --dir DIR {\"do\":\"upgradeAgents\",\"batch\":2}").succeeded();
         commit(
             "endpoint set shop idle --switch leaf-1 --interface idle-id --mac 52:54:00:00:03:01 --address 10.0.3.1");
         commit(
@@ -146,11 +145,7 @@ class BootingHostsIT {
   }
 
   private void commit(String words) {
-    commit(words, " --timeout 2m");
-  }
-
-  private void commit(String words, String options) {
-    run(words + options).succeeded();
+    run(words + " --timeout 2m").succeeded();
   }
 
   private Finished run(String words) {

@@ -163,10 +163,13 @@ public final class NetworkCompiler {
     return Feature.EXACT_CONNECTIONS.isOnAt(level) ? network : network.belowLevel11();
   }
 
-  /** During a confirm window the command line names the base by itself, which shows nothing. */
+  /**
+   * A base alone shows nothing: a program may give one with a file that has only the rules, and
+   * during a confirm window the command line gives one by itself.
+   */
   private static boolean knowsOfEdits(Call call, TenantState state) {
     return call.getCompile().getOverwrite()
-        || (call.hasBaseVersion() && !state.awaitsConfirmation())
+        || (call.hasBaseVersion() && !state.awaitsConfirmation() && KeptEdits.areShownIn(call.getProvenance().getSource()))
         || CopyMark.isCurrent(call.getProvenance().getSource(), state.file());
   }
 
@@ -191,10 +194,10 @@ public final class NetworkCompiler {
             files.isCompiledAt(level),
             files::state);
     if (keepsWindow(call) && files.window().orElse(null) instanceof Rollback window) {
-      RollbackCompiler.requireWayBack(window, commit.file().text().text(), call, level, files);
+      RollbackCompiler.requireWayBack(window, commit.file().text().text(), edit.endpoints(), call, level, files);
     }
     Provenance.Builder provenance = files.storing(commit.file(), call.getProvenance().toBuilder());
-    provenance.getFileBuilder().setOnlyEndpoints(call.getCompile().getOnlyEndpoints());
+    provenance.getFileBuilder().setOnlyEndpoints(call.getCompile().getOnlyEndpoints()).addAllEndpoints(edit.endpoints());
     return compiledAt(level, commit.change(), provenance, commit.warnings());
   }
 

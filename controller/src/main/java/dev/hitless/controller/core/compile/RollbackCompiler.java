@@ -1,4 +1,7 @@
 package dev.hitless.controller.core.compile;
+import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 
 import dev.hitless.controller.core.compile.NetworkCompiler.Compiled;
 import dev.hitless.controller.core.compile.NetworkCompiler.Refused;
@@ -42,29 +45,21 @@ public final class RollbackCompiler {
         "To go back all the same, " + NetworkCompiler.OVERWRITE,
         () -> {
           TenantState then = files.stateAt(target);
-          Optional<KeptEdits> kept = keptBy(call, then.file(), files);
-          if (kept.filter(KeptEdits::concernsEdits).isPresent()) {
-            return keeping(kept.get(), then, plain.provenance(), call, level, files);
+          Set<String> edited = keptBy(call, target, files);
+          KeptEdits kept = KeptEdits.inRollback(then.file(), edited.isEmpty() ? "" : files.fileAt(files.policy().version()).text(), edited);
+          if (kept.concernsEdits()) {
+            return keeping(kept, then, plain.provenance(), call, level, files);
           }
           return call.hasRollbackTo() ? withItsFile(plain, then, files) : plain;
         });
   }
 
-  private static Optional<KeptEdits> keptBy(Call call, String then, TenantFiles files) {
-    Version latest = files.policy().version();
+  /** An automatic rollback undoes its own version whole, even if that was an edit. */
+  private static Set<String> keptBy(Call call, Version target, TenantFiles files) {
     if (Rollback.isReserved(call.getRequestId())) {
-      return files
-          .window()
-          .filter(window -> window.unconfirmed().isBefore(latest))
-          .map(window -> keptBy(window, then, files.fileAt(latest).text(), files));
+      return files.window().map(window -> files.endpointsEditedAfter(window.unconfirmed())).orElse(Set.of());
     }
-    return call.getUndoesEdits()
-        ? Optional.empty()
-        : Optional.of(KeptEdits.inRollback(then, files.fileAt(latest).text()));
-  }
-
-  private static KeptEdits keptBy(Rollback window, String then, String present, TenantFiles files) {
-    return KeptEdits.inUndoing(then, files.fileAt(window.unconfirmed()).text(), present);
+    return call.getUndoesEdits() ? Set.of() : files.endpointsEditedAfter(target);
   }
 
   /** So that the tenant's file is found without a search, also once its history has gone. */
@@ -115,10 +110,12 @@ public final class RollbackCompiler {
    * @param edited the tenant's file after it
    */
   static void requireWayBack(
-      Rollback window, String edited, Call call, int level, TenantFiles files) {
+      Rollback window, String edited, List<String> endpoints, Call call, int level, TenantFiles files) {
     try {
       TenantState then = files.stateAt(window.to());
-      KeptEdits kept = keptBy(window, then.file(), edited, files);
+      var since = new HashSet<>(files.endpointsEditedAfter(window.unconfirmed()));
+      since.addAll(endpoints);
+      KeptEdits kept = KeptEdits.inRollback(then.file(), edited, since);
       if (kept.concernsEdits()) {
         keeping(kept, then, Provenance.getDefaultInstance(), call, level, files);
       }

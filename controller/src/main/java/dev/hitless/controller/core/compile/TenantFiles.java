@@ -1,4 +1,5 @@
 package dev.hitless.controller.core.compile;
+import java.util.HashSet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -44,6 +45,8 @@ public final class TenantFiles {
   private final Fabric fabric;
   private final ParsedFiles parsedFiles;
 
+  private final Set<String> draftedEndpoints = new HashSet<>();
+
   private Policy policy;
   private Optional<Rollback> window;
   private boolean awaitsConfirmation;
@@ -69,7 +72,8 @@ public final class TenantFiles {
   public void onDrafted(Call call, Policy result, Provenance provenance) {
     policy = result;
     drafted = new Noted(result.version(), provenance);
-    parsed = edited;
+    draftedEndpoints.addAll(provenance.getFile().getEndpointsList());
+parsed = edited;
     edited = null;
     state = null;
     if (!NetworkCompiler.keepsWindow(call)) {
@@ -162,6 +166,15 @@ public final class TenantFiles {
         made.hasRollbackTo() ? OptionalInt.of(made.getRollbackTo()) : OptionalInt.empty(),
         made::getSource,
         made.hasFile());
+  }
+
+  /** The names of those that edits have set or removed. The version must be in the history. */
+  Set<String> endpointsEditedAfter(Version version) {
+    var names = new HashSet<>(draftedEndpoints);
+    for (Version at = tenant.version(); version.isBefore(at); at = archive.before(tenant, at)) {
+      archive.storedProvenance(tenant, at).ifPresent(made -> names.addAll(made.getFile().getEndpointsList()));
+    }
+    return names;
   }
 
   /** The level at which that version's own file gives its policy; 0 if that is not known. */
