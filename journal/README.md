@@ -157,6 +157,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [The upgrade command stores nothing on disk](decisions/cluster-upgrade.md)
 - [The tenant's owner compiles network files, on a worker](decisions/compiling-in-the-controller.md)
 - [Debian packages that don't pull the files from under a process](decisions/debian-packages.md)
+- [An edit compiles a sample, and stores a splice](decisions/edits.md)
 - [Following our own documents](decisions/first-install.md)
 - [What an IP fragment means to a rule](decisions/fragments.md)
 - [Guards are fixtures, and surveys carry them](decisions/guards.md)

@@ -357,8 +357,7 @@ class MachinesTest {
     assertThat(conflict(file(copy))).contains("the removal of the endpoint vm-1");
     commit(edit("db", "null"));
     assertThat(conflict(file(FILE))).contains("the removal of the endpoint db");
-
-    }
+  }
 
   @Test
   void aBaseRemovesMachinesOnlyWithAFileThatWasReadWithThem() {
@@ -376,7 +375,9 @@ class MachinesTest {
   @Test
   void anEditThatSaysWhatTheUnconfirmedFileSaysOutlastsItsRollback() {
     commit(file(withMachines(FILE, 1)));
-    commit(file(FILE.replace("rules:", "  vm-1: " + machine(1) + "\nrules:")).setConfirmWithinMs(3_000));
+    commit(
+        file(FILE.replace("rules:", "  vm-1: " + machine(1) + "\nrules:"))
+            .setConfirmWithinMs(3_000));
     commit(edit("old-101", "null"));
     commit(boot(1));
 

@@ -1,12 +1,10 @@
 package dev.hitless.network.source;
 
-import dev.hitless.network.source.Piece.Author;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /**
  * A network file that takes the place of one which edits have changed, with what it keeps of those.
@@ -64,9 +62,12 @@ public record KeptEdits(String text, List<String> kept, Optional<String> undone)
       return none(text);
     }
     Map<String, Piece> had = NetworkText.parse("the last file", present).itemsOf(Section.ENDPOINTS);
-    List<Piece> staying = had.values().stream().filter(each -> edited.contains(each.name())).toList();
+    List<Piece> staying =
+        had.values().stream().filter(each -> edited.contains(each.name())).toList();
     if (text.isEmpty()) {
-      return staying.isEmpty() ? none(text) : undoing(text, "the addition of", Section.ENDPOINTS, staying.getFirst());
+      return staying.isEmpty()
+          ? none(text)
+          : undoing(text, "the addition of", Section.ENDPOINTS, staying.getFirst());
     }
     NetworkText file = NetworkText.parse("that version's file", text);
     Map<String, Piece> brought = file.itemsOf(Section.ENDPOINTS);
@@ -75,7 +76,8 @@ public record KeptEdits(String text, List<String> kept, Optional<String> undone)
         .filter(name -> edited.contains(name) && !had.containsKey(name))
         .forEach(name -> since.add(FileEdit.Item.removing(Section.ENDPOINTS, name)));
     staying.stream()
-        .filter(each -> !(brought.get(each.name()) instanceof Piece then && then.saysTheSameAs(each)))
+        .filter(
+            each -> !(brought.get(each.name()) instanceof Piece then && then.saysTheSameAs(each)))
         .forEach(each -> since.add(setting(Section.ENDPOINTS, each)));
     return keeping(text, file, since);
   }

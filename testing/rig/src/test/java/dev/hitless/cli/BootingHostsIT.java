@@ -4,12 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.hitless.lab.dataplane.Dataplane;
-import dev.hitless.lab.deploy.OwnLab;
 import dev.hitless.lab.hosts.HostsTour;
 import dev.hitless.lab.hosts.Machine;
 import dev.hitless.lab.layout.LabFile;
-import dev.hitless.lab.workload.Workload;
 import dev.hitless.openflow.ovs.PrivateOvs;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,13 +50,13 @@ class BootingHostsIT {
       try (var web = new Machine(lab, "52:54:00:00:01:01", folder);
           var db = new Machine(lab, "52:54:00:00:02:01", folder)) {
         // One is plugged in before its call, and the other after.
-        plug(lab, web, "leaf-1", 1, "web-id");
+        plug(lab, web, "leaf-1", 101, "web-id");
         commit("endpoint set shop web-1 --switch leaf-1 --interface web-id " + WEB);
         commit("endpoint set shop db --switch leaf-2 --interface db-id " + DB);
         commit("rule set shop orders allow --from web --to db --ports 5432 --protocol tcp");
         commit("rule set shop asking allow --from web --to db --ports 5432 --protocol udp");
         awaitShown("status shop", "db-id");
-        plug(lab, db, "leaf-2", 1, "db-id");
+        plug(lab, db, "leaf-2", 101, "db-id");
         awaitUp("leaf-2", "db-id");
 
         assertThat(web.tell("lease")).isEqualTo("10.0.1.1/16 via 10.0.0.1");
@@ -72,7 +69,7 @@ class BootingHostsIT {
             .contains("of its network file allows it");
 
         // Every question is answered through all of this, or the host fails.
-        plug(lab, db, "leaf-1", 2, "db-id");
+        plug(lab, db, "leaf-1", 102, "db-id");
         commit("endpoint set shop db-next --switch leaf-1 --interface db-id " + DB);
         web.tell("await", QUESTIONS);
         db.tell("move");
@@ -91,10 +88,10 @@ class BootingHostsIT {
 
         // The interface passes to another machine, which has none of the first one's rights.
         Path leaf = folderOf(lab, "leaf-1");
-        PrivateOvs.vsctl(leaf, "set", "interface", "p1", "external_ids:iface-id=anothers");
+        PrivateOvs.vsctl(leaf, "set", "interface", "p101", "external_ids:iface-id=anothers");
         awaitShown("status shop", "web-id");
         assertThat(web.tell("connects", "10.0.2.1", "5432", "40000")).isEqualTo("False");
-        PrivateOvs.vsctl(leaf, "set", "interface", "p1", "external_ids:iface-id=web-id");
+        PrivateOvs.vsctl(leaf, "set", "interface", "p101", "external_ids:iface-id=web-id");
         awaitUp("leaf-1", "web-id");
         assertThat(web.tell("connects", "10.0.2.1", "5432", "40001")).isEqualTo("True");
 

@@ -169,7 +169,9 @@ public final class NetworkCompiler {
    */
   private static boolean knowsOfEdits(Call call, TenantState state) {
     return call.getCompile().getOverwrite()
-        || (call.hasBaseVersion() && !state.awaitsConfirmation() && KeptEdits.areShownIn(call.getProvenance().getSource()))
+        || (call.hasBaseVersion()
+            && !state.awaitsConfirmation()
+            && KeptEdits.areShownIn(call.getProvenance().getSource()))
         || CopyMark.isCurrent(call.getProvenance().getSource(), state.file());
   }
 
@@ -194,10 +196,14 @@ public final class NetworkCompiler {
             files.isCompiledAt(level),
             files::state);
     if (keepsWindow(call) && files.window().orElse(null) instanceof Rollback window) {
-      RollbackCompiler.requireWayBack(window, commit.file().text().text(), edit.endpoints(), call, level, files);
+      RollbackCompiler.requireWayBack(
+          window, commit.file().text().text(), edit.endpoints(), call, level, files);
     }
     Provenance.Builder provenance = files.storing(commit.file(), call.getProvenance().toBuilder());
-    provenance.getFileBuilder().setOnlyEndpoints(call.getCompile().getOnlyEndpoints()).addAllEndpoints(edit.endpoints());
+    provenance
+        .getFileBuilder()
+        .setOnlyEndpoints(call.getCompile().getOnlyEndpoints())
+        .addAllEndpoints(edit.endpoints());
     return compiledAt(level, commit.change(), provenance, commit.warnings());
   }
 

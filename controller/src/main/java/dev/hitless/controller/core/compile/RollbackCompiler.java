@@ -1,7 +1,4 @@
 package dev.hitless.controller.core.compile;
-import java.util.List;
-import java.util.HashSet;
-import java.util.Set;
 
 import dev.hitless.controller.core.compile.NetworkCompiler.Compiled;
 import dev.hitless.controller.core.compile.NetworkCompiler.Refused;
@@ -23,7 +20,9 @@ import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
-import java.util.Optional;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /** What a rollback does about its tenant's network file. Machines don't go back with the rules. */
 public final class RollbackCompiler {
@@ -46,7 +45,11 @@ public final class RollbackCompiler {
         () -> {
           TenantState then = files.stateAt(target);
           Set<String> edited = keptBy(call, target, files);
-          KeptEdits kept = KeptEdits.inRollback(then.file(), edited.isEmpty() ? "" : files.fileAt(files.policy().version()).text(), edited);
+          KeptEdits kept =
+              KeptEdits.inRollback(
+                  then.file(),
+                  edited.isEmpty() ? "" : files.fileAt(files.policy().version()).text(),
+                  edited);
           if (kept.concernsEdits()) {
             return keeping(kept, then, plain.provenance(), call, level, files);
           }
@@ -57,7 +60,10 @@ public final class RollbackCompiler {
   /** An automatic rollback undoes its own version whole, even if that was an edit. */
   private static Set<String> keptBy(Call call, Version target, TenantFiles files) {
     if (Rollback.isReserved(call.getRequestId())) {
-      return files.window().map(window -> files.endpointsEditedAfter(window.unconfirmed())).orElse(Set.of());
+      return files
+          .window()
+          .map(window -> files.endpointsEditedAfter(window.unconfirmed()))
+          .orElse(Set.of());
     }
     return call.getUndoesEdits() ? Set.of() : files.endpointsEditedAfter(target);
   }
@@ -110,7 +116,12 @@ public final class RollbackCompiler {
    * @param edited the tenant's file after it
    */
   static void requireWayBack(
-      Rollback window, String edited, List<String> endpoints, Call call, int level, TenantFiles files) {
+      Rollback window,
+      String edited,
+      List<String> endpoints,
+      Call call,
+      int level,
+      TenantFiles files) {
     try {
       TenantState then = files.stateAt(window.to());
       var since = new HashSet<>(files.endpointsEditedAfter(window.unconfirmed()));

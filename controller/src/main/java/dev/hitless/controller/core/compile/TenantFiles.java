@@ -1,5 +1,4 @@
 package dev.hitless.controller.core.compile;
-import java.util.HashSet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -23,6 +22,7 @@ import dev.hitless.protocol.Sha256;
 import dev.hitless.wire.ledger.FileNote;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.peer.Call;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -73,7 +73,7 @@ public final class TenantFiles {
     policy = result;
     drafted = new Noted(result.version(), provenance);
     draftedEndpoints.addAll(provenance.getFile().getEndpointsList());
-parsed = edited;
+    parsed = edited;
     edited = null;
     state = null;
     if (!NetworkCompiler.keepsWindow(call)) {
@@ -172,7 +172,9 @@ parsed = edited;
   Set<String> endpointsEditedAfter(Version version) {
     var names = new HashSet<>(draftedEndpoints);
     for (Version at = tenant.version(); version.isBefore(at); at = archive.before(tenant, at)) {
-      archive.storedProvenance(tenant, at).ifPresent(made -> names.addAll(made.getFile().getEndpointsList()));
+      archive
+          .storedProvenance(tenant, at)
+          .ifPresent(made -> names.addAll(made.getFile().getEndpointsList()));
     }
     return names;
   }

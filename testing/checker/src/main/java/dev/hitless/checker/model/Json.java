@@ -89,6 +89,8 @@ public final class Json {
             && (sources.isEmpty()
                 || sources.stream().anyMatch(Prefix::isIpv6)
                 || attachment.hasNonNull("mac")))
+        || (attachment.hasNonNull("interface")
+            && (sources.isEmpty() || vlan(attachment) != Attachment.UNTAGGED))
         || sources.stream().anyMatch(Prefix::hasHostBits)
         || (attachment.hasNonNull("subnet") && !isSubnetFor(attachment.path("subnet"), 32, sources))
         || (attachment.hasNonNull("subnet6")

@@ -3,8 +3,12 @@ package dev.hitless.lab.generate;
 import dev.hitless.checker.model.Attachment;
 import dev.hitless.checker.model.Packet;
 import dev.hitless.checker.model.Prefix;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A tenant that is written as a network file with security groups. Each bit of a shape is one of
@@ -20,6 +24,7 @@ record GroupTenant(int number, int machines, List<String> leaves) {
   private static final int TCP = 6;
   private static final int UDP = 17;
   private static final int SCTP = 132;
+  private static final String MAC = "52:54:00:00:00:01";
   private static final List<String> TIERS = List.of("web", "app", "db");
   private static final String SUBNETS =
       "\nsubnets: {four: {prefix: 10.0.0.0/16, dhcp: true}, six: {prefix: 2001:db8::/64, dhcp: true}}";
@@ -59,14 +64,45 @@ record GroupTenant(int number, int machines, List<String> leaves) {
           endpoint(
               "m" + machine,
               machine,
-              Prefix.dotted(address(machine)) + (hasIpv6() ? ", " + ipv6(address(machine)) : ""),
-              TIERS.get(machine % TIERS.size()) + ", zone-" + machine % 2));
+              String.join(", ", addressesOf(machine)),
+              String.join(", ", groupsOf(machine))));
     }
     return file
         + RULES.formatted(
             (shape & 4) == 0 ? "" : "m3",
             (shape & 2) == 0 ? 5432 : 5433,
             isStateless() ? "stateless" : "true");
+  }
+
+  /** The edit of endpoints that adds or removes the machine more, as that shape has it. */
+  Map<String, @Nullable Object> edit(int shape) {
+    Attachment at = place(machines);
+    var keys =
+        new TreeMap<String, Object>(
+            Map.of(
+                "switch",
+                at.switchId(),
+                "port",
+                at.port(),
+                "vlan",
+                at.vlan(),
+                "address",
+                addressesOf(machines),
+                "groups",
+                groupsOf(machines)));
+    if (!isStateless()) {
+      keys.put("mac", MAC);
+    }
+    return Collections.singletonMap("m" + machines, (shape & 1) == 0 ? null : keys);
+  }
+
+  private List<String> addressesOf(int machine) {
+    String ipv4 = Prefix.dotted(address(machine));
+    return hasIpv6() ? List.of(ipv4, ipv6(address(machine)).toString()) : List.of(ipv4);
+  }
+
+  private static List<String> groupsOf(int machine) {
+    return List.of(TIERS.get(machine % TIERS.size()), "zone-" + machine % 2);
   }
 
   private String endpoint(String name, int machine, String address, String groups) {
@@ -79,7 +115,7 @@ record GroupTenant(int number, int machines, List<String> leaves) {
             at.vlan(),
             address,
             groups,
-            isStateless() ? "" : ", mac: 52:54:00:00:00:01");
+            isStateless() ? "" : ", mac: " + MAC);
   }
 
   /** The other tenants have the first ports. */

@@ -40,8 +40,12 @@ final class GroupTenants {
   private final List<Apply> commits = new ArrayList<>();
   private Fabric fabric = Fabric.EMPTY;
 
+  /** A tenant's edits all concern one machine, so that in any order the last decides its file. */
+  private boolean sendsEdits;
+
   void draw(Recipe recipe, Clos clos, long[] commitTimesMs, Room room, RandomGenerator random) {
     fabric = fabricOf(clos);
+    sendsEdits = recipe.scenario() == Scenario.BOOTS;
     for (int number = 0; number < recipe.scaled(AT_FULL_SIZE, 3); number++) {
       int machines = (int) Math.min(MOST_MACHINES, FEWEST_MACHINES / (1 - random.nextDouble()));
       List<Clos.Node> leaves =
@@ -53,7 +57,7 @@ final class GroupTenants {
     for (long atMs : commitTimesMs) {
       GroupTenant tenant = Draw.one(tenants, random);
       List<Integer> had = Objects.requireNonNull(shapes.get(tenant));
-      had.add(had.getLast() ^ 1 << random.nextInt(GroupTenant.CHANGES));
+      had.add(had.getLast() ^ (sendsEdits ? 1 : 1 << random.nextInt(GroupTenant.CHANGES)));
       commits.add(new Apply(atMs, tenant, had.getLast()));
     }
     shapes.entrySet().parallelStream()
@@ -104,10 +108,16 @@ final class GroupTenants {
   }
 
   void write(Apply commit, LineWriter out) throws IOException {
+    ObjectNode line = line(commit.tenant(), commit.shape(), "network");
+    if (sendsEdits) {
+      line.remove("network");
+      line.set(
+          "edit",
+          LineWriter.MAPPER.valueToTree(Map.of("endpoints", commit.tenant().edit(commit.shape()))));
+    }
     out.writeValue(
-        line(commit.tenant(), commit.shape(), "network")
-            .put("atMs", commit.atMs())
-            .put("class", "file")
+        line.put("atMs", commit.atMs())
+            .put("class", sendsEdits ? "edit" : "file")
             .put("expect", "commit"));
   }
 

@@ -13,6 +13,8 @@ public enum Scenario {
   SITES(300, 20),
   /** A release day, with a quarter as many commits again that are network files. */
   GROUPS(300, 20),
+  /** The same, but those commits are edits that add or remove one machine. */
+  BOOTS(300, 20),
   /** Tenants with network files, and so on the underlay, while links and spines fail. */
   PATHS(300, 20),
   /** The length is that of each of its two rounds. */

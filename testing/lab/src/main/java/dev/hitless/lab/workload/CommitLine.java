@@ -53,8 +53,16 @@ public record CommitLine(
     int switches =
         (int) line.findValues("switch").stream().map(JsonNode::asText).distinct().count();
     line.retain(
-        "tenant", "put", "delete", "replace", "baseVersion", "timeoutMs", "rollbackTo", "network");
-    if (line.has("rollbackTo") || line.has("network")) {
+        "tenant",
+        "put",
+        "delete",
+        "replace",
+        "baseVersion",
+        "timeoutMs",
+        "rollbackTo",
+        "network",
+        "edit");
+    if (line.has("rollbackTo") || line.has("network") || line.has("edit")) {
       // The change says what that must come to, and is for the checker alone.
       line.remove(List.of("put", "delete", "replace"));
     }

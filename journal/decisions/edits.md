@@ -1,0 +1,74 @@
+# An edit compiles a sample, and stores a splice
+<!-- topic: For operators -->
+
+## The problem
+
+A compute service had no call for one machine. Twenty callers that added 200 machines by rewriting the file took 40 s and met 3,589 conflicts. Without `baseVersion`, 13 machines remained. A file of 10,000 machines was refused for its size.
+
+## What is compiled
+
+The options were reasoned, and only the chosen one was built.
+
+| option | verdict |
+|---|---|
+| Compile the whole file for each edit | It stays as the fallback. It takes 0.3 s for 1,000 machines on 20 leaves, and 4 s for 10,000 |
+| Compile once for all edits that wait | The versions between would lack their machines, and a taken port or a token's bound could not be laid at one edit's door without a search. The planner may also end a wave at any step |
+| A second compiler that keeps its tables up to date | Every rule would be written twice, and the first changes often |
+| **The same compiler, on a sample, with and without the edit** | Chosen |
+
+Machines that no rule tells apart are of one *kind*. The sample has one of each kind, the edited machines' neighbours by port and by address, and the few that rules may depend on alone. The rest compile to the same entries before and after, so the difference is exact.
+Edges with the same kinds get the same edit, which is worked out once. An edge that gains or loses a kind is compiled whole, but alone.
+
+`RandomEditsTest` compares each result with the whole compiler's. It found one wrong guess: a gateway and a machine inside its prefix passed for one kind.
+
+## What is stored
+
+A step with the whole file would have been 1.3 MB for each boot in the largest tenant. The items could have been keys of the ledger, but the file would have lost its comments, and every reader of a source would have changed.
+So a step holds the splices of its text, and the text is stored whole again once that costs 2 KB for each edit since. The ledger knows no YAML. Sources whose steps are trimmed are kept until a later whole one is trimmed too.
+
+## Where the time went
+
+My guess was that compiling would dominate. In the first profile of a lab, with 20 leaves, the compiler had 3% of the samples. The rest was code that read a whole slice for each step or each live version.
+These are shares of that profile and of later ones, on a crowded machine. The changes were not timed one by one.
+
+| cause | share | change |
+|---|---|---|
+| Agents decoded every attachment of up to 32 generations at each write | 42% of their samples | A slice with many attachments keeps them decoded, and attachments that both stamps admit alike are skipped |
+| Agents looked each varying entry up in each later generation | 25% | One difference for each pair of generations |
+| The ledger counted attachments' entries again and again | 55% of the deciding thread | A large slice passes its counts on to the next |
+| A slice's flow entries were made afresh | 46% of the workers | So are those |
+| Each replica applied a wave's steps one by one | then 31% of the deciding thread | The steps are added up first |
+| The longest path was searched from each switch to each machine | 2.4 s for each version of 10,000 machines | A policy whose packets take one trip through the underlay is not searched |
+
+`EditBenchmark` and `scripts/measure-edits` repeat these measurements.
+
+## Interfaces
+
+The agent's stored bindings have notes, disputes and releases, all because a number doesn't say which interface was meant. An attachment that names its id needs none of them, so its binding is read from the tables and never stored.
+
+A worker can't see which ports other tenants have. The port therefore follows from a hash of the id, with eight tries, and a draft that hits a taken one is made again. The ledger finds a rival for an id by looking at those eight ports, and needs no index.
+With a port that the owner picks freely, two tenants could have named one interface.
+
+## Which assumptions it makes false
+
+| assumption | now | test |
+|---|---|---|
+| Any commit ends a confirm window, and the unconfirmed version is the latest | A boot passes, and the history keeps all steps since | `MachinesTest` |
+| A rollback is an old policy | It is compiled, if endpoints have been edited since | `MachinesTest` |
+| A file is the whole policy, apart from blocks | It keeps the items of edits | `MachinesTest`, `EditsTest` |
+| Replies are tracked by default if any endpoint has `groups` | A boot could have changed every rule, so the edit writes the default down | `EditsTest` |
+| A name in a rule exists | `absent` lists those that have left | `EditsTest` |
+| A step has its source, and a file goes with its version | Splices, and kept files | `MachinesTest` |
+| A port that is not at its number has moved | Not one that names its interface | `BootingHostsIT` |
+
+Two guesses were wrong, and a second reader found both. A rollback first told edits by the comments in the text, which missed an edit that repeated what a file said, and a removal that a file had followed. Each step now names the endpoints of its edit.
+And a `baseVersion` first counted as knowing of the edits, so a program that sent a file of rules with its base removed every machine.
+
+## What is left
+
+- `cloud` still sends its machines as rules in JSON, to tenants that have no file, so that earlier releases can run it. The workload `boots` sends edits, but a tenant's edits there concern one machine, and they are a fifth of the commits.
+- The simulation sends no edits, and no planted bug covers them. No test has an edit meet a restore or an adoption, or names an interface in a switch that restarts.
+- A tenant with blocks, with `paths` or with an open confirm window is compiled whole for each edit.
+- An edit is refused while its tenant has changes in JSON other than blocks, even if it only removes a machine.
+- A file may still have a machine outside its subnets, with a warning, since files of earlier releases may. Only an edit is refused for it.
+- A rollback that has to be compiled gives a returning interface the first of its ports, and is refused if another tenant has taken that.
