@@ -106,7 +106,8 @@ final class OpenApi {
     parameters
         .addObject()
         .put("name", RequestIdHeader.NAME)
-        .put("in", "header").put("required", false)
+        .put("in", "header")
+        .put("required", false)
         .putObject("schema")
         .put("type", "string");
     for (String name : List.of("wait", "timeout_ms", "base_version", "validate_only", "comment")) {
@@ -116,10 +117,18 @@ final class OpenApi {
           parameters
               .addObject()
               .put("name", field.getJsonName())
-              .put("in", "query").put("required", false).putObject("schema"));
+              .put("in", "query")
+              .put("required", false)
+              .putObject("schema"));
     }
     if (sets) {
-      ObjectNode body = operation.putObject("requestBody").putObject("content").putObject("application/json").putObject("schema").put("description", "As the file has it.");
+      ObjectNode body =
+          operation
+              .putObject("requestBody")
+              .putObject("content")
+              .putObject("application/json")
+              .putObject("schema")
+              .put("description", "As the file has it.");
       if (form.section() == Section.GROUPS) {
         body.put("type", "array").putObject("items").put("type", "string");
       } else {

@@ -179,7 +179,10 @@ class AccessTest {
   @MethodSource("allowedCalls")
   void eachRoleMayMakeExactlyItsCallsOverHttp(String token, int denial, String ofGrpc) {
     // Whoever may commit may use the short forms too.
-    String calls = ofGrpc.replaceFirst("\\bCommit\\b", "Commit SetEndpoint RemoveEndpoint SetSubnet RemoveSubnet SetGroup RemoveGroup SetRule RemoveRule");
+    String calls =
+        ofGrpc.replaceFirst(
+            "\\bCommit\\b",
+            "Commit SetEndpoint RemoveEndpoint SetSubnet RemoveSubnet SetGroup RemoveGroup SetRule RemoveRule");
     Rest caller = cluster.api(1).as(secrets.getOrDefault(token, ""));
     var allowed = new TreeSet<String>();
     for (var path : admin.get("/openapi.json").ok().get("paths").properties()) {
