@@ -40,7 +40,13 @@ These are shares of that profile and of later ones, on a crowded machine. The ch
 | Each replica applied a wave's steps one by one | then 31% of the deciding thread | The steps are added up first |
 | The longest path was searched from each switch to each machine | 2.4 s for each version of 10,000 machines | A policy whose packets take one trip through the underlay is not searched |
 
-`EditBenchmark` and `scripts/measure-edits` repeat these measurements.
+`EditBenchmark` gave these processor times for one controller and 20 leaves, before the last change of the table. The machine was crowded, so they are upper bounds. The goals have not been timed on a quiet one, for which there is `scripts/measure-edits`.
+
+| case | waves | workers | deciding thread |
+|---|---|---|---|
+| Twenty callers add 1,000 machines | 50 | 4.4 s, of which a fifth searched paths | 1.7 s |
+| The first edit of a file of 1,000 | 1 | 104 ms | 53 ms |
+| The first edit of a file of 10,000, which reads the file | 1 | 933 ms | 250 ms |
 
 ## Interfaces
 
