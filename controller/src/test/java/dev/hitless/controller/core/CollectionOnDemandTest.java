@@ -7,6 +7,7 @@ import static dev.hitless.controller.core.event.CoreCounters.Name.WRITES_SENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
+import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ownership;
@@ -162,6 +163,18 @@ class CollectionOnDemandTest {
     assertThat(live(ACME)).isEqualTo(2);
 
     assertThat(timed(() -> commit(other, drops(true, 80), Stage.IN_FORCE))).isLessThan(1_000);
+  }
+
+  @Test
+  void aDrainThatBeginsLateIsNotTakenForOneThatWasHeldUp() {
+    touch(ACME, Stage.IN_FORCE);
+    bench.run(3_000);
+
+    bench.demandCollection();
+    bench.run(300);
+
+    assertThat(live(ACME)).isEqualTo(1);
+    assertThat(bench.total(CoreCounters.Name.GRACE_PERIODS_STRETCHED)).isZero();
   }
 
   @Test
