@@ -74,6 +74,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Which flips a commit waits for](decisions/fewer-flips.md)
 - [One ledger write on a commit's path, against two](decisions/one-ledger-write.md)
 - [Messages cost more than flow entries do](decisions/one-thread-for-an-agent.md)
+- [A wide commit's writes leave first, and its rules arrive packed](decisions/packed-commits.md)
 - [Where a start's time went](decisions/quick-starts.md)
 - [A restarted controller rehearses while the others can spare it](decisions/rehearsing-while-spared.md)
 - [Shards are spread over all controllers](decisions/shard-placement.md)
@@ -82,6 +83,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Who writes to RocksDB, and how often it compacts](decisions/store-writes.md)
 - [Ten times the fabric](decisions/ten-times-the-fabric.md)
 - [The timeline of a wide commit, and the serial work that was taken out](decisions/timeline-of-a-wide-commit.md)
+- [An attachment that is given up is freed at once](decisions/vacant-attachments.md)
 - [A fresh JVM rehearses before it serves](decisions/warm-up.md)
 - [What a failover costs](decisions/what-a-failover-costs.md)
 - [Where a commit spends its time](decisions/where-a-commit-spends-its-time.md)

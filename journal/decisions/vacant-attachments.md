@@ -1,0 +1,33 @@
+# An attachment that is given up is freed at once
+<!-- topic: Speed -->
+
+## The problem
+
+An attachment stays its tenant's until the last version that has it is collected, and [that was begun only on demand](collection-on-demand.md). In a full-size run, one that had been vacant for 3 s or more took 671 ms at the median to be used again.
+At 200 commits a second on a busy machine, 51 of 2,650 such commits were refused. In `cloud`, an attachment passes to another tenant after 5 s, so that wait would be its p99.
+
+## Three causes
+
+1. **Nothing began until the next tenant asked.**
+2. **The demand named the switch**, so every tenant with an old version there was drained. One of those is often wide, and takes thousands of questions.
+3. **Every drain on demand counted as held up.** A drain is late if its questions go unanswered for 250 ms, and a late one begins the grace period again. But the 250 ms were counted from the version's last flip, which was seconds ago. So the commit waited 500 ms, however quickly the links answered.
+
+We took the second for the cause. With only that mended, the commit still took 538 ms on the test bench, whose links answer at once. That led to the third.
+
+## The changes
+
+| change | gain by itself, on the bench's clock | cost |
+|---|---|---|
+| A drain's lateness counts from when it begins | A version that is wanted goes within 300 ms, where a commit had waited 538 | A switch that wakes just before a drain begins no longer gives the version another 500 ms. The evidence is as sound as before |
+| From level 11, the demand names the holders (`RoomWanted.holders`) | No other tenant is drained | A commit that lacks both an attachment and room asks for one after the other |
+| A tenant on at most 128 switches that gives up an attachment is drained at once | The attachment is free 0.6 s after the flip, and a later commit doesn't wait | One drain, even if nobody wants the attachment: five questions for each link of the tenant, shared with the owner's other drains |
+
+A wider tenant is left to the demand, since it may lose machines several times a second, and each of its drains takes thousands of frames.
+`CollectionOnDemandTest` has a case for each. **None of this was timed in a lab**, and the refusals at 200 commits a second were not reproduced.
+
+## Not built
+
+| option | why not |
+|---|---|
+| Drain unasked only while attachments have lately been in demand | It saves the frames where none is used again. But the first commit of each spell waits, and how long a version lives would depend on other tenants |
+| Take the attachment out of the old version, with no drain | Its last packets would be dropped under a version that delivers them, and agents would need a new kind of row |
