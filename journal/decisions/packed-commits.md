@@ -47,8 +47,22 @@ The builds ran in turn on 32 AMD EPYC cores that ran nothing else, and every run
 | **p50** | **240, 147, 135** | **121, 120, 114** | |
 | The slowest | 350, 290, 249 | 267, 277, 195 | |
 
-**The median is 0.81 of what it was, and the aim of 0.65 is missed.** The changes were not timed one by one. By the phases, and leaving out the first run, packing gains about 6 ms, the examination 4, the begin 5 and the two rounds 6.
+**The median is 0.81 of what it was.** The changes were not timed one by one. By the phases, and leaving out the first run, packing gains about 6 ms, the examination 4, the begin 5 and the two rounds 6.
 Changes 3 and 4 can't be told apart, and the flip's gain is within the noise. These tables were nearly empty, so the scan of change 7 hardly shows here.
+
+### Against 0.6.0, and by other ways in
+
+The same workload and kind of machine, with `6bacc579` and then `648474fc` in turn. The later build also has the rest of 0.8.0 so far. Every run kept every promise.
+After each run, one caller sent twelve commits in JSON, which gave 500 switches ten new rules each. It then sent ten network files of 250 endpoints on 250 leaves, each of which changed one allowed port. No probes ran then.
+
+| median ms | `6bacc579` | `648474fc` | ratio of the medians |
+|---|---|---|---|
+| The Java client | 226, 132, 137 | 119, 119, 114 | **0.87** |
+| JSON over HTTP | 134, 131, 136 | 142, 127, 124 | 0.95, and the ranges overlap |
+| A network file | 173, 203, 225 | 152, 162, 195 | 0.80, and the ranges overlap |
+
+**The aim of 0.65 is missed**, and the two rounds are no shorter than in 0.6.0. The Java client's commits alternate between two contents, so some found their rules still installed.
+In both series the very first run was much the slowest. We suspect memory that the virtual machine had never touched, and did not test that. Nothing was run at full size.
 
 **What it costs.** The client spends about 4 ms more on a wide commit, on several cores. The controllers took 1.3 to 1.4 cores where they took 1.4 to 1.6, and memory did not differ. A wide record costs every replica one more flush.
 JSON and network files get all but change 5.
@@ -68,7 +82,7 @@ The simulation never flushes in the middle of a record, and has no streams' thre
 
 ## Wrong guesses
 
-- We expected the serial sender to be most of the rounds. They shrank by a tenth. In a lab, a prepare takes about 1 ms of processor time among the agent, the switch and the observer, and 500 of them share the machine's 32 cores.
+- We expected the serial sender to be most of the rounds. They shrank by a tenth at most. In a lab, a prepare takes an estimated 1 ms of processor time among the agent, the switch and the observer, and 500 of them share the machine's 32 cores.
   That comes from its 30 or so flow-mods, since each old rule is deleted and added again with a generation's bit.
 - We meant to work out the digests on a worker during the append. They take 0.2 ms.
 
