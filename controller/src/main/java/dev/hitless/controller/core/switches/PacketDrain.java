@@ -26,20 +26,12 @@ public final class PacketDrain {
   private final Runnable onNews;
   private int hopsLeft;
   private long sinceMs;
-
-  /** No question was due before this. A drain may begin many seconds after its packets left. */
-  private long postponedMs;
-
+  private long postponedMs = Long.MIN_VALUE / 2;
   private boolean late;
   private long lateMs = Long.MIN_VALUE / 2;
 
   PacketDrain(
-      List<List<Watermark>> hops,
-      long sinceMs,
-      long nowMs,
-      Predicate<SwitchId> excused,
-      Runnable onNews) {
-    postponedMs = nowMs;
+      List<List<Watermark>> hops, long sinceMs, Predicate<SwitchId> excused, Runnable onNews) {
     this.hops = hops;
     this.hopsLeft = hops.size();
     this.sinceMs = sinceMs;
