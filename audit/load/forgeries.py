@@ -64,11 +64,12 @@ def last_reply(j):
 
 
 def isolate(j, fault, switch=None, cause="DARK"):
-    """One look at the switches, well into that fault, finds its switch isolated."""
+    """One look at the switches, well into that fault, finds its switch isolated, though it and the spines are whole."""
     for span in (s for s in j.spans["mute"] if s["do"].startswith(fault)):
         name = switch or span["who"][0]
         for poll in (p for p in j.of["isolations"] if span["t0"] + 13 < p["t0"] < span["t1"]):
-            if not j.absences.seems_dead(name, poll["t0"] - 10, poll["t1"]) and not j.during("off frozen link", span["t0"], poll["t1"]):
+            when = poll["t0"] - 10, poll["t1"]
+            if not any(j.absences.seems_dead(each, *when) for each in (name, *model.SPINES)) and not j.during("link", *when):
                 return poll["switches"].update({name: {"cause": cause, "since": "forged"}})
     raise StopIteration
 
