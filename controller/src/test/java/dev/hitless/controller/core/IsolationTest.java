@@ -3,6 +3,7 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
+import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.LiveSlice;
@@ -290,6 +291,24 @@ class IsolationTest extends TwoSpines {
     bench.run(100);
 
     assertThat(bench.agent(CORE).openLinks).containsExactly(1);
+  }
+
+  /** As after a loss of power at the whole site. A blank agent learns its links from a survey. */
+  @Test
+  void norDoesOneWhoseNeighboursCameBackBlank() {
+    bench.disconnect(EAST);
+    bench.recordUnprovenStart();
+    bench.restartAll(100);
+    int surveys = bench.agent(CORE).surveys;
+    bench.run(20_000);
+
+    if (bench.agent(CORE).surveys > surveys) {
+      darkenEast();
+    }
+    bench.run(20_000);
+
+    boolean isHeld = bench.ledger().quarantines().isHeld();
+    KnownBug.shows("8-T3", "held", () -> assertThat(isHeld).as("held").isFalse());
   }
 
   @Test
