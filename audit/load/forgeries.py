@@ -21,6 +21,13 @@ def arrive(p, field, value):
     p[2] = p[2][0], p[2][1][:field] + (value,) + p[2][1][field + 1:]
 
 
+def mix(j):
+    """It comes out with a DSCP that no version gives it."""
+    p = probe(j)
+    true = {model.forward(policy, *model.streams(j.run["leaves"])[p[0]][:3])[1] for policy in j.policy["hot"]}
+    arrive(p, 4, next(dscp for dscp in (p[2][1][4] ^ 9, *range(64)) if p[2][1][:4] + (dscp,) not in true))
+
+
 def as_under(j, version):
     p = probe(j)
     p[2] = p[2][0], model.forward(j.policy["hot"][version], *model.streams(j.run["leaves"])[p[0]][:3])[1]
@@ -130,7 +137,7 @@ FORGERIES = {
     "flow-missing: at an edge": lag_noticeably,
     "network-file": lambda j: last_reply(j).update(vlan=1999),
     "dropped-connection": lambda j: last_reply(j).update(k="forged"),
-    "mix": lambda j: arrive(p := probe(j), 4, p[2][1][4] ^ 9),
+    "mix": mix,
     "leak": lambda j: arrive(probe(j), 3, model.mac("warm", 2)),
     "stale-packet": lambda j: as_under(j, 1),
     "refused-took-effect": lambda j: arrive(probe(j), 3, model.mac("hot", next(c["n"] for (t, _), c in j.refused.items() if t == "hot" and "n" in c))),
