@@ -639,6 +639,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A second reading of the changed tests and the arguments, for 0.6.0](runs/second-reading-for-0.6.0.md)
 - [Testing 0.6.0 again](runs/second-tests-for-0.6.0.md)
 - [What release 0.7.0 leaves open](runs/state-of-0.7.0.md)
+- [The promises, checked while 0.8.0 grew](runs/tests-for-0.8.0.md)
 - [The tests of the agent's fixes for 0.6.0, without those fixes](runs/tests-without-their-fixes.md)
 - [A third reading of the changed tests, for 0.6.0](runs/third-reading-for-0.6.0.md)
 - [The promises, one by one](runs/verdicts.md)
