@@ -90,7 +90,7 @@ The simulation never flushes in the middle of a record, and has no streams' thre
 
 | option | why not |
 |---|---|
-| The owner counts, and replicas add | For the commit that waits, putting the count off gains all of it, with no new format and no trust in the owner. Replicas would still make the policy and store the sums, so it would save at most 3 of the 10 ms that a wide commit and its collection cost each. That matters near 1,000 commits a second, which was not run |
+| The owner counts, and replicas add | For the commit that waits, putting the count off gains all of it, with no new format and no trust in the owner. The sums are 6 of the 10 ms that a wide commit and its collection cost each replica, and it would save some of those 6. That matters near 1,000 commits a second, which was not run |
 | Prepare while the begin is on its way | [The objection](timeline-of-a-wide-commit.md#not-built) stands. It is the largest gain left, at about 15 ms here |
 | Cheaper old versions, and collection on the next begin | They lighten a peak, and don't shorten a lone commit. There was no time to measure a peak |
 | A controller that reads rules straight from the wire | It would serve every gRPC client, but is a second reader of every field |
