@@ -36,6 +36,7 @@ Each is `python3 -m audit.load --network-files --quick-compiler`, with `--rate 1
 | 80805 | `86b3149e` | `--seconds 100 --dataplane ovs --gap 1.5 --faults all,-flood,-starve,-reboot-all,-fourth-voter,-name-returns` | 61, 1,746, 145,887 | **Failed,** see below |
 | 80807 | `691a6b54` | `--seconds 90 --hubs --forge --faults long-mute,dark,planned-reboot,urgent-deny,hub-kill,hub-pause,hubs-gone,agent-kill,agent-upgrade,reboot,zombie,pause,handover` | 32, 526, 70,298 | **Failed,** see below |
 | 80808 | `691a6b54` | `--seconds 14 --hubs --faults long-mute,hubs-gone --gap .25 --forge` | 6, 526, 59,860 | No finding, and **one forgery missed** |
+| 80809 | `f51e53411` | `--seconds 15 --faults pause,agent-kill` | 4, 311, 22,747 | Passed |
 
 `--seed 80806 --drills restore --quick-compiler` passed at `35484038`. No run had `--upgrade-from`, and no run on Open vSwitch has passed with a dark switch.
 
@@ -82,3 +83,5 @@ Every replaced test and judge that an author named was read against the one befo
 
 The arguments that no fix is possible hold for the rest of K28, for deleted steering flows, for a switch that was cut off before its restart, and for 4-T1.
 Later fragments, and a guard that is added during a restart of under 5 s, are trade-offs and not impossibilities.
+
+The scripts of 8-T1, 8-T2 and 8-T6 were not run again after their fixes.
