@@ -113,6 +113,7 @@ class IsolationMeetsOthersIT {
 
   @Test
   void theOtherSpineIsNeitherSafeToUnplugNorTakenOut() throws IOException {
+    awaitShown("link list --down", "0 of 4 links down");
     lab.run("switch isolate spine-2").succeeded();
     apply(FIRST_PLACE, 81);
     awaitDelivery(81);

@@ -104,7 +104,9 @@ class LiveWebPageIT {
     awaitText(browser, "controllers", "unfit: ");
 
     lab.signalAgent("STOP", "leaf-1");
-    Path edited = lab.write("shop.yaml", ExampleLab.example("shop.yaml").replace("5432", "5433"));
+    // Other switches' packets meet this change at leaf-1, so the commit needs it.
+    Path edited =
+        lab.write("shop.yaml", ExampleLab.example("shop.yaml").replace(":01:01", ":01:11"));
     var apply =
         CompletableFuture.supplyAsync(
             () -> lab.run("apply -f " + edited + " --request-id waiting --timeout 2m"));
