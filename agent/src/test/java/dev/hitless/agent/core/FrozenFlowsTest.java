@@ -42,7 +42,9 @@ class FrozenFlowsTest {
     "9, ADVERTISING, 2730451338",
     "9, SOLICITING, 931448728",
     "10, ADVERTISING, 2274435864",
-    "10, SOLICITING, 2021729356"
+    "10, SOLICITING, 2021729356",
+    "11, ADVERTISING, 2274435864",
+    "11, SOLICITING, 2021729356"
   })
   void aReleasedLevelKeepsItsFlowEntries(int level, Ipv6Fixtures ipv6, long expected)
       throws IOException {
