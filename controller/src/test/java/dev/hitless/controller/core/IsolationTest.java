@@ -394,6 +394,14 @@ class IsolationTest extends TwoSpines {
   }
 
   @Test
+  void norWhileOneOfItsOwnLinksIsDownForAMoment() {
+    administer(SPINE, Isolation.Stage.LEAVING);
+    say(WEST, Cabling.newBuilder().addBfdDown(TO_CORE));
+
+    assertThat(administer(CORE, Isolation.Stage.LEAVING).hasRefused()).isTrue();
+  }
+
+  @Test
   void norWhileTheFirstIsDownButTheOnlySpineOfAFabricIs() {
     say(WEST, Cabling.newBuilder().addBfdDown(TO_SPINE));
     assertThat(administer(CORE, Isolation.Stage.LEAVING).hasRefused()).isTrue();

@@ -113,8 +113,8 @@ class IsolationMeetsOthersIT {
 
   @Test
   void theOtherSpineIsNeitherSafeToUnplugNorTakenOut() throws IOException {
-    awaitShown("link list --down", "0 of 4 links down");
-    lab.run("switch isolate spine-2").succeeded();
+    // It is refused until the links of spine-1 are up.
+    eventually().untilAsserted(() -> lab.run("switch isolate spine-2").succeeded());
     apply(FIRST_PLACE, 81);
     awaitDelivery(81);
 

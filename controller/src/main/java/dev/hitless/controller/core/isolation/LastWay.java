@@ -25,9 +25,7 @@ record LastWay(SwitchId leaving, Ledger ledger) {
    * @param unusable the links that carry nothing now
    */
   Optional<List<SwitchId>> between(ClosedLinks unusable) {
-    Predicate<Port> works =
-        end -> !unusable.includes(end) && !ledger.isolations().all().containsKey(end.switchId());
-    List<Set<SwitchId>> parts = partsWithout(works);
+    List<Set<SwitchId>> parts = partsWithout(end -> !unusable.includes(end) && isIn(end));
     if (parts.size() <= 1) {
       return Optional.empty();
     }
@@ -46,9 +44,16 @@ record LastWay(SwitchId leaving, Ledger ledger) {
     return Optional.empty();
   }
 
-  /** The parts that its neighbours fall into. If there is only one, that is not searched whole. */
+  private boolean isIn(Port end) {
+    return !ledger.isolations().all().containsKey(end.switchId());
+  }
+
+  /**
+   * The parts that its neighbours fall into. If there is only one, that is not searched whole. Its
+   * own links count even while they are down, since that may last a moment and isolation longer.
+   */
   private List<Set<SwitchId>> partsWithout(Predicate<Port> works) {
-    var rest = new LinkedHashSet<>(neighboursOf(leaving, works).toList());
+    var rest = new LinkedHashSet<>(neighboursOf(leaving, this::isIn).toList());
     Set<SwitchId> neighbours = Set.copyOf(rest);
     var parts = new ArrayList<Set<SwitchId>>();
     while (!rest.isEmpty()) {
