@@ -45,6 +45,22 @@ and a rehearsal made only 0 to 510 commits. The first run of the old build also 
 The new build's upgrade outlasted those 55 s, so its figures leave out the third controller's return, and at 500 a second its stop too. **The must of 400 ms at 500 a second is not shown.** Nothing was run at full size.
 
 
+Then `faf29437` and `d35fd922` ran in turn with one lab on all 32 cores: 240 switches, at 60 commits a second (scripts at `593610c4`). Four of the six runs waited 100 to 218 s for their host, and the starred ones did not.
+
+| ms | before | after |
+|---|---|---|
+| The 46 s from the start of the controllers' upgrade: p99 | 137, 97\*, 212 | 98, 195, 71\* |
+| The median wide commit in them | 91, 68\*, 96 | 73, 92, 56\* |
+| The upgrade took, in s | 23, 20, 24 | Over 46 |
+| The agents' upgrade: p99 | 426, 86\*, 188 | 535, 110, 87\* |
+| The slowest commit beside a paused leader | 582, 523\*, 577 | 664, 499, 476\* |
+
+The first pair's pause came late, and fell into the agents' upgrade. The two undisturbed runs show a gain of a quarter in the controllers' upgrade and none in the agents', but **the ranges overlap in every row of times**.
+A rehearsal made 420 to 920 commits.
+
+A lab of 108 switches on four starved cores, with the checker, kept every promise through both upgrades and a paused leader. There the rehearsals took 15 to 25 s, made at most two commits, and so were wasted.
+The controllers' upgrade took 172 s, and one controller's memory reached 1,381 MiB.
+
 ## What it costs
 
 - An upgrade takes 6 to 11 s longer for each controller. So a fault that comes a fixed time later is likelier to meet a controller that is away. In the runs above the leader was killed about 70 s after the upgrade began. At 500 a second the new build's third controller was then
