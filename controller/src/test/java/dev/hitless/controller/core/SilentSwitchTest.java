@@ -131,7 +131,13 @@ class SilentSwitchTest extends ThreeSwitches {
 
     assertThat(bench.await(first).getCommitted().getVersion()).isEqualTo(2);
     assertThat(bench.await(last).getCommitted().getVersion()).isEqualTo(3);
-    assertThat(acme().committed().sliceOn(WEST).rules()).as("west's rules").contains(rule(7));
+    // The owner applies its own draft, and so may be the only one that has the rule.
+    bench.run(200);
+    for (var controller : bench.controllers.values()) {
+      var policy = controller.ledger().tenantOrUnborn(ACME).committed();
+      assertThat(policy.sliceOn(WEST).rules()).as("west's rules").contains(rule(7));
+      assertThat(policy.edges()).as("the edges, beside west's rules").doesNotContain(CORE);
+    }
   }
 
   @Test
