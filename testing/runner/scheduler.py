@@ -11,7 +11,7 @@ from .process import Process
 
 SECONDS_BETWEEN_LAB_STARTS = 8
 # For a job that has the cores it asks for. This ends a hang, and says nothing of speed.
-LIMIT_S = 40 * 60
+LIMIT_S = 60 * 60
 
 
 @dataclass(frozen=True)

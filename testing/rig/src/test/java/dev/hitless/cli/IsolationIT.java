@@ -24,8 +24,12 @@ class IsolationIT {
   void commitsGoOnWithoutADarkLeafAndSpineWhichReturnWithThem(String dataplane) throws IOException {
     try (var lab = start(dataplane)) {
       CompletableFuture<Void> dark = fault(lab, "rebootSwitches", 40_000, "leaf-4", "spine-2");
-      awaitShown(lab, "status", "Isolated", "leaf-4, spine-2");
-      assertThat(lab.run("switch show leaf-4").succeeded()).contains("since it went dark");
+      // The line of unreachable switches names both before either is isolated.
+      await()
+          .atMost(PATIENCE)
+          .untilAsserted(
+              () -> assertThat(lab.run("status").out()).containsPattern("Isolated.*leaf-4, spine-2"));
+      awaitShown(lab, "switch show leaf-4", "since it went dark");
 
       assertThat(apply(lab, withPort(8080).replace("leaf-4, port: 1", "leaf-4, port: 2")))
           .contains("leaf-4");
