@@ -613,6 +613,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [The fixes of 0.3.0, checked from outside](runs/check-of-0.3.0.md)
 - [The features and speed-ups of 0.3.0, checked from outside](runs/check-of-the-features-of-0.3.0.md)
 - [The baseline of `cloud`: release 0.6.0](runs/cloud-baseline.md)
+- [`cloud` at full size on 0.8.0: it failed, and is slower than on 0.6.0](runs/cloud-on-0.8.0.md)
 - [Early runs of the audit, the simulation, the fuzzers and the overload workloads](runs/early-runs.md)
 - [The failed runs, made again](runs/failed-runs-again.md)
 - [The first `peak` at full size](runs/first-full-size-peak.md)
@@ -639,6 +640,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A second reading of the changed tests and the arguments, for 0.6.0](runs/second-reading-for-0.6.0.md)
 - [Testing 0.6.0 again](runs/second-tests-for-0.6.0.md)
 - [What release 0.7.0 leaves open](runs/state-of-0.7.0.md)
+- [What release 0.8.0 leaves open](runs/state-of-0.8.0.md)
 - [The promises, checked while 0.8.0 grew](runs/tests-for-0.8.0.md)
 - [The tests of the agent's fixes for 0.6.0, without those fixes](runs/tests-without-their-fixes.md)
 - [A third reading of the changed tests, for 0.6.0](runs/third-reading-for-0.6.0.md)

@@ -1,0 +1,66 @@
+# What release 0.8.0 leaves open
+
+The work on it mended the wrong answers that 0.7.0 had left, and began dead switches, speed, hubs and edits of machines. **No target of speed is met.**
+[The known issues](../../docs/known-issues.md) have each open bug's symptom.
+
+## What comes first
+
+1. **[`cloud` at full size fails](cloud-on-0.8.0.md),** with dropped probes, wrong refusals and a p99 of 63 s. Trace the drops first, since they break a promise, and then the collapse during the agents' upgrade.
+2. **One seed's `RIGHT_VERDICT`** is [not settled](../decisions/vacant-attachments.md#why-they-are-held-back). It keeps the prompt freeing of attachments out, which `cloud` needs.
+3. **Three runs of `audit.load` failed** on an overloaded machine, [with findings that are not traced](tests-for-0.8.0.md). Repeat them on a quiet one, with `--hubs` and with `--dataplane ovs`.
+4. **[`release` at full size](release-on-0.7.0.md)** was three times slower on 0.7.0 than on the first version, and has not been run at that size since.
+
+## Wrong answers that remain
+
+Each has had a fix, a real attempt or an argument, and a second reader has checked the arguments.
+
+| what | why it stays |
+|---|---|
+| 5-F1, later fragments | Three attempts failed. The only way that stops them loses allowed datagrams |
+| 3-T24, a forged error about another's connection | Narrowed twice. Sides of over 256 prefixes keep the old rule |
+| A lease after a rollback or a change in JSON | Only a file's removal of `dhcp` ends it |
+| A guard that is added during a restart of under 5 s | A stricter rule failed a seed, by keeping a switch dark |
+| K11 and K12 | Not worked on. K12's last case would stop every installation of one controller at its upgrade |
+
+A commit's stamp can still change during `hitless-restart-ovs`, and no test counts that script's packets. `cluster remove` still goes down to one voter beside an absent agent that lacks `--lone-controller`.
+
+## Dead switches
+
+Commits go on without silent edges and isolated switches, and callers are told at once. Planned reboots, urgent denies and the edits of the fabric are built, and so are Y3 to Y7 and Y9. These are left:
+
+- 8-T3, U7, Y2, a spare controller, and readiness when all deciding threads are stuck.
+- Without a loss of carrier, isolation takes 12 to 15 s. `never_whole.py` waits for 4 s, and did not pass even with 15 s, because commits were late.
+- C1 and K14 remain for mute switches. From its fourth outage in five minutes, a flapping switch is held out for longer than the checker excuses.
+- Nine halls in one edit delay other commits by 7.9 s. One hall takes 0.8 to 1.2 s.
+
+## Speed
+
+| what | state |
+|---|---|
+| [A wide commit](../decisions/packed-commits.md) | 0.87 of 0.6.0's median by gRPC, against a must of 0.65. The owner's sums, cheap old versions and preparing during the begin are not built |
+| [The controllers' upgrade](../decisions/rehearsing-while-spared.md) | The first cure is built. It lowered the p99 at 20 commits a second, and is far from 400 ms at 500. The upgrade takes twice as long, so a kill can meet it and cost the majority, as `peak` may. The second cure is not built |
+| The agents' upgrade and a paused leader | No clear gain |
+| One caller's load, loading, memory and a cold start | Not begun |
+
+## Hubs
+
+[Hubs](../decisions/hubs.md) run, in the lab and in the simulation, and have a package and a page. Summaries and an epoch in one message are not built.
+The extra hop was 3 to 6 ms on a crowded machine. Killing a hub of 1,200 switches delayed a commit by 4.8 s, which is not traced. Neither `release` nor `cloud` has run with hubs, and 24,000 switches only as stand-ins for agents.
+
+## A cloud's needs
+
+[Edits](../decisions/edits.md) work through every interface, and with Linux hosts on Open vSwitch. They are not finished: 1,000 machines took 22 to 33 s on an overloaded machine against a must of 5, `cloud` doesn't send them,
+the simulation doesn't either, and nothing tries them beside a restore or an adoption. `scripts/measure-edits` needs a quiet machine. Neutron, peering, translation and counts are not begun.
+
+## The testing
+
+- Many new tests were not seen failing first. 20,000 fresh seeds have not been run since 0.6.0.
+- These changes of tests and judges had no second reader: the audit's `may_lag`, `awaits_switches`, excuses for isolation and `forgeries.mix`; the bound of the trial `ISOLATION`; the simulation's `Exchange`; `AccessTest`, `MachinesTest`, `AgentWarmUpTest`, `LiveWebPageIT`, `IsolationIT` and `IsolationMeetsOthersIT`.
+- Nobody but its author has tried the rehearsal, packed commits, or endpoints that name an `interface`.
+- A check of the whole on a crowded machine gives late and noisy results. Most changes were merged after their own tests only.
+
+## Traps
+
+- This release runs at levels 9, 10 and 11. Level 11 is pinned, so the next change of a format takes level 12.
+- From level 11 a commit beside a silent edge is often made where it used to wait. A test that wants it to wait must change what other switches' packets meet there.
+- An adoption whose file names no `subnets` is usually held back as `unknown`, so older scripts need `--accept unknown` or a subnet.
