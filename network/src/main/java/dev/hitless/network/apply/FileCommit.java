@@ -100,7 +100,7 @@ public record FileCommit(Change policy, Version base, String source, List<String
   private static void requireUpToDate(String text, Network network, TenantState tenant) {
     if (!tenant.lastApplied().isEmpty() && CopyMark.isOutdated(text, tenant.lastApplied())) {
       throw new OverwriteException(
-          "%s has been given another file, or an edit, since this copy was read, and applying it would undo that. Read it again: hitless get %<s --source"
+          "%s has been given another file since this copy was read, or has been edited, and applying it would undo that. Read it again: hitless get %<s --source"
               .formatted(network.tenant()));
     } else if (tenant.awaitsConfirmation() && CopyMark.areAlike(text, tenant.file())) {
       throw new OverwriteException(

@@ -28,7 +28,8 @@ class IsolationIT {
       await()
           .atMost(PATIENCE)
           .untilAsserted(
-              () -> assertThat(lab.run("status").out()).containsPattern("Isolated.*leaf-4, spine-2"));
+              () ->
+                  assertThat(lab.run("status").out()).containsPattern("Isolated.*leaf-4, spine-2"));
       awaitShown(lab, "switch show leaf-4", "since it went dark");
 
       assertThat(apply(lab, withPort(8080).replace("leaf-4, port: 1", "leaf-4, port: 2")))

@@ -28,6 +28,9 @@ record UnprovenStartTrial(
   /** Longer than controllers wait for agents after any other start. */
   private static final long SILENT_MICROS = 8 * SECOND;
 
+  /** The last orders of the dead come from the history that is about to be lost, and may land. */
+  private static final long IN_FLIGHT_MICROS = SECOND / 50;
+
   void rebootDuringTheStorm() {
     Engine engine = cluster.engine();
     for (int left = engine.dice().between(1, 3); left > 0; left--) {
@@ -75,7 +78,7 @@ record UnprovenStartTrial(
             .findFirst()
             .filter(_ -> dice.percent(50));
     int kept = cluster.log().size();
-    survivor.ifPresent(node -> node.lagging().lastFor(SECOND + SECOND / 10));
+    survivor.ifPresent(node -> node.lagging().lastFor(SECOND + SECOND / 10 + IN_FLIGHT_MICROS));
     operators.submitSmall(dice.oneOf(referee.histories()));
     engine.runFor(SECOND);
     if (survivor.isPresent() && survivor.get() == cluster.log().leader()) {
@@ -84,6 +87,7 @@ record UnprovenStartTrial(
     List<ControllerNode> rebooted =
         cluster.controllers().stream().filter(node -> node != survivor.orElse(null)).toList();
     rebooted.forEach(ControllerNode::crash);
+    engine.runFor(IN_FLIGHT_MICROS);
     RollbackWatch watch =
         new LedgerRollback(cluster, referee, operators, administrator).goBackTo(kept);
     if (watch.witnesses().isEmpty()) {
