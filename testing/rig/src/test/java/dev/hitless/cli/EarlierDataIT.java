@@ -131,7 +131,8 @@ rules:
       try (HitlessClient client = file.client()) {
         assertThat(everything(client)).isEqualTo(inFolders);
         assertThat(levelOf(client)).isEqualTo(release.level);
-        eventually("cluster raise-level --to " + FormatLevel.LOWEST);
+        int running = Math.max(release.level, FormatLevel.LOWEST);
+        eventually("cluster raise-level --to " + running);
         if (crashes) {
           // The raise gives versions from below level 6 their tags.
           List<Message> raised = everything(client);
@@ -141,7 +142,7 @@ rules:
           startControllers(current);
           assertThat(everything(client)).isEqualTo(raised);
         }
-        assertThat(levelOf(client)).isEqualTo(FormatLevel.LOWEST);
+        assertThat(levelOf(client)).isEqualTo(running);
         commit(client, route(10, 4));
         // Without --overwrite, this needs the stored rules to be recognised as that file's.
         Files.writeString(network, Files.readString(network).replace("5432", "5433"));

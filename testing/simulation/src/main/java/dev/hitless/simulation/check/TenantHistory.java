@@ -240,6 +240,11 @@ public final class TenantHistory {
     }
   }
 
+  /** A commit that confirms nothing waits for every window, however many follow each other. */
+  boolean isBehindAnOpenWindow(Refusal refusal) {
+    return unconfirmedSince >= 0 && refusal.getMessage().contains("awaits confirmation");
+  }
+
   static boolean isForLateness(Refusal refusal) {
     return refusal.getReason() == Refusal.Reason.TIMED_OUT
         || refusal.getReason() == Refusal.Reason.SWITCH_UNREACHABLE;
