@@ -53,6 +53,10 @@ public final class TenantHistory {
   private int skippedTo;
   private boolean restoring;
   private int unconfirmedSince = -1;
+
+  /** The versions that were made with a confirm window. */
+  private final BitSet windowed = new BitSet();
+
   private int saidInForce;
   private int saidCollected;
 
@@ -241,8 +245,9 @@ public final class TenantHistory {
   }
 
   /** A commit that confirms nothing waits for every window, however many follow each other. */
-  boolean isBehindAnOpenWindow(Refusal refusal) {
-    return unconfirmedSince >= 0 && refusal.getMessage().contains("awaits confirmation");
+  boolean isBehindAWindow(Refusal refusal) {
+    return windowed.stream()
+        .anyMatch(each -> refusal.getMessage().startsWith("version " + each + " awaits confirm"));
   }
 
   static boolean isForLateness(Refusal refusal) {
@@ -274,6 +279,7 @@ public final class TenantHistory {
         () -> "%s may not follow version %d of %s".formatted(requestId, latest(), id));
     unconfirmedSince = call.getConfirmWithinMs() == 0 ? -1 : latest();
     add(call.hasRollbackTo() ? at(call.getRollbackTo()) : at(latest()).after(request.amendment()));
+    windowed.set(latest(), call.getConfirmWithinMs() != 0);
     return false;
   }
 
