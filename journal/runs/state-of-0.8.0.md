@@ -6,7 +6,7 @@ The work on it mended the wrong answers that 0.7.0 had left, and began dead swit
 ## What comes first
 
 1. **[`cloud` at full size fails](cloud-on-0.8.0.md),** with dropped probes, wrong refusals and a p99 of 63 s. Trace the drops first, since they break a promise, and then the collapse during the agents' upgrade.
-2. **One seed's `RIGHT_VERDICT`** is [not settled](../decisions/vacant-attachments.md#why-they-are-held-back). It keeps the prompt freeing of attachments out, which `cloud` needs.
+2. **The simulation's judge of late refusals [was loosened](../bugs/seeds-behind-windows.md),** with no second reader, and the late rollbacks behind it are not traced. Then bring back [the prompt freeing of attachments](../decisions/vacant-attachments.md), which `cloud` needs.
 3. **Three runs of `audit.load` failed** on an overloaded machine, [with findings that are not traced](tests-for-0.8.0.md). Repeat them on a quiet one, with `--hubs` and with `--dataplane ovs`.
 4. **[`release` at full size](release-on-0.7.0.md)** was three times slower on 0.7.0 than on the first version, and has not been run at that size since.
 
