@@ -65,6 +65,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 ## Speed
 
 - [A controller's return](decisions/a-controllers-return.md)
+- [A new agent's first writes](decisions/a-new-agents-first-writes.md)
 - [A wide commit, step by step](decisions/a-wide-commit-step-by-step.md)
 - [Checking ambiguity by splitting on bits](decisions/ambiguity.md)
 - [Garbage collectors and large pages](decisions/collectors-and-pages.md)
@@ -74,6 +75,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [One ledger write on a commit's path, against two](decisions/one-ledger-write.md)
 - [Messages cost more than flow entries do](decisions/one-thread-for-an-agent.md)
 - [Where a start's time went](decisions/quick-starts.md)
+- [A restarted controller rehearses while the others can spare it](decisions/rehearsing-while-spared.md)
 - [Shards are spread over all controllers](decisions/shard-placement.md)
 - [The size of a live slice is worked out from the edits between its versions](decisions/slice-sizes-from-edits.md)
 - [Every process starts from a cache of its classes](decisions/start-up-caches.md)
@@ -81,6 +83,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Ten times the fabric](decisions/ten-times-the-fabric.md)
 - [The timeline of a wide commit, and the serial work that was taken out](decisions/timeline-of-a-wide-commit.md)
 - [A fresh JVM rehearses before it serves](decisions/warm-up.md)
+- [What a failover costs](decisions/what-a-failover-costs.md)
 - [Where a commit spends its time](decisions/where-a-commit-spends-its-time.md)
 - [Wide waves take turns](decisions/wide-waves.md)
 - [Long work leaves the deciding thread](decisions/workers.md)

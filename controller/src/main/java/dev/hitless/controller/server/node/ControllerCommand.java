@@ -1,8 +1,11 @@
 package dev.hitless.controller.server.node;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.hitless.controller.core.ownership.WarmUpPeriod;
 import dev.hitless.controller.server.service.RestoreHandler;
 import dev.hitless.controller.server.warmup.ApiWarmUp;
 import dev.hitless.controller.server.warmup.CoreWarmUp;
+import dev.hitless.controller.server.warmup.Rehearsal;
 import dev.hitless.ledger.raft.LogFailure;
 import dev.hitless.protocol.ServerOutput;
 import dev.hitless.trust.Credentials;
@@ -12,6 +15,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -105,11 +109,24 @@ public final class ControllerCommand implements Callable<Integer> {
     var warmUp = CompletableFuture.runAsync(() -> ApiWarmUp.run(scratch, credentials));
     var node = new ControllerServer(settings, ControllerCommand::halt, warmUp::join);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(node), "shutdown"));
+    node.startedCold();
     node.joinWhenCaughtUp();
     // The agents take seconds to connect. Any earlier, it would hold up this controller's vote.
     node.whenCaughtUp().join();
-    CoreWarmUp.run(() -> !node.isReady());
+    Thread.ofPlatform().name("warm-up").daemon().start(() -> warmUp(node, scratch));
     new HeapTarget().follow();
+  }
+
+  private static void warmUp(ControllerServer node, Path scratch) {
+    while (node.warmUpStage() == WarmUpPeriod.Stage.LISTENING) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+    }
+    if (node.warmUpStage() == WarmUpPeriod.Stage.SPARED) {
+      Rehearsal.run(scratch, () -> node.warmUpStage() == WarmUpPeriod.Stage.SPARED);
+      node.warmedUp();
+    } else {
+      CoreWarmUp.run(() -> !node.isReady());
+    }
   }
 
   /** Two of the ports open only once it has caught up, which is late to hear of a clash. */
