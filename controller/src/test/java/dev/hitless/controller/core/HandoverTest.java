@@ -8,6 +8,7 @@ import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Epoch;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
@@ -15,6 +16,7 @@ import dev.hitless.wire.peer.Standing;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class HandoverTest extends ThreeSwitches {
@@ -27,6 +29,31 @@ class HandoverTest extends ThreeSwitches {
             id ->
                 assertThat(Collections.frequency(bench.ledger().ownership().owners(), id))
                     .isEqualTo(20));
+  }
+
+  @Test
+  void aSilentLeadersShardsMoveWithTheElection() {
+    ControllerId leader = bench.controllers.firstKey();
+    bench.kill(leader);
+    bench.tellAll(new Event.LeaderChanged(Optional.of(leader)));
+    bench.run(250);
+    assertThat(bench.ledger().ownership().owners()).contains(leader);
+
+    bench.tellAll(new Event.LeaderChanged(Optional.empty()));
+    bench.tellAll(new Event.LeaderChanged(Optional.of(bench.controllers.firstKey())));
+    bench.run(5);
+
+    assertThat(bench.ledger().ownership().owners()).doesNotContain(leader);
+  }
+
+  @Test
+  void aDeposedLeaderThatIsHeardKeepsItsShards() {
+    Epoch before = bench.ledger().ownership().epoch();
+
+    bench.tellAll(new Event.LeaderChanged(Optional.of(bench.controllers.lastKey())));
+    bench.run(1_000);
+
+    assertThat(bench.ledger().ownership().epoch()).isEqualTo(before);
   }
 
   @Test

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Proposes ownership maps: this controller's joining and its handing over and, on the ledger's
@@ -55,6 +56,9 @@ public final class ShardBalancer {
   /** Time to hear who could have the shards that an earlier start of this controller left. */
   private static final long LISTEN_BEFORE_JOINING_MS = 200;
 
+  /** Of the usual silence, which is eight heartbeats. A majority have missed the leader too. */
+  private static final double DEPOSED_SILENCE_SHARE = 3.0 / 8;
+
   private record Handover(CallId id, long deadlineMs) {}
 
   private final LedgerReplica replica;
@@ -65,6 +69,9 @@ public final class ShardBalancer {
   private final List<Handover> handovers = new ArrayList<>();
   private SortedSet<ControllerId> members = Collections.emptySortedSet();
   private Optional<ControllerId> leader = Optional.empty();
+  private Optional<ControllerId> lastKnownLeader = Optional.empty();
+  private Optional<ControllerId> deposed = Optional.empty();
+  private long deposedMs;
   private boolean proposing;
   private OptionalLong startedMs = OptionalLong.empty();
   private OptionalLong joinedMs = OptionalLong.empty();
@@ -87,6 +94,11 @@ public final class ShardBalancer {
 
   public void onLeader(Optional<ControllerId> next) {
     leader = next;
+    if (next.isPresent() && !next.equals(lastKnownLeader)) {
+      deposed = lastKnownLeader;
+      deposedMs = out.nowMs();
+      lastKnownLeader = next;
+    }
     nextLookMs = 0;
   }
 
@@ -201,9 +213,9 @@ public final class ShardBalancer {
       if (isLeaving()) {
         placement.evacuate(self::equals, verdict().bestOwners(others));
       }
-      lead(
-          placement,
-          isLeaving() ? others : joined.keySet().stream().filter(members::contains).toList());
+      Stream<ControllerId> willing =
+          isLeaving() ? others.stream() : joined.keySet().stream().filter(members::contains);
+      lead(placement, willing.filter(id -> !wasDeposedForSilence(id)).toList());
       joined
           .keySet()
           .removeIf(
@@ -216,6 +228,15 @@ public final class ShardBalancer {
     }
   }
 
+  /** Its shards go with the election, which comes before its silence counts as a symptom. */
+  private boolean wasDeposedForSilence(ControllerId id) {
+    double borneMs =
+        Math.max(DEPOSED_SILENCE_SHARE * coreSettings.silenceMs(), verdict().starvedSilenceMs());
+    return deposed.equals(Optional.of(id))
+        && out.nowMs() - deposedMs < coreSettings.silenceMs()
+        && verdict().of(id).silentMs() >= borneMs;
+  }
+
   private void lead(ShardPlacement placement, List<ControllerId> willing) {
     ClusterHealth verdict = verdict();
     if (!verdict.mayLead(self) && out.nowMs() - fitToLeadMs < SUCCESSOR_TIMEOUT_MS) {
@@ -225,7 +246,9 @@ public final class ShardBalancer {
       List<ControllerId> successors = verdict.successorsOf(owner, willing);
       if (!successors.isEmpty()) {
         String why =
-            verdict.of(owner).whyUnfit().filter(_ -> members.contains(owner)).orElse("was removed");
+            members.contains(owner)
+                ? verdict.of(owner).whyUnfit().orElse("fell silent, and was deposed")
+                : "was removed";
         out.emit(new Effect.Moving(owner + " " + why + " (" + verdict.figuresOf(owner) + ")"));
         placement.evacuate(owner::equals, successors);
       }
