@@ -4,6 +4,11 @@
   <logger name="dev.hitless" level="${HITLESS_LOG:-INFO}"/>
   <logger name="controller" level="${HITLESS_LOG:-INFO}"/>
   <logger name="ledger" level="${HITLESS_LOG:-INFO}"/>
+  <!-- The throw-away controllers on which a new process warms up. -->
+  <logger name="controller.rehearsal-a" level="OFF"/>
+  <logger name="controller.rehearsal-b" level="OFF"/>
+  <logger name="ledger.rehearsal-a" level="OFF"/>
+  <logger name="ledger.rehearsal-b" level="OFF"/>
   <logger name="org.apache.ratis" level="ERROR"/>
   <!-- It prints a stack trace whenever a peer goes away in the middle of a message. -->
   <logger name="io.grpc.netty.NettyServerHandler" level="ERROR"/>

@@ -21,6 +21,7 @@ import dev.hitless.controller.core.links.LinkStates;
 import dev.hitless.controller.core.ownership.ClockExchange;
 import dev.hitless.controller.core.ownership.LedgerClockTicker;
 import dev.hitless.controller.core.ownership.ShardBalancer;
+import dev.hitless.controller.core.ownership.WarmUpPeriod;
 import dev.hitless.controller.core.reconcile.Reconciler;
 import dev.hitless.controller.core.restore.RestoreDriver;
 import dev.hitless.controller.core.restore.RestorePlanner;
@@ -151,6 +152,8 @@ public final class Controller {
           administrator.take(id, change, deadlineMs);
       case Event.StartedByForce _ -> administrator.onStartedByForce();
       case Event.Unaudited unaudited -> replica.enterBegunCommit(unaudited.begun());
+      case Event.StartedCold _ -> shardBalancer.warmUpPeriod().begin();
+      case Event.WarmedUp _ -> shardBalancer.warmUpPeriod().end();
       case Event.Unvouched _ -> replica.onUnvouched();
       case Event.HandOver(CallId id, long forMs) -> shardBalancer.handOver(id, forMs);
     }
@@ -296,6 +299,7 @@ public final class Controller {
         shardBalancer.members(),
         replica.hasJoined(),
         shardBalancer.isLeaving(),
+        warmUpStage() != WarmUpPeriod.Stage.OVER,
         replica.clocks().isWrong(),
         replica.isRestored() ? ledger().marks().newest().getPosition() : 0,
         replica.pendingRead(),
@@ -318,6 +322,10 @@ public final class Controller {
   /** Whether it has been fit to take shards since it started. */
   public boolean hasArrived() {
     return shardBalancer.hasArrived();
+  }
+
+  public WarmUpPeriod.Stage warmUpStage() {
+    return shardBalancer.warmUpPeriod().stage();
   }
 
   /** As far as this replica has got; linearizable only after a read. */

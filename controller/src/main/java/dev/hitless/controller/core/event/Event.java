@@ -72,6 +72,12 @@ public sealed interface Event {
     }
   }
 
+  /** The process has just started, and would warm up. It comes before the first flush. */
+  record StartedCold() implements Event {}
+
+  /** The process has warmed up as far as it will. */
+  record WarmedUp() implements Event {}
+
   /** An operator lets this controller start without all voters, so commits may have been lost. */
   record StartedByForce() implements Event {}
 

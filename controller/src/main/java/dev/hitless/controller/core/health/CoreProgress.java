@@ -16,10 +16,11 @@ public record CoreProgress(
     Set<ControllerId> members,
     boolean joined,
     boolean leaving,
+    boolean warmingUp,
     boolean clockWrong,
     long applied,
     long pendingRead,
     int switches) {
   public static final CoreProgress NONE =
-      new CoreProgress(0, Set.of(), false, false, false, 0, 0, 0);
+      new CoreProgress(0, Set.of(), false, false, false, false, 0, 0, 0);
 }

@@ -9,7 +9,7 @@ public enum Fitness {
   IMPAIRED,
   DOWN;
 
-  boolean isBetterThan(Fitness other) {
+  public boolean isBetterThan(Fitness other) {
     return compareTo(other) < 0;
   }
 

@@ -46,6 +46,7 @@ final class HeartbeatBuilder {
     return Heartbeat.newBuilder()
         .setJoined(progress.joined())
         .setLeaving(progress.leaving())
+        .setWarmingUp(progress.warmingUp())
         .setClockWrong(progress.clockWrong())
         .setSwitches(progress.switches())
         .setApplied(progress.applied())

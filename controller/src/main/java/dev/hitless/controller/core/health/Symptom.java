@@ -25,7 +25,8 @@ public enum Symptom {
   WRONG_CLOCK(IMPAIRED, FIT, 0, 0),
   /** By then the agents have found a way through another controller, if there is one. */
   MAX_SWITCHES_MISSING(IMPAIRED, FIT, 3_000, 0),
-  SOME_SWITCHES_MISSING(DOUBTFUL, FIT, 0, 0);
+  SOME_SWITCHES_MISSING(DOUBTFUL, FIT, 0, 0),
+  WARMING_UP(DOUBTFUL, FIT, 0, 0);
 
   final Fitness toOwn;
   final Fitness toLead;
@@ -50,7 +51,7 @@ public enum Symptom {
 
   /** Whether somebody should look into it. The rest are part of every start and stop. */
   public boolean isFault() {
-    return this != ABSENT && this != LEAVING && this != SOME_SWITCHES_MISSING;
+    return this != ABSENT && this != LEAVING && this != SOME_SWITCHES_MISSING && this != WARMING_UP;
   }
 
   /** What it means and what to do, to follow a controller's name. */
@@ -72,6 +73,7 @@ public enum Symptom {
       case MAX_SWITCHES_MISSING ->
           "reaches under half of the switches that another does. Check the network to its agent port";
       case SOME_SWITCHES_MISSING -> "reaches fewer switches than another";
+      case WARMING_UP -> "is warming up, and takes shards only if it is needed";
     };
   }
 }

@@ -121,6 +121,9 @@ final class SymptomDetector {
     if (said.getLeaving()) {
       found.add(Symptom.LEAVING);
     }
+    if (said.getWarmingUp()) {
+      found.add(Symptom.WARMING_UP);
+    }
     if (said.getClockWrong()) {
       found.add(Symptom.WRONG_CLOCK);
     }

@@ -66,6 +66,7 @@ public final class ShardBalancer {
   private final CoreSettings coreSettings;
   private final DigestKey foundingKey;
   private final ControllerId self;
+  private final WarmUpPeriod warmUpPeriod;
   private final List<Handover> handovers = new ArrayList<>();
   private SortedSet<ControllerId> members = Collections.emptySortedSet();
   private Optional<ControllerId> leader = Optional.empty();
@@ -90,6 +91,11 @@ public final class ShardBalancer {
     this.out = out;
     this.coreSettings = coreSettings;
     this.self = replica.self();
+    warmUpPeriod = new WarmUpPeriod(replica);
+  }
+
+  public WarmUpPeriod warmUpPeriod() {
+    return warmUpPeriod;
   }
 
   public void onLeader(Optional<ControllerId> next) {
@@ -137,6 +143,7 @@ public final class ShardBalancer {
       seenEpoch = replica.ledger().ownership().epoch();
       nextStepMs = nowMs + STEP_PERIOD_MS;
     }
+    joinedMs.ifPresent(sinceMs -> warmUpPeriod.observe(nowMs - sinceMs));
     if (!proposing && replica.isInTouch()) {
       decide(replica.ledger().ownership());
     }
@@ -166,7 +173,8 @@ public final class ShardBalancer {
 
   private boolean countsAsThere(long nowMs) {
     return joinedMs.isPresent()
-        && (hasItsShare() || nowMs - joinedMs.getAsLong() > LONGEST_ARRIVAL_MS);
+        && (hasItsShare()
+            || nowMs - joinedMs.getAsLong() > warmUpPeriod.lastedMs() + LONGEST_ARRIVAL_MS);
   }
 
   /**

@@ -3,6 +3,10 @@ package dev.hitless.controller.server.node;
 import dev.hitless.controller.server.service.RestoreHandler;
 import dev.hitless.controller.server.warmup.ApiWarmUp;
 import dev.hitless.controller.server.warmup.CoreWarmUp;
+import dev.hitless.controller.server.warmup.Rehearsal;
+import dev.hitless.controller.core.ownership.WarmUpPeriod;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import dev.hitless.ledger.raft.LogFailure;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
@@ -103,11 +107,24 @@ public final class ControllerCommand implements Callable<Integer> {
     var warmUp = CompletableFuture.runAsync(() -> ApiWarmUp.run(scratch, credentials));
     var node = new ControllerServer(settings, ControllerCommand::halt, warmUp::join);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(node), "shutdown"));
+    node.startedCold();
     node.joinWhenCaughtUp();
     // The agents take seconds to connect. Any earlier, it would hold up this controller's vote.
     node.whenCaughtUp().join();
-    CoreWarmUp.run(() -> !node.isReady());
+    Thread.ofPlatform().name("warm-up").daemon().start(() -> warmUp(node, scratch));
     new HeapTarget().follow();
+  }
+
+  private static void warmUp(ControllerServer node, Path scratch) {
+    while (node.warmUpStage() == WarmUpPeriod.Stage.LISTENING) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+    }
+    if (node.warmUpStage() == WarmUpPeriod.Stage.SPARED) {
+      Rehearsal.run(scratch, () -> node.warmUpStage() == WarmUpPeriod.Stage.SPARED);
+      node.warmedUp();
+    } else {
+      CoreWarmUp.run(() -> !node.isReady());
+    }
   }
 
   /** Two of the ports open only once it has caught up, which is late to hear of a clash. */

@@ -3,6 +3,7 @@ package dev.hitless.controller.server.node;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.core.cluster.RelayOffers;
 import dev.hitless.controller.core.event.Event;
+import dev.hitless.controller.core.ownership.WarmUpPeriod;
 import dev.hitless.controller.server.access.AuditLog;
 import dev.hitless.controller.server.access.Tokens;
 import dev.hitless.controller.server.api.ApiServer;
@@ -35,6 +36,7 @@ import dev.hitless.controller.server.stream.AgentStreamService;
 import dev.hitless.controller.server.stream.ConnectedAgents;
 import dev.hitless.controller.server.stream.JoiningMemberPorts;
 import dev.hitless.controller.server.stream.PeerStreams;
+import dev.hitless.ledger.raft.FoundingState;
 import dev.hitless.ledger.raft.LogFailure;
 import dev.hitless.ledger.raft.ReplicatedLog;
 import dev.hitless.policy.DigestKey;
@@ -284,6 +286,19 @@ public final class ControllerServer implements AutoCloseable {
     return ledgerListener.whenCaughtUp();
   }
 
+  /** Before it joins. It then takes no shards until {@link #warmedUp}, unless it is needed. */
+  void startedCold() {
+    coreLoop.post(new Event.StartedCold());
+  }
+
+  WarmUpPeriod.Stage warmUpStage() {
+    return readiness.warmUpStage();
+  }
+
+  void warmedUp() {
+    coreLoop.post(new Event.WarmedUp());
+  }
+
   private void when(CompletableFuture<?> moment, String thread, Chore chore) {
     moment.thenRun(() -> Thread.ofPlatform().name(thread).daemon().start(guarded(chore)));
   }
@@ -366,6 +381,11 @@ public final class ControllerServer implements AutoCloseable {
         onFatal.accept(e);
       }
     };
+  }
+
+  /** Founds a cluster if it can, as {@code cluster init} does. Says whether a ledger exists. */
+  public boolean found() {
+    return parts.log().found() == FoundingState.LEDGER_EXISTS;
   }
 
   public boolean isReady() {

@@ -103,6 +103,7 @@ final class EffectExecutor implements CoreLoop.Outside {
 
   private void observe(Controller core) {
     parts.readiness().setArrived(core.hasArrived());
+    parts.readiness().setWarmUpStage(core.warmUpStage());
     parts.readiness().setInTouch(core.isReady());
     parts.agents().spread(core.markMissedByAnEdge());
     Ownership ownership = core.ledger().ownership();

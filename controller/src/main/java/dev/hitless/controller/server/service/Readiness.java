@@ -5,6 +5,7 @@ import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.health.ClusterHealth;
 import dev.hitless.controller.core.health.MemberHealth;
 import dev.hitless.controller.core.health.Symptom;
+import dev.hitless.controller.core.ownership.WarmUpPeriod;
 import dev.hitless.controller.server.access.Principal;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.TenantId;
@@ -43,6 +44,7 @@ public final class Readiness {
   private volatile boolean started;
   private volatile boolean inTouch;
   private volatile boolean arrived;
+  private volatile WarmUpPeriod.Stage warmUpStage = WarmUpPeriod.Stage.LISTENING;
   private volatile boolean hasLeader;
   private volatile boolean leads;
   private volatile long leaderChangedNanos = System.nanoTime();
@@ -76,6 +78,14 @@ public final class Readiness {
 
   public void setArrived(boolean foundByAgents) {
     arrived = foundByAgents;
+  }
+
+  public void setWarmUpStage(WarmUpPeriod.Stage stage) {
+    warmUpStage = stage;
+  }
+
+  public WarmUpPeriod.Stage warmUpStage() {
+    return leaving ? WarmUpPeriod.Stage.OVER : warmUpStage;
   }
 
   public void setLeader(Optional<ControllerId> leader) {

@@ -21,6 +21,9 @@ import io.grpc.stub.StreamObserver;
 import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import dev.hitless.wire.agent.Drain;
+import dev.hitless.wire.agent.Drained;
 
 /**
  * Plays an agent on one stream: it has no switch, says that it holds nothing, and agrees to all.
@@ -38,7 +41,7 @@ public final class WarmUpAgent implements StreamObserver<Orders> {
     StreamObserver<Reports> stream = AgentStreamGrpc.newStub(channel).connect(agent);
     var hello = Hello.newBuilder().setSwitch(switchId).setLevel(FormatLevel.SUPPORTED);
     long number = SwitchIdentity.instanceFrom(switchId.hashCode());
-    hello.setClaim(Claim.newBuilder().setDatapathId(number).setInstance(number));
+    hello.setDrainsLinks(true).setClaim(Claim.newBuilder().setDatapathId(number).setInstance(number));
     stream.onNext(Reports.newBuilder().addReports(Report.newBuilder().setHello(hello)).build());
     agent.reports.complete(stream);
     return agent.ended;
@@ -59,6 +62,10 @@ public final class WarmUpAgent implements StreamObserver<Orders> {
     orders.getOrdersList().stream()
         .filter(order -> order.getId() != 0)
         .forEach(order -> answers.addReports(answer(order).setId(order.getId())));
+    orders.getOrdersList().stream()
+        .filter(Order::hasDrain)
+        .flatMap(order -> answer(order.getDrain()))
+        .forEach(drained -> answers.addReportsBuilder().setDrained(drained));
     reports.join().onNext(answers.build());
   }
 
@@ -85,6 +92,14 @@ public final class WarmUpAgent implements StreamObserver<Orders> {
           KIND_NOT_SET ->
           report.setEchoed(Echoed.getDefaultInstance());
     };
+  }
+
+  private static Stream<Drained.Builder> answer(Drain drain) {
+    Stream<Drained.Builder> answers =
+        drain.getTogether()
+            ? Stream.of(Drained.newBuilder().addAllPorts(drain.getPortsList()))
+            : drain.getPortsList().stream().map(port -> Drained.newBuilder().setPort(port));
+    return answers.map(drained -> drained.setAskedMs(drain.getAskedMs()));
   }
 
   @Override

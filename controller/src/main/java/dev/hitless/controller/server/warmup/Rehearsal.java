@@ -1,0 +1,132 @@
+package dev.hitless.controller.server.warmup;
+
+import dev.hitless.ledger.raft.LogFailure;
+import dev.hitless.policy.Change;
+import dev.hitless.protocol.PolicyWriter;
+import dev.hitless.wire.api.CommitRequest;
+import dev.hitless.wire.api.CommitState;
+import dev.hitless.wire.api.CommitStatus;
+import io.grpc.ManagedChannel;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Commits to a {@link PrivateCluster}, so that the JVM has compiled the whole path of a commit
+ * before a tenant waits for it. Real traffic would take many minutes over that, since a controller
+ * that owns no shards only applies records. See journal/decisions/rehearsing-while-spared.md.
+ */
+public final class Rehearsal {
+  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+  private static final Duration LONGEST = Duration.ofSeconds(Integer.getInteger("w.s", 15));
+  private static final int CALLERS = Integer.getInteger("w.c", 3);
+  private static final int SMALL_TENANTS_PER_CALLER = 40;
+  private static final int WIDE_TENANTS_PER_CALLER = 4;
+  private static final int ROUTES_OF_A_WIDE_COMMIT = 300;
+  private static final int COMMITS_PER_ROUND = 12;
+
+  private final PrivateCluster cluster;
+  private final BooleanSupplier goesOn;
+  private final AtomicInteger commits;
+
+  private Rehearsal(PrivateCluster cluster, BooleanSupplier goesOn, AtomicInteger commits) {
+    this.cluster = cluster;
+    this.goesOn = goesOn;
+    this.commits = commits;
+  }
+
+  /**
+   * Works in a folder that it deletes, and returns how many commits it made. A controller works
+   * without it, so a failure just ends it.
+   */
+  public static int run(Path folder, BooleanSupplier isSpared) {
+    long beganNanos = System.nanoTime();
+    BooleanSupplier goesOn =
+        () -> isSpared.getAsBoolean() && System.nanoTime() - beganNanos < LONGEST.toNanos();
+    var commits = new AtomicInteger();
+    try {
+      ApiWarmUp.clear(folder);
+      try (var cluster = new PrivateCluster(folder)) {
+        cluster.start(RehearsedTenant.fabric(), goesOn);
+        LOG.info("SETUP {}", Duration.ofNanos(System.nanoTime() - beganNanos).toMillis());
+        new Rehearsal(cluster, goesOn, commits).play();
+        LOG.info("PLAYED {}", Duration.ofNanos(System.nanoTime() - beganNanos).toMillis());
+      } finally {
+        ApiWarmUp.clear(folder);
+      }
+    } catch (CancellationException _) {
+      // The controller is needed.
+    } catch (IOException | LogFailure | RuntimeException e) {
+      LOG.warn("the warm-up was cut short: {}", e.toString());
+    }
+    LOG.info(
+        "warmed up on {} commits in {} ms",
+        commits,
+        Duration.ofNanos(System.nanoTime() - beganNanos).toMillis());
+    return commits.get();
+  }
+
+  private void play() {
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      IntStream.range(0, CALLERS)
+          .mapToObj(caller -> CompletableFuture.runAsync(() -> call(caller), threads))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+  }
+
+  private void call(int caller) {
+    var random = new Random(caller);
+    int first = 1 + caller * (SMALL_TENANTS_PER_CALLER + WIDE_TENANTS_PER_CALLER);
+    List<RehearsedTenant> small =
+        IntStream.range(first, first + SMALL_TENANTS_PER_CALLER)
+            .mapToObj(number -> new RehearsedTenant(number, 2 + number % 20, 40))
+            .toList();
+    List<RehearsedTenant> wide =
+        IntStream.range(0, WIDE_TENANTS_PER_CALLER)
+            .map(index -> first + SMALL_TENANTS_PER_CALLER + index)
+            .mapToObj(
+                number ->
+                    new RehearsedTenant(
+                        number, RehearsedTenant.LEAVES.size(), 2 * ROUTES_OF_A_WIDE_COMMIT))
+            .toList();
+    for (int turn = 0; goesOn.getAsBoolean(); turn++) {
+      RehearsedTenant narrow = small.get(random.nextInt(small.size()));
+      RehearsedTenant broad = wide.get(random.nextInt(wide.size()));
+      switch (turn % COMMITS_PER_ROUND) {
+        case 0 -> commit(narrow, 1 + random.nextInt(20), CommitState.COLLECTED);
+        case 1 -> commit(broad, ROUTES_OF_A_WIDE_COMMIT, CommitState.IN_FORCE);
+        case 2 -> commit(broad, 1, CommitState.IN_FORCE);
+        default -> commit(narrow, 1 + random.nextInt(3), CommitState.IN_FORCE);
+      }
+    }
+  }
+
+  private void commit(RehearsedTenant tenant, int routes, CommitState wait) {
+    var difference = PolicyWriter.difference(tenant.next(routes));
+    var request =
+        CommitRequest.newBuilder()
+            .setTenant(tenant.name())
+            .setRequestId(UUID.randomUUID().toString())
+            .setPut(difference.getPut())
+            .setDelete(difference.getDelete())
+            .setTimed(true)
+            .setWait(wait);
+    CommitStatus status = cluster.api(commits.get()).commit(request.build());
+    if (status.getState() == CommitState.REFUSED) {
+      throw new IllegalStateException(status.toString());
+    }
+    commits.incrementAndGet();
+  }
+}
