@@ -17,6 +17,7 @@ import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Epoch;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Match;
+import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.Stamp;
@@ -30,6 +31,7 @@ import dev.hitless.wire.agent.Admit;
 import dev.hitless.wire.agent.AgentStreamGrpc;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Orders;
+import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Reports;
 import dev.hitless.wire.agent.Survey;
 import io.grpc.MethodDescriptor;
@@ -44,9 +46,13 @@ import java.util.Optional;
  * would otherwise spend it after the old agent is demoted, while commits wait.
  */
 final class AgentWarmUp {
-  private static final int COMMITS = 100;
+  /** More than the calls after which a method is compiled, which agent.options sets. */
+  static final int COMMITS = 50;
+
   private static final DigestKey KEY = new DigestKey(1, 2);
+  private static final int HOST_PORT = 1;
   private static final int LINK = 2;
+  private static final int VLAN = 10;
   private static final long STREAM = 1;
   private static final TenantNumber TENANT = new TenantNumber(1);
   private static final SwitchId ID = new SwitchId("rehearsal");
@@ -54,10 +60,12 @@ final class AgentWarmUp {
   private final MethodDescriptor<Reports, Orders> method = AgentStreamGrpc.getConnectMethod();
   private final Agent agent = new Agent(ID);
   private final WriteLog writeLog = WriteLog.silent();
+  private int written;
 
   private AgentWarmUp() {}
 
-  static void run() {
+  /** Returns how many writes the imaginary switch took. */
+  static int run() {
     var agentWarmUp = new AgentWarmUp();
     agentWarmUp.play(agentWarmUp.agent.start(new DatapathId(1), 1));
     agentWarmUp.play(agentWarmUp.agent.on(new Event.StreamOpened(STREAM, "nobody")));
@@ -71,24 +79,42 @@ final class AgentWarmUp {
             .addLinkPorts(LINK)
             .setDigestKey(DigestKeys.write(KEY));
     agentWarmUp.order(Order.newBuilder().setSurvey(survey));
+    agentWarmUp.write(
+        new LiveSlice(List.of(row(1)), true, Stamp.firstOf(new Version(1))), List.of());
     for (int version = 2; version <= COMMITS; version++) {
       agentWarmUp.commit(version);
     }
+    return agentWarmUp.written;
   }
 
+  /** Prepares, flips and collects. */
   private void commit(int version) {
     LiveSlice.Row old = row(version - 1);
     LiveSlice.Row fresh = row(version);
-    var closed = new LiveSlice.Row(old.version(), old.slice(), old.version());
-    write(new LiveSlice(List.of(closed, fresh), true, Stamp.firstOf(old.version())), List.of());
-    write(
-        new LiveSlice(List.of(fresh), true, Stamp.firstOf(fresh.version())),
-        List.of(fresh.slice()));
+    var both = List.of(new LiveSlice.Row(old.version(), old.slice(), old.version()), fresh);
+    List<Slice> held = List.of(old.slice(), fresh.slice());
+    write(new LiveSlice(both, true, Stamp.firstOf(old.version())), held.subList(0, 1));
+    write(new LiveSlice(both, true, Stamp.firstOf(fresh.version())), held);
+    write(new LiveSlice(List.of(fresh), true, Stamp.firstOf(fresh.version())), held);
   }
 
+  /** Each version keeps half of the rules of the one before. */
   private static LiveSlice.Row row(int version) {
-    var rule = new Rule(version, Match.ALL, new Action.Output(LINK, 0, 0));
-    return new LiveSlice.Row(new Version(version), Slice.of(rule, new Attachment(1, version, 0)));
+    Slice slice = Slice.of(new Attachment(HOST_PORT, VLAN, Attachment.NO_MAC));
+    for (int number : List.of(version, version + 1)) {
+      slice =
+          slice.with(
+              Slice.of(
+                  rule(number, 1, new Action.Output(LINK, Action.Output.NO_VLAN, number % 64)),
+                  rule(number, 2, new Action.Output(HOST_PORT, VLAN, Action.Output.KEEP_DSCP)),
+                  rule(number, 3, Action.DROP)));
+    }
+    return new LiveSlice.Row(new Version(version), slice);
+  }
+
+  private static Rule rule(int host, int port, Action action) {
+    var address = new Prefix(host, 32);
+    return new Rule(port, new Match(LINK, address, address, Match.TCP, Match.ANY, port, 0), action);
   }
 
   private void write(LiveSlice desired, List<Slice> held) {
@@ -105,8 +131,7 @@ final class AgentWarmUp {
     for (Effect effect : effects) {
       switch (effect) {
         case Effect.Request request -> play(agent.on(replyTo(request)));
-        case Effect.Send send ->
-            Reports.newBuilder().addAllReports(send.reports()).build().toByteArray();
+        case Effect.Send send -> send(send.reports());
         case Effect.Fact fact -> writeLog.record(0, ID, fact);
         case Effect.RunBfd _, Effect.RunTicks _, Effect.RenewLeases _, Effect.PermitRestart _ -> {}
         case Effect.AwaitFlowCache _,
@@ -118,6 +143,11 @@ final class AgentWarmUp {
             throw new IllegalStateException("" + effect);
       }
     }
+  }
+
+  private void send(List<Report> reports) {
+    Reports.newBuilder().addAllReports(reports).build().toByteArray();
+    written += (int) reports.stream().filter(Report::hasWritten).count();
   }
 
   private static Event.Reply replyTo(Effect.Request request) {

@@ -1,12 +1,12 @@
 package dev.hitless.agent.server.process;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
 class AgentWarmUpTest {
   @Test
-  void itPlaysItsCommitsWithoutAFailure() {
-    assertThatCode(AgentWarmUp::run).doesNotThrowAnyException();
+  void everyPrepareFlipAndCollectionOfItIsWritten() {
+    assertThat(AgentWarmUp.run()).isEqualTo(1 + 3 * (AgentWarmUp.COMMITS - 1));
   }
 }

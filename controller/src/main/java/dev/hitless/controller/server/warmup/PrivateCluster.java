@@ -10,6 +10,7 @@ import dev.hitless.trust.AdminToken;
 import dev.hitless.trust.Authority;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
+import dev.hitless.wire.api.FabricSpec;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.OperatorGrpc.OperatorBlockingStub;
 import dev.hitless.wire.api.PutFabricRequest;
@@ -19,6 +20,7 @@ import io.grpc.Metadata;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -73,11 +75,15 @@ final class PrivateCluster implements AutoCloseable {
         "Bearer " + AdminToken.read(certificates));
     for (ControllerSettings each : settings) {
       apis.add(
-          OperatorGrpc.newBlockingStub(dial(each.listening().api(), switches.getFirst()))
+          OperatorGrpc.newBlockingStub(dial(each.listening().api(), tlsOf(switches.getFirst())))
               .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers)));
     }
-    var _ =
-        api(0).putFabric(PutFabricRequest.newBuilder().setFabric(FabricSpecs.write(fabric)).build());
+    FabricSpec spec = FabricSpecs.write(fabric);
+    var put =
+        PutFabricRequest.newBuilder()
+            .addAllSwitches(spec.getSwitchesList())
+            .addAllLinks(spec.getLinksList());
+    var _ = api(0).putFabric(put.build());
     switches.forEach(this::playAgent);
   }
 
@@ -103,12 +109,13 @@ final class PrivateCluster implements AutoCloseable {
     return apis.get(turn % apis.size()).withDeadlineAfter(CALL_TIMEOUT);
   }
 
-  /** Returns its connections, one to each controller. */
-  List<ManagedChannel> playAgent(SwitchId id) {
-    List<ManagedChannel> own =
-        settings.stream().map(each -> dial(each.listening().agents(), id)).toList();
-    own.forEach(channel -> keepPlaying(id, channel));
-    return own;
+  private void playAgent(SwitchId id) {
+    SslContext tls = tlsOf(id);
+    settings.forEach(each -> keepPlaying(id, dial(each.listening().agents(), tls)));
+  }
+
+  private SslContext tlsOf(SwitchId agent) {
+    return Credentials.load(certificates, Identity.agent(agent.value())).forDialingControllers();
   }
 
   /** A busy machine can make a stream fall silent, after which a real agent dials again too. */
@@ -119,11 +126,10 @@ final class PrivateCluster implements AutoCloseable {
     }
   }
 
-  private ManagedChannel dial(InetSocketAddress address, SwitchId as) {
-    Credentials credentials = Credentials.load(certificates, Identity.agent(as.value()));
+  private ManagedChannel dial(InetSocketAddress address, SslContext tls) {
     ManagedChannel channel =
         NettyChannelBuilder.forAddress(address)
-            .sslContext(credentials.forDialingControllers())
+            .sslContext(tls)
             .eventLoopGroup(loops)
             .channelType(EventLoopGroups.socketChannelType(loops))
             .proxyDetector(_ -> null)

@@ -8,6 +8,7 @@ import dev.hitless.wire.api.CommitState;
 import dev.hitless.wire.api.CommitStatus;
 import io.grpc.ManagedChannel;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -29,11 +30,15 @@ import org.slf4j.LoggerFactory;
  */
 public final class Rehearsal {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
-  private static final Duration LONGEST = Duration.ofSeconds(Integer.getInteger("w.s", 15));
-  private static final int CALLERS = Integer.getInteger("w.c", 3);
+  private static final Duration LONGEST = Duration.ofSeconds(13);
+
+  /** Many times what it writes, since a full disk would stop the real controller. */
+  private static final long MIN_FREE_BYTES = 1L << 30;
+
+  private static final int CALLERS = 2;
   private static final int SMALL_TENANTS_PER_CALLER = 40;
   private static final int WIDE_TENANTS_PER_CALLER = 4;
-  private static final int ROUTES_OF_A_WIDE_COMMIT = 300;
+  private static final int ROUTES_OF_A_WIDE_COMMIT = 200;
   private static final int COMMITS_PER_ROUND = 12;
 
   private final PrivateCluster cluster;
@@ -57,11 +62,13 @@ public final class Rehearsal {
     var commits = new AtomicInteger();
     try {
       ApiWarmUp.clear(folder);
+      if (folder.getParent() instanceof Path parent
+          && Files.getFileStore(parent).getUsableSpace() < MIN_FREE_BYTES) {
+        throw new IOException("the disk has too little room to spare");
+      }
       try (var cluster = new PrivateCluster(folder)) {
         cluster.start(RehearsedTenant.fabric(), goesOn);
-        LOG.info("SETUP {}", Duration.ofNanos(System.nanoTime() - beganNanos).toMillis());
         new Rehearsal(cluster, goesOn, commits).play();
-        LOG.info("PLAYED {}", Duration.ofNanos(System.nanoTime() - beganNanos).toMillis());
       } finally {
         ApiWarmUp.clear(folder);
       }
@@ -105,15 +112,15 @@ public final class Rehearsal {
       RehearsedTenant narrow = small.get(random.nextInt(small.size()));
       RehearsedTenant broad = wide.get(random.nextInt(wide.size()));
       switch (turn % COMMITS_PER_ROUND) {
-        case 0 -> commit(narrow, 1 + random.nextInt(20), CommitState.COLLECTED);
-        case 1 -> commit(broad, ROUTES_OF_A_WIDE_COMMIT, CommitState.IN_FORCE);
-        case 2 -> commit(broad, 1, CommitState.IN_FORCE);
-        default -> commit(narrow, 1 + random.nextInt(3), CommitState.IN_FORCE);
+        case 0 -> commit(narrow, 1 + random.nextInt(20));
+        case 1 -> commit(broad, ROUTES_OF_A_WIDE_COMMIT);
+        case 2 -> commit(broad, 1);
+        default -> commit(narrow, 1 + random.nextInt(3));
       }
     }
   }
 
-  private void commit(RehearsedTenant tenant, int routes, CommitState wait) {
+  private void commit(RehearsedTenant tenant, int routes) {
     var difference = PolicyWriter.difference(tenant.next(routes));
     var request =
         CommitRequest.newBuilder()
@@ -121,12 +128,8 @@ public final class Rehearsal {
             .setRequestId(UUID.randomUUID().toString())
             .setPut(difference.getPut())
             .setDelete(difference.getDelete())
-            .setTimed(true)
-            .setWait(wait);
-    CommitStatus status = cluster.api(commits.get()).commit(request.build());
-    if (status.getState() == CommitState.REFUSED) {
-      throw new IllegalStateException(status.toString());
-    }
+            .setTimed(true);
+    var _ = cluster.api(commits.get()).commit(request.build());
     commits.incrementAndGet();
   }
 }

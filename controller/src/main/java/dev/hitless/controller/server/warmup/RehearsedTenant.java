@@ -21,11 +21,8 @@ import java.util.stream.IntStream;
  * JVM compiles only the branches that it has seen, and starts again when it meets another.
  */
 final class RehearsedTenant {
-  static final List<SwitchId> LEAVES = switches("leaf-", 64);
-  static final List<SwitchId> SPINES = switches("spine-", 16);
-
-  /** No tenant uses it, so its agent can come and go. */
-  static final SwitchId SPARE = new SwitchId("spare");
+  static final List<SwitchId> LEAVES = switches("leaf-", 32);
+  static final List<SwitchId> SPINES = switches("spine-", 8);
 
   private static final int HOST_PORT = 1;
   private static final int FIRST_UPLINK = 49;
@@ -49,7 +46,7 @@ final class RehearsedTenant {
   }
 
   static Fabric fabric() {
-    var fabric = new Fabric.Builder().add(SPARE, CAPACITY, false);
+    var fabric = new Fabric.Builder();
     LEAVES.forEach(id -> fabric.add(id, CAPACITY, false));
     SPINES.forEach(id -> fabric.add(id, CAPACITY, false));
     for (int leaf = 0; leaf < LEAVES.size(); leaf++) {

@@ -35,9 +35,7 @@ public record Jvm(
           "-XX:-UseSerialGC",
           "-XX:+UseParallelGC",
           "-XX:-UseAdaptiveSizePolicy",
-          "-XX:ParallelGCThreads=4",
-          "-XX:InitialTenuringThreshold=1",
-          "-XX:MaxTenuringThreshold=1");
+          "-XX:ParallelGCThreads=4");
 
   private static final long MEBIBYTE = 1 << 20;
 
@@ -141,7 +139,6 @@ public record Jvm(
         "-Xms" + (2 * youngMiB + tablesMiB) + "m",
         "-Xmn" + youngMiB + "m",
         "-XX:SurvivorRatio=2",
-        "-XX:MetaspaceSize=64m",
         "-XX:TieredStopAtLevel=" + (quickCompilerOnly ? 1 : 4),
         "-XX:ActiveProcessorCount=" + (alone ? 1 : Math.clamp(load.switches() / 16, 2, 8)));
   }
