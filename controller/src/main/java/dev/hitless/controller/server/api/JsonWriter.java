@@ -18,12 +18,12 @@ import java.util.List;
  * Writes an answer in protobuf's JSON mapping, with zeros and empty lists spelt out. Protobuf's own
  * printer escapes the quotes and signs in a refusal's message until nobody can read it.
  */
-final class JsonWriter {
+public final class JsonWriter {
   private static final JsonFactory JSON = new JsonFactory();
 
   private JsonWriter() {}
 
-  static byte[] write(Message message) {
+  public static byte[] write(Message message) {
     var bytes = new ByteArrayOutputStream();
     try (JsonGenerator out = JSON.createGenerator(bytes)) {
       writeValue(out, message);

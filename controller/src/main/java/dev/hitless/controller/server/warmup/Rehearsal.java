@@ -7,6 +7,10 @@ import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitState;
 import dev.hitless.wire.api.CommitStatus;
 import io.grpc.ManagedChannel;
+import dev.hitless.controller.server.api.JsonReader;
+import dev.hitless.controller.server.api.JsonWriter;
+import java.io.ByteArrayInputStream;
+import java.util.function.IntPredicate;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,6 +44,7 @@ public final class Rehearsal {
   private static final int WIDE_TENANTS_PER_CALLER = 4;
   private static final int ROUTES_OF_A_WIDE_COMMIT = 200;
   private static final int COMMITS_PER_ROUND = 12;
+  private static final int ONE_IN_JSON = 7;
 
   private final PrivateCluster cluster;
   private final BooleanSupplier goesOn;
@@ -52,14 +57,25 @@ public final class Rehearsal {
   }
 
   /**
-   * Works in a folder that it deletes, and returns how many commits it made. A controller works
+   * Works in a folder that it deletes. A controller works
    * without it, so a failure just ends it.
    */
-  public static int run(Path folder, BooleanSupplier isSpared) {
+  public static void run(Path folder, BooleanSupplier isSpared) {
     long beganNanos = System.nanoTime();
-    BooleanSupplier goesOn =
-        () -> isSpared.getAsBoolean() && System.nanoTime() - beganNanos < LONGEST.toNanos();
+    int commits =
+        runWhile(
+            folder,
+            _ -> isSpared.getAsBoolean() && System.nanoTime() - beganNanos < LONGEST.toNanos());
+    LOG.info(
+        "warmed up on {} commits in {} ms",
+        commits,
+        Duration.ofNanos(System.nanoTime() - beganNanos).toMillis());
+  }
+
+  /** Returns how many commits it made, which is also what the predicate is given. */
+  static int runWhile(Path folder, IntPredicate goesOnAfter) {
     var commits = new AtomicInteger();
+    BooleanSupplier goesOn = () -> goesOnAfter.test(commits.get());
     try {
       ApiWarmUp.clear(folder);
       if (folder.getParent() instanceof Path parent
@@ -77,10 +93,6 @@ public final class Rehearsal {
     } catch (IOException | LogFailure | RuntimeException e) {
       LOG.warn("the warm-up was cut short: {}", e.toString());
     }
-    LOG.info(
-        "warmed up on {} commits in {} ms",
-        commits,
-        Duration.ofNanos(System.nanoTime() - beganNanos).toMillis());
     return commits.get();
   }
 
@@ -115,21 +127,24 @@ public final class Rehearsal {
         case 0 -> commit(narrow, 1 + random.nextInt(20));
         case 1 -> commit(broad, ROUTES_OF_A_WIDE_COMMIT);
         case 2 -> commit(broad, 1);
+        case 3 -> send(narrow.dryRunOfAFile());
         default -> commit(narrow, 1 + random.nextInt(3));
       }
     }
   }
 
   private void commit(RehearsedTenant tenant, int routes) {
-    var difference = PolicyWriter.difference(tenant.next(routes));
-    var request =
-        CommitRequest.newBuilder()
-            .setTenant(tenant.name())
-            .setRequestId(UUID.randomUUID().toString())
-            .setPut(difference.getPut())
-            .setDelete(difference.getDelete())
-            .setTimed(true);
-    var _ = cluster.api(commits.get()).commit(request.build());
+    send(tenant.next(routes));
+  }
+
+  private void send(CommitRequest.Builder request) {
+    int turn = commits.get();
+    CommitRequest sent = request.setRequestId(UUID.randomUUID().toString()).setTimed(true).build();
+    if (turn % ONE_IN_JSON == 0) {
+      var json = new ByteArrayInputStream(JsonWriter.write(sent));
+      JsonReader.read(json, CommitRequest.newBuilder(), _ -> {});
+    }
+    var _ = cluster.api(turn).commit(sent);
     commits.incrementAndGet();
   }
 }

@@ -9,6 +9,8 @@ import dev.hitless.policy.Port;
 import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.PolicyWriter;
+import dev.hitless.wire.api.CommitRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -27,6 +29,16 @@ final class RehearsedTenant {
   private static final int HOST_PORT = 1;
   private static final int FIRST_UPLINK = 49;
   private static final int CAPACITY = 100_000;
+
+  private static final String FILE_TENANT = "files";
+  private static final String ENDPOINT =
+      "  vm-%d: {switch: %s, port: %d, vlan: %d, address: 10.0.0.%d, mac: '02:00:00:00:00:%02x'}\n";
+  private static final String RULES =
+      """
+      rules:
+        - allow: {from: vm-*, to: vm-%d, protocol: tcp, ports: %d, replies: true}
+        - allow: {from: any, to: any, protocol: icmp}
+      """;
 
   private record Placed(SwitchId on, Rule rule) {}
 
@@ -64,12 +76,21 @@ final class RehearsedTenant {
     return IntStream.range(0, count).mapToObj(index -> new SwitchId(prefix + index)).toList();
   }
 
-  String name() {
-    return "tenant-" + vlan;
+  /** Of another tenant, which has a machine at each of this one's leaves. */
+  CommitRequest.Builder dryRunOfAFile() {
+    var file = new StringBuilder("tenant: " + FILE_TENANT + "\nendpoints:\n");
+    for (int leaf : leaves) {
+      file.append(ENDPOINT.formatted(leaf, LEAVES.get(leaf), HOST_PORT + 1, vlan, 1 + leaf, leaf));
+    }
+    file.append(RULES.formatted(leaves.getFirst(), 1 + random.nextInt(9_000)));
+    return CommitRequest.newBuilder()
+        .setTenant(FILE_TENANT)
+        .setNetwork(file.toString())
+        .setValidateOnly(true);
   }
 
   /** Adds that many routes, and deletes the oldest of those that it then has too many. */
-  Change next(int added) {
+  CommitRequest.Builder next(int added) {
     var change = new Change.Builder();
     if (routes.isEmpty()) {
       leaves.forEach(
@@ -82,7 +103,11 @@ final class RehearsedTenant {
       routes.add(newRoute());
       routes.getLast().forEach(fresh -> change.put(fresh.on(), fresh.rule()));
     }
-    return change.build(false);
+    var difference = PolicyWriter.difference(change.build(false));
+    return CommitRequest.newBuilder()
+        .setTenant("tenant-" + vlan)
+        .setPut(difference.getPut())
+        .setDelete(difference.getDelete());
   }
 
   private List<Placed> newRoute() {
