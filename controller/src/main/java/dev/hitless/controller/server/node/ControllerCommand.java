@@ -1,12 +1,11 @@
 package dev.hitless.controller.server.node;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.hitless.controller.core.ownership.WarmUpPeriod;
 import dev.hitless.controller.server.service.RestoreHandler;
 import dev.hitless.controller.server.warmup.ApiWarmUp;
 import dev.hitless.controller.server.warmup.CoreWarmUp;
 import dev.hitless.controller.server.warmup.Rehearsal;
-import dev.hitless.controller.core.ownership.WarmUpPeriod;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.time.Duration;
 import dev.hitless.ledger.raft.LogFailure;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;

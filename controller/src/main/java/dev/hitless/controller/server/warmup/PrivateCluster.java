@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.warmup;
 
+import com.linecorp.armeria.common.util.EventLoopGroups;
 import dev.hitless.controller.server.node.ControllerServer;
 import dev.hitless.controller.server.node.ControllerSettings;
 import dev.hitless.ledger.raft.LogFailure;
@@ -14,7 +15,6 @@ import dev.hitless.wire.api.FabricSpec;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.OperatorGrpc.OperatorBlockingStub;
 import dev.hitless.wire.api.PutFabricRequest;
-import com.linecorp.armeria.common.util.EventLoopGroups;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.netty.NettyChannelBuilder;

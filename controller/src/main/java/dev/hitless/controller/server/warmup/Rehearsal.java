@@ -1,16 +1,10 @@
 package dev.hitless.controller.server.warmup;
 
-import dev.hitless.ledger.raft.LogFailure;
-import dev.hitless.policy.Change;
-import dev.hitless.protocol.PolicyWriter;
-import dev.hitless.wire.api.CommitRequest;
-import dev.hitless.wire.api.CommitState;
-import dev.hitless.wire.api.CommitStatus;
-import io.grpc.ManagedChannel;
 import dev.hitless.controller.server.api.JsonReader;
 import dev.hitless.controller.server.api.JsonWriter;
+import dev.hitless.ledger.raft.LogFailure;
+import dev.hitless.wire.api.CommitRequest;
 import java.io.ByteArrayInputStream;
-import java.util.function.IntPredicate;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,8 +52,7 @@ public final class Rehearsal {
   }
 
   /**
-   * Works in a folder that it deletes. A controller works
-   * without it, so a failure just ends it.
+   * Works in a folder that it deletes. A controller works without it, so a failure just ends it.
    */
   public static void run(Path folder, BooleanSupplier isSpared) {
     long beganNanos = System.nanoTime();

@@ -6,6 +6,8 @@ import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.OrderPieces;
 import dev.hitless.wire.agent.AgentStreamGrpc;
 import dev.hitless.wire.agent.Claim;
+import dev.hitless.wire.agent.Drain;
+import dev.hitless.wire.agent.Drained;
 import dev.hitless.wire.agent.Echoed;
 import dev.hitless.wire.agent.Hello;
 import dev.hitless.wire.agent.Order;
@@ -22,8 +24,6 @@ import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import dev.hitless.wire.agent.Drain;
-import dev.hitless.wire.agent.Drained;
 
 /**
  * Plays an agent on one stream: it has no switch, says that it holds nothing, and agrees to all.
@@ -41,7 +41,9 @@ public final class WarmUpAgent implements StreamObserver<Orders> {
     StreamObserver<Reports> stream = AgentStreamGrpc.newStub(channel).connect(agent);
     var hello = Hello.newBuilder().setSwitch(switchId).setLevel(FormatLevel.SUPPORTED);
     long number = SwitchIdentity.instanceFrom(switchId.hashCode());
-    hello.setDrainsLinks(true).setClaim(Claim.newBuilder().setDatapathId(number).setInstance(number));
+    hello
+        .setDrainsLinks(true)
+        .setClaim(Claim.newBuilder().setDatapathId(number).setInstance(number));
     stream.onNext(Reports.newBuilder().addReports(Report.newBuilder().setHello(hello)).build());
     agent.reports.complete(stream);
     return agent.ended;

@@ -62,7 +62,15 @@ class HealthMonitorTest {
     member.cpuMs += STEP_MS * member.cpuPercent / 100;
     var progress =
         new CoreProgress(
-            member.batches, Set.of(a.id, b.id, c.id), true, false, false, false, member.applied, 0, 5);
+            member.batches,
+            Set.of(a.id, b.id, c.id),
+            true,
+            false,
+            false,
+            false,
+            member.applied,
+            0,
+            5);
     var readings =
         new HealthReadings(
             progress, member.oldestEventMs, member.cpuMs, member.syncMs, member.syncWaitingMs);
