@@ -42,6 +42,15 @@ public final class SurveyScheduler {
 
   private static final int LONGEST_BURST_MS = 20;
 
+  /**
+   * Where agents or this thread can't keep that pace, a commit queues behind no more than these.
+   * See journal/decisions/what-a-failover-costs.md.
+   */
+  private static final int MAX_UNANSWERED = 32;
+
+  /** A switch that takes longer over its survey no longer holds up the others. */
+  private static final long PATIENCE_MS = 100;
+
   /** A switch that declines a survey is set up wrongly, and will be until somebody fixes it. */
   private static final int DECLINED_RETRY_MS = 1_000;
 
@@ -80,6 +89,9 @@ public final class SurveyScheduler {
 
   /** When each open line was last surveyed, the earliest first. */
   private final LinkedHashMap<AgentSession, Long> surveyedMs = new LinkedHashMap<>();
+
+  /** When each unanswered survey that nothing waits for was sent. */
+  private final Map<AgentSession, Long> unansweredMs = new LinkedHashMap<>();
 
   private @Nullable Ownership followed;
 
@@ -212,11 +224,20 @@ public final class SurveyScheduler {
     }
     long guardsRevision = replica.ledger().guards().getRevision();
     sentGuardsRevision = due.isEmpty() ? guardsRevision : sentGuardsRevision;
-    int rate = guardsRevision == sentGuardsRevision ? SURVEYS_PER_MS : GUARD_SURVEYS_PER_MS;
+    boolean bringsGuards = guardsRevision != sentGuardsRevision;
+    int rate = bringsGuards ? GUARD_SURVEYS_PER_MS : SURVEYS_PER_MS;
     long allowed = Math.min(nowMs - lastFlushMs, LONGEST_BURST_MS) * rate;
     lastFlushMs = nowMs;
+    unansweredMs.values().removeIf(sentMs -> nowMs - sentMs > PATIENCE_MS);
     for (; allowed > 0 && !due.isEmpty(); allowed--) {
-      sendIfStale(due.removeFirst());
+      boolean isUrgent = bringsGuards || isAwaited(due.getFirst()) || isWrong(due.getFirst());
+      if (!isUrgent && unansweredMs.size() >= MAX_UNANSWERED) {
+        break;
+      }
+      AgentSession next = due.removeFirst();
+      if (sendIfStale(next) && !isUrgent) {
+        unansweredMs.put(next, nowMs);
+      }
     }
     var earliest = surveyedMs.firstEntry();
     if (earliest != null
@@ -227,8 +248,11 @@ public final class SurveyScheduler {
     }
   }
 
-  /** The survey fences the switch and brings it its links, so it goes ahead of any other order. */
-  void sendIfStale(AgentSession agentSession) {
+  /**
+   * The survey fences the switch and brings it its links, so it goes ahead of any other order. Says
+   * whether one was sent.
+   */
+  boolean sendIfStale(AgentSession agentSession) {
     Ledger ledger = replica.ledger();
     Epoch epoch = ledger.ownership().epoch();
     long revision = ledger.surveyRevisions().of(agentSession.switchId);
@@ -239,7 +263,7 @@ public final class SurveyScheduler {
     if (!agentSession.open
         || ledger.isTooOldToCommit()
         || (isRecent && agentSession.surveyedRevision == revision)) {
-      return;
+      return false;
     }
     agentSession.surveyedEpoch = epoch;
     agentSession.lastSurveyEpoch = epoch;
@@ -252,6 +276,7 @@ public final class SurveyScheduler {
         agentSession,
         Order.newBuilder().setSurvey(survey),
         answer -> {
+          unansweredMs.remove(agentSession);
           if (answer.isPresent()
               && answer.get().getSurveyed().getDigestsCount() == survey.getShardCount()) {
             agentSession.declinedSurveys = 0;
@@ -273,6 +298,7 @@ public final class SurveyScheduler {
             repeat(agentSession);
           }
         });
+    return true;
   }
 
   private void onDeclined(AgentSession agentSession, String why) {
