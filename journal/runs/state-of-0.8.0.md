@@ -57,7 +57,8 @@ the simulation doesn't either, and nothing tries them beside a restore or an ado
 - Many new tests were not seen failing first. 20,000 fresh seeds have not been run since 0.6.0.
 - These changes of tests and judges had no second reader: the audit's `may_lag`, `awaits_switches`, excuses for isolation and `forgeries.mix`; the bound of the trial `ISOLATION`; the simulation's `Exchange`; `AccessTest`, `MachinesTest`, `AgentWarmUpTest`, `LiveWebPageIT`, `IsolationIT` and `IsolationMeetsOthersIT`.
 - Nobody but its author has tried the rehearsal, packed commits, or endpoints that name an `interface`.
-- A check of the whole on a crowded machine gives late and noisy results. Most changes were merged after their own tests only.
+- Most changes were merged after their own tests only, and the whole check did not run on the final commit. Its jobs ran in parts, on a host that took up to 39% of the CPU away. `ChaosIT`'s lone part and `strict-chaos` did not run, and `audit` last ran before the final merges.
+- `OutdatedMembersTest.underTlsAVoterThatMissedAChangeLetsTheNewcomerIn` timed out once in four runs, with `c` restarted, at a load average of about 100. The cluster gave no read for 90 s. That is not traced.
 
 ## Traps
 
