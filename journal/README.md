@@ -516,7 +516,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Saved flows mixed versions after `ovs-ctl restart` (K7)](bugs/saved-flows.md)
 - [An agent that had missed a controller's revocation obeyed it (K12)](bugs/second-controller-vouches.md)
 - [A host's second VLAN tag took its packets to another tenant (3-T1)](bugs/second-vlan-tag.md)
-- [Three of the check's seeds failed on 0.8.0](bugs/seeds-behind-windows.md)
+- [Four of the check's seeds failed on 0.8.0](bugs/seeds-behind-windows.md)
 - [Five failing seeds were mistakes of the simulation](bugs/seeds-that-the-judge-got-wrong.md)
 - [Cancelling `job;2` over HTTP cancelled `job`](bugs/semicolon-in-a-request-id.md)
 - [The documented set-up wiped another program's tables (K16)](bugs/set-up-wiped-a-bridge.md)

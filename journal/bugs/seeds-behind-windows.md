@@ -1,12 +1,16 @@
-# Three of the check's seeds failed on 0.8.0
+# Four of the check's seeds failed on 0.8.0
 <!-- topic: Bugs -->
 
-**Found by** the check's 3,000 seeds, after all the changes for 0.8.0 had been merged. Neither change below has had a second reader.
+**Found by** the check's 3,000 seeds, after all the changes for 0.8.0 had been merged. None of the changes below has had a second reader.
 
 ## Seed 404: an order of a dead controller
 
 `LOST_COMMITS_ARE_NOTICED` broke in `UNPROVEN_STARTS`. A controller sent its flips in the instant in which it was killed and the ledger went back. They landed afterwards, and the judge took them for writes from the old ledger, though they came from the newer one.
 The trial now lets 20 ms pass between the kill and the rollback. The judge is unchanged.
+
+## Seed 1836: BFD on a link that is not proven
+
+`FOREIGN_WRITE_MENDED` missed a link's entry for BFD, which a stranger had removed. The agent had meanwhile closed that link as unproven, and by design such a link has no such entry. The judge now excuses just those entries, while the agent's closing entry is there.
 
 ## Seeds 1696 and 2428: commits behind confirm windows
 
