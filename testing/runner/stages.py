@@ -17,7 +17,7 @@ QUICK = re.compile(
 CLASSES_PER_JVM = 8
 
 # Long classes whose tests share nothing, and into how many processes each is divided.
-DIVIDED = {"OpenVswitchTest": 2, "EarlierDataIT": 2}
+DIVIDED = {"OpenVswitchTest": 2, "EarlierDataIT": 2, "IsolationIT": 2}
 
 # These tests keep every core busy that they are told of. Each planted bug has classes of its own,
 # and is mostly caught before the optimizing compiler has paid for itself.

@@ -39,7 +39,7 @@ final class EdgeProbe implements PlaneListener {
       throw CommandFailure.notSent("in this lab, " + id + " has only the edge ports " + ports);
     }
     try (Tap tap = Dataplane.named(lab.dataplane()).tap(lab, this)) {
-      tap.awaitListening(lab.switches().stream().map(LabFile.Switch::id).toList());
+      tap.awaitListeningUnlessOff(lab.switches().stream().map(LabFile.Switch::id).toList());
       tap.send(id, entry.number(), probe.toFrame(part));
       return arrival.completeOnTimeout(Optional.empty(), PATIENCE_SECONDS, SECONDS).join();
     }

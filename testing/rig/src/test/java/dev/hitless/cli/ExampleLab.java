@@ -73,6 +73,10 @@ final class ExampleLab implements AutoCloseable {
     lab.lab("fault --dir DIR " + json).succeeded();
   }
 
+  HeldFault hold(String fields) throws IOException {
+    return new HeldFault(lab, fields);
+  }
+
   void signalAgent(String signal, String switchId) {
     for (LabFile.Switch each : file().switches()) {
       if (each.id().equals(switchId)) {

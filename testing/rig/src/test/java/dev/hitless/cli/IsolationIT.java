@@ -23,7 +23,7 @@ class IsolationIT {
   @ValueSource(strings = {"builtin", "ovs"})
   void commitsGoOnWithoutADarkLeafAndSpineWhichReturnWithThem(String dataplane) throws IOException {
     try (var lab = start(dataplane)) {
-      CompletableFuture<Void> dark = fault(lab, "rebootSwitches", 40_000, "leaf-4", "spine-2");
+      HeldFault dark = hold(lab, "rebootSwitches", "leaf-4", "spine-2");
       // The line of unreachable switches names both before either is isolated.
       await()
           .atMost(PATIENCE)
@@ -39,7 +39,7 @@ class IsolationIT {
       lab.run("guard add worm --protocol tcp --ports 443 --timeout 1s").exitedWith(PARTLY_DONE);
       assertThat(lab.run("guard status worm").succeeded()).contains("leaf-4", "spine-2");
 
-      dark.join();
+      dark.end();
       awaitDelivery(lab, 8080);
       browse(lab, 80).exitedWith(DROPPED);
       browse(lab, 443).exitedWith(DROPPED);
@@ -52,7 +52,8 @@ class IsolationIT {
   void aPauseIsolatesNothingAndALongerOneEndsWithTheTablesPutRight(String dataplane)
       throws IOException {
     try (var lab = start(dataplane)) {
-      CompletableFuture<Void> paused = fault(lab, "pauseSwitches", 9_000, "leaf-4");
+      String pause = "{\"do\":\"pauseSwitches\",\"switches\":[\"leaf-4\"],\"forMs\":9000}";
+      var paused = CompletableFuture.runAsync(() -> lab.fault(pause), Thread::startVirtualThread);
       await()
           .during(Duration.ofSeconds(15))
           .atMost(PATIENCE)
@@ -60,10 +61,10 @@ class IsolationIT {
           .until(paused::isDone);
       browse(lab, 80).succeeded();
 
-      paused = fault(lab, "pauseSwitches", 30_000, "leaf-4");
+      HeldFault longer = hold(lab, "pauseSwitches", "leaf-4");
       awaitShown(lab, "status", "Isolated");
       apply(lab, withPort(8080));
-      paused.join();
+      longer.end();
 
       awaitDelivery(lab, 8080);
       browse(lab, 80).exitedWith(DROPPED);
@@ -80,12 +81,11 @@ class IsolationIT {
       awaitDelivery(lab, 80);
 
       lab.run("switch isolate leaf-4").succeeded();
-      CompletableFuture<Void> off = fault(lab, "rebootSwitches", 8_000, "leaf-4");
+      HeldFault off = hold(lab, "rebootSwitches", "leaf-4");
       awaitShown(lab, "switch list --unreachable", "leaf-4");
       apply(lab, withPort(8080).replace("10.0.9.0/24", "10.0.8.0/24"));
-      assertThat(off).isNotDone();
 
-      off.join();
+      off.end();
       awaitDelivery(lab, 8080);
     }
   }
@@ -95,7 +95,7 @@ class IsolationIT {
   void aDenyHoldsAgainstAMachineBehindAMuteEdgeIfItsCallerAsks(String dataplane)
       throws IOException {
     try (var lab = start(dataplane)) {
-      CompletableFuture<Void> mute = fault(lab, "killAgents", 25_000, "leaf-4");
+      HeldFault mute = hold(lab, "killAgents", "leaf-4");
       awaitShown(lab, "switch list --unreachable", "leaf-4");
       assertThat(apply(lab, withPort(8080))).contains("leaf-4");
       browse(lab, 80).succeeded();
@@ -104,7 +104,7 @@ class IsolationIT {
           .contains("no packet leaves there: leaf-4");
       browse(lab, 80).exitedWith(DROPPED);
 
-      mute.join();
+      mute.end();
       awaitDelivery(lab, 8080);
       browse(lab, 80).exitedWith(DROPPED);
     }
@@ -139,11 +139,8 @@ class IsolationIT {
         .untilAsserted(() -> assertThat(lab.run(command).out()).contains(texts));
   }
 
-  private static CompletableFuture<Void> fault(
-      ExampleLab lab, String verb, int forMs, String... switches) {
-    String json =
-        "{\"do\":\"%s\",\"switches\":[\"%s\"],\"forMs\":%d}"
-            .formatted(verb, String.join("\",\"", switches), forMs);
-    return CompletableFuture.runAsync(() -> lab.fault(json), Thread::startVirtualThread);
+  private static HeldFault hold(ExampleLab lab, String verb, String... switches)
+      throws IOException {
+    return lab.hold("'do':'%s','switches':['%s']".formatted(verb, String.join("','", switches)));
   }
 }

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** {@code lab fault}: each fault has its effect, and is undone when its command ends. */
 class LabFaultIT {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
-  private static final String AN_HOUR = "'forMs':3600000";
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path scratch;
@@ -48,38 +47,36 @@ class LabFaultIT {
   }
 
   private void partSwitches(TestLab lab, HitlessClient client) throws IOException {
-    Process hang =
-        begin(lab, "{'do':'hangSwitches','switches':['leaf-1','leaf-3']," + AN_HOUR + "}");
-    Process cut =
-        begin(lab, "{'do':'cutBetween','target':'all','switches':['leaf-2']," + AN_HOUR + "}");
+    var hang = new HeldFault(lab, "'do':'hangSwitches','switches':['leaf-1','leaf-3']");
+    var cut = new HeldFault(lab, "'do':'cutBetween','target':'all','switches':['leaf-2']");
     until(
         () ->
             !reaches(client, "leaf-1") && !reaches(client, "leaf-2") && !reaches(client, "leaf-3"));
     assertThat(reaches(client, "leaf-4")).isTrue();
 
     lab.lab(fault("{'do':'pauseSwitches','switches':['leaf-1'],'forMs':1}")).succeeded();
-    cut.destroyForcibly();
+    cut.abandon();
     until(() -> reaches(client, "leaf-2"));
     assertThat(reaches(client, "leaf-1")).as("the hang still holds it").isFalse();
 
-    end(hang);
+    hang.end();
     until(() -> reaches(client, "leaf-1") && reaches(client, "leaf-3"));
   }
 
   private void partControllers(TestLab lab, HitlessClient client) throws IOException {
     String first = leader(client);
-    Process cut = begin(lab, "{'do':'cutBetween','target':'all','other':'leader'," + AN_HOUR + "}");
+    var cut = new HeldFault(lab, "'do':'cutBetween','target':'all','other':'leader'");
     until(() -> !List.of(first, "").contains(leader(client)));
-    end(cut);
+    cut.end();
   }
 
   private void slowTheDisks(TestLab lab, HitlessClient client) throws IOException {
-    Process slow = begin(lab, "{'do':'slowDisk','target':'all','delayMs':3600000," + AN_HOUR + "}");
+    var slow = new HeldFault(lab, "'do':'slowDisk','target':'all','delayMs':3600000");
     var commit = CommitRequest.newBuilder().setTenant("acme").build();
     until(() -> client.commit(commit, Duration.ofSeconds(2)).join() instanceof Outcome.Unknown);
     assertThat(client.commit(commit, Duration.ofSeconds(2)).join())
         .isNotInstanceOf(Outcome.Committed.class);
-    end(slow);
+    slow.end();
     until(() -> client.commit(commit).join() instanceof Outcome.Committed);
   }
 
@@ -120,11 +117,6 @@ class LabFaultIT {
         .redirectOutput(Redirect.DISCARD)
         .redirectError(Redirect.DISCARD)
         .start();
-  }
-
-  private static void end(Process fault) {
-    fault.destroy();
-    fault.onExit().join();
   }
 
   private static void until(Callable<Boolean> condition) {

@@ -348,18 +348,12 @@ class NetworkFilesIT {
     String trace = "trace cut --from web-1 --to db --port 5432";
     String port = lab.json(trace).get("hops").get(0).get("action").asText().replaceAll("\\D", "");
 
-    var cut =
-        CompletableFuture.runAsync(
-            () ->
-                lab.fault(
-                    "{\"do\":\"cutLink\",\"switch\":\"leaf-1\",\"port\":"
-                        + port
-                        + ",\"forMs\":40000}"));
+    HeldFault cut = lab.hold("'do':'cutLink','switch':'leaf-1','port':" + port);
     try {
       await().atMost(LONG).until(() -> lab.run(trace).code() == DROPPED);
       assertThat(lab.run(trace).out()).contains("its link on port " + port);
     } finally {
-      cut.join();
+      cut.end();
     }
     await().atMost(LONG).until(() -> lab.run(trace).code() == 0);
   }

@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Plays the hosts at every edge port of Open vSwitches, and sees only the probes that arrive. */
@@ -45,12 +46,21 @@ final class OvsTap implements Tap {
 
   @Override
   public void awaitListening(Collection<String> switchIds) {
+    await(switchIds, Plug::isConnected);
+  }
+
+  @Override
+  public void awaitListeningUnlessOff(Collection<String> switchIds) {
+    await(switchIds, Plug::hasDialled);
+  }
+
+  private void await(Collection<String> switchIds, Predicate<Plug> isReady) {
     Waiting.require(
         Duration.ofMinutes(2),
         () ->
             plugs.entrySet().stream()
                 .filter(each -> switchIds.contains(each.getKey().switchId()))
-                .allMatch(each -> each.getValue().isConnected()),
+                .allMatch(each -> isReady.test(each.getValue())),
         () -> "not every edge port of " + switchIds + " can be reached");
   }
 

@@ -25,6 +25,7 @@ final class Plug implements Inlet.Socket, AutoCloseable {
   private final Consumer<byte[]> receiver;
   private volatile @Nullable Channel channel;
   private volatile @Nullable Channel shrunk;
+  private volatile boolean wasRefused;
   private volatile boolean closed;
 
   Plug(Endpoint socket, Consumer<byte[]> receiver) {
@@ -35,6 +36,11 @@ final class Plug implements Inlet.Socket, AutoCloseable {
 
   boolean isConnected() {
     return channel instanceof Channel open && open.isActive();
+  }
+
+  /** Whether it is connected, or has found the switch to be off. */
+  boolean hasDialled() {
+    return channel != null || wasRefused;
   }
 
   /** Returns false if the frame is lost because the switch is off, or far behind. */
@@ -84,6 +90,7 @@ final class Plug implements Inlet.Socket, AutoCloseable {
         .whenComplete(
             (opened, refused) -> {
               if (refused != null) {
+                wasRefused = true;
                 dialLater();
                 return;
               }

@@ -23,6 +23,11 @@ public interface Tap extends AutoCloseable {
   /** Returns once nothing that these switches do can go unheard. */
   void awaitListening(Collection<String> switchIds);
 
+  /** The same, but it need not wait for a switch that is off. */
+  default void awaitListeningUnlessOff(Collection<String> switchIds) {
+    awaitListening(switchIds);
+  }
+
   /** So far. A tap on the ports themselves has no feed to lose, and one clock. */
   default Coverage coverage() {
     return new Coverage(List.of(), Map.of());
