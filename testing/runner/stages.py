@@ -115,6 +115,7 @@ def whole() -> list[Job]:
         *_cores(),
         *(job for test in others for job in _alone_in_a_jvm(test)),
         _lab("audit", "python3 -m audit run"),
+        _lab("neutron", "python3 -m testing.neutron"),
         _lab("kernel", "python3 -m audit.kernel"),
         replace(_lab("strict-chaos", "scripts/strict-chaos --for-check"), runs_alone=True),
     ]

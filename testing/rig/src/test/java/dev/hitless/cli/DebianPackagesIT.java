@@ -35,6 +35,8 @@ class DebianPackagesIT {
             hitless=root/usr/bin/hitless
             upgrade
             cut -d: -f1 root/etc/passwd
+            PYTHONPATH=root/usr/lib/python3/dist-packages python3 -c 'import hitless_neutron.rules, importlib.metadata as m
+            print(*(each.value for each in m.distribution("hitless-neutron").entry_points))'
             sed -i 's/^name = c1/name = c2/' root/etc/hitless/controller.conf
             cp -r root/opt/hitless/examples .
             trap '$hitless lab down --dir lab >&2' EXIT
@@ -51,7 +53,7 @@ class DebianPackagesIT {
             trap - EXIT
             $hitless lab down --dir lab >&2
             upgrade
-            packages --purge hitless hitless-agent hitless-hub hitless-controller
+            packages --purge hitless hitless-agent hitless-hub hitless-controller hitless-neutron
             find root -name '*hitless*'
             """);
     script.environment().put("ROOT", System.getProperty("hitless.root"));
@@ -61,6 +63,7 @@ class DebianPackagesIT {
         .containsExactly(
             "builds: 1",
             "hitless",
+            "hitless_neutron.driver:Driver",
             "builds: 2",
             "shop: version 1 is in force.",
             "name = c2",

@@ -24,6 +24,7 @@ class DocumentedCommandsTest {
         "lab",
         "ledger",
         "networks",
+        "neutron",
         "security",
         "switch",
         "testing",

@@ -147,6 +147,11 @@ public final class TenantFiles {
   }
 
   StoredFile fileAt(Version latest) {
+    return fileAt(tenant, archive, latest);
+  }
+
+  /** The tenant's last network file as of that version. */
+  public static StoredFile fileAt(Tenant tenant, Archive archive, Version latest) {
     Stream<StoredFile.Past> history =
         Stream.iterate(
                 latest, version -> version.value() > 0, version -> archive.before(tenant, version))

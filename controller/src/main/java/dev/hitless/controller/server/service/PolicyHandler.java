@@ -78,8 +78,13 @@ final class PolicyHandler {
     if (!request.getPolicyOnly()) {
       answer.addAllTroubledPorts(ports.troubling(policy));
       answer.addAllFullTrackers(fullTrackers.switchesOf(tenant.number()));
+      if (request.getWithNetwork()) {
+        answer.addAllUpInterfaces(ports.upInterfacesOf(policy));
+      }
     }
-    if (first == 0) {
+    if (first == 0 && request.getWithNetwork()) {
+      answer.setNetwork(view.networkAt(policy.version()));
+    } else if (first == 0) {
       view.sourceOf(policy.version()).ifPresent(answer::setSource);
       view.keptFileOf(policy.version()).ifPresent(answer::setKeptFile);
     }

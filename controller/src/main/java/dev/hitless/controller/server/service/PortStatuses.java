@@ -72,6 +72,22 @@ public record PortStatuses(ConnectedAgents agents) {
     return found;
   }
 
+  /** A port whose agent is not heard is neither among these nor among the troubled ones. */
+  List<String> upInterfacesOf(Policy policy) {
+    var found = new ArrayList<String>();
+    for (SwitchId id : policy.switches()) {
+      Set<Integer> working =
+          reported(id).stream()
+              .filter(port -> port.getState() == State.UP || port.getState() == State.DEGRADED)
+              .map(PortStatus::getPort)
+              .collect(toSet());
+      policy.sliceOn(id).attachments().stream()
+          .filter(each -> !each.interfaceId().isEmpty() && working.contains(each.port()))
+          .forEach(each -> found.add(id + "/" + each.interfaceId()));
+    }
+    return found;
+  }
+
   /** The missing ones first. A port without a carrier is no alarm: its machine may be off. */
   List<String> alarms(Principal reader) {
     if (!reader.seesAll()) {

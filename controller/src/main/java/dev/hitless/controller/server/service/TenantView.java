@@ -1,6 +1,7 @@
 package dev.hitless.controller.server.service;
 
 import com.google.protobuf.util.Timestamps;
+import dev.hitless.controller.core.compile.TenantFiles;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Ledger;
@@ -63,6 +64,11 @@ record TenantView(Tenant tenant, String tag, Archive archive) {
                     && archive.storedProvenance(tenant, file.version()).isEmpty())
         .flatMap(_ -> archive.files().lastKept(tenant))
         .map(file -> CopyMark.takenFrom(file.provenance().getSource()));
+  }
+
+  /** The last network file as of that version, whichever brought it. Empty if there is none. */
+  String networkAt(Version version) {
+    return CopyMark.takenFrom(TenantFiles.fileAt(tenant, archive, version).text());
   }
 
   /** The version that this one was made from. */

@@ -86,6 +86,27 @@ class EditApiTest {
   }
 
   @Test
+  void aReadWithTheNetworkFindsTheFileBehindABlockAndCallsNoUnreportedInterfaceUp() {
+    create("kept");
+    String machine =
+        "{'switch': 'leaf-1', 'interface': 'vm-id', 'mac': '52:54:00:00:00:01', 'address': '10.0.1.1'}";
+    one.send("PUT", "/v1/tenants/kept/endpoints/vm", machine).ok();
+    String file = sourceOf("kept");
+    one.commit(
+            "kept",
+            "{'put': {'rules': [{'switch': 'leaf-1', 'priority': 3000, 'match': {'ipSrc': '10.9.0.0/16'}, 'action': {'drop': true}}]}}")
+        .ok();
+
+    String path = "/v1/tenants/kept?withNetwork=true";
+    JsonNode blocked = other.get(path).ok();
+    assertThat(blocked.get("network").asText()).isEqualTo(file).contains("vm-id");
+    assertThat(blocked.path("upInterfaces")).isEmpty();
+    assertThat(other.get(path + "&version=1").ok().get("network").asText()).doesNotContain("vm-id");
+    one.commit("kept", "{'deleteTenant': true}").ok();
+    assertThat(other.get(path).ok().get("network").asText()).isEmpty();
+  }
+
+  @Test
   void aRepeatInAnyEncodingGetsTheFirstAnswerAndAddsNothing() {
     create("twice");
     String path = "/v1/tenants/twice/endpoints/vm";

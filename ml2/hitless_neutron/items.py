@@ -1,0 +1,81 @@
+"""The items that a network's file should have, those that it has, and the edit between them."""
+
+import functools
+import re
+from typing import Any
+
+import yaml
+
+from . import rules
+from .model import Items, Key, Network, Port, Subnet
+
+SECOND_PLACE = "-next"
+
+_SECTIONS = ("subnets", "groups", "endpoints", "rules")
+_LOWEST_IPV6_MTU = 1280
+_LINE_OF_A_PORT = re.compile(r"^ +(port-[\w-]+): (\{.*\binterface: .*\})  # added by an edit$", re.MULTILINE)
+
+
+def endpoint_of(port: Port) -> Key:
+    return "endpoints", f"port-{port.id}"
+
+
+def items_of(network: Network | None) -> Items:
+    if network is None:
+        return {}
+    ports = [port for port in network.ports if port.switches and port.addresses]
+    profiles = {port.groups for port in ports}
+    items = rules.rules_of(profiles, network.permissions, [subnet.prefix for subnet in network.subnets])
+    items |= {("groups", rules.name_of(profile)): [] for profile in profiles}
+    items |= {("subnets", f"subnet-{subnet.id}"): _subnet(subnet, network.mtu) for subnet in network.subnets}
+    for port in ports:
+        section, name = endpoint_of(port)
+        machine = {"interface": port.id, "mac": port.mac, "addresses": port.addresses, "groups": [rules.name_of(port.groups)]}
+        for place, switch in zip((name, name + SECOND_PLACE), port.switches):
+            items[section, place] = {"switch": switch, **machine}
+    return items
+
+
+def _subnet(subnet: Subnet, mtu: int) -> dict[str, Any]:
+    keys: dict[str, Any] = {"prefix": str(subnet.prefix)}
+    is_ipv6 = subnet.prefix.version == 6
+    if subnet.gateway:
+        # In IPv6 the router is advertised by a link-local address, so any gateway only stands for a default route.
+        keys["gateway"] = str(subnet.prefix[1]) if is_ipv6 else subnet.gateway
+    if subnet.has_dhcp:
+        keys["dhcp"] = {"dns": subnet.dns} | ({} if is_ipv6 and mtu < _LOWEST_IPV6_MTU else {"mtu": str(mtu)})
+    return keys
+
+
+def items_in(text: str) -> Items:
+    """Rules without a name can only be an operator's, and no edit can remove them."""
+    file = _parse(_LINE_OF_A_PORT.sub("", text)) or {}
+    file["rules"] = {rule.pop("name"): rule for rule in file.get("rules") or [] if "name" in rule}
+    if isinstance(file.get("groups"), list):
+        file["groups"] = {name: [] for name in file["groups"]}
+    items = {(section, name): value for section in _SECTIONS for name, value in (file.get(section) or {}).items()}
+    return items | {("endpoints", name): _parse_port(value) for name, value in _LINE_OF_A_PORT.findall(text)}
+
+
+def _parse(text: str) -> Any:
+    return yaml.load(text, getattr(yaml, "CBaseLoader", yaml.BaseLoader))
+
+
+# Parsing 10,000 ports takes over a second, and few change from one call to the next.
+_parse_port = functools.lru_cache(maxsize=20_000)(_parse)
+
+
+def difference(stored: Items, wanted: Items) -> Items:
+    """None removes an item. The order is one in which the items can also be sent a few at a time.
+
+    Machines and rules that are no longer wanted go first. So at no point does a packet pass that neither file allows.
+    """
+    edit = {key: wanted.get(key) for key in stored.keys() | wanted.keys() if stored.get(key) != wanted.get(key)}
+
+    def turn(key: Key) -> tuple[int, str]:
+        section, name = key
+        if edit[key] is None:
+            return {"endpoints": 0, "rules": 1, "subnets": 2, "groups": 7}[section], name
+        return {"subnets": 3, "groups": 4, "endpoints": 5 if key in stored else 8, "rules": 6}[section], name
+
+    return {key: edit[key] for key in sorted(edit, key=turn)}

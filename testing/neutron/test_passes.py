@@ -1,0 +1,119 @@
+"""Races and refusals that real processes can't be made to show at will."""
+
+import logging
+import unittest
+from dataclasses import replace
+from ipaddress import ip_network
+
+from ml2.hitless_neutron.cluster import Overtaken, Refused, Tenant
+from ml2.hitless_neutron.items import items_in, items_of
+from ml2.hitless_neutron.model import TCP, Network, Permission, Port, Service, Subnet
+from ml2.hitless_neutron.sync import Pass
+
+
+def network(ports, *open_ports):
+    """Each port is given as its number and its switches."""
+    machines = [Port(f"{n}", f"02:00:00:00:00:{n:02}", [f"10.0.0.{n}"], frozenset("g"), on.split(), False) for n, on in ports.items()]
+    rules = [Permission(True, 4, Service()), *(Permission(False, 4, Service(TCP, (each, each))) for each in open_ports)]
+    return Network(1500, [Subnet("s", ip_network("10.0.0.0/24"), None, False, [])], machines, {"g": rules})
+
+
+class World:
+    """Stands for both Neutron and the cluster."""
+
+    timeout_s = 3600
+
+    def __init__(self, start):
+        self.network = start
+        self.tenant = Tenant("t", 1, has_file=True, items=items_of(start))
+        self.history = []
+        # Each runs once, just before an edit arrives.
+        self.meanwhile = []
+        self.refusal_of = lambda key, value: None
+
+    def sync(self, changed):
+        self.network = changed
+        Pass(self, "t", lambda: self.network).run()
+
+    def read(self, _):
+        return self.tenant
+
+    def edit(self, base, edit):
+        if self.meanwhile:
+            self.meanwhile.pop(0)()
+        if base.version != self.tenant.version:
+            raise Overtaken
+        for reason in filter(None, (self.refusal_of(*each) for each in edit.items())):
+            raise Refused(reason, "no")
+        items = {key: value for key, value in (base.items | edit).items() if value is not None}
+        self.tenant = replace(base, version=base.version + 1, items=items)
+        self.history.append(items)
+        return self.tenant
+
+
+def is_on_the_bad_switch(_, value):
+    return "INVALID" if isinstance(value, dict) and value.get("switch") == "bad" else None
+
+
+class Passes(unittest.TestCase):
+    def setUp(self):
+        logging.disable()
+        self.addCleanup(logging.disable, logging.NOTSET)
+        self.world = World(network({1: "a"}, 22))
+
+    def test_a_slow_pass_does_not_bring_an_older_state_back(self):
+        self.world.meanwhile = [lambda: self.world.sync(network({1: "a"}, 443))]
+        self.world.sync(network({1: "a"}, 80))
+        self.assertEqual(self.world.history, [items_of(network({1: "a"}, 443))])
+
+    def test_a_change_that_was_taken_back_while_it_was_on_its_way_is_undone(self):
+        self.world.meanwhile = [lambda: self.world.sync(network({1: "a"}, 22))]
+        self.world.sync(network({1: "a"}, 22, 80))
+        self.assertEqual(self.world.tenant.items, items_of(network({1: "a"}, 22)))
+
+    def test_a_pass_ends_once_another_has_sent_its_change(self):
+        def others_go_on():
+            self.world.sync(network({1: "a", 2: "a", 3: "a"}, 22))
+            self.world.network = network({1: "a", 2: "a", 3: "a", 4: "a"}, 22)
+
+        self.world.meanwhile = [others_go_on]
+        self.world.sync(network({1: "a", 2: "a"}, 22))
+        self.assertEqual(len(self.world.history), 1)
+
+    def test_a_refused_machine_holds_up_no_other_and_rules_still_change_in_one_commit(self):
+        self.world.refusal_of = is_on_the_bad_switch
+        self.world.sync(network({1: "a", 2: "bad", 3: "a", 4: "a", 5: "a"}, 80, 443))
+        self.assertEqual(self.world.history[0], items_of(network({1: "a"}, 80, 443)))
+        self.assertEqual(self.world.tenant.items, items_of(network({1: "a", 3: "a", 4: "a", 5: "a"}, 80, 443)))
+
+    def test_a_machine_whose_change_is_refused_loses_its_old_place(self):
+        self.world = World(network({1: "a", 2: "a"}, 22))
+        self.world.refusal_of = is_on_the_bad_switch
+        self.world.sync(network({1: "a", 2: "bad"}, 22))
+        self.assertEqual(self.world.tenant.items, items_of(network({1: "a"}, 22)))
+
+    def test_a_second_place_is_not_added_without_its_first(self):
+        self.world.refusal_of = is_on_the_bad_switch
+        self.world.sync(network({1: "a", 2: "bad a"}, 22))
+        self.assertEqual(self.world.tenant.items, items_of(network({1: "a"}, 22)))
+
+    def test_a_file_is_read_alike_whoever_wrote_its_lines(self):
+        port = '{interface: "1", mac: 52:54:00:00:00:01, switch: a}'
+        text = f"""tenant: t
+endpoints:
+  port-1: {port}  # added by an edit
+  port-2: {port}
+groups: [idle]
+rules:
+  - {{name: ssh, allow: {{ports: 22}}}}  # added by an edit
+  - deny: {{ports: 23}}
+"""
+        read = {"interface": "1", "mac": "52:54:00:00:00:01", "switch": "a"}
+        others = {("groups", "idle"): [], ("rules", "ssh"): {"allow": {"ports": "22"}}}
+        self.assertEqual(items_in(text), {("endpoints", "port-1"): read, ("endpoints", "port-2"): read, **others})
+
+    def test_nothing_is_added_beside_a_machine_that_could_not_be_removed_and_rules_still_go(self):
+        self.world = World(network({1: "a", 2: "a"}, 22))
+        self.world.refusal_of = lambda key, _: "SWITCH_UNREACHABLE" if key == ("endpoints", "port-2") else None
+        self.world.sync(network({1: "a", 3: "a"}, 80))
+        self.assertEqual(self.world.tenant.items, items_of(network({1: "a", 2: "a"})))
