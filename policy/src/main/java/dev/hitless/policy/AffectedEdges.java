@@ -49,7 +49,11 @@ public final class AffectedEdges {
   public static Optional<Set<SwitchId>> of(Policy before, Policy after, Fabric fabric) {
     var search = new AffectedEdges(before, fabric);
     List<SwitchId> changed = before.switchesThatDifferFrom(after);
-    if (changed.size() > MAX_ARRIVALS) {
+    // A new machine usually changes every edge, and each is then found whatever the search does.
+    if (changed.size() > MAX_ARRIVALS
+        || (changed.size() >= before.edgeCount()
+            && before.edgeCount() > 1
+            && changed.containsAll(before.edges()))) {
       return Optional.empty();
     }
     for (int i = 0; i < changed.size() && search.isNarrow(); i++) {

@@ -337,7 +337,9 @@ final class Admission {
       if (each.getValue().put().isWide() && !replica.ledger().goesOnWithout(from)) {
         BitSet targets = each.getValue().put().labels();
         targets.clear(SwitchLabels.UNLABELLED);
-        if (!targets.isEmpty()) {
+        if (targets.stream()
+            .anyMatch(to -> hasOnlyClosedLinks(from) || hasOnlyClosedLinks(labels.nameOf(to)))) {
+          // It reads the whole slice.
           targets.andNot(tenant.committed().sliceOn(from).labels());
         }
         targets.stream()

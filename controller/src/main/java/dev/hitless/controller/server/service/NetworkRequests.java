@@ -1,5 +1,9 @@
 package dev.hitless.controller.server.service;
 
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.Archive;
+import dev.hitless.ledger.state.Tenant;
+import java.util.function.Function;
 import static dev.hitless.controller.server.service.CommitRequests.require;
 
 import com.google.protobuf.Struct;
@@ -122,11 +126,17 @@ final class NetworkRequests {
    * Those of the version that a call made. They are left out rather than put its outcome in doubt.
    */
   static List<String> warnings(CoreQueries coreQueries, Call call, int version) {
+    record Seen(Tenant tenant, Archive archive) {}
+    var id = new TenantId(call.getTenant());
+    Function<Ledger, Seen> look = ledger -> new Seen(ledger.tenantOrUnborn(id), ledger.archive());
     try {
-      TenantView view =
-          coreQueries.read(ledger -> TenantView.of(ledger, new TenantId(call.getTenant())));
-      return view.archive()
-          .storedProvenance(view.tenant(), new Version(version))
+      // A version's warnings never change, so any replica that has it will do.
+      Seen seen = coreQueries.peek(core -> look.apply(core.ledger()));
+      if (seen.tenant().version().value() < version) {
+        seen = coreQueries.read(look);
+      }
+      return seen.archive()
+          .storedProvenance(seen.tenant(), new Version(version))
           .<List<String>>map(Provenance::getWarningsList)
           .orElse(List.of());
     } catch (ProblemException _) {
