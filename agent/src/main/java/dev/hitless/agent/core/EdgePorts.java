@@ -290,7 +290,8 @@ final class EdgePorts {
           port,
           new PortEntries.Route(
               serving.stream().map(BridgeInterface::number).toList(),
-              serving.stream().anyMatch(each -> each.role() == BridgeInterface.Role.BALANCED)));
+              serving.stream().anyMatch(each -> each.role() == BridgeInterface.Role.BALANCED),
+              bindings.takesPackets(port)));
     }
     var entries = new ArrayList<>(PortEntries.of(routes));
     barred.forEach(place -> entries.add(PortEntries.barring(place)));
@@ -495,12 +496,14 @@ final class EdgePorts {
     ended.forEach(stored::remove);
     disputed.forEach(port -> stored.put(port, PortBindings.IN_DOUBT));
     portsInUse.forEach(port -> stored.computeIfAbsent(port, notNew::get));
-    return new PortBindings(
-        known.interfaces().stream().filter(each -> !linkPorts.contains(each.number())).toList(),
-        stored,
-        withoutLinks(portsInUse),
-        ids,
-        Feature.INTERFACE_ORIGINS.isOnAt(level));
+    var bindings =
+        new PortBindings(
+            known.interfaces().stream().filter(each -> !linkPorts.contains(each.number())).toList(),
+            stored,
+            withoutLinks(portsInUse),
+            ids,
+            Feature.INTERFACE_ORIGINS.isOnAt(level));
+    return tables.hasSuccessions() ? bindings.sharing(tables::entranceOf) : bindings;
   }
 
   private Set<Integer> withoutLinks(Set<Integer> ports) {

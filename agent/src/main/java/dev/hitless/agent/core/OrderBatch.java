@@ -11,6 +11,7 @@ import dev.hitless.agent.core.pipeline.TrackerFlows;
 import dev.hitless.agent.core.ports.PortUse;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
+import dev.hitless.agent.core.tables.Succession;
 import dev.hitless.agent.core.tables.TablePartition;
 import dev.hitless.agent.core.tables.Zones;
 import dev.hitless.openflow.flow.Flow;
@@ -324,19 +325,28 @@ final class OrderBatch {
     replaced.add(new Replaced(tenant, held));
     written.add(tenant.value());
     Set<Integer> disputed = driftRepair.ports().onAttaching(held, next, write);
-    if (disputed.isEmpty() && Set.copyOf(held.claims()).equals(Set.copyOf(next.claims()))) {
+    boolean mayShare = tables.hasSuccessions() || Succession.mayBeIn(next.live());
+    if (disputed.isEmpty()
+        && !mayShare
+        && Set.copyOf(held.claims()).equals(Set.copyOf(next.claims()))) {
       tables.put(tenant, next);
       return;
     }
     SortedSet<Integer> before = settings.portsInUse(tables);
     Map<Integer, String> idsBefore = tables.interfaceIds();
+    // Only then do the ports' entries depend on the slices, which are about to change.
+    List<Flow> entries = mayShare ? driftRepair.ports().entriesFor(before, idsBefore) : List.of();
     tables.put(tenant, next);
     SortedSet<Integer> after = settings.portsInUse(tables);
-    if (!before.equals(after) || !disputed.isEmpty() || !idsBefore.equals(tables.interfaceIds())) {
-      List<Flow> entries = driftRepair.ports().entriesFor(before, idsBefore);
+    boolean portsChange =
+        !before.equals(after) || !disputed.isEmpty() || !idsBefore.equals(tables.interfaceIds());
+    if (portsChange) {
+      entries = mayShare ? entries : driftRepair.ports().entriesFor(before, idsBefore);
       driftRepair.ports().dispute(disputed);
       driftRepair.ports().onPortsAdded(before, after, new PortUse(write, next.live()));
       FlowDiff.between(BaseFlows.turnbacks(before), BaseFlows.turnbacks(after)).addTo(bundle);
+    }
+    if (portsChange || mayShare) {
       FlowDiff.between(entries, driftRepair.ports().entriesFor(after, tables.interfaceIds()))
           .addTo(bundle);
     }

@@ -40,14 +40,15 @@ public final class PortEntries {
    * The numbers that serve a port, the preferred one first.
    *
    * @param balanced whether connections are spread over all that work
+   * @param takesPackets false if what they receive enters by another port
    */
-  public record Route(List<Integer> numbers, boolean balanced) {}
+  public record Route(List<Integer> numbers, boolean balanced, boolean takesPackets) {}
 
   private PortEntries() {}
 
   /**
    * A port with no numbers is closed. Its packets are dropped only after their tenant's entry, so
-   * that a machine that moves there finds its connections. No number may serve two ports.
+   * that a machine that moves there finds its connections. No number may enter by two ports.
    */
   public static List<Flow> of(SortedMap<Integer, Route> routes) {
     var flows = new ArrayList<Flow>();
@@ -59,7 +60,7 @@ public final class PortEntries {
         entering.putIfAbsent(port, entering(port));
       }
       numbers.stream()
-          .filter(number -> number != port)
+          .filter(number -> number != port && each.getValue().takesPackets())
           .forEach(number -> entering.put(number, enteringAs(port, number)));
       if (!numbers.equals(List.of(port))) {
         flows.addAll(leaving(port, each.getValue()));
@@ -99,7 +100,7 @@ public final class PortEntries {
 
   public static Set<Integer> closedAmong(List<Flow> fixtures) {
     Set<Flow> all = Set.copyOf(fixtures);
-    var none = new Route(List.of(), false);
+    var none = new Route(List.of(), false, true);
     return divertedAmong(fixtures).stream()
         .filter(port -> all.contains(closing(port)) || all.containsAll(leaving(port, none)))
         .collect(Collectors.toSet());

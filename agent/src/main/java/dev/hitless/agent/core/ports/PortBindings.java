@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 
 /**
  * Decides which interfaces serve each port that has attachments.
@@ -37,6 +38,7 @@ public final class PortBindings {
   private final Set<Integer> named;
   private final boolean addsOrigins;
   private final SortedMap<Integer, String> bindings;
+  private final Set<Integer> onlyDelivering = new HashSet<>();
   private Map<Integer, List<BridgeInterface>> serving;
 
   /**
@@ -77,6 +79,36 @@ public final class PortBindings {
     serving = resolve();
     numbered.forEach(this::nameDurably);
     serving = resolve();
+  }
+
+  /**
+   * Lets an interface serve both the port that has it by its number and the one that names it,
+   * while one takes the other's place.
+   *
+   * @param entrance given those two, the one by which its packets enter. Empty if they may not
+   *     share
+   */
+  public PortBindings sharing(BiFunction<Integer, Integer, Optional<Integer>> entrance) {
+    for (int port : new TreeSet<>(named)) {
+      List<BridgeInterface> wanted = called(bindings.getOrDefault(port, AWAITS));
+      if (wanted.size() != 1 || !serving(port).isEmpty()) {
+        continue;
+      }
+      for (int numbered : inUse) {
+        if (!isNamed(numbered)
+            && serving(numbered).equals(wanted)
+            && entrance.apply(numbered, port).orElse(null) instanceof Integer entering) {
+          serving.put(port, wanted);
+          onlyDelivering.add(entering == port ? numbered : port);
+        }
+      }
+    }
+    return this;
+  }
+
+  /** False for the one of two ports that {@link #sharing} leaves only its deliveries. */
+  public boolean takesPackets(int port) {
+    return !onlyDelivering.contains(port);
   }
 
   /** Whether its attachment names its interface, whose number then doesn't matter. */
@@ -214,9 +246,12 @@ public final class PortBindings {
     List<Integer> formerPorts =
         serving.keySet().stream().filter(other -> serving(other).contains(holder)).toList();
     if (holder.requested() == port || (isNew && formerPorts.isEmpty())) {
-      formerPorts.forEach(
-          former ->
-              bindings.computeIfPresent(former, (_, old) -> holder.isCalled(old) ? AWAITS : old));
+      formerPorts.stream()
+          .filter(former -> !isNamed(former))
+          .forEach(
+              former ->
+                  bindings.computeIfPresent(
+                      former, (_, old) -> holder.isCalled(old) ? AWAITS : old));
       bindings.put(port, holder.name());
     }
   }

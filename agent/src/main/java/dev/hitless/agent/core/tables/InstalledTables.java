@@ -54,6 +54,9 @@ public final class InstalledTables {
   private final SortedMap<Integer, Integer> placesByPort = new TreeMap<>();
   private Map<Integer, String> interfaceIds = Map.of();
 
+  /** The tenants for which {@link Succession#mayBeIn} holds. */
+  private final Set<Integer> withSuccessions = new HashSet<>();
+
   /** The tenants that have IPv6 addresses here, which are asked for at every check. */
   private final IntSet withIpv6 = new IntRBTreeSet();
 
@@ -229,6 +232,10 @@ public final class InstalledTables {
       }
     }
     noteInterfaceIds(old, next);
+    withSuccessions.remove(tenant.value());
+    if (Succession.mayBeIn(next.live())) {
+      withSuccessions.add(tenant.value());
+    }
     withIpv6.remove(tenant.value());
     for (LiveSlice.Row row : next.live().rows()) {
       if (row.slice().hasIpv6Addresses()) {
@@ -405,6 +412,20 @@ public final class InstalledTables {
    */
   public Map<Integer, String> interfaceIds() {
     return interfaceIds;
+  }
+
+  /** Whether the ports' entries may depend on which version some tenant stamps. */
+  public boolean hasSuccessions() {
+    return !withSuccessions.isEmpty();
+  }
+
+  /** As {@link Succession#entranceOf}, unless another tenant uses the numbered port. */
+  public Optional<Integer> entranceOf(int numbered, int named) {
+    int tenant =
+        tenantByPlace.get(new Attachment(named, Attachment.UNTAGGED, Attachment.NO_MAC).place());
+    return withSuccessions.contains(tenant) && Set.of(tenant).containsAll(tenantsAt(numbered))
+        ? Succession.entranceOf(holdings.get(tenant).live(), numbered, named)
+        : Optional.empty();
   }
 
   /** Damaged entries go on forwarding, and don't show their ids. */

@@ -14,8 +14,14 @@ import dev.hitless.agent.core.ports.Origin;
 import dev.hitless.agent.server.process.FakeController.Peer;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.ovs.PrivateOvs;
+import dev.hitless.policy.Addressing;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.InterfaceIds;
 import dev.hitless.policy.LiveSlice;
+import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Slice;
+import dev.hitless.policy.Stamp;
+import dev.hitless.policy.Version;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.KnownPorts;
 import dev.hitless.wire.agent.Order;
@@ -78,6 +84,69 @@ class BoundPortsTest {
     assertThat(exits("lodger", 1)).isEmpty();
     assertThat(exits("vault", 2)).as("back out of its own port").containsExactly("vault");
     assertASuccessorRewritesNothing();
+  }
+
+  @Test
+  void aMachineIsServedThroughoutWhileItsPortsNumberGivesWayToItsInterfacesIdAndBack()
+      throws Exception {
+    plug("vault", "ofport_request=2", "external_ids:iface-id=host-2");
+    Slice numbered = untaggedAt(2, InterfaceIds.NONE);
+    List<Slice> versions =
+        List.of(
+            numbered, untaggedAt(InterfaceIds.portsOf("host-2").getFirst(), "host-2"), numbered);
+    commit(1, numbered);
+    awaitState(State.UP);
+
+    for (int next = 2; next <= versions.size(); next++) {
+      var rows =
+          List.of(
+              new LiveSlice.Row(new Version(next - 1), versions.get(next - 2)),
+              new LiveSlice.Row(new Version(next), versions.get(next - 1)));
+      for (int stamped = next - 1; stamped <= next; stamped++) {
+        var live = new LiveSlice(rows, true, Stamp.firstOf(new Version(stamped)));
+        assertThat(peer.ask(write(1, 7, live)).join().hasWritten()).isTrue();
+        assertTalksUntagged("version %d is stamped beside %d".formatted(stamped, next));
+      }
+      assertASuccessorRewritesNothing();
+      assertTalksUntagged("after the agent's restart");
+      commit(next, versions.get(next - 1));
+      assertTalksUntagged("version %d is alone".formatted(next));
+    }
+  }
+
+  @Test
+  void anInterfaceThatAnotherTenantHasByItsNumberIsNotShared() throws Exception {
+    plug("vault", "ofport_request=2", "external_ids:iface-id=host-2");
+    Slice numbered = untaggedAt(2, InterfaceIds.NONE);
+    commit(1, numbered);
+    awaitState(State.UP);
+    Slice named = untaggedAt(InterfaceIds.portsOf("host-2").getFirst(), "host-2");
+    var rows =
+        List.of(
+            new LiveSlice.Row(new Version(1), numbered), new LiveSlice.Row(new Version(2), named));
+    peer.ask(write(1, 7, new LiveSlice(rows, true, Stamp.firstOf(new Version(2))))).join();
+
+    Slice others =
+        Slice.of(attachment(1, 30), attachment(2, 30), deliver(1, 1, 30), deliver(2, 2, 30));
+    assertThat(peer.ask(write(1, 8, settled(1, others))).join().hasWritten()).isTrue();
+
+    assertThat(exitsOf("in_port=vault,dl_vlan=30", 1)).containsExactly("till");
+    assertThat(exits("till", 2)).isEmpty();
+  }
+
+  private static Slice untaggedAt(int port, String id) {
+    var addressing =
+        new Addressing(List.of(Prefix.parse("10.0.0.2")), List.of(), List.of(), false, id);
+    return Slice.of(
+        attachment(1, 20),
+        new Attachment(port, Attachment.UNTAGGED, 0x0200_0000_0002L, addressing),
+        deliver(1, 1, 20),
+        deliver(2, port, Attachment.UNTAGGED));
+  }
+
+  private void assertTalksUntagged(String when) throws IOException {
+    assertThat(exits("till", 2)).as(when).containsExactly("vault");
+    assertThat(exitsOf("in_port=vault", 1)).as(when).containsExactly("till");
   }
 
   @Test
@@ -1224,7 +1293,7 @@ class BoundPortsTest {
   }
 
   private List<String> exitsOf(String frame, int host) throws IOException {
-    String packet = frame + ",icmp,nw_ttl=9,nw_dst=10.0.0." + host;
+    String packet = frame + ",icmp,nw_ttl=9,nw_src=10.0.0.2,nw_dst=10.0.0." + host;
     String trace = ovs.appctl("ofproto/trace", "br0", packet).strip();
     String actions = trace.substring(trace.lastIndexOf("Datapath actions: ")).split(" ", 3)[2];
     String datapath = ovs.appctl("dpif/show");
