@@ -455,6 +455,19 @@ class MachinesTest {
     assertThat(shop().isDeleted()).isTrue();
   }
 
+  @Test
+  void aFileMayKeepAMachineOutsideItsSubnetsAndBringNone() {
+    String subnets = "subnets: {main: {prefix: 10.0.1.0/24, dhcp: true}}\n";
+    assertThat(send(file(FILE + subnets)).getRefused().getMessage())
+        .contains("shop.yaml:5", "db, 10.0.9.9, is in none of the subnets");
+    commit(file(FILE));
+
+    commit(file(FILE + subnets));
+
+    assertThat(send(file(FILE.replace("10.0.9.9", "10.0.9.8") + subnets)).getRefused().getMessage())
+        .contains("10.0.9.8, is in none of the subnets");
+  }
+
   private static String on(String id, int number) {
     return machine(number).replaceFirst("port: \\d+", "interface: " + id);
   }

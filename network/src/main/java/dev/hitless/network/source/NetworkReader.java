@@ -30,7 +30,22 @@ public final class NetworkReader {
     return readNew(YamlValue.parse(file, text));
   }
 
-  /** The same, but without the keys that came with edits, which the last release can't read. */
+  /**
+   * The same, but a machine that would get no lease is a mistake too.
+   *
+   * @param applied the tenant's present file, or no text. Its machines may stay as they are
+   */
+  public static Network readAfter(String applied, String file, String text) {
+    YamlValue root = YamlValue.parse(file, text);
+    Network network = readNew(root);
+    Typos.requireLeases(
+        root,
+        network.endpoints(),
+        () -> applied.isEmpty() ? List.of() : endpointsOf("the present file", applied));
+    return network;
+  }
+
+  /** As {@link #read}, without the keys that came with edits, which the last release can't read. */
   public static Network readBelowLevel11(String file, String text) {
     YamlValue root = YamlValue.parse(file, text);
     Network network = readNew(root);

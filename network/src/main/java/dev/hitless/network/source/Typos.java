@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Finds what can be read and compiled, but was mistyped. Stored files may have it. */
@@ -30,9 +31,28 @@ final class Typos {
     Set<String> names = edit.namesSetIn(Section.ENDPOINTS);
     List<Endpoint> edited = endpoints.stream().filter(each -> names.contains(each.name())).toList();
     requireNone(file, edited, edit.namesSetIn(Section.SUBNETS)::contains);
-    if (hostWithoutLease(edited, new SubnetReader(file)).orElse(null) instanceof String why) {
-      throw new NetworkException(why + ". Correct the address, or add its subnet first");
+    requireLeases(file, edited, List::of);
+  }
+
+  /** Spares those that had the same name and address before, which are read only if need be. */
+  static void requireLeases(
+      YamlValue file, List<Endpoint> endpoints, Supplier<List<Endpoint>> before) {
+    List<Endpoint> strays = withoutLease(endpoints, new SubnetReader(file));
+    if (strays.isEmpty()) {
+      return;
     }
+    Set<List<?>> known = before.get().stream().map(Typos::identityOf).collect(Collectors.toSet());
+    for (Endpoint each : strays) {
+      if (!known.contains(identityOf(each))) {
+        throw new NetworkException(
+            lacksLease(each)
+                + ". Correct the address, or add its subnet first. That needs no dhcp if the address is set by hand");
+      }
+    }
+  }
+
+  private static List<?> identityOf(Endpoint endpoint) {
+    return List.of(endpoint.name(), endpoint.address());
   }
 
   private static void requireNone(
@@ -61,8 +81,17 @@ final class Typos {
             });
   }
 
-  /** It is only a warning, since such a host may have been given its address by hand. */
+  /** A warning, for the files that may have such a host. */
   static Optional<String> hostWithoutLease(List<Endpoint> endpoints, SubnetReader subnets) {
+    return withoutLease(endpoints, subnets).stream().findFirst().map(Typos::lacksLease);
+  }
+
+  private static String lacksLease(Endpoint host) {
+    return "%s: the address of %s, %s, is in none of the subnets, so it gets no lease by DHCP"
+        .formatted(host.line(), host.name(), host.address().toShortString());
+  }
+
+  private static List<Endpoint> withoutLease(List<Endpoint> endpoints, SubnetReader subnets) {
     List<IpVersion> leased =
         List.of(IpVersion.values()).stream().filter(subnets::offersDhcpIn).toList();
     Set<Host> inASubnet =
@@ -73,10 +102,6 @@ final class Typos {
     return endpoints.stream()
         .filter(each -> each.address().isSingle() && leased.contains(each.address().version()))
         .filter(each -> !inASubnet.contains(Host.of(each)))
-        .findFirst()
-        .map(
-            each ->
-                "%s: the address of %s, %s, is in none of the subnets, so it gets no lease by DHCP"
-                    .formatted(each.line(), each.name(), each.address().toShortString()));
+        .toList();
   }
 }

@@ -108,7 +108,7 @@ public final class NetworkCompiler {
     }
     String name = how.getFileName().isEmpty() ? "network" : how.getFileName();
     String text = how.getAgain() ? state.file() : call.getProvenance().getSource();
-    Network network = read(how, name, text, level);
+    Network network = read(how, name, text, level, state);
     if (!network.tenant().equals(files.tenant())) {
       throw network
           .start()
@@ -148,12 +148,12 @@ public final class NetworkCompiler {
         : new Compiled(policy, warning(provenance.setSource(commit.source()), commit.warnings()));
   }
 
-  private static Network read(Compile how, String name, String text, int level) {
+  private static Network read(Compile how, String name, String text, int level, TenantState state) {
     Network network;
     if (how.getAgain()) {
       network = NetworkReader.readStored(name, text);
     } else if (Feature.FILE_EDITS.isOnAt(level)) {
-      network = NetworkReader.read(name, text);
+      network = NetworkReader.readAfter(state.file(), name, text);
     } else {
       network = NetworkReader.readBelowLevel11(name, text);
     }

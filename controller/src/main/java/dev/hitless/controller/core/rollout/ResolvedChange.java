@@ -297,7 +297,8 @@ sealed interface ResolvedChange {
         provenance = NetworkCompiler.withTrueSource(call, result, basis.level(), files);
       }
 
-      // A slice remembers its flow entries and their size, so the deciding thread needn't make them.
+      // A slice remembers its flow entries and their size, so the deciding thread needn't make
+      // them.
       difference.edits().keySet().forEach(id -> result.sliceOn(id).asFlows().byteCount());
       // An automatic rollback brings back only what draining would have let stay.
       boolean examined = Rollback.isReserved(call.getRequestId());

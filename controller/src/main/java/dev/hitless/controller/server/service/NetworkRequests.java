@@ -1,15 +1,14 @@
 package dev.hitless.controller.server.service;
 
-import dev.hitless.ledger.state.Ledger;
-import dev.hitless.ledger.state.Archive;
-import dev.hitless.ledger.state.Tenant;
-import java.util.function.Function;
 import static dev.hitless.controller.server.service.CommitRequests.require;
 
 import com.google.protobuf.Struct;
 import com.google.protobuf.Value;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.loop.CoreQueries;
+import dev.hitless.ledger.state.Archive;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.ledger.state.Tenant;
 import dev.hitless.network.source.Section;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
 /** The commits that bring a network file in place of a change. The tenant's owner compiles it. */
 final class NetworkRequests {
