@@ -273,6 +273,44 @@ class AdoptionIT {
   }
 
   @Test
+  void aMachineThatAnEditAddsIsMovedWithItsTenantAndNeedsNoMoveOnceAllIsComplete()
+      throws IOException {
+    startHitless();
+    prepare();
+    String rules = "rules: [allow: {from: any, to: any, replies: false}]";
+    apply("shop.yaml", endpoints("shop", 1).replaceAll("  h2.*\n", "") + rules);
+    adopt("move", "shop", "--accept=different,unknown").succeeded();
+
+    bootOnTheSecondLeaf("shop", 1);
+    assertThat(adopt("status").out()).doesNotContain("shop: moved");
+    adopt("finish", "shop", "--accept=different,unknown,uncarried").succeeded();
+    awaitPingThroughHitless(1);
+
+    adopt("complete").succeeded();
+    apply("lab.yaml", endpoints("lab", 2).replaceAll("  h2.*\n", "") + rules);
+    bootOnTheSecondLeaf("lab", 2);
+    awaitPingThroughHitless(2);
+
+    hitless("endpoint", "remove", "shop", "h2", "--timeout=2m").succeeded();
+    assertThat(hosts.get(0).run("ping -c 3 -i 0.2 -W 0.5 10.0.1.2 || true"))
+        .contains(" 0 received");
+  }
+
+  private void bootOnTheSecondLeaf(String tenant, int port) {
+    hitless(
+            "endpoint set %s h2 --switch=leaf-2 --port=%d --mac=52:54:00:00:0%<d:02 --address=10.0.%<d.2 --timeout=2m"
+                .formatted(tenant, port)
+                .split(" "))
+        .succeeded();
+  }
+
+  /** Only hitless takes something off the time to live. */
+  private void awaitPingThroughHitless(int port) {
+    String ping = "ping -c 1 -W 0.5 10.0.%d.2 || true".formatted(port);
+    await().atMost(PATIENCE).until(() -> hosts.get(2 * port - 2).run(ping).contains("ttl=62"));
+  }
+
+  @Test
   void noUndoJoinsAPlaceThatATenantHasLeftToAnother() throws IOException {
     startHitless();
     prepare();
