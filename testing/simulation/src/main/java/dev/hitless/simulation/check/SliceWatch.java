@@ -23,6 +23,8 @@ import java.util.stream.IntStream;
 
 /** Judges what one switch holds for one tenant, each time that it changes. */
 final class SliceWatch {
+  private static final int FLOWS_OF_A_METER = 3;
+
   private final Engine engine;
   private final Scenario scenario;
   private final SwitchId on;
@@ -360,7 +362,18 @@ final class SliceWatch {
     return holding.rows().stream().allMatch(Flows::isOpenEnded)
         && holding.seenBy(tenant.latest()).equals(Optional.of(intended))
         && holding.stamp() == (attachments > 0 ? tenant.latest() : 0)
-        && holding.flowCount() == intended.size() + attachments + rowsAndStamps;
+        && holding.flowCount() == intended.size() + entrances() + rowsAndStamps;
+  }
+
+  /** One for each attachment, or else those for its addresses and for metering its ARP. */
+  private int entrances() {
+    int flows = 0;
+    for (Entry entry : tenant.at(tenant.latest()).on(on)) {
+      if (entry instanceof Attachment at) {
+        flows += at.addressing().isNone() ? 1 : at.addressing().flowCount() + FLOWS_OF_A_METER;
+      }
+    }
+    return flows;
   }
 
   /** Once it has settled, nothing that happened before excuses it any more. */

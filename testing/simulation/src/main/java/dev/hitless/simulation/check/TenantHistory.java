@@ -7,6 +7,7 @@ import dev.hitless.policy.TenantId;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.reference.Intent;
 import dev.hitless.simulation.reference.Item;
+import dev.hitless.simulation.reference.MachineFile;
 import dev.hitless.simulation.reference.Request;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
@@ -41,6 +42,11 @@ public final class TenantHistory {
   private final Fabric cabling;
   private final List<Intent> versions = new ArrayList<>(List.of(Intent.EMPTY));
   private final List<Set<SwitchId>> reached = new ArrayList<>(List.of(Set.of()));
+
+  /** By the versions that edits made. */
+  private final NavigableMap<Integer, MachineFile> files =
+      new TreeMap<>(Map.of(0, MachineFile.NONE));
+
   private final Map<ByteString, Request> submitted = new HashMap<>();
   private final Map<String, ByteString> firstChanges = new HashMap<>();
   private final Set<ByteString> turnedAway = new HashSet<>();
@@ -82,6 +88,10 @@ public final class TenantHistory {
     return versions.get(version);
   }
 
+  public MachineFile file() {
+    return files.lastEntry().getValue();
+  }
+
   /** What a packet with that stamp must meet, even if the ledger has lost the version. */
   Intent carriedBy(int version) {
     Lost known = lost.get(version);
@@ -120,6 +130,7 @@ public final class TenantHistory {
       waveEnds.clear(version);
       skipped.clear(version);
     }
+    files.tailMap(saved.versions()).clear();
     committed.keySet().retainAll(saved.committed().keySet());
     refused.retainAll(saved.refused());
     firstChanges.keySet().retainAll(saved.firstChanges().keySet());
@@ -237,6 +248,13 @@ public final class TenantHistory {
     Check.VERSIONS_IN_COMMIT_ORDER.require(
         versionOf(requestId) == 0,
         () -> "%s was refused, yet it is version %d".formatted(requestId, versionOf(requestId)));
+    Request request = submitted.get(firstChanges.get(requestId));
+    Check.RIGHT_VERDICT.require(
+        request == null
+            || request.edit().isEmpty()
+            || isForLateness(refusal)
+            || refusal.getReason() == Refusal.Reason.CANCELLED,
+        () -> "%s is valid after any other edit, yet: %s".formatted(requestId, refusal));
     refused.add(requestId);
     // A rollback that is refused is given up, and the unconfirmed version then counts as kept.
     if (requestId.startsWith("unconfirmed-" + latest() + "-") && !isForLateness(refusal)) {
@@ -278,6 +296,12 @@ public final class TenantHistory {
             && !skipped.get(call.getRollbackTo()),
         () -> "%s may not follow version %d of %s".formatted(requestId, latest(), id));
     unconfirmedSince = call.getConfirmWithinMs() == 0 ? -1 : latest();
+    if (request.edit().isPresent()) {
+      MachineFile edited = request.edit().get().apply(file());
+      add(edited.compiledFor(cabling));
+      files.put(latest(), edited);
+      return false;
+    }
     add(call.hasRollbackTo() ? at(call.getRollbackTo()) : at(latest()).after(request.amendment()));
     windowed.set(latest(), call.getConfirmWithinMs() != 0);
     return false;

@@ -76,12 +76,21 @@ public final class Intent {
         id,
         _ ->
             on(id).stream()
-                .map(Intent::withoutName)
+                .map(Intent::asRead)
                 .flatMap(Blocks::of)
                 .collect(toCollection(LinkedHashSet::new)));
   }
 
-  private static Entry withoutName(Entry entry) {
+  /** The checks read from the tables no switch's name, no host's addresses and no reopening. */
+  private static Entry asRead(Entry entry) {
+    if (entry instanceof Attachment at) {
+      return new Attachment(at.port(), at.vlan(), at.mac());
+    } else if (entry instanceof Rule(int priority, Match match, Action.NextStage next)) {
+      return new Rule(
+          priority,
+          match,
+          new Action.NextStage(next.stage(), next.setSrcGroups(), next.setDstGroups()));
+    }
     return entry instanceof Rule(int priority, Match match, Action.Towards to)
         ? new Rule(priority, match, new Action.ToLabel(to.label(), to.setDscp()))
         : entry;

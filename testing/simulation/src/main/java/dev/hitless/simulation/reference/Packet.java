@@ -1,8 +1,10 @@
 package dev.hitless.simulation.reference;
 
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.Groups;
 import dev.hitless.policy.Match;
+import dev.hitless.policy.Prefix;
 
 /**
  * The headers of a packet as it arrives at a switch.
@@ -30,6 +32,13 @@ public record Packet(
 
   public Packet arrivingAt(int port, int markedDscp) {
     return new Packet(port, ipSrc, ipDst, ipProto, dstPort, markedDscp, laterFragment, syn);
+  }
+
+  /** From that attachment's own address, if it has one. */
+  Packet enteringAt(Attachment at) {
+    int source =
+        at.addressing().addresses().stream().findFirst().map(Prefix::address).orElse(ipSrc);
+    return new Packet(at.port(), source, ipDst, ipProto, dstPort, 0, laterFragment, syn);
   }
 
   /** At that stage, and in those groups. */

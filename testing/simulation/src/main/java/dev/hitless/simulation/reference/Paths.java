@@ -20,6 +20,9 @@ public record Paths(Fabric cabling, Intent one, Intent other) {
   /** No rule names it. {@link Match#ANY} won't do: a packet with that meets every port's filter. */
   private static final int OTHER_PORT = 65_535;
 
+  /** Only a compiled file has a longer range, and then no other range that ends inside it. */
+  private static final int MOST_PORTS = 10_000;
+
   private record Hop(SwitchId on, Packet packet) {}
 
   /** Whether every packet that enters at that switch meets the very same entries under both. */
@@ -29,9 +32,7 @@ public record Paths(Fabric cabling, Intent one, Intent other) {
       return false;
     }
     return kindsOfPacket().stream()
-        .allMatch(
-            packet ->
-                entrances.stream().allMatch(at -> isSame(edge, packet.arrivingAt(at.port(), 0))));
+        .allMatch(packet -> entrances.stream().allMatch(at -> isSame(edge, packet.enteringAt(at))));
   }
 
   /**
@@ -63,8 +64,7 @@ public record Paths(Fabric cabling, Intent one, Intent other) {
     var arrivals = new HashSet<Hop>();
     for (Packet packet : kindsOfPacket()) {
       for (Item entrance : one.attachments()) {
-        var hop =
-            new Hop(entrance.on(), packet.arrivingAt(((Attachment) entrance.entry()).port(), 0));
+        var hop = new Hop(entrance.on(), packet.enteringAt((Attachment) entrance.entry()));
         Optional<Hop> next = after(hop);
         while (next.isPresent() && arrivals.add(next.get())) {
           next = after(next.get());
@@ -126,7 +126,11 @@ public record Paths(Fabric cabling, Intent one, Intent other) {
     return match.conditions().stream()
         .filter(it -> it.field() == MatchField.DST_PORT || it.field() == MatchField.ICMP_CODE)
         .findAny()
-        .map(it -> IntStream.rangeClosed((int) it.first(), (int) it.last()))
+        .map(
+            it ->
+                it.last() - it.first() < MOST_PORTS
+                    ? IntStream.rangeClosed((int) it.first(), (int) it.last())
+                    : IntStream.of((int) it.first(), (int) it.last()))
         .orElseGet(() -> IntStream.of(OTHER_PORT))
         .toArray();
   }

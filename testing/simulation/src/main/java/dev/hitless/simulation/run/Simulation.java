@@ -138,6 +138,7 @@ public final class Simulation {
       case HUBS -> withHubs(counted.apply(-seed)).playWithHubs();
       case ISOLATION ->
           new Simulation(scripted.apply(-seed), FormatLevel.SUPPORTED).playWithIsolations(turn);
+      case EDITS -> withLargeTables(scripted.apply(-seed)).playWithEdits(turn % 2 == 0);
       case QUEUE -> new QueueTrial(counted.apply(seed)).play();
     }
   }
@@ -164,6 +165,17 @@ public final class Simulation {
             .findFirst()
             .orElseThrow();
     return new Simulation(engine, FormatLevel.SUPPORTED, scenario);
+  }
+
+  /** A small run, since a file's rules are many. Three edges let an edit be compiled in part. */
+  private static Simulation withLargeTables(Engine engine) {
+    Scenario scenario =
+        Stream.generate(() -> Scenario.draw(engine.dice()))
+            .filter(each -> each.switchIds().size() == 3 && each.tenants() <= 2)
+            .filter(each -> each.commits() <= 40 && each.stormMicros() <= 2 * SECOND)
+            .findFirst()
+            .orElseThrow();
+    return new Simulation(engine, FormatLevel.SUPPORTED, scenario.withLargeTables());
   }
 
   private static Simulation withHubs(Engine engine) {
@@ -392,6 +404,27 @@ public final class Simulation {
     cluster.controllers().forEach(ControllerNode::crash);
   }
 
+  /** The same storm, in which every commit is an edit of a machine. */
+  private void playWithEdits(boolean restores) {
+    engine.note("edit trial", scenario::toString);
+    var settling = new Settling(cluster, referee, operators);
+    cluster.start();
+    administrator.putWholeFabric();
+    settling.await("before the first files");
+    operators.turnToEdits();
+    settling.await("after the first files");
+    new Traffic(cluster, referee).start();
+    RestoreWatch.Backup backup = storm(EditTrial.FAULTS);
+    settling.awaitAfterTheStorm();
+    administrator.putWholeFabric();
+    operators.lookUpEveryCommit();
+    settling.await("after every edit was looked up");
+    administrator.stopWatching();
+    new EditTrial(new Finale(cluster, referee, operators, administrator, settling, backup))
+        .play(restores);
+    cluster.controllers().forEach(ControllerNode::crash);
+  }
+
   private void play(Optional<Finale.Kind> finale) {
     engine.note("scenario", scenario::toString);
     cluster.start();
@@ -410,7 +443,11 @@ public final class Simulation {
 
   /** Returns a backup that was taken in the middle of it. */
   private RestoreWatch.Backup storm() {
-    var nemesis = new Nemesis(cluster, administrator, List.of(Fault.values()));
+    return storm(List.of(Fault.values()));
+  }
+
+  private RestoreWatch.Backup storm(List<Fault> faults) {
+    var nemesis = new Nemesis(cluster, administrator, faults);
     cluster.setStormy(!scenario.isCalm());
     operators.start();
     nemesis.start();

@@ -21,6 +21,8 @@ enum Trial {
   LAGGING_EDGES(10, 6),
   HUBS(5, 4),
   ISOLATION(10, 7),
+  /** A storm of edits of machines, and then a restore or none. */
+  EDITS(40, 8),
   QUEUE(5, 0);
 
   private final int every;

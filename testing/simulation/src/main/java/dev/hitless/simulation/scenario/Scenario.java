@@ -5,6 +5,7 @@ import static dev.hitless.simulation.engine.Engine.SECOND;
 
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.simulation.engine.Dice;
 import java.util.List;
@@ -29,6 +30,8 @@ public record Scenario(
     Weather weather) {
   /** Ports up to this one are never cabled. */
   public static final int LINK_PORTS_ABOVE = 10;
+
+  private static final int LARGE_CAPACITY = 5_000;
 
   /**
    * How the network and the log behave between faults while the storm lasts.
@@ -115,6 +118,31 @@ public record Scenario(
           case 100, 1_000 -> 400;
           default -> CoreSettings.DEFAULT.inlineSteps();
         });
+  }
+
+  /** The same, with room for all live versions of some compiled files. */
+  public Scenario withLargeTables() {
+    var large = new Fabric.Builder();
+    cabling.switches().forEach(on -> large.add(on.id(), LARGE_CAPACITY, false));
+    for (Fabric.Switch on : cabling.switches()) {
+      on.links()
+          .forEach(
+              (port, end) -> {
+                if (on.id().compareTo(end.peer().switchId()) < 0) {
+                  large.link(new Port(on.id(), port), end.peer(), false);
+                }
+              });
+    }
+    return new Scenario(
+        large.build(),
+        controllers,
+        coreSettings,
+        tenants,
+        vlans,
+        commits,
+        stormMicros,
+        faults,
+        weather);
   }
 
   public boolean isCalm() {

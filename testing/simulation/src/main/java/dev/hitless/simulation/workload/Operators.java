@@ -40,6 +40,7 @@ public final class Operators {
   private final int cancellingPercent;
   private final Tokens tokens;
   private boolean inLastTrial;
+  private boolean sendsEdits;
 
   public Operators(Cluster cluster, Referee referee) {
     this.cluster = cluster;
@@ -93,6 +94,32 @@ public final class Operators {
     submitAny(tenant, kinds);
   }
 
+  /** Gives each tenant a file. All that is drawn from then on is an edit of a machine. */
+  public void turnToEdits() {
+    sendsEdits = true;
+    for (TenantHistory tenant : referee.histories()) {
+      Request file = editsOf(tenant).firstFile(commit(tenant, Amendment.NOTHING));
+      insisting.add(register(tenant, file).insist());
+    }
+  }
+
+  public Conversation submitEdit(TenantHistory tenant) {
+    Request edit = editsOf(tenant).anyEdit(commit(tenant, Amendment.NOTHING));
+    insisting.add(register(tenant, edit).insist());
+    return insisting.getLast();
+  }
+
+  /** Sends the same call again, under the same id. */
+  public Conversation repeat(Conversation earlier) {
+    insisting.add(converse(earlier.call()).insist());
+    return insisting.getLast();
+  }
+
+  private MachineEdits editsOf(TenantHistory tenant) {
+    return new MachineEdits(
+        dice, cluster.scenario().switchIds(), tenant.id(), referee.histories().indexOf(tenant));
+  }
+
   private void submitAny(TenantHistory tenant, List<Amendments.Kind> choice) {
     Amendment amendment =
         amendments(tenant).draw(dice.oneOf(choice), cluster.anyTroubledSwitch().id());
@@ -101,6 +128,15 @@ public final class Operators {
     call.getProvenanceBuilder().getCallerBuilder().setCallId(1);
     if (dice.percent(hastyPercent)) {
       call.setTimeoutMs((int) dice.spread(1, 1_500));
+    }
+    if (sendsEdits) {
+      Request edit = editsOf(tenant).anyEdit(call.setLarge(false));
+      if (dice.percent(10)) {
+        Call other = editsOf(tenant).anyEdit(call.clone().setKind(Call.Kind.VALIDATE)).call();
+        converse(other).askOnce();
+      }
+      follow(tenant, register(tenant, edit));
+      return;
     }
     switch (dice.between(0, 39)) {
       case 0, 1, 2 ->
@@ -111,7 +147,14 @@ public final class Operators {
       case 8 -> converse(call.clone().setKind(Call.Kind.VALIDATE).build()).askOnce();
       default -> writeAsFileIfEmpty(call, amendment);
     }
-    Conversation conversation = register(tenant, call.build(), amendment);
+    follow(tenant, register(tenant, call.build(), amendment));
+    if (dice.percent(8)) {
+      reuseLater(tenant, call.getRequestId());
+    }
+  }
+
+  /** Sends a commit, and may later ask after it or cancel it. */
+  private void follow(TenantHistory tenant, Conversation conversation) {
     if (dice.percent(10)) {
       conversation.askOnce();
     } else {
@@ -122,9 +165,6 @@ public final class Operators {
     }
     if (dice.percent(cancellingPercent)) {
       engine.after(dice.spread(100, SECOND), () -> cancel(tenant, conversation.call()));
-    }
-    if (dice.percent(8)) {
-      reuseLater(tenant, call.getRequestId());
     }
   }
 
@@ -213,10 +253,16 @@ public final class Operators {
   }
 
   private Conversation register(TenantHistory tenant, Call call, Amendment amendment) {
+    return register(tenant, new Request(call, amendment));
+  }
+
+  private Conversation register(TenantHistory tenant, Request request) {
+    Call call = request.call();
     commits.add(call);
     engine.coverage().add(Volume.COMMITS_SUBMITTED, 1);
-    tenant.submit(new Request(call, amendment));
-    engine.note("operator", () -> call.getRequestId() + " is " + amendment);
+    tenant.submit(request);
+    Object change = request.edit().isEmpty() ? request.amendment() : call.getCompile().getEdit();
+    engine.note("operator", () -> call.getRequestId() + " is " + change);
     return converse(call);
   }
 

@@ -11,6 +11,7 @@ import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.Prefix;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.simulation.check.Journey;
 import dev.hitless.simulation.check.Referee;
@@ -73,13 +74,17 @@ public final class Traffic {
     }
     Item entry = dice.oneOf(places);
     var place = (Attachment) entry.entry();
-    int source = Amendments.address(100);
-    int target = Amendments.address(dice.between(0, Amendments.HOSTS - 1));
+    int source = addressOf(entry).orElse(Amendments.address(100));
+    int target =
+        addressOf(entry).isPresent()
+            ? addressOf(dice.oneOf(places)).orElseThrow()
+            : Amendments.address(dice.between(0, Amendments.HOSTS - 1));
     int port = dice.oneOf(80, Amendments.SERVICE_PORT);
     Probe.Part part =
         dice.oneOf(List.of(Probe.Part.WHOLE, Probe.Part.FIRST_FRAGMENT, Probe.Part.LATER_FRAGMENT));
     boolean icmp = ++sent % 8 == 0 && part != Probe.Part.FIRST_FRAGMENT;
-    boolean syn = sent % 2 == 1;
+    // Files are tracked, and a frame must meet the same whatever has been sent before it.
+    boolean syn = sent % 2 == 1 || addressOf(entry).isPresent();
     Probe probe =
         icmp
             ? new Probe(
@@ -108,6 +113,12 @@ public final class Traffic {
           cluster.site(entry.on()).forward(place.port(), frame).departures().isEmpty(),
           () -> "a packet got in at " + entry + ", which admits nobody");
     }
+  }
+
+  /** Only a network file's attachments have one. */
+  private static Optional<Integer> addressOf(Item attachment) {
+    return ((Attachment) attachment.entry())
+        .addressing().addresses().stream().findFirst().map(Prefix::address);
   }
 
   /**
