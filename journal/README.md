@@ -407,6 +407,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A new tenant was put behind a switch that was safe to unplug (3-T99)](bugs/new-tenant-behind-a-drain.md)
 - [A new voter crashed if the clocks differed a little (3-T12)](bugs/newcomer-crashes-on-clock-skew.md)
 - [Nothing warned of the controllers' certificates (3-O10)](bugs/no-warning-of-controllers-certificates.md)
+- [A machine that changed from its port's number to its interface's id was cut off for 12 s (9-T1)](bugs/number-kept-the-interface.md)
 - [Old disks gave a tenant's number out twice (K2)](bugs/numbers-used-twice.md)
 - [A huge version got a 503, and `..` could be committed but not looked up (C, "Small")](bugs/odd-version-and-id.md)
 - [After one outage, a tenant that committed steadily never committed again](bugs/old-commits-undid-every-wave.md)
