@@ -49,6 +49,7 @@ class ModuleRulesTest {
               "simulation",
               List.of(
                   "policy",
+                  "network",
                   "protocol",
                   "openflow",
                   "ledger",
