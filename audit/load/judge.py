@@ -426,7 +426,7 @@ class Judge:
         asked, revoked = {}, {}
         for c in self.calls["revoke"]:
             asked.setdefault(c["name"], c["t0"])
-            c["status"] == 200 and revoked.setdefault(c["name"], c["t1"])
+            c["status"] in (200, 404) and revoked.setdefault(c["name"], c["t1"])
         for c in (c for calls in self.calls.values() for c in calls if "key" in c and c["what"] != "intrusion"):
             late = c["t0"] > revoked.get(c["key"], NEVER)
             self.counts["calls with a revoked token"] += late

@@ -174,11 +174,11 @@ final class LedgerWatch {
     }
     requireCancelledOnlyIfDue(history, requestId, outcome);
     if (outcome.hasRefusal()) {
-      history.refuse(requestId, outcome.getRefusal());
+      history.recordRefusal(requestId, outcome.getRefusal(), engine.nowMicros());
       return;
     }
     engine.coverage().add(Volume.COMMITS_MADE, 1);
-    if (history.commit(requestId)) {
+    if (history.commit(requestId, engine.nowMicros())) {
       engine.reach(RarePath.UNCONFIRMED_COMMIT_ROLLED_BACK);
     }
     Check.VERSIONS_IN_COMMIT_ORDER.require(

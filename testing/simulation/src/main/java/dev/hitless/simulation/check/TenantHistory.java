@@ -5,6 +5,7 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.simulation.engine.Check;
+import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.reference.Intent;
 import dev.hitless.simulation.reference.Item;
 import dev.hitless.simulation.reference.MachineFile;
@@ -38,6 +39,9 @@ public final class TenantHistory {
 
   private record Lost(Intent intent, Set<SwitchId> reached) {}
 
+  /** A window is extended by this much at most, if a commit is held back at its end. */
+  private static final long EXTENSION_MICROS = 4 * Engine.SECOND;
+
   private final TenantId id;
   private final Fabric cabling;
   private final List<Intent> versions = new ArrayList<>(List.of(Intent.EMPTY));
@@ -60,8 +64,10 @@ public final class TenantHistory {
   private boolean restoring;
   private int unconfirmedSince = -1;
 
-  /** The versions that were made with a confirm window. */
-  private final BitSet windowed = new BitSet();
+  private long windowEndMicros;
+
+  /** The requests that were refused for a confirm window that was open, and rightly so. */
+  private final Set<String> behindAWindow = new HashSet<>();
 
   private int saidInForce;
   private int saidCollected;
@@ -263,9 +269,17 @@ public final class TenantHistory {
   }
 
   /** A commit that confirms nothing waits for every window, however many follow each other. */
-  boolean isBehindAWindow(Refusal refusal) {
-    return windowed.stream()
-        .anyMatch(each -> refusal.getMessage().startsWith("version " + each + " awaits confirm"));
+  void recordRefusal(String requestId, Refusal refusal, long nowMicros) {
+    if (unconfirmedSince >= 0
+        && nowMicros <= windowEndMicros + EXTENSION_MICROS
+        && refusal.getMessage().startsWith("version " + (unconfirmedSince + 1) + " awaits")) {
+      behindAWindow.add(requestId);
+    }
+    refuse(requestId, refusal);
+  }
+
+  boolean wasBehindAWindow(String requestId) {
+    return behindAWindow.contains(requestId);
   }
 
   static boolean isForLateness(Refusal refusal) {
@@ -274,7 +288,7 @@ public final class TenantHistory {
   }
 
   /** Returns whether this was the controller's own rollback of an unconfirmed commit. */
-  boolean commit(String requestId) {
+  boolean commit(String requestId, long nowMicros) {
     Check.VERSIONS_IN_COMMIT_ORDER.require(
         !wasRefused(requestId), () -> requestId + " committed after it had been refused");
     Check.ACKNOWLEDGED_COMMIT_SURVIVES.require(
@@ -303,7 +317,7 @@ public final class TenantHistory {
       return false;
     }
     add(call.hasRollbackTo() ? at(call.getRollbackTo()) : at(latest()).after(request.amendment()));
-    windowed.set(latest(), call.getConfirmWithinMs() != 0);
+    windowEndMicros = nowMicros + call.getConfirmWithinMs() * Engine.MILLISECOND;
     return false;
   }
 

@@ -216,7 +216,7 @@ final class IsolationTrial {
   private void goOnWithout(SwitchNode target) {
     long offMicros = NOTICED_MICROS + 5 * SECOND;
     darken(target, dice.percent(50), offMicros);
-    requireShutOut(target, NOTICED_MICROS + SECOND / 2);
+    requireShutOut(target, NOTICED_MICROS);
     for (int left = dice.between(1, 3); left > 0; left--) {
       requireMadeAtOnce(target);
     }
