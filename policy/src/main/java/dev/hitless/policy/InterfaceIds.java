@@ -14,6 +14,9 @@ public final class InterfaceIds {
   /** Open vSwitch gives no interface such a number unless it is asked to. */
   public static final int FIRST_PORT = 32_768;
 
+  /** On an adopted switch, the patch port that stands for an interface has this before its id. */
+  public static final String OF_A_PATCH = "adopted-";
+
   private static final int PORTS_PER_ID = 8;
   private static final Pattern FORM = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.:-]{0,127}");
 
@@ -25,6 +28,9 @@ public final class InterfaceIds {
       throw new InvalidPolicyException(
           "\"%.80s\" is no interface's id. It may have 128 letters, digits and signs of _.:-"
               .formatted(id));
+    } else if (id.startsWith(OF_A_PATCH)) {
+      throw new InvalidPolicyException(
+          "\"%s\" is the id of an adoption's patch port. Give the interface's own id".formatted(id));
     }
     return id;
   }

@@ -35,6 +35,7 @@ final class CompletedPlaces {
   private final Map<SwitchId, Map<Place, Steered>> bySwitch = new ConcurrentHashMap<>();
   private final Map<Port, Map<Integer, String>> tenantsByPort = new ConcurrentHashMap<>();
   private final Set<String> attachedTenants = ConcurrentHashMap.newKeySet();
+  private final Map<SwitchId, String> namingInterfaces = new ConcurrentHashMap<>();
   private final OldFabric old;
   private final Set<Finding.Kind> accepted;
 
@@ -51,6 +52,8 @@ final class CompletedPlaces {
     var steered = new Steered(tenant, Stage.COMPLETED);
     for (SwitchId edge : policy.edges()) {
       Map<Place, Steered> places = bySwitch.computeIfAbsent(edge, _ -> new ConcurrentHashMap<>());
+      NamedInterfaces.faultOf(policy, edge)
+          .ifPresent(fault -> namingInterfaces.put(edge, tenant + " " + fault));
       for (Attachment each : policy.sliceOn(edge).attachments()) {
         places.put(Place.of(each), steered);
         tenantsByPort
@@ -142,6 +145,9 @@ final class CompletedPlaces {
   Optional<String> undoCompletion(SwitchShell shell, SwitchId id) {
     try {
       Steering now = shell.steering(id);
+      if (now.isComplete() && namingInterfaces.containsKey(id)) {
+        return Optional.of("%s stays complete, since %s".formatted(id, namingInterfaces.get(id)));
+      }
       // Where it was undone before, tenants may have been given back since.
       Map<Place, Steered> places =
           now.isComplete()

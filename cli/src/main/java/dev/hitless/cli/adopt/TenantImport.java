@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -93,6 +94,10 @@ final class TenantImport {
   }
 
   private TenantReport importOne(Source source) {
+    Optional<String> fault = NamedInterfaces.faultOf(source.attached());
+    if (fault.isPresent()) {
+      return TenantReport.failed(source.tenant(), "it " + fault.get());
+    }
     try {
       ImportedTenant result = ImportedTenant.of(old, source.attached());
       int rules = Policy.NONE.after(result.policy(), new Version(1)).ruleCount();

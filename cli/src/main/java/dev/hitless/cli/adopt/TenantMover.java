@@ -178,7 +178,13 @@ final class TenantMover {
             : old.fabric().switches().stream().map(Fabric.Switch::id).toList();
     Batches.inParallel(edges, this::steeringOf);
     Optional<String> fault =
-        isToHitless ? faultOf(stored).or(() -> workingFabric.faultFor(policy)) : Optional.empty();
+        isToHitless
+            ? NamedInterfaces.faultOf(policy)
+                .filter(_ -> !changesNothing(policy))
+                .map("it "::concat)
+                .or(() -> faultOf(stored))
+                .or(() -> workingFabric.faultFor(policy))
+            : Optional.empty();
     if (fault.isPresent()) {
       return TenantReport.failed(tenant, "hitless can't carry it yet: " + fault.get());
     }

@@ -345,6 +345,31 @@ class AdoptionIT {
     adopt("back", "shop", "--switch=leaf-1").succeeded();
   }
 
+  @Test
+  void anInterfaceIsNamedByItsIdOnlyWhileItsSwitchIsComplete() throws IOException {
+    plugIn("vm-1");
+    startHitless();
+    prepare();
+    String shop =
+        endpoints("shop", 1).replace("leaf-1, port: 1", "leaf-1, interface: vm-1")
+            + "rules: [allow: {from: any, to: any, replies: false}]";
+    Path file = Files.writeString(scratch.resolve("shop.yaml"), shop);
+    assertThat(adopt("import", file.toString(), "--to=" + scratch).exitedWith(3))
+        .contains("names the interface vm-1");
+    apply("shop.yaml", shop);
+    assertThat(adopt("move", "shop", "--accept=different,unknown").exitedWith(3))
+        .contains("names the interface vm-1");
+
+    hitless("delete", "shop", "--timeout=2m").succeeded();
+    adopt("complete").succeeded();
+    apply("shop.yaml", shop);
+    await().atMost(PATIENCE).until(this::portThreeIsServed);
+
+    assertThat(adopt("complete", "--undo", "--accept=different").exitedWith(6))
+        .contains("leaf-1 stays complete", "shop names the interface vm-1");
+    assertThat(portThreeIsServed()).isTrue();
+  }
+
   private void plugIn(String id) throws IOException {
     fabric.ovs("leaf-1").vsctl("--if-exists", "del-port", "vnet0");
     String adding = "add-port br0 vnet0 -- set interface vnet0 type=dummy ofport_request=3";

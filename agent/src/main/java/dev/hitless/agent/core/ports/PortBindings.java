@@ -1,6 +1,7 @@
 package dev.hitless.agent.core.ports;
 
 import dev.hitless.agent.core.ports.BridgeInterface.Role;
+import dev.hitless.policy.InterfaceIds;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -70,8 +71,7 @@ public final class PortBindings {
       }
     }
     bindings = new TreeMap<>(stored);
-    ids.forEach(
-        (port, id) -> bindings.put(port, id.isEmpty() ? IN_DOUBT : BridgeInterface.BY_ID + id));
+    ids.forEach((port, id) -> bindings.put(port, id.isEmpty() ? IN_DOUBT : bindingTo(id)));
     List<Integer> numbered = this.inUse.stream().filter(port -> !named.contains(port)).toList();
     numbered.forEach(this::followToNewBridge);
     serving = resolve();
@@ -109,6 +109,11 @@ public final class PortBindings {
   /** False for the one of two ports that {@link #sharing} leaves only its deliveries. */
   public boolean takesPackets(int port) {
     return !onlyDelivering.contains(port);
+  }
+
+  private String bindingTo(String id) {
+    String ofItsPatch = InterfaceIds.OF_A_PATCH + id;
+    return BridgeInterface.BY_ID + (byId.containsKey(ofItsPatch) ? ofItsPatch : id);
   }
 
   /** Whether its attachment names its interface, whose number then doesn't matter. */
