@@ -14,7 +14,8 @@ def probe(j, tenant="hot"):
     """A probe that arrived at once, far from any fault of a switch, after the tenant's 20th version."""
     streams = model.streams(j.run["leaves"])
     return next(p for p in j.probes if len(p) == 3 and streams[p[0]][3] == [tenant] and p[2][0] - p[1] < .1 and j.in_force[tenant](p[1]) > 20
-                and not j.during("frozen off boot link damage", p[1] - 12, p[1] + 3) and not any(r[0] < p[1] < r[1] + 9 for rs in j.rebuilds.values() for r in rs))
+                and not j.absences.is_isolated(list(j.absences.rightful), p[1] - 3, p[1] + 3)
+                and not j.during("frozen off boot link damage evicted shut", p[1] - 12, p[1] + 3) and not any(r[0] < p[1] < r[1] + 9 for rs in j.rebuilds.values() for r in rs))
 
 
 def arrive(p, field, value):

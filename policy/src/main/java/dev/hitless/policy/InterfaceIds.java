@@ -30,7 +30,8 @@ public final class InterfaceIds {
               .formatted(id));
     } else if (id.startsWith(OF_A_PATCH)) {
       throw new InvalidPolicyException(
-          "\"%s\" is the id of an adoption's patch port. Give the interface's own id".formatted(id));
+          "\"%s\" is the id of an adoption's patch port. Give the interface's own id"
+              .formatted(id));
     }
     return id;
   }

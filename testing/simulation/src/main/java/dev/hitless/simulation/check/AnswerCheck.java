@@ -129,7 +129,8 @@ public final class AnswerCheck {
         () -> call.getRequestId() + " was said to be cancelled before the ledger had recorded it");
     requireOwnOutcome();
     history.refuse(call.getRequestId(), refusal);
-    boolean late = TenantHistory.isForLateness(refusal) && !history.wasBehindAWindow(call.getRequestId());
+    boolean late =
+        TenantHistory.isForLateness(refusal) && !history.wasBehindAWindow(call.getRequestId());
     Check.RIGHT_VERDICT.require(
         !(calm && late && history.timeoutMsOf(call.getRequestId()) >= AMPLE_TIMEOUT_MS),
         () ->
