@@ -1,8 +1,10 @@
 package dev.hitless.cli.admin;
 
+import com.google.common.collect.Streams;
 import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.output.Table;
 import dev.hitless.cli.session.AdminCommand;
+import dev.hitless.wire.api.HubStatus;
 import dev.hitless.wire.api.ListRevokedCertificatesRequest;
 import dev.hitless.wire.api.ListTurnedAwayRequest;
 import dev.hitless.wire.api.OperatorGrpc;
@@ -16,7 +18,6 @@ import dev.hitless.wire.api.TurnedAwayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -42,7 +43,7 @@ public final class CertificateCommand extends AdminCommand {
               defaultValue = "",
               description = "Whose it is, and why.")
           String comment) {
-    Set<String> inUse = certificatesOfAgents();
+    Set<String> inUse = certificatesInUse();
     var request = RevokeCertificateRequest.newBuilder().setId(serial).setComment(comment);
     RevokedCertificate revoked = change(OperatorGrpc.getRevokeCertificateMethod(), request.build());
     print(
@@ -58,13 +59,14 @@ public final class CertificateCommand extends AdminCommand {
     }
   }
 
-  /** Of those that are connected now, whether or not they were turned away. */
-  private Set<String> certificatesOfAgents() {
+  /** Of the hubs and agents that are connected now, whether or not they were turned away. */
+  private Set<String> certificatesInUse() {
     TurnedAwayList turnedAway =
         session()
             .call(
                 OperatorGrpc.getListTurnedAwayMethod(), ListTurnedAwayRequest.getDefaultInstance());
-    return Stream.concat(
+    return Streams.concat(
+            session().cluster().getHubsList().stream().map(HubStatus::getCertificate),
             session().switches().getSwitchesList().stream().map(SwitchStatus::getCertificate),
             turnedAway.getAgentsList().stream().map(TurnedAwayAgent::getCertificate))
         .collect(Collectors.toSet());

@@ -394,6 +394,31 @@ class IsolationTest extends TwoSpines {
   }
 
   @Test
+  void norIfItIsMuteUnlessAllItsLinksAreDownToo() {
+    administer(SPINE, Isolation.Stage.LEAVING);
+    bench.disconnect(CORE);
+
+    assertThat(administer(CORE, Isolation.Stage.LEAVING).getRefused().getMessage())
+        .contains("last way that works");
+
+    say(WEST, Cabling.newBuilder().addBfdDown(TO_CORE));
+    say(EAST, Cabling.newBuilder().addBfdDown(TO_CORE));
+    assertThat(administer(CORE, Isolation.Stage.LEAVING).hasDone()).isTrue();
+  }
+
+  @Test
+  void norDoesACommitHaveBothMuteSpinesIsolated() {
+    bench.disconnect(CORE);
+    bench.disconnect(SPINE);
+    var change = new Change.Builder().put(CORE, rule(2)).put(SPINE, rule(2));
+
+    submit(call(change, Stage.COMMITTED).setIsolateSilent(true));
+    bench.run(5_000);
+
+    assertThat(isolated()).hasSize(1);
+  }
+
+  @Test
   void norWhileOneOfItsOwnLinksIsDownForAMoment() {
     administer(SPINE, Isolation.Stage.LEAVING);
     say(WEST, Cabling.newBuilder().addBfdDown(TO_CORE));

@@ -119,7 +119,9 @@ class HubsIT {
     String stolen = statusOf("a").getHub();
     String serial =
         SerialNumber.read(lab.site().dir().certificates().resolve(stolen + ".pem")).toString();
-    stepped.run("certificate revoke " + serial).succeeded();
+    Finished revoking = stepped.run("certificate revoke " + serial);
+    revoking.succeeded();
+    assertThat(revoking.err()).doesNotContain("warning");
 
     commit(BOTH);
     awaitStatus(out -> !out.contains(serial));

@@ -4,8 +4,8 @@ import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.links.LinkEvidence;
 import dev.hitless.controller.core.switches.AgentSessions;
-import dev.hitless.ledger.state.ClosedLinks;
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.AdminRecord;
@@ -14,9 +14,11 @@ import dev.hitless.wire.ledger.Isolation;
 import dev.hitless.wire.ledger.Isolation.Stage;
 import dev.hitless.wire.ledger.LedgerRecord;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,9 @@ public final class Isolator {
   private static final long MAX_RETURNING_MS = 2_000;
 
   private static final long BETWEEN_RETURNS_MS = 10_000;
+
+  /** To find that a switch is a last way takes a search of the whole fabric. */
+  private static final long BETWEEN_WAY_LOOKS_MS = 1_000;
 
   /** What this controller has seen of a switch in its present stage. */
   private static final class Visit {
@@ -64,6 +69,7 @@ public final class Isolator {
   private DarkSwitches darkSwitches = DarkSwitches.NONE;
   private LedgerReplica.@Nullable Proposal proposal;
   private long nextLookMs;
+  private long nextWayLookMs;
 
   /**
    * @param areRoutesOff whether the underlay has gone around a switch, wherever it can
@@ -99,18 +105,22 @@ public final class Isolator {
     }
     return change.getStepsList().stream()
         .filter(step -> step.getStage() == Stage.LEAVING)
-        .flatMap(step -> objectionToLeaving(new SwitchId(step.getSwitch())).stream())
+        .flatMap(step -> objectionToLeaving(new SwitchId(step.getSwitch()), Set.of()).stream())
         .findFirst();
   }
 
-  private Optional<String> objectionToLeaving(SwitchId id) {
+  /** A silent switch is a way too, for as long as one of its links works. */
+  private Optional<String> objectionToLeaving(SwitchId id, Set<SwitchId> along) {
     Ledger ledger = replica.ledger();
-    if (!sessions.isUp(id) || ledger.isolations().stageOf(id) != Stage.IN) {
+    if (ledger.fabric().find(id).isEmpty() || ledger.isolations().stageOf(id) != Stage.IN) {
       return Optional.empty();
     }
-    ClosedLinks unusable = ledger.unreadyLinks().and(sessions.linkStates().down().keySet());
-    return new LastWay(id, ledger)
-        .between(unusable)
+    Set<Port> down = sessions.linkStates().down().keySet();
+    if (!sessions.isUp(id) && down.containsAll(sessions.linkStates().linksOf(id))) {
+      return Optional.empty();
+    }
+    return new LastWay(id, along, ledger)
+        .between(ledger.unreadyLinks().and(down))
         .map(
             edges ->
                 ("%s is the last way that works between the hosts on %s and those on %s. Wait until"
@@ -166,14 +176,21 @@ public final class Isolator {
 
   /**
    * The limit holds for these too, since a wide tenant's caller may not know how many are silent.
+   * Nor may it know that they are the last ways between other tenants' hosts.
    */
   private IsolateSwitches stepsForCallers(Ledger ledger) {
     List<SwitchId> silent =
         sessions.wantedIsolations().keySet().stream()
-            .filter(id -> DarkSwitches.isSilent(id, sessions))
+            .filter(id -> DarkSwitches.isSilent(id, sessions) && out.nowMs() >= nextWayLookMs)
             .toList();
     var steps = IsolateSwitches.newBuilder();
+    var along = new HashSet<SwitchId>();
     for (SwitchId id : DarkSwitches.withinLimits(silent, ledger).toIsolate()) {
+      if (objectionToLeaving(id, along).isPresent()) {
+        nextWayLookMs = out.nowMs() + BETWEEN_WAY_LOOKS_MS;
+        continue;
+      }
+      along.add(id);
       steps
           .addStepsBuilder()
           .setSwitch(id.value())

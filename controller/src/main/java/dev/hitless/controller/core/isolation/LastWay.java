@@ -17,8 +17,10 @@ import java.util.stream.Stream;
 /**
  * Whether a switch is the last way between hosts that the fabric gives another. A rolling reboot
  * must not take a leaf's second spine out before its first is back.
+ *
+ * @param along those that the same record isolates
  */
-record LastWay(SwitchId leaving, Ledger ledger) {
+record LastWay(SwitchId leaving, Set<SwitchId> along, Ledger ledger) {
   /**
    * Two switches with hosts, which only this one still joins.
    *
@@ -45,7 +47,8 @@ record LastWay(SwitchId leaving, Ledger ledger) {
   }
 
   private boolean isIn(Port end) {
-    return !ledger.isolations().all().containsKey(end.switchId());
+    return !ledger.isolations().all().containsKey(end.switchId())
+        && !along.contains(end.switchId());
   }
 
   /**
