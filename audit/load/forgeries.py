@@ -66,9 +66,10 @@ def turn_away(j, beside_a_fault=False):
 
 
 def last_reply(j):
-    """The arrival of a reply that was sent at once, when the faults and the commits were over."""
+    """The arrival of a reply to another endpoint that was sent at once, when the faults and the commits were over."""
     sent, end = {e["number"]: e for e in j.of["sent"]}, min(d["t0"] for d in j.of["dump"] if d.get("final")) - 1
-    return next(e for e in reversed(j.of["arrived"]) if e["t0"] < end and (asked := sent[e["number"]]["answers"]) and e["t0"] < sent[asked]["t0"] + .2)
+    return next(e for e in reversed(j.of["arrived"]) if e["t0"] < end and (asked := sent[e["number"]]["answers"]) and e["t0"] < sent[asked]["t0"] + .2
+                and sent[asked]["entry"] != sent[e["number"]]["entry"])
 
 
 def isolate(j, fault, switch=None, cause="DARK"):
