@@ -1,6 +1,7 @@
 package dev.hitless.softswitch.host;
 
 import dev.hitless.openflow.connection.OpenFlowHandler;
+import dev.hitless.openflow.wire.Messages;
 import dev.hitless.softswitch.control.Datapath;
 import dev.hitless.softswitch.control.Outbox;
 import dev.hitless.softswitch.control.Session;
@@ -23,6 +24,7 @@ final class OpenFlowConnection extends OpenFlowHandler implements Outbox {
   private final Session session;
   private final BooleanSupplier paused;
   private final Executor turn;
+  private final HeldPacketIns packetIns;
 
   /** {@code turn} runs a task at once, while no frame is being forwarded. */
   OpenFlowConnection(Channel channel, Datapath datapath, BooleanSupplier paused, Executor turn) {
@@ -30,6 +32,7 @@ final class OpenFlowConnection extends OpenFlowHandler implements Outbox {
     this.session = new Session(datapath, this);
     this.paused = paused;
     this.turn = turn;
+    packetIns = new HeldPacketIns(channel);
   }
 
   /** Takes up the messages that have been waiting, if it may. */
@@ -49,6 +52,9 @@ final class OpenFlowConnection extends OpenFlowHandler implements Outbox {
 
   @Override
   protected void onMessage(ChannelHandlerContext context, ByteBuf message) {
+    if (Messages.type(message) == Messages.PACKET_OUT) {
+      packetIns.expectOne();
+    }
     turn.execute(() -> session.on(message));
   }
 
@@ -90,7 +96,7 @@ final class OpenFlowConnection extends OpenFlowHandler implements Outbox {
   @Override
   public void offer(Consumer<ByteBuf> writer) {
     if (channel.bytesBeforeUnwritable() > channel.config().getWriteBufferLowWaterMark()) {
-      send(writer);
+      packetIns.add(writer);
     }
   }
 
