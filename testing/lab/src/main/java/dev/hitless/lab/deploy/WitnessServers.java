@@ -88,14 +88,18 @@ public final class WitnessServers {
     }
   }
 
-  /** By host: the port after those of its switches. A lab on one machine has none. */
-  private static Map<String, Integer> portsOf(Layout layout) {
+  /** By host: the port after those of its switches and hubs. A lab on one machine has none. */
+  static Map<String, Integer> portsOf(Layout layout) {
     var ports = new TreeMap<String, Integer>();
     for (SwitchGroup group : layout.groups()) {
       if (group.port() != 0) {
         ports.merge(group.host(), group.port() + group.switches().size() + 1, Math::max);
       }
     }
+    layout
+        .hubs()
+        .forEach(
+            hub -> ports.computeIfPresent(hub.host(), (_, port) -> Math.max(port, hub.port() + 1)));
     return ports;
   }
 }
