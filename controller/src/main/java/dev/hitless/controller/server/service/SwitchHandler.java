@@ -44,7 +44,10 @@ import java.util.function.Supplier;
 
 /** Asks switches how they are. */
 final class SwitchHandler {
+  /** After the last answer of another switch. */
   private static final Duration ECHO_PATIENCE = Duration.ofSeconds(2);
+
+  private static final Duration ECHO_LIMIT = Duration.ofSeconds(6);
   private static final Duration LIST_TIMEOUT = Duration.ofSeconds(15);
 
   private final SingleFlight<SwitchList> listing = new SingleFlight<>(this::askAll);
@@ -279,14 +282,14 @@ final class SwitchHandler {
     var asked = new HashMap<SwitchId, CompletableFuture<Optional<Report>>>();
     for (AgentConnection agentConnection : links) {
       Order.Builder order = Order.newBuilder().setEcho(echo);
-      asked.put(agentConnection.switchId(), agentConnection.ask(order, ECHO_PATIENCE));
+      asked.put(agentConnection.switchId(), agentConnection.ask(order, ECHO_LIMIT));
     }
-    CompletableFuture.allOf(asked.values().toArray(CompletableFuture<?>[]::new)).join();
+    new AnswerWait(asked.values(), System::nanoTime).untilQuietFor(ECHO_PATIENCE);
     var echoes = new HashMap<SwitchId, Echoed>();
     asked.forEach(
         (id, answer) ->
             answer
-                .join()
+                .getNow(Optional.empty())
                 .filter(Report::hasEchoed)
                 .ifPresent(report -> echoes.put(id, report.getEchoed())));
     return echoes;
