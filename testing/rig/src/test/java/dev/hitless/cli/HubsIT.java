@@ -91,6 +91,7 @@ class HubsIT {
     supervisor.kill("hub-2");
     int kept = priority;
     until("a is unreachable", () -> !statusOf("a").getReachable());
+    awaitStatus(out -> out.contains("no hub or agent of hall east is heard"));
     requireInForce(client.commit(becoming("western", 1, List.of("b")).build()).join());
     CompletableFuture<Outcome> waiting = client.commit(becoming("t", ++priority, BOTH).build());
     assertThat(statusOf("a").getEvicted()).isFalse();

@@ -69,7 +69,8 @@ final class ClusterHandler {
             .addAllAlarms(parts.readiness().alarms(reader))
             .addAllAlarms(parts.log().alarms())
             .addAllHubs(hubs.all())
-            .addAllAlarms(hubs.alarms())
+            .addAllAlarms(
+                hubs.alarms(parts.agents().fabric(), id -> parts.agents().find(id).isPresent()))
             .addAllAlarms(new CertificateExpiries(parts).alarms())
             .addAllAlarms(new PortStatuses(parts.agents()).alarms(reader))
             .addAllAlarms(
