@@ -79,6 +79,22 @@ class HubsTest {
   }
 
   @Test
+  void aHallThatIsMovingToItsOtherHubCountsAgainstNoControllerForAWhile() {
+    ids.forEach(id -> bench.connect(id, hello(id, HALL, true)));
+    bench.run(5_000);
+    Controller first = bench.controllers.firstEntry().getValue();
+
+    ids.forEach(bench::disconnect);
+    ids.subList(0, 10).forEach(id -> bench.connect(id, hello(id, HALL, true)));
+    bench.run(5_000);
+    assertThat(first.progress().switches()).isEqualTo(SWITCHES);
+    assertThat(first.reaches(ids.getLast())).isFalse();
+
+    bench.run(6_000);
+    assertThat(first.progress().switches()).isEqualTo(10);
+  }
+
+  @Test
   void aHubOfAnotherHallIsTurnedAwayAndTheSwitchKeepsItsOwnAgent() {
     SwitchId id = ids.getFirst();
     var forged = new FakeAgent(id);

@@ -76,6 +76,7 @@ public final class AgentSessions {
   private final UnprovenStartCheck unprovenStartCheck;
   private final QuarantineRecorder quarantines;
   private final AgentUpgrades upgrades = new AgentUpgrades(() -> this.changes++);
+  private final MovingChannels movingChannels = new MovingChannels();
   private final AgentArrivalBarrier sinceStart = new AgentArrivalBarrier(Integer.MAX_VALUE);
 
   /** The same wait, for writes. It begins again after a silence of the ledger. */
@@ -189,9 +190,13 @@ public final class AgentSessions {
     return agentSession != null && !agentSession.everSurveyed;
   }
 
+  /** For comparing this controller with the others. */
   public int upCount() {
-    int between = (int) upgrades.switches().stream().filter(id -> isUp(id) && !reaches(id)).count();
-    return reachableCount() + between;
+    long between =
+        upgrades.switches().stream()
+            .filter(id -> isUp(id) && !reaches(id) && !movingChannels.includes(id))
+            .count();
+    return reachableCount() + (int) between + (quarantines.isHeld() ? 0 : movingChannels.count());
   }
 
   public int reachableCount() {
@@ -519,6 +524,9 @@ public final class AgentSessions {
     AgentSession agentSession = byStream.remove(stream);
     if (agentSession != null) {
       lines.remove(agentSession.switchId);
+      if (agentSession.open && !agentSession.hello.getClaim().getHubHall().isEmpty()) {
+        movingChannels.begin(agentSession.switchId, out.nowMs());
+      }
       setOpen(agentSession, false);
       cablingReports.onLost(agentSession.switchId);
       linkStates.onLost(agentSession.switchId);
@@ -614,6 +622,9 @@ public final class AgentSessions {
     if (agentSession.open != open) {
       agentSession.open = open;
       openLines += open ? 1 : -1;
+      if (open) {
+        movingChannels.finish(agentSession.switchId);
+      }
       switchDowntimes.onLineChanged(agentSession.switchId, open);
       boolean byUpgrade =
           open ? upgrades.finish(agentSession.stream) : upgrades.includes(agentSession.switchId);
@@ -673,6 +684,7 @@ public final class AgentSessions {
     switchDowntimes.advance(
         out.nowMs(), replica.isInTouch() && !doubtsLedger() && !quarantines.isHeld());
     upgrades.expire(out.nowMs() - replica.lagMs());
+    movingChannels.expire(out.nowMs());
     if ((awaitsAgents() || doubtsLedger()) && replica.isInTouch()) {
       witnesses.onInTouch();
       allDialledMs = awaitsAgents() ? out.nowMs() + DIALLING_MS : allDialledMs;
