@@ -1,7 +1,9 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.core.pipeline.BaseFlows;
 import dev.hitless.agent.core.pipeline.GuardEntries;
 import dev.hitless.agent.core.tables.InstalledTables;
+import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.policy.Epoch;
 import dev.hitless.protocol.DigestKeys;
@@ -31,11 +33,12 @@ final class ReportBuilder {
 
   static Report hello(
       Claim claim, Epoch epoch, long epochSeal, InstalledTables tables, DriftRepair driftRepair) {
+    List<Flow> fixtures = driftRepair.fixtures();
     var hello =
         Hello.newBuilder()
             .setHighest(highest(tables, driftRepair.settings()))
-            .addAllLinkPorts(driftRepair.linkPorts())
-            .addAllGuards(GuardEntries.read(driftRepair.fixtures()))
+            .addAllLinkPorts(BaseFlows.linkPortsAmong(fixtures))
+            .addAllGuards(GuardEntries.read(fixtures))
             .setSwitch(claim.getSwitch())
             .setClaim(claim)
             .setDrainsLinks(driftRepair.cablingChecks().passesFrames())
