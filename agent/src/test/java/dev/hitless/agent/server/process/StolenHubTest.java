@@ -18,6 +18,7 @@ import dev.hitless.trust.Authority;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Endorsement;
 import dev.hitless.trust.Identity;
+import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.AgentStreamGrpc;
 import dev.hitless.wire.agent.Carried;
 import dev.hitless.wire.agent.Challenge;
@@ -39,8 +40,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
@@ -123,6 +126,23 @@ class StolenHubTest {
   }
 
   @Test
+  void noChannelIsOpenedToAControllerThatOnlyTheAgentKnowsToBeRevoked() throws Exception {
+    new RevokedFolder(folder.resolve("revoked"))
+        .learn(1, Set.of(SerialNumber.parse("c1")), true, Runnable::run);
+    var forgetful = new FakeHub("a", HALL);
+    var other = new FakeHub("b", HALL);
+    forgetful.offer("c1", forgetful, other);
+    other.offer("c2", forgetful, other);
+    startAgent(forgetful, other);
+    assertThat(obeyed.take()).isEqualTo(other.port());
+
+    forgetful.offer("c3", forgetful, other);
+
+    assertThat(obeyed.take()).isEqualTo(forgetful.port());
+    assertThat(forgetful.opened).containsExactly("c3");
+  }
+
+  @Test
   void aHubOfAnotherHallGetsNoStream() throws Exception {
     var stranger = new FakeHub("stranger", "west");
     var own = new FakeHub("a", HALL);
@@ -182,6 +202,7 @@ class StolenHubTest {
   private final class FakeHub extends AgentStreamGrpc.AgentStreamImplBase
       implements StreamObserver<Reports> {
     final BlockingQueue<Challenge> challenges = new LinkedBlockingQueue<>();
+    final List<String> opened = new CopyOnWriteArrayList<>();
     final Credentials credentials;
     final Server server;
     volatile @Nullable StreamObserver<Orders> stream;
@@ -204,11 +225,11 @@ class StolenHubTest {
       return server.getPort();
     }
 
-    /** Of that controller, unless its name is empty. */
+    /** Of that controller, unless its name is empty. The name is its serial number too. */
     synchronized void offer(String controller, FakeHub... vouchedFor) {
       var next = HubOffer.newBuilder();
       if (!controller.isEmpty()) {
-        next.addControllersBuilder().setName(controller).setCertificate("c1");
+        next.addControllersBuilder().setName(controller).setCertificate(controller);
       }
       Stream.of(vouchedFor).forEach(hub -> next.addUnrevoked(hub.credentials.serial().toString()));
       offer = Orders.newBuilder().addOrders(Order.newBuilder().setHubOffer(next)).build();
@@ -234,6 +255,7 @@ class StolenHubTest {
       }
       for (Report report : reports.getReportsList()) {
         if (report.getCarried().hasStart()) {
+          opened.add(report.getCarried().getStart().getController());
           Orders order = Orders.newBuilder().addOrders(Order.newBuilder().setId(port())).build();
           Carried step =
               ChannelSteps.content(report.getCarried().getChannel(), order.toByteString());
