@@ -1,5 +1,6 @@
 package dev.hitless.hub.server;
 
+import dev.hitless.hub.core.PartPace;
 import dev.hitless.wire.agent.Orders;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ final class AgentLinks {
 
   private final List<Map<Long, AgentLink>> parts =
       Stream.<Map<Long, AgentLink>>generate(HashMap::new).limit(PARTS).toList();
+  private final PartPace pace = new PartPace(PART_PERIOD.toNanos(), PARTS / 2, System.nanoTime());
   private long checkedParts;
   private long sentBytes;
 
@@ -73,7 +75,9 @@ final class AgentLinks {
   }
 
   /** Called every {@link #PART_PERIOD}. */
-  void checkPart() {
-    partOf(checkedParts++).values().forEach(AgentLink::check);
+  void checkDueParts() {
+    for (int due = pace.takeDue(System.nanoTime()); due > 0; due--) {
+      partOf(checkedParts++).values().forEach(AgentLink::check);
+    }
   }
 }

@@ -108,7 +108,7 @@ public final class HubServer implements AutoCloseable {
     controllers =
         new ControllerConnections(dialer, settings.controllers(), this::onEvent, System::nanoTime);
     dialled.complete(null);
-    every(AgentLinks.PART_PERIOD, links::checkPart);
+    every(AgentLinks.PART_PERIOD, links::checkDueParts);
     every(CHECK_PERIOD, this::check);
     every(STATE_PERIOD, this::renewState);
     log.info("{} is serving on port {}", settings.identity(), settings.address().getPort());
