@@ -16,6 +16,14 @@ public final class LinkFaults {
 
   /** By port, the gravest. A link that is up has none. */
   public static SortedMap<Integer, State> in(Cabling cabling) {
+    SortedMap<Integer, State> faults = apartFromBfdIn(cabling);
+    cabling
+        .getBfdDownList()
+        .forEach(port -> faults.merge(port, State.BFD_DOWN, LinkFaults::graver));
+    return faults;
+  }
+
+  public static SortedMap<Integer, State> apartFromBfdIn(Cabling cabling) {
     var faults = new TreeMap<Integer, State>();
     BiConsumer<Integer, State> note =
         (port, state) -> faults.merge(port, state, LinkFaults::graver);
@@ -27,7 +35,6 @@ public final class LinkFaults {
       }
     }
     cabling.getUnprovenList().forEach(port -> note.accept(port, State.UNPROVEN));
-    cabling.getBfdDownList().forEach(port -> note.accept(port, State.BFD_DOWN));
     cabling.getNoCarrierList().forEach(port -> note.accept(port, State.NO_CARRIER));
     return faults;
   }

@@ -6,6 +6,7 @@ import dev.hitless.controller.core.event.CallId;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
@@ -21,6 +22,7 @@ import dev.hitless.wire.peer.Compile;
 import dev.hitless.wire.peer.Stage;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -161,6 +163,25 @@ class IsolationTest extends TwoSpines {
 
     isolateEast();
     assertCommitted(commit(new Change.Builder().put(EAST, rule(2)), Stage.COMMITTED));
+  }
+
+  @Test
+  void aDarkSwitchIsFoundAmongManyThatComplainOfTheirLinks() {
+    List<SwitchId> many = IntStream.range(0, 120).mapToObj(n -> new SwitchId("new" + n)).toList();
+    Fabric.Builder fabric = linked();
+    for (int n = 0; n < many.size(); n++) {
+      fabric.add(many.get(n), 100, false);
+      fabric.link(new Port(many.get(n), 1), new Port(SPINE, 100 + n), false);
+    }
+    putFabric(fabric);
+    many.forEach(bench::connect);
+    bench.runUntil(() -> bench.ledger().unready().isEmpty());
+    many.forEach(id -> say(id, Cabling.newBuilder().addNoCarrier(1)));
+
+    darkenEast();
+    bench.run(1_500);
+
+    assertThat(isolated()).containsExactly(EAST);
   }
 
   @Test

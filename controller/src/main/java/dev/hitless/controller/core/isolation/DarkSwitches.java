@@ -39,10 +39,13 @@ record DarkSwitches(List<SwitchId> toIsolate, List<SwitchId> beyondLimit) {
   /** An agent whose stream has only broken is back by then. */
   private static final long SILENT_MS = 1_000;
 
+  /** Their links are fewer to look at than a large fabric's switches. */
+  private static final int FEW_SWITCHES = 100;
+
   static DarkSwitches find(Ledger ledger, AgentSessions sessions) {
     LinkEvidence evidence = sessions.linkStates().evidence();
     var suspects = new TreeSet<SwitchId>();
-    evidence.overdueEnds().forEach(end -> farEndOf(end, ledger.fabric()).forEach(suspects::add));
+    behindOverdueEnds(ledger, evidence).forEach(suspects::add);
     suspects.removeIf(
         id ->
             ledger.isolatedSwitches().contains(id)
@@ -54,6 +57,25 @@ record DarkSwitches(List<SwitchId> toIsolate, List<SwitchId> beyondLimit) {
                 id -> isInService(id, ledger) && areMostLinksDead(id, suspects, ledger, evidence))
             .toList();
     return withinLimits(dark, ledger);
+  }
+
+  /** How many switches' links {@link #find} has to look at. */
+  static int examinedCount(Ledger ledger, LinkEvidence evidence) {
+    return Math.min(evidence.complainingCount(), unheardCount(ledger, evidence));
+  }
+
+  private static int unheardCount(Ledger ledger, LinkEvidence evidence) {
+    return ledger.fabric().switches().size() - evidence.heardCount();
+  }
+
+  /** It begins at the shorter side. While a fabric starts, every switch complains of every link. */
+  private static Stream<SwitchId> behindOverdueEnds(Ledger ledger, LinkEvidence evidence) {
+    if (evidence.complainingCount() <= Math.max(FEW_SWITCHES, unheardCount(ledger, evidence))) {
+      return evidence.overdueEnds().flatMap(end -> farEndOf(end, ledger.fabric()));
+    }
+    return ledger.fabric().switches().stream()
+        .map(Fabric.Switch::id)
+        .filter(id -> !evidence.hears(id) && farEnds(id, ledger).anyMatch(evidence::isOverdue));
   }
 
   /** While Open vSwitch restarts it answers nobody, and its cached flows go on forwarding. */

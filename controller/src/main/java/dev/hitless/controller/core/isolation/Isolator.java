@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class Isolator {
   private static final long LOOK_EVERY_MS = 100;
 
+  /** So looking takes about a tenth of the deciding thread at most. */
+  private static final int SWITCHES_EXAMINED_PER_MS = 8;
+
   /** Routes that can't be moved by then are no reason to keep an operator waiting. */
   private static final long MAX_LEAVING_MS = 5_000;
 
@@ -153,7 +156,8 @@ public final class Isolator {
     if (out.nowMs() < nextLookMs || !ledger.has(Feature.ISOLATION)) {
       return;
     }
-    nextLookMs = out.nowMs() + LOOK_EVERY_MS;
+    int examined = DarkSwitches.examinedCount(ledger, evidence());
+    nextLookMs = out.nowMs() + Math.max(LOOK_EVERY_MS, examined / SWITCHES_EXAMINED_PER_MS);
     follow(ledger.isolations().all());
     boolean mayJudge = replica.isInTouch() && !sessions.awaitsAgents() && !isHeld();
     darkSwitches = mayJudge ? DarkSwitches.find(ledger, sessions) : DarkSwitches.NONE;

@@ -69,7 +69,7 @@ public final class LinkEvidence {
     lostMs.remove(id);
     Map<Integer, Fault> before = faults.getOrDefault(id, new TreeMap<>());
     var now = new TreeMap<Integer, Fault>();
-    LinkFaults.in(cabling.toBuilder().clearBfdDown().build())
+    LinkFaults.apartFromBfdIn(cabling)
         .forEach(
             (port, state) -> {
               if (ports.contains(port)) {
@@ -133,6 +133,21 @@ public final class LinkEvidence {
       return Verdict.ANSWERS;
     }
     return nowMs >= fault.deadAtMs() ? Verdict.DEAD : Verdict.UNKNOWN;
+  }
+
+  public int heardCount() {
+    return witnesses.size();
+  }
+
+  /** How many switches report a fault of some link. */
+  public int complainingCount() {
+    return faults.size();
+  }
+
+  /** Whether it is among the {@link #overdueEnds}. */
+  public boolean isOverdue(Port end) {
+    Map<Integer, Fault> own = faults.get(end.switchId());
+    return own != null && own.get(end.number()) instanceof Fault fault && nowMs >= fault.deadAtMs();
   }
 
   /** The ends at which {@link #verdictAt} may be {@code DEAD}. It costs as much as the faults. */

@@ -80,7 +80,7 @@ public final class LinkStates {
     evidence.onReport(id, cabling, ports);
     var onlyBfd = new HashSet<>(now.keySet());
     if (!onlyBfd.isEmpty()) {
-      onlyBfd.removeAll(LinkFaults.in(cabling.toBuilder().clearBfdDown().build()).keySet());
+      onlyBfd.removeAll(LinkFaults.apartFromBfdIn(cabling).keySet());
     }
     changes += onlyBfd.equals(downOnlyByBfd.getOrDefault(id, Set.of())) ? 0 : 1;
     downOnlyByBfd.compute(id, (_, _) -> onlyBfd.isEmpty() ? null : onlyBfd);
