@@ -83,7 +83,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Who writes to RocksDB, and how often it compacts](decisions/store-writes.md)
 - [Ten times the fabric](decisions/ten-times-the-fabric.md)
 - [The timeline of a wide commit, and the serial work that was taken out](decisions/timeline-of-a-wide-commit.md)
-- [Freeing an attachment promptly is built, and held back](decisions/vacant-attachments.md)
+- [An attachment that is given up is freed at once](decisions/vacant-attachments.md)
 - [A fresh JVM rehearses before it serves](decisions/warm-up.md)
 - [What a failover costs](decisions/what-a-failover-costs.md)
 - [Where a commit spends its time](decisions/where-a-commit-spends-its-time.md)

@@ -52,10 +52,10 @@ Changes 3 and 4 can't be told apart, and the flip's gain is within the noise. Th
 
 ### Against 0.6.0, and by other ways in
 
-The same workload and kind of machine, with `6bacc579` and a later build in turn. That was `691a6b54` with [the changes for attachments](vacant-attachments.md), which these commits don't meet. Every run kept every promise.
+The same workload and kind of machine, with `6bacc579` and then `648474fc` in turn. The later build also has the rest of 0.8.0 so far. Every run kept every promise.
 After each run, one caller sent twelve commits in JSON, which gave 500 switches ten new rules each. It then sent ten network files of 250 endpoints on 250 leaves, each of which changed one allowed port. No probes ran then.
 
-| median ms | `6bacc579` | the later build | ratio of the medians |
+| median ms | `6bacc579` | `648474fc` | ratio of the medians |
 |---|---|---|---|
 | The Java client | 226, 132, 137 | 119, 119, 114 | **0.87** |
 | JSON over HTTP | 134, 131, 136 | 142, 127, 124 | 0.95, and the ranges overlap |

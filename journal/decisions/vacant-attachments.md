@@ -1,7 +1,5 @@
-# Freeing an attachment promptly is built, and held back
+# An attachment that is given up is freed at once
 <!-- topic: Speed -->
-
-**These changes are not in the product**, because a seed of the simulation failed with them (below). The commit "Hold back the prompt freeing of attachments" takes them out, and reverting it brings them back.
 
 ## The problem
 
@@ -27,9 +25,7 @@ We took the second for the cause. With only that mended, the commit still took 5
 A wider tenant is left to the demand, since it may lose machines several times a second, and each of its drains takes thousands of frames.
 `CollectionOnDemandTest` has a case for each. **None of this was timed in a lab**, and the refusals at 200 commits a second were not reproduced.
 
-## Why they are held back
-
-With them, seeds 1 to 36 of the simulation passed, and seed 37 failed with `RIGHT_VERDICT` in `STORM`. In a calm run, a commit waited behind two confirm windows of its own tenant, of about 4 s each, and was refused at its 10 s.
+Seed 37 of the simulation failed at `648474fc`, with `RIGHT_VERDICT`. In a calm run, a commit waited behind two confirm windows of its own tenant, of about 4 s each, and was refused at its 10 s.
 It waited for no attachment or room, so we think that these changes only moved the timing. The manual allows that refusal from level 11, and the check doesn't. Neither was changed, and why the commit didn't go between the windows was not traced.
 
 ## Not built

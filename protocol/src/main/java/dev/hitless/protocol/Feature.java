@@ -66,6 +66,9 @@ public enum Feature {
   /** Every port notes its tenants, and serves no other whose attachment comes back. */
   NOTED_PORT_TENANTS(FormatLevel.SEVENTH_RELEASE),
 
+  /** A commit that waits for an attachment has only its holder's old versions drained. */
+  NAMED_HOLDERS(FormatLevel.EIGHTH_RELEASE),
+
   /** Every controller reads a commit whose items are packed, so clients may send one. */
   PACKED_COMMITS(FormatLevel.EIGHTH_RELEASE),
 

@@ -7,6 +7,7 @@ import static dev.hitless.controller.core.event.CoreCounters.Name.WRITES_SENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
+import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ownership;
@@ -25,6 +26,7 @@ import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Stage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -161,6 +163,78 @@ class CollectionOnDemandTest {
     assertThat(live(ACME)).isEqualTo(2);
 
     assertThat(timed(() -> commit(other, drops(true, 80), Stage.IN_FORCE))).isLessThan(1_000);
+  }
+
+  @Test
+  void aDrainThatBeginsLateIsNotTakenForOneThatWasHeldUp() {
+    touch(ACME, Stage.IN_FORCE);
+    bench.run(3_000);
+
+    bench.demandCollection();
+    bench.run(300);
+
+    assertThat(live(ACME)).isEqualTo(1);
+    assertThat(bench.total(CoreCounters.Name.GRACE_PERIODS_STRETCHED)).isZero();
+  }
+
+  @Test
+  void anAttachmentThatIsGivenUpIsFreedUnasked() {
+    var host = new Attachment(7, 77, Attachment.NO_MAC);
+    commit(ACME, new Change.Builder().put(WEST, host), Stage.IN_FORCE);
+    bench.run(1_000);
+    assertThat(live(ACME)).as("adding one drains nothing").isEqualTo(2);
+    commit(ACME, new Change.Builder().delete(WEST, host), Stage.IN_FORCE);
+    bench.run(600);
+
+    assertThat(live(ACME)).isEqualTo(1);
+    assertThat(bench.total(GRACE_DRAINS)).isEqualTo(HOPS * LINKS);
+  }
+
+  @Test
+  void aCommitThatWaitsForAnAttachmentHasOnlyItsHolderDrained() {
+    TenantId bystander =
+        tenantsOf(ownerOf(ACME), 2).stream()
+            .filter(id -> !id.equals(ACME))
+            .findFirst()
+            .orElseThrow();
+    commit(bystander, over(SPINES, 20), Stage.COLLECTED);
+    var host = new Attachment(7, 77, Attachment.NO_MAC);
+    commit(ACME, new Change.Builder().put(WEST, host), Stage.COLLECTED);
+    commit(bystander, new Change.Builder().put(WEST, ThreeSwitches.rule(7)), Stage.IN_FORCE);
+    commit(ACME, new Change.Builder().delete(WEST, host), Stage.IN_FORCE);
+
+    commit(tenantOfAnotherOwner(), new Change.Builder().put(WEST, host), Stage.IN_FORCE);
+
+    bench.run(1_000);
+    assertThat(live(bystander)).isEqualTo(2);
+  }
+
+  @Test
+  void aWideTenantsAttachmentIsFreedOnDemand() {
+    var fabric = new Fabric.Builder();
+    var wide = new Change.Builder();
+    var host = new Attachment(7, 77, Attachment.NO_MAC);
+    for (int number = 0; number < 130; number++) {
+      fabric.add(new SwitchId("leaf" + number), 100, false);
+      wide.put(new SwitchId("leaf" + number), host);
+    }
+    var leaf = new SwitchId("leaf0");
+    var large = new Bench(fabric.build(), CoreSettings.DEFAULT, 0, 0, 0);
+    BiFunction<TenantId, Change.Builder, Answer> commit =
+        (tenant, change) ->
+            large.await(
+                large.call(
+                    large.controllers.firstKey(),
+                    Bench.commitOf(tenant, "r" + ++requests, change.build(false), Stage.IN_FORCE)
+                        .setTimeoutMs(1_000)));
+    commit.apply(ACME, wide);
+    commit.apply(ACME, new Change.Builder().delete(leaf, host));
+    large.run(3_000);
+    assertThat(large.ledger().tenantOrUnborn(ACME).live()).hasSize(2);
+
+    Answer taken = commit.apply(new TenantId("bolt"), new Change.Builder().put(leaf, host));
+
+    assertThat(taken.hasCommitted()).as("%s", taken).isTrue();
   }
 
   @Test

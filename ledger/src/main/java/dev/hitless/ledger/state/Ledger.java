@@ -435,6 +435,13 @@ public final class Ledger {
     return obstacles.stream().min(Comparator.comparing(Blocker::passing));
   }
 
+  /** The unfinished tenants that have that slice's attachments in a live or open version there. */
+  public Stream<TenantId> holdersOf(Slice slice, SwitchId on) {
+    return slice.attachments().stream()
+        .flatMap(each -> tenants.on(on).claimant(each).flatMap(tenants::findUnfinished).stream())
+        .map(Tenant::id);
+  }
+
   /** Rises whenever room or attachments on that switch may have been freed or taken. */
   public long useRevision(SwitchId switchId) {
     return tenants.on(switchId).revision;

@@ -7,6 +7,8 @@ import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.PeerMessage;
 import dev.hitless.wire.peer.RoomWanted;
@@ -76,11 +78,35 @@ final class CapacityRequester {
       starvedOn.addAll(shortOn(first));
     }
     var wanted = RoomWanted.newBuilder().setTenant(tenant.id().value());
-    switches.forEach(id -> wanted.addSwitches(id.value()));
+    var lackingRoom = new TreeSet<SwitchId>();
+    var holders = new TreeSet<TenantId>();
+    for (PendingCommit each : requests) {
+      List<TenantId> inTheWay = holdersFor(each, tenant);
+      holders.addAll(inTheWay);
+      lackingRoom.addAll(inTheWay.isEmpty() ? shortOn(each) : List.of());
+    }
+    lackingRoom.forEach(id -> wanted.addSwitches(id.value()));
+    holders.forEach(id -> wanted.addHolders(id.value()));
     starvedOn.forEach(id -> wanted.addStarvedOn(id.value()));
     for (var member : replica.ledger().ownership().members().keySet()) {
       peerMessenger.send(member, PeerMessage.newBuilder().setRoomWanted(wanted));
     }
+  }
+
+  /**
+   * Those whose attachments it waits for. To drain every tenant of their switches instead would
+   * take thousands of questions if one of those is wide, and the holders' would queue among them.
+   */
+  private List<TenantId> holdersFor(PendingCommit pendingCommit, Tenant tenant) {
+    return replica.ledger().has(Feature.NAMED_HOLDERS)
+            && pendingCommit.waitsFor() instanceof Wait.Room room
+            && room.why().getReason() == Refusal.Reason.CONFLICT
+            && pendingCommit.edits().orElse(null) instanceof ResolvedChange.Edits edits
+        ? room.on().stream()
+            .flatMap(id -> replica.ledger().holdersOf(edits.result().sliceOn(id), id))
+            .filter(holder -> !holder.equals(tenant.id()))
+            .toList()
+        : List.of();
   }
 
   private static List<SwitchId> shortOn(PendingCommit pendingCommit) {

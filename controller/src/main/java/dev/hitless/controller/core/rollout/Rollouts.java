@@ -151,6 +151,12 @@ public final class Rollouts {
   public void onRoomWanted(RoomWanted wanted) {
     capacityDemand.onWanted(wanted);
     holds.onWanted(wanted);
+    for (String name : wanted.getHoldersList()) {
+      var holder = new TenantId(name);
+      if (active.get(holder) instanceof Rollout rollout && rollout.hastenIf(_ -> true)) {
+        stirred.add(holder);
+      }
+    }
   }
 
   /** Whether the switch has yet to confirm a write that a commit of the tenant has called for. */

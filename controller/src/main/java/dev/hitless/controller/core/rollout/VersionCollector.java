@@ -11,6 +11,7 @@ import dev.hitless.ledger.state.Tenant;
 import dev.hitless.ledger.state.Wave;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
@@ -49,6 +50,11 @@ final class VersionCollector {
   private static final int BURST_VERSIONS = LiveSlice.MAX_ROWS / 4;
 
   private static final long BURST_MS = 2_500;
+
+  /**
+   * A wider tenant's attachment is freed on demand. See journal/decisions/vacant-attachments.md.
+   */
+  private static final int MAX_SWITCHES_DRAINED_UNASKED = 128;
 
   /** Each collection costs writes, so those that nobody waits for are made several at a time. */
   private static final long RESTING_GAP_MS = 1_600;
@@ -108,7 +114,9 @@ final class VersionCollector {
     findUnstamped(tenant);
     boolean grew = gracePeriods.size() > before;
     unstampedMs = grew ? out.nowMs() : unstampedMs;
-    if (grew && tenant.untidy().stream().anyMatch(replica.ledger()::isShortOfRoom)) {
+    if (grew
+        && (tenant.untidy().stream().anyMatch(replica.ledger()::isShortOfRoom)
+            || isWorthFreeingAttachments(tenant))) {
       hasten(tenant.version());
     }
     if (isWanted()
@@ -118,6 +126,23 @@ final class VersionCollector {
         || replica.ledger().evicted().stream().anyMatch(id -> isHeldBy(tenant, id))) {
       gracePeriods.drain(wantedBefore);
     }
+  }
+
+  /** The next tenant to want one would otherwise wait for the whole drain. */
+  private static boolean isWorthFreeingAttachments(Tenant tenant) {
+    Policy committed = tenant.committed();
+    for (Policy old : tenant.live()) {
+      if (old.switches().size() <= MAX_SWITCHES_DRAINED_UNASKED) {
+        for (SwitchId edge : old.edges()) {
+          Slice was = old.sliceOn(edge);
+          Slice is = committed.sliceOn(edge);
+          if (!was.hasAttachmentsOf(is) && was.withoutIdentities(is).attachmentCount() > 0) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   /** A flip that is under way gets a moment, so that one drain serves its version too. */

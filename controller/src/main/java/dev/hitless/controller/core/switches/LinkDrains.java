@@ -105,7 +105,7 @@ public final class LinkDrains {
       hops.set(leg, new ArrayList<>(marks));
       hops.get(leg).add(underlay.markOf(packets.carried().orElseThrow()));
     }
-    return add(new PacketDrain(hops, sinceMs, excused, onOver));
+    return add(new PacketDrain(hops, sinceMs, out.nowMs(), excused, onOver));
   }
 
   /**
@@ -120,7 +120,11 @@ public final class LinkDrains {
     }
     return add(
         new PacketDrain(
-            hops.isEmpty() ? List.of(List.of()) : hops, out.nowMs(), excused, () -> {}));
+            hops.isEmpty() ? List.of(List.of()) : hops,
+            out.nowMs(),
+            out.nowMs(),
+            excused,
+            () -> {}));
   }
 
   private PacketDrain add(PacketDrain drain) {

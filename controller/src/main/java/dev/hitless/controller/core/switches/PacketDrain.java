@@ -26,12 +26,20 @@ public final class PacketDrain {
   private final Runnable onNews;
   private int hopsLeft;
   private long sinceMs;
-  private long postponedMs = Long.MIN_VALUE / 2;
+
+  /** No question was due before this. A drain may begin many seconds after its packets left. */
+  private long postponedMs;
+
   private boolean late;
   private long lateMs = Long.MIN_VALUE / 2;
 
   PacketDrain(
-      List<List<Watermark>> hops, long sinceMs, Predicate<SwitchId> excused, Runnable onNews) {
+      List<List<Watermark>> hops,
+      long sinceMs,
+      long nowMs,
+      Predicate<SwitchId> excused,
+      Runnable onNews) {
+    postponedMs = nowMs;
     this.hops = hops;
     this.hopsLeft = hops.size();
     this.sinceMs = sinceMs;
