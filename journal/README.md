@@ -375,6 +375,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A commit after the confirm window stopped the rollback for good (3-R3)](bugs/late-commit-ended-the-rollback.md)
 - [A late commit is refused only for what was in its way](bugs/late-commits.md)
 - [A request that was held up is not begun](bugs/late-requests.md)
+- [Under overload a rebooted switch came back late, and its packets were dropped](bugs/late-returns.md)
 - [The agent's copy of a delivered packet entered the fabric again (3-R4)](bugs/learning-copy-entered-again.md)
 - [A host without a `mac` gets half of its answers to ARP (3-T103)](bugs/learning-halves-arp-answers.md)
 - [A lease outlived its `dhcp`](bugs/lease-outlived-its-dhcp.md)

@@ -21,4 +21,5 @@ The trial now lets 20 ms pass between the kill and the rollback. The judge is un
 - The windows that opened during the wait come to half of the commit's time. They came to far less.
 - A window is open when the answer is given. Other refusals in the same seeds were answered when none was.
 
-**What that leaves open.** In seed 2428 a window of 2 ms was rolled back after 4 s, and one of 995 ms was still open after 3.9 s. Those rollbacks may have waited for room, but that was not traced. So the looser judge may hide a needless delay, and the known issues list it.
+**It did hide a needless delay.** In seed 2428 a window of 2 ms was rolled back after 4 s. We guessed that the rollback had waited for room. But a commit that is held back for another's room extends its tenant's window by 4 s, so that it can still confirm it,
+and it did so even if it could confirm nothing. Now only a commit that would confirm the window extends it (`StarvedRoomTest`).

@@ -28,6 +28,18 @@ A wider tenant is left to the demand, since it may lose machines several times a
 Seed 37 of the simulation failed at `648474fc`, with `RIGHT_VERDICT`. In a calm run, a commit waited behind two confirm windows of its own tenant, of about 4 s each, and was refused at its 10 s.
 It waited for no attachment or room, so we think that these changes only moved the timing. The manual allows that refusal from level 11, and the check doesn't. Neither was changed, and why the commit didn't go between the windows was not traced.
 
+## Refusals under overload
+
+The wrong refusals of [the full-size run](../runs/cloud-on-0.8.0.md) were put down to late collection. That guess was wrong. In an overloaded run with 360 switches, all 665 said that the attachment *belongs to* another tenant.
+That tenant's removal had been sent 5 s or more earlier, but had been turned away with a 503 again and again, and the taker had passed it.
+
+| case | now |
+|---|---|
+| The holder has given it up, and its collection is late | A 503 at the deadline, unless an edge of the holder is silent and not isolated |
+| The removal is among the calls that an owner turned away while it was behind | For 10 s that owner answers the same token with a 503 in place of this `CONFLICT` |
+| Any turning away counts | Tried first. In seed 287 one tenant's own backlog kept a true conflict undecided for 44 s, with no controller behind |
+| The removal is held up by another owner alone, or before it reaches any, or has passed its own machine's arrival | Still refused, and rightly by what the cluster has seen. Only a cluster that keeps up prevents that |
+
 ## Not built
 
 | option | why not |

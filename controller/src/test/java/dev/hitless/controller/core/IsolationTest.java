@@ -13,7 +13,6 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.agent.LinkFinding;
-import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Isolation;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
@@ -21,19 +20,11 @@ import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Compile;
 import dev.hitless.wire.peer.Stage;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** East is port 2 of both spines, and west is port 1. */
-class IsolationTest extends TwoSpines {
+class IsolationTest extends IsolatingEast {
   private static final SwitchId SPARE = new SwitchId("spare");
-
-  @BeforeEach
-  void letTheAgentsGrowOld() {
-    bench.run(13_000);
-  }
 
   @Test
   void aSwitchWithoutCarriersIsIsolatedAtOnceAndNoCommitNeedsIt() {
@@ -492,41 +483,8 @@ class IsolationTest extends TwoSpines {
     assertThat(bench.agent(CORE).openLinks).containsExactly(1);
   }
 
-  private void isolateEast() {
-    darkenEast();
-    bench.runUntil(() -> isolated().contains(EAST));
-    bench.run(100);
-  }
-
-  private void darkenEast() {
-    bench.disconnect(EAST);
-    say(CORE, Cabling.newBuilder().addNoCarrier(2));
-    say(SPINE, Cabling.newBuilder().addNoCarrier(2));
-  }
-
-  private void lightEast() {
-    bench.connect(EAST);
-    say(CORE, Cabling.newBuilder());
-    say(SPINE, Cabling.newBuilder());
-  }
-
   private static Cabling.Builder silent(int port) {
     return Cabling.newBuilder()
         .addLinks(LinkFinding.newBuilder().setPort(port).setState(LinkFinding.State.SILENT));
-  }
-
-  private Answer administer(SwitchId id, Isolation.Stage stage) {
-    var record = AdminRecord.newBuilder();
-    record
-        .getIsolateBuilder()
-        .addStepsBuilder()
-        .setSwitch(id.value())
-        .setStage(stage)
-        .setCause(Isolation.Cause.OPERATOR);
-    return bench.await(bench.administer(record));
-  }
-
-  private Set<SwitchId> isolated() {
-    return bench.ledger().isolatedSwitches().all();
   }
 }

@@ -1,5 +1,6 @@
 package dev.hitless.controller.core;
 
+import static dev.hitless.wire.ledger.Isolation.Stage.OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CoreCounters;
@@ -11,6 +12,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.wire.agent.Drifted;
 import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.peer.Stage;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -73,6 +75,23 @@ class RebootedLeafTest {
     bench.runUntil(() -> bench.agent(other(OTHER_SWITCHES / 2)).epoch > epoch);
 
     assertThat(agent.epoch).isGreaterThan(epoch);
+  }
+
+  @Test
+  void anIsolatedOneIsNotKeptOutByTheSurveysOfANewEpoch() {
+    var record = AdminRecord.newBuilder();
+    record.getIsolateBuilder().addStepsBuilder().setSwitch(LEAF.value()).setStage(OUT);
+    bench.disconnect(LEAF);
+    bench.await(bench.administer(record));
+    IntStream.range(0, OTHER_SWITCHES).forEach(n -> bench.slowDown(other(n), 200));
+    long epoch = bench.ledger().ownership().epoch().value();
+    bench.kill(bench.controllers.lastKey());
+    bench.runUntil(() -> bench.ledger().ownership().epoch().value() > epoch);
+
+    rebootUntil(TENANTS);
+    bench.run(500);
+
+    assertThat(bench.ledger().isolatedSwitches().all()).isEmpty();
   }
 
   @Test

@@ -3,11 +3,14 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
+import dev.hitless.controller.core.event.Event;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.PeerMessage;
+import dev.hitless.wire.peer.RoomWanted;
 import dev.hitless.wire.peer.Stage;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,6 +120,19 @@ class StarvedRoomTest extends ThreeSwitches {
     assertThat(bench.rollbacks).isEmpty();
     assertThat(bench.ledger().tenantOrUnborn(new TenantId("cog")).committed().sliceOn(CORE))
         .containsExactly(rule(1), rule(2), rule(3));
+  }
+
+  @Test
+  void aHeldCommitThatConfirmsNothingDoesNotPutOffTheRollback() {
+    assertCommitted(submit(call(rules(CORE, 2, 2), Stage.COMMITTED).setConfirmWithinMs(500)));
+    var starved = RoomWanted.newBuilder().setTenant("bolt").addStarvedOn(CORE.value());
+    bench.tellAll(
+        new Event.PeerSaid(owner(), PeerMessage.newBuilder().setRoomWanted(starved).build()));
+
+    submitAs("acme", rules(CORE, 3, 3), 10_000);
+    bench.run(700);
+
+    assertThat(bench.rollbacks).hasSize(1);
   }
 
   @Test

@@ -651,7 +651,7 @@ final class AdminState {
 
   boolean mayHaveMissedCommits(SwitchId id, Tenants tenants) {
     return isolatedSwitches.contains(id)
-        && tenants.unfinished().stream().anyMatch(tenant -> tenant.leftovers().contains(id));
+        && tenants.unfinished().stream().anyMatch(tenant -> tenant.mayHaveGoneOnWithout(id));
   }
 
   /** Opens the links to these switches. Commits that would use one wait until its end has heard. */

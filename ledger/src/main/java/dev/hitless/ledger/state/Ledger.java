@@ -435,11 +435,17 @@ public final class Ledger {
     return obstacles.stream().min(Comparator.comparing(Blocker::passing));
   }
 
-  /** The unfinished tenants that have that slice's attachments in a live or open version there. */
-  public Stream<TenantId> holdersOf(Slice slice, SwitchId on) {
-    return slice.attachments().stream()
-        .flatMap(each -> tenants.on(on).claimant(each).flatMap(tenants::findUnfinished).stream())
-        .map(Tenant::id);
+  /** The other tenants that have that policy's attachments there, in a live or open version. */
+  public List<Tenant> holdersOf(Tenant tenant, Policy result, Collection<SwitchId> switches) {
+    return switches.stream()
+        .flatMap(
+            on ->
+                result.sliceOn(on).attachments().stream()
+                    .flatMap(each -> tenants.on(on).claimant(each).stream()))
+        .filter(number -> !number.equals(tenant.number()))
+        .distinct()
+        .flatMap(number -> tenants.find(number).stream())
+        .toList();
   }
 
   /** Rises whenever room or attachments on that switch may have been freed or taken. */

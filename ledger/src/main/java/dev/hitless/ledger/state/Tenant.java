@@ -166,6 +166,18 @@ public final class Tenant {
   }
 
   /**
+   * Whether it is a leftover for any other reason than that the open wave changes it. Under load
+   * some wave that does is nearly always open.
+   */
+  boolean mayHaveGoneOnWithout(SwitchId id) {
+    return leftovers.contains(id)
+        && (foundWrong == null
+            || foundWrong.contains(id)
+            || lagging.contains(id)
+            || !open().orElseThrow().touched().contains(id));
+  }
+
+  /**
    * Whether that switch, if it never hears of that policy, shows its packets either the committed
    * slice or what a lagging edge does. The policy is the open wave's or the next one's.
    */

@@ -162,6 +162,10 @@ final class TenantTransition {
     } else if (ledger.has(EarlierRules.NO_COMMITS_WHILE_HELD)
         && ledger.quarantines().isHeldOnRecord()) {
       return tenant;
+    } else if (!Tenant.idsOf(record.getShutOutList()).stream()
+        .allMatch(id -> ledger.isolatedSwitches().isShutOut(id, wave.result(), ledger.fabric()))) {
+      // It has returned while the record was on its way.
+      return tenant;
     }
     Version version = tenant.version();
     for (Step step : wave.steps()) {

@@ -42,6 +42,9 @@ public final class Isolator {
   /** Commits wait no longer for one that is returning, and then not again for a while. */
   private static final long MAX_RETURNING_MS = 2_000;
 
+  /** Through a busy controller's inbox: an open wave's answers and records, a survey, a record. */
+  private static final int PASSES_TO_RETURN = 6;
+
   private static final long BETWEEN_RETURNS_MS = 10_000;
 
   /** To find that a switch is a last way takes a search of the whole fabric. */
@@ -256,25 +259,34 @@ public final class Isolator {
         // The packets on the old routes get until the next look.
         boolean isClear = visit.readySinceMs < nowMs || nowMs >= visit.sinceMs + MAX_LEAVING_MS;
         visit.readySinceMs = areRoutesOff.test(id) ? nowMs : Long.MAX_VALUE;
-        yield isClear ? Stage.AWAITING_REBOOT : Stage.LEAVING;
+        // To close the links after the reboot would only cut its hosts off a second time.
+        yield hasRebooted(id, isolation)
+            ? Stage.IN
+            : isClear ? Stage.AWAITING_REBOOT : Stage.LEAVING;
       }
       case AWAITING_REBOOT -> hasGone(id, isolation) ? Stage.OUT : Stage.AWAITING_REBOOT;
       case OUT ->
-          nowMs - UNAIDED_RETURN_MS >= visit.readySinceMs && nowMs >= visit.mayReturnAtMs
+          nowMs - UNAIDED_RETURN_MS - PASSES_TO_RETURN * replica.lagMs() >= visit.readySinceMs
+                  && nowMs >= visit.mayReturnAtMs
               ? Stage.RETURNING
               : Stage.OUT;
       case RETURNING ->
-          !sessions.isUp(id) || nowMs >= visit.sinceMs + MAX_RETURNING_MS
+          !sessions.isUp(id)
+                  || nowMs >= visit.sinceMs + MAX_RETURNING_MS + PASSES_TO_RETURN * replica.lagMs()
               ? Stage.OUT
               : Stage.RETURNING;
       case IN, UNRECOGNIZED -> visit.stage;
     };
   }
 
-  /** A switch that comes blank has a new instance, which shows a reboot that nobody watched. */
   private boolean hasGone(SwitchId id, Isolation isolation) {
-    return replica.ledger().bindings().of(id).instance() != isolation.getInstance()
+    return hasRebooted(id, isolation)
         || (evidence().silentForMs(id) >= LOOK_EVERY_MS && !sessions.isUp(id));
+  }
+
+  /** A switch that comes blank has a new instance, which shows a reboot that nobody watched. */
+  private boolean hasRebooted(SwitchId id, Isolation isolation) {
+    return replica.ledger().bindings().of(id).instance() != isolation.getInstance();
   }
 
   private void propose(IsolateSwitches steps) {

@@ -9,6 +9,9 @@ import java.util.function.ToIntBiFunction;
 final class RepairQueue {
   private static final long BURST_MS = 50;
 
+  /** A busy controller comes by only so often, and should still keep the rate. */
+  private static final long LONGEST_BURST_MS = 200;
+
   record Repair(TenantNumber tenant, boolean missing) {}
 
   private final int entriesPerSecond;
@@ -56,7 +59,8 @@ final class RepairQueue {
    */
   void release(long elapsedMs, double share, ToIntBiFunction<SwitchId, Repair> start) {
     double perMs = entriesPerSecond / 1000.0 * share;
-    allowance = Math.min(allowance + perMs * elapsedMs, perMs * BURST_MS);
+    long burstMs = Math.clamp(elapsedMs, BURST_MS, LONGEST_BURST_MS);
+    allowance = Math.min(allowance + perMs * elapsedMs, perMs * burstMs);
     while (allowance > 0 && size > 0) {
       var first = bySwitch.firstEntry();
       Repair repair = first.getValue().pollFirstEntry().getValue();

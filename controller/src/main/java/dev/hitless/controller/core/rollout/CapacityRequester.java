@@ -100,12 +100,7 @@ final class CapacityRequester {
   private List<TenantId> holdersFor(PendingCommit pendingCommit, Tenant tenant) {
     return replica.ledger().has(Feature.NAMED_HOLDERS)
             && pendingCommit.waitsFor() instanceof Wait.Room room
-            && room.why().getReason() == Refusal.Reason.CONFLICT
-            && pendingCommit.edits().orElse(null) instanceof ResolvedChange.Edits edits
-        ? room.on().stream()
-            .flatMap(id -> replica.ledger().holdersOf(edits.result().sliceOn(id), id))
-            .filter(holder -> !holder.equals(tenant.id()))
-            .toList()
+        ? pendingCommit.holdersBehind(room.why(), tenant).stream().map(Tenant::id).toList()
         : List.of();
   }
 

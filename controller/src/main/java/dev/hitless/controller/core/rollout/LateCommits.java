@@ -31,6 +31,13 @@ record LateCommits(LedgerReplica replica, AgentSessions sessions) {
               + " begun in time"
               + SEND_AGAIN);
 
+  static final Answer OUT_OF_ORDER =
+      CallAnswers.undecided(
+          "another tenant has an attachment that this commit needs, and the commit that gives it up"
+              + " may be among those that this token has lately been told to send again"
+              + SEND_AGAIN,
+          CallAnswers.MAX_RETRY_AFTER_MS);
+
   /** How a commit ends. */
   sealed interface Ending {}
 
@@ -56,13 +63,25 @@ record LateCommits(LedgerReplica replica, AgentSessions sessions) {
                   blamed,
                   ids -> timedOut("while the change waited to hear from " + Admission.named(ids)));
           case Wait.Declined declined -> naming(blamed, _ -> declined.why());
-          case Wait.Room room -> Optional.of(room.why()).filter(_ -> !pendingCommit.hasLostTime());
+          case Wait.Room room ->
+              Optional.of(room.why())
+                  .filter(_ -> !pendingCommit.hasLostTime())
+                  .filter(why -> !areAboutToLetGo(pendingCommit.holdersBehind(why, tenant)));
           case Wait.Rollback(Refusal why) ->
               Optional.of(why).filter(_ -> !pendingCommit.hasLostTime());
           case Wait.Earlier(Refusal why) -> Optional.of(why);
           case Wait.Turn _, Wait.Order _, Wait.Begin _, Wait.Prepare _, Wait.Held _ ->
               Optional.empty();
         });
+  }
+
+  /** Only a silent edge can keep an old version, and its attachments, beyond the grace period. */
+  private boolean areAboutToLetGo(List<Tenant> holders) {
+    return !holders.isEmpty()
+        && holders.stream()
+            .flatMap(holder -> holder.live().stream())
+            .flatMap(policy -> policy.edges().stream())
+            .allMatch(edge -> sessions.isUp(edge) || replica.ledger().evicted().contains(edge));
   }
 
   /** For one whose wave is being aborted, since those switches have yet to confirm it. */

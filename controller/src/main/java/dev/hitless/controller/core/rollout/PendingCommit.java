@@ -11,6 +11,7 @@ import dev.hitless.policy.Edit;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
+import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
 import java.util.Collections;
 import java.util.List;
@@ -249,6 +250,15 @@ final class PendingCommit {
     return changeResolver.latest().orElse(null) instanceof ResolvedChange.Edits edits
         ? Optional.of(edits)
         : Optional.empty();
+  }
+
+  /** The tenants that have attachments of its latest draft, if that obstacle may be about those. */
+  List<Tenant> holdersBehind(Refusal obstacle, Tenant own) {
+    return obstacle.getReason() == Refusal.Reason.CONFLICT
+            && edits().orElse(null) instanceof ResolvedChange.Edits edits
+            && edits.basis().fabric() == ledger.get().fabric()
+        ? ledger.get().holdersOf(own, edits.result(), edits.difference().edits().keySet())
+        : List.of();
   }
 
   /** By its latest draft. */

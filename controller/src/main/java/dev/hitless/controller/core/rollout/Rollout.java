@@ -128,6 +128,7 @@ final class Rollout {
             sliceWriter,
             endings,
             holds,
+            place.overloadedTokens(),
             confirmTimer,
             onNews);
     pendingCommits =

@@ -6,6 +6,7 @@ import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
+import dev.hitless.controller.core.queue.OverloadedTokens;
 import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.ledger.state.Blocker;
 import dev.hitless.ledger.state.Ledger;
@@ -49,6 +50,7 @@ final class WavePlanner {
   private final LivenessCheck liveness;
   private final CapacityRequester capacityRequester;
   private final CapacityHolds holds;
+  private final OverloadedTokens overloadedTokens;
   private final ConfirmTimer confirmTimer;
   private final Runnable onNews;
 
@@ -62,6 +64,7 @@ final class WavePlanner {
       SliceWriter sliceWriter,
       Endings endings,
       CapacityHolds holds,
+      OverloadedTokens overloadedTokens,
       ConfirmTimer confirmTimer,
       Runnable onNews) {
     this.replica = replica;
@@ -73,6 +76,7 @@ final class WavePlanner {
     this.endings = endings;
     this.onNews = onNews;
     this.holds = holds;
+    this.overloadedTokens = overloadedTokens;
     this.confirmTimer = confirmTimer;
     admission = new Admission(replica, sessions, coreSettings);
     liveness = new LivenessCheck(replica, sessions, out, timer, onNews);
@@ -397,7 +401,10 @@ final class WavePlanner {
 
   /** A commit that has come in time must not miss its tenant's window for another's sake. */
   private boolean leavesTimeToConfirm(PendingCommit pendingCommit, Tenant tenant) {
-    if (confirmTimer.endsWithin(tenant, CapacityHolds.WINDOW_MARGIN_MS)) {
+    if (pendingCommit.isOvertakenIn(tenant) || pendingCommit.keepsWindow()) {
+      // It confirms nothing, so a longer window would only put off the rollback.
+      return true;
+    } else if (confirmTimer.endsWithin(tenant, CapacityHolds.WINDOW_MARGIN_MS)) {
       confirmTimer.extendOnce(tenant, holds.lengthMs() + CapacityHolds.WINDOW_MARGIN_MS);
     }
     return !confirmTimer.endsWithin(tenant, CapacityHolds.WINDOW_MARGIN_MS)
@@ -431,6 +438,10 @@ final class WavePlanner {
       // What is missing may be just what an earlier request is waiting to bring.
       pendingCommit.await(new Wait.Earlier(obstacle.refusal()));
       waiting.add(pendingCommit);
+    } else if (!pendingCommit.isAutomatic()
+        && overloadedTokens.include(call, out.nowMs())
+        && !pendingCommit.holdersBehind(obstacle.refusal(), tenant).isEmpty()) {
+      endings.dismiss(pendingCommit.id(), LateCommits.OUT_OF_ORDER);
     } else if (isCertain) {
       endings.refuse(
           tenant,

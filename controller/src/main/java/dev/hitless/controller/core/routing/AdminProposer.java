@@ -35,6 +35,7 @@ import dev.hitless.wire.peer.Answer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -229,9 +230,24 @@ public final class AdminProposer {
             ready.addSwitches(id.value());
           }
         });
+    Map<SwitchId, Long> proposed = Map.copyOf(heard);
     heard.clear();
     if (ready.getSwitchesCount() > 0) {
-      propose(AdminRecord.newBuilder().setSwitchesReady(ready), _ -> {});
+      propose(
+          AdminRecord.newBuilder().setSwitchesReady(ready),
+          applied -> {
+            if (applied instanceof Applied.Stale) {
+              // Another record came first. To ask again would keep an isolated switch's hosts
+              // waiting.
+              proposed.forEach(this::keepIfStillAwaited);
+            }
+          });
+    }
+  }
+
+  private void keepIfStillAwaited(SwitchId id, long revision) {
+    if (isAwaited(id) && sessions.reaches(id) && !isolator.holdsOut(id)) {
+      heard.putIfAbsent(id, revision);
     }
   }
 

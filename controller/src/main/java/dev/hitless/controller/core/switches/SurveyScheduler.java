@@ -169,12 +169,16 @@ public final class SurveyScheduler {
     }
   }
 
-  /** Commits wait for a rewired switch to hear of its links. Only its first survey goes ahead. */
+  /**
+   * Commits wait for a rewired switch to hear of its links, so its first survey goes ahead. An
+   * isolated switch's hosts wait until a survey finds it right, so all of its surveys do.
+   */
   private boolean isAwaited(AgentSession agentSession) {
     Ledger ledger = replica.ledger();
     SwitchId id = agentSession.switchId;
-    return !ledger.surveyRevisions().isCurrent(id, agentSession.surveyedRevision)
-        && (ledger.isUnready(id) || ledger.isolatedSwitches().closing().contains(id));
+    return ledger.isolatedSwitches().contains(id)
+        || (!ledger.surveyRevisions().isCurrent(id, agentSession.surveyedRevision)
+            && (ledger.isUnready(id) || ledger.isolatedSwitches().closing().contains(id)));
   }
 
   /**

@@ -7,11 +7,11 @@ import dev.hitless.controller.core.health.ClusterHealth;
 import dev.hitless.controller.core.health.CoreProgress;
 import dev.hitless.controller.server.api.AgreedTime;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -45,9 +45,7 @@ public final class CoreLoop implements Executor, AutoCloseable {
     void onFlushed(long beganNanos);
   }
 
-  private record Task(Runnable work, long queuedNanos) {}
-
-  private final LinkedBlockingQueue<Task> inbox = new LinkedBlockingQueue<>();
+  private final Inbox inbox = new Inbox();
   private final long startNanos = System.nanoTime();
   final AgreedTime agreedTime = new AgreedTime();
   private final Controller core;
@@ -78,7 +76,24 @@ public final class CoreLoop implements Executor, AutoCloseable {
 
   @Override
   public void execute(Runnable task) {
-    inbox.add(new Task(task, System.nanoTime()));
+    inbox.add(task);
+  }
+
+  /** These tasks keep their order among themselves, and may pass any other. */
+  public void executeAhead(Runnable task) {
+    inbox.addAhead(task);
+  }
+
+  /** For one source, whose tasks go ahead for so long from now, and always keep their order. */
+  public Executor aheadFor(Duration time) {
+    long untilNanos = System.nanoTime() + time.toNanos();
+    return task -> {
+      if (System.nanoTime() - untilNanos < 0) {
+        executeAhead(task);
+      } else {
+        execute(task);
+      }
+    };
   }
 
   /** For a thread that does a part of this one's work: its failure counts as this one's. */
@@ -116,10 +131,7 @@ public final class CoreLoop implements Executor, AutoCloseable {
   }
 
   long oldestEventMs() {
-    Task oldest = inbox.peek();
-    return oldest == null
-        ? 0
-        : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - oldest.queuedNanos());
+    return TimeUnit.NANOSECONDS.toMillis(inbox.longestWaitNanos());
   }
 
   long cpuMs() {
@@ -135,14 +147,14 @@ public final class CoreLoop implements Executor, AutoCloseable {
   private void run() {
     try {
       while (!closed) {
-        runBatch(inbox.poll(TICK_NANOS, TimeUnit.NANOSECONDS));
+        runBatch(inbox.await(TICK_NANOS));
       }
     } catch (InterruptedException e) {
       throw new IllegalStateException("nobody may interrupt the deciding thread", e);
     }
   }
 
-  private void runBatch(@Nullable Task first) {
+  private void runBatch(Inbox.@Nullable Task first) {
     long began = System.nanoTime();
     long waitedNanos = first == null ? 0 : began - first.queuedNanos();
     behind = waitedNanos > TICK_NANOS;
@@ -152,9 +164,10 @@ public final class CoreLoop implements Executor, AutoCloseable {
     unflushedSinceNanos = began;
     long longest =
         Math.max(Math.clamp(waitedNanos / 2, MIN_BATCH_NANOS, MAX_BATCH_NANOS), lastFlushNanos);
-    for (Task task = first; task != null; ) {
-      task.work().run();
-      task = System.nanoTime() - began < longest ? inbox.poll() : null;
+    for (Inbox.Task task = first; task != null; ) {
+      task.run();
+      long spentNanos = System.nanoTime() - began;
+      task = spentNanos < longest ? inbox.poll(spentNanos < longest / 2) : null;
     }
     flush();
   }

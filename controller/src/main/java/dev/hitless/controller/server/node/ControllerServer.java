@@ -142,7 +142,11 @@ public final class ControllerServer implements AutoCloseable {
     ReplicatedLog.dropUnfinishedBackups(backups);
     var log =
         ReplicatedLog.start(
-            settings.forLog(credentials), ledgerListener, newcomerPorts, coreLoop, onFatal::accept);
+            settings.forLog(credentials),
+            ledgerListener,
+            newcomerPorts,
+            coreLoop::executeAhead,
+            onFatal::accept);
     var coreQueries = new CoreQueries(coreLoop, log);
     var times = new CommitTimes(metricsPage.meters());
     var rejectedAgents = new RejectedAgents(settings.name(), agents);

@@ -51,6 +51,8 @@ public final class ConnectedAgents implements AutoCloseable {
   /** The streams are checked a part at a time, so that their signs of life come in no burst. */
   public static final Duration PART_PERIOD = Duration.ofMillis(25);
 
+  private static final Duration FIRST_REPORTS = Duration.ofSeconds(15);
+
   private static final Logger LOG = LoggerFactory.getLogger(ConnectedAgents.class);
   private static final long PARTS = CHECK_PERIOD.dividedBy(PART_PERIOD);
 
@@ -395,8 +397,9 @@ public final class ConnectedAgents implements AutoCloseable {
     return Optional.ofNullable(mutualTlsServer).flatMap(MutualTlsServer::currentThread);
   }
 
-  CoreLoop coreLoop() {
-    return coreLoop;
+  /** A switch that has rebooted or was isolated forwards only after its stream's first reports. */
+  Executor deciderForNewStream() {
+    return coreLoop.aheadFor(FIRST_REPORTS);
   }
 
   /** On the deciding thread. */

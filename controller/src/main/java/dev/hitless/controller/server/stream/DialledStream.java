@@ -40,7 +40,7 @@ final class DialledStream implements Carrier, StreamObserver<BytesValue> {
     this.connectedAgents = connectedAgents;
     this.number = number;
     stream.setOnCancelHandler(this::onCompleted);
-    inboundWindow = new InboundWindow(stream, connectedAgents.coreLoop());
+    inboundWindow = new InboundWindow(stream, connectedAgents.deciderForNewStream());
     outboundQueue = OutboundQueue.paced(stream, maxQueuedBytes, this::onRoom);
     conversation = begin.apply(this);
     outboundQueue.send(Orders.getDefaultInstance());

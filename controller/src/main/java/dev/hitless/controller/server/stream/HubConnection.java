@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -255,6 +256,7 @@ public final class HubConnection extends Conversation {
     private final long number;
     private final LongSupplier maxQueuedBytes;
     private final ChannelQueues.Backlog backlog = new ChannelQueues.Backlog();
+    private final Executor decider = connectedAgents.deciderForNewStream();
 
     Channel(long number, LongSupplier maxQueuedBytes) {
       this.number = number;
@@ -278,7 +280,7 @@ public final class HubConnection extends Conversation {
 
     @Override
     public void handOn(Runnable delivery) {
-      connectedAgents.coreLoop().execute(delivery);
+      decider.execute(delivery);
     }
 
     @Override

@@ -295,6 +295,11 @@ public final class PeerStreams implements AutoCloseable {
     Optional.ofNullable(mutualTlsServer).ifPresent(MutualTlsServer::close);
   }
 
+  /** A rebooted switch is admitted only once no controller hears its former instance. */
+  private static boolean holdsUpARefill(PeerMessage message) {
+    return message.hasHolderQuery() || message.hasHolderState();
+  }
+
   /** A stream that another controller has dialled. */
   private final class Incoming implements StreamObserver<PeerMessages> {
     private final MutualTlsServer.Caller caller = MutualTlsServer.caller();
@@ -320,12 +325,19 @@ public final class PeerStreams implements AutoCloseable {
         health.onHeartbeat(from, batch.getMessages(0).getHeartbeat());
         inboundWindow.skip();
       } else {
+        batch.getMessagesList().stream()
+            .filter(PeerStreams::holdsUpARefill)
+            .forEach(each -> coreLoop.executeAhead(() -> deliver(each)));
         inboundWindow.handOn(
             () ->
-                batch
-                    .getMessagesList()
-                    .forEach(each -> coreLoop.deliver(new Event.PeerSaid(from, each))));
+                batch.getMessagesList().stream()
+                    .filter(each -> !holdsUpARefill(each))
+                    .forEach(this::deliver));
       }
+    }
+
+    private void deliver(PeerMessage message) {
+      coreLoop.deliver(new Event.PeerSaid(from, message));
     }
 
     @Override

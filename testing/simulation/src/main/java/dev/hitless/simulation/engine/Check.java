@@ -24,6 +24,8 @@ public enum Check {
   ONLY_THE_DARK_ARE_ISOLATED,
   /** One that is dark is isolated within 15 s, and from then on no commit and no hold needs it. */
   COMMITS_PASS_THE_ISOLATED,
+  /** A rebooted switch is back within 20 batches of the controllers, however busy they are. */
+  OVERLOAD_KEEPS_NO_SWITCH_OUT,
   /** A link opens only after an answer, and an agent closes one without carrier within 2 s. */
   OPEN_LINK_IS_PROVEN,
   /** Routes change without a loop or a gap, go around what fails or drains, and otherwise stay. */

@@ -23,11 +23,21 @@ public record Starvation(Engine engine, long untilMicros) {
     cluster.controllers().forEach(node -> node.slowSyncs().lastFor(micros, syncMs * MILLISECOND));
   }
 
+  /** Each deciding thread takes up to that long over a batch, with one tick in between. */
+  public static void ofDeciders(Cluster cluster, long micros, int batchMs) {
+    var starvation = new Starvation(cluster.engine(), cluster.engine().nowMicros() + micros);
+    cluster.runningControllers().forEach(each -> starvation.stall(each.stuck(), batchMs, 12));
+  }
+
   private void stall(Trouble thread, int maxMs) {
+    stall(thread, maxMs, 60);
+  }
+
+  private void stall(Trouble thread, int maxMs, int betweenMs) {
     if (maxMs > 0 && engine.nowMicros() < untilMicros) {
       long micros = engine.faultDice().between(maxMs / 2, maxMs) * MILLISECOND;
       thread.lastFor(micros);
-      engine.after(micros + 60 * MILLISECOND, () -> stall(thread, maxMs));
+      engine.after(micros + betweenMs * MILLISECOND, () -> stall(thread, maxMs, betweenMs));
     }
   }
 }

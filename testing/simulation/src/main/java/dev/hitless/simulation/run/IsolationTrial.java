@@ -3,6 +3,7 @@ package dev.hitless.simulation.run;
 import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 import static dev.hitless.simulation.engine.Engine.SECOND;
 
+import dev.hitless.ledger.state.Ownership;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.simulation.check.Referee;
@@ -13,6 +14,7 @@ import dev.hitless.simulation.cluster.SwitchNode;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Dice;
 import dev.hitless.simulation.engine.Engine;
+import dev.hitless.simulation.fault.Starvation;
 import dev.hitless.simulation.workload.Administrator;
 import dev.hitless.simulation.workload.Conversation;
 import dev.hitless.simulation.workload.Operators;
@@ -30,6 +32,7 @@ final class IsolationTrial {
   private static final long LONGEST_PAUSE_MICROS = 10 * SECOND;
   private static final long NOTICED_MICROS = 15 * SECOND;
   private static final long RETURN_MICROS = 5 * SECOND;
+  private static final int BATCHES_TO_RETURN = 20;
 
   /** How a switch comes back. */
   private enum Return {
@@ -109,11 +112,15 @@ final class IsolationTrial {
     settling.await("after " + target + " was taken out beside a mute neighbour");
     returnOverASlowPath(target);
     settling.await("after " + target + " returned over a slow path");
+    for (int left = 2; left > 0; left--) {
+      returnBesideACommit(target);
+      settling.await("after " + target + " returned beside a commit");
+    }
     switch ((int) (turn % 4)) {
       case 0 -> pauseAMuteSwitch(target);
       case 1 -> rebootAsPlanned(target);
       case 2 -> startUnprovenBeside(target);
-      default -> {}
+      default -> rebootUnderOverload(target);
     }
     settling.await("before " + target + " went dark");
     if (turn % 4 != 2) {
@@ -157,6 +164,23 @@ final class IsolationTrial {
     }
   }
 
+  /** The record of its return may come just before that of a commit which goes on without it. */
+  private void returnBesideACommit(SwitchNode target) {
+    administrator.isolate(target.id(), Isolation.Stage.LEAVING);
+    requireShutOut(target, 2 * SECOND);
+    engine.runFor(SECOND / 2);
+    TenantHistory tenant = dice.oneOf(referee.histories());
+    Ownership ownership = referee.ledger().ownership();
+    ControllerNode owner =
+        cluster.controller(ownership.owners().get(ownership.shardOf(tenant.id())));
+    cluster.network().cut(owner.host(), target.host()).lastFor(2 * SECOND);
+    change(tenant, target);
+    engine.runFor(SECOND / 50);
+    owner.proposalsStray().lastFor(SECOND / 5);
+    administrator.isolate(target.id(), Isolation.Stage.IN);
+    engine.runFor(2 * SECOND);
+  }
+
   private void change(TenantHistory tenant, SwitchNode target) {
     operators.submitWithin(tenant, Operators.nextRule(target.id(), rules++), 5_000);
   }
@@ -190,6 +214,28 @@ final class IsolationTrial {
     requireMadeAtOnce(target);
     engine.runUntil(() -> !target.frozen().isOn(), offMicros);
     requireReturn(target);
+  }
+
+  /** Every pass through a controller takes long, and some wave that changes it is always open. */
+  private void rebootUnderOverload(SwitchNode target) {
+    administrator.isolate(target.id(), Isolation.Stage.LEAVING);
+    requireShutOut(target, 2 * SECOND);
+    long offMicros = 2 * SECOND;
+    darken(target, dice.percent(50), offMicros, Return.BLANK);
+    int batchMs = dice.oneOf(500, 1_000);
+    long allowedMicros = offMicros + BATCHES_TO_RETURN * batchMs * MILLISECOND;
+    long endMicros = engine.nowMicros() + allowedMicros;
+    Starvation.ofDeciders(cluster, allowedMicros, batchMs / 4);
+    cluster
+        .controllers()
+        .forEach(node -> node.slowSyncs().lastFor(allowedMicros, batchMs * MILLISECOND / 2));
+    while (isIsolated(target) && engine.nowMicros() < endMicros) {
+      referee.histories().forEach(tenant -> change(tenant, target));
+      engine.runFor(batchMs * MILLISECOND);
+    }
+    Check.OVERLOAD_KEEPS_NO_SWITCH_OUT.require(
+        !isIsolated(target), () -> target + " has rebooted, and is still isolated");
+    engine.runUntil(() -> engine.nowMicros() > endMicros + SECOND, allowedMicros);
   }
 
   private void startUnprovenBeside(SwitchNode target) {
