@@ -227,8 +227,8 @@ class CollectionOnDemandTest {
                     large.controllers.firstKey(),
                     Bench.commitOf(tenant, "r" + ++requests, change.build(false), Stage.IN_FORCE)
                         .setTimeoutMs(1_000)));
-    commit.apply(ACME, wide);
-    commit.apply(ACME, new Change.Builder().delete(leaf, host));
+    var _ = commit.apply(ACME, wide);
+    var _ = commit.apply(ACME, new Change.Builder().delete(leaf, host));
     large.run(3_000);
     assertThat(large.ledger().tenantOrUnborn(ACME).live()).hasSize(2);
 
