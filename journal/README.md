@@ -378,6 +378,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Under overload a rebooted switch came back late, and its packets were dropped](bugs/late-returns.md)
 - [The agent's copy of a delivered packet entered the fabric again (3-R4)](bugs/learning-copy-entered-again.md)
 - [A host without a `mac` gets half of its answers to ARP (3-T103)](bugs/learning-halves-arp-answers.md)
+- [A lease kept a closed link open (9-T6)](bugs/lease-kept-a-closed-link-open.md)
 - [A lease outlived its `dhcp`](bugs/lease-outlived-its-dhcp.md)
 - [`apply` took the format level from a controller that was starting](bugs/level-from-a-ping.md)
 - [A controller that lagged refused a commit for a level that had been raised](bugs/level-on-a-lagging-controller.md)

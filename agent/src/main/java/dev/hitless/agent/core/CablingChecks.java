@@ -306,7 +306,7 @@ final class CablingChecks {
         all.addAll(LinkEntries.closing(cablingCheck.port, cablingCheck.closedFor()));
       }
     }
-    all.addAll(leases.entriesFor(byPort.values(), bfd.turns()));
+    all.addAll(leases.entriesFor(byPort.values(), fixtures, bfd.turns()));
     return all;
   }
 

@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.core.pipeline.BaseFlows;
 import dev.hitless.agent.core.pipeline.LeaseEntries;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowUpdate;
@@ -183,7 +184,11 @@ final class LinkLeases {
     return false;
   }
 
-  List<Flow> entriesFor(Collection<CablingCheck> links, boolean turnsBfd) {
+  /**
+   * @param fixtures they show which links the controllers have not closed. A lease outputs by
+   *     itself, so no packet may get to that of another link
+   */
+  List<Flow> entriesFor(Collection<CablingCheck> links, List<Flow> fixtures, boolean turnsBfd) {
     if (!isOn) {
       return List.of();
     }
@@ -201,6 +206,7 @@ final class LinkLeases {
     }
     open.stream()
         .filter(required::containsKey)
+        .filter(BaseFlows.linkPortsAmong(fixtures)::contains)
         .map(LeaseEntries::requiringLease)
         .forEach(flows::add);
     flows.add(LeaseEntries.ticking(open));

@@ -2,6 +2,7 @@ package dev.hitless.agent.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.agent.core.pipeline.BaseFlows;
 import dev.hitless.agent.core.pipeline.LeaseEntries;
 import dev.hitless.agent.core.pipeline.LinkEntries;
 import dev.hitless.agent.core.tables.InstalledTables;
@@ -16,6 +17,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchIdentity;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 /** A new agent finds a link that requires its lease. */
@@ -91,6 +93,17 @@ class LinkLeasesTest {
     count("tap0", 4);
 
     assertThat(cablingChecks.isOpen(OWN.number())).isFalse();
+  }
+
+  @Test
+  void noLeaseSendsOverALinkThatTheControllersHaveClosed() {
+    echoFrom(FAR_END);
+    var open = new TreeSet<>(List.of(OWN.number()));
+    Flow sending = LeaseEntries.requiringLease(OWN.number());
+
+    assertThat(cablingChecks.addTo(BaseFlows.of(open, open, true))).contains(sending);
+    assertThat(cablingChecks.addTo(BaseFlows.of(new TreeSet<>(), new TreeSet<>(), true)))
+        .doesNotContain(sending);
   }
 
   private void count(String interfaceId, long changes) {

@@ -13,6 +13,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Switches go dark, pause or are taken out, judged by real frames. The office is on leaf-4. */
 class IsolationIT {
+  /** Its own rules lead to leaf-4, whatever becomes of the underlay's routes. */
+  private static final String PINNED =
+      """
+      tenant: pinned
+      paths: {explicit: true}
+      endpoints:
+        a: {switch: leaf-1, port: 1, vlan: 77, address: 10.0.0.1, mac: "02:00:00:00:77:01"}
+        b: {switch: leaf-4, port: 1, vlan: 77, address: 10.0.0.2, mac: "02:00:00:00:77:02"}
+      rules: [allow: {from: a, to: b}]
+      """;
+
+  private static final String INTO_LEAF_4 = "probe pinned --from a --to b --port 80";
+
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final int DROPPED = 5;
   private static final int PARTLY_DONE = 6;
@@ -95,14 +108,17 @@ class IsolationIT {
   void aDenyHoldsAgainstAMachineBehindAMuteEdgeIfItsCallerAsks(String dataplane)
       throws IOException {
     try (var lab = start(dataplane)) {
+      lab.run("apply --timeout 2m -f " + lab.write("pinned.yaml", PINNED)).succeeded();
       HeldFault mute = hold(lab, "killAgents", "leaf-4");
       awaitShown(lab, "switch list --unreachable", "leaf-4");
       assertThat(apply(lab, withPort(8080))).contains("leaf-4");
       browse(lab, 80).succeeded();
+      lab.run(INTO_LEAF_4).succeeded();
 
       assertThat(lab.run("apply --isolate-silent -f " + scratch.resolve("shop.yaml")).succeeded())
           .contains("no packet leaves there: leaf-4");
       browse(lab, 80).exitedWith(DROPPED);
+      lab.run(INTO_LEAF_4).exitedWith(DROPPED);
 
       mute.end();
       awaitDelivery(lab, 8080);
