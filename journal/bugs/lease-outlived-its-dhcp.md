@@ -21,4 +21,23 @@ That is in the policy, so it outlasts agents and follows a host that moves. Late
 
 **The tests.** `NetworkCommitTest.aLeaseThatTheFileNoLongerGivesIsEndedUntilItIsOverwritten`, `HostServicesTest.aLeaseThatHasEndedIsRefusedByTheNextAgentToo` and `Dhcpv6ServerTest`.
 
-**What is left.** A rollback or a change in JSON makes exactly the policy that it names, so a lease that it takes away runs out. So does one of a host that keeps no address of that IP version.
+## Rollbacks and changes in JSON
+
+**The cause.** Only the compiler added the mark. A rollback or a change in JSON made exactly the policy that it named. And the mark needed an address of its IP version.
+
+**The fix.** `ResolvedChange` adds the mark to every change that is not compiled, from the attachments that the change replaces, so it costs a change without attachments nothing.
+An attachment can carry the mark with no address of that version, or with none at all, and then has just the one entry that takes its DHCP to the agent.
+Putting the attachment again keeps the mark, since a program may send its whole policy every few seconds. A change that both deletes and puts it drops the mark.
+
+**A second bug.** A host was known by its Ethernet address alone. If it had DHCP on one VLAN and none on another, the second apply of its file marked the other VLAN too, which took the DHCP of the tenant's own server there. The mark now follows an address only when its attachment leaves its place.
+
+**The tests** are the three after the first in `NetworkCommitTest`, whose six cases failed before the fix, and `HostServicesTest.soAreThoseOfAHostThatKeepsNoAddressOfTheirVersion`, on Open vSwitch.
+
+## What is left
+
+The mark needs an attachment to carry it, and a policy that knows of the lease. So it is lost if one commit removes the attachment and a later one brings it back without `dhcp`, and a restored ledger knows no lease that the lost history gave.
+
+| option, by reasoning | why not |
+|---|---|
+| Look through the tenant's history for each new attachment | It reads the disk for every machine that is added, and the history may be shorter than a lease |
+| Refuse every renewal at an attachment without `dhcp` | A renewal of IPv4 doesn't say who gave the lease, so this would end those of the tenant's own server |

@@ -42,7 +42,8 @@ public record Addressing(
         addresses.stream().distinct().sorted(Comparator.comparing(Prefix::version)).toList();
     proxyArp = proxyArp.stream().sorted(Comparator.comparing(Prefix::version)).toList();
     subnets = subnets.stream().sorted(Comparator.comparing(Subnet::prefix)).toList();
-    if ((!subnets.isEmpty() || !proxyArp.isEmpty()) && addresses.isEmpty()) {
+    if (addresses.isEmpty()
+        && !(proxyArp.isEmpty() && subnets.stream().allMatch(Subnet::endsLeases))) {
       throw new InvalidPolicyException("subnet and proxyArp go with addresses. Give the host's");
     }
     if (!interfaceId.isEmpty()) {
@@ -89,8 +90,14 @@ public record Addressing(
     return prefixes.stream().mapToInt(each -> each.version().bits() / Integer.SIZE).sum();
   }
 
+  /** Whether it names no addresses, so that every source gets in. It may still be ending leases. */
   public boolean isNone() {
     return addresses.isEmpty();
+  }
+
+  /** Whether the edge does nothing for its hosts but let them in. */
+  public boolean isEmpty() {
+    return isNone() && subnets.isEmpty();
   }
 
   public boolean hasIpv6() {
@@ -157,9 +164,10 @@ public record Addressing(
 
   /** The entries that its attachment takes in a switch's table of attachments. */
   public int flowCount() {
+    int dhcp = (int) subnets.stream().filter(each -> each.dhcp().isPresent()).count();
     return isNone()
-        ? 1
-        : flowCount(IpVersion.V4)
+        ? 1 + dhcp
+        : dhcp + flowCount(IpVersion.V4)
             + (includesProbes() ? 1 : 0)
             + (learnsMac ? 4 : 0)
             + (hasIpv6() ? flowCount(IpVersion.V6) + CONSTANT_IPV6_FLOWS : 0);
@@ -169,8 +177,7 @@ public record Addressing(
     return addresses(version).size()
         + askers(version).size()
         + local(version).size()
-        + remote(version).size()
-        + (hearsDhcp(version) ? 1 : 0);
+        + remote(version).size();
   }
 
   /** Its form in the ledger and on a switch, which must never change. */

@@ -40,7 +40,7 @@ final class Extension {
   }
 
   static Extension of(Entry entry) {
-    if (entry instanceof Attachment attachment && !attachment.addressing().isNone()) {
+    if (entry instanceof Attachment attachment && !attachment.addressing().isEmpty()) {
       return new Extension(attachment.addressing().toWords(), 0);
     }
     if (entry instanceof Rule(int priority, Match match, Action.Towards to)) {

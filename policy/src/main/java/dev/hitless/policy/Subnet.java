@@ -70,6 +70,10 @@ public record Subnet(Prefix prefix, Optional<Prefix> gateway, Optional<Dhcp> dhc
     return dhcp.filter(options -> !options.hasEnded()).isPresent();
   }
 
+  public boolean endsLeases() {
+    return dhcp.filter(Dhcp::hasEnded).isPresent();
+  }
+
   /** Whether that is one address in it, and neither its first nor its last. */
   public boolean hasHost(Prefix address) {
     return isHostOf(prefix, address);

@@ -29,7 +29,7 @@ final class MissingFeatures {
     return error.equals(OpenFlowError.NO_METERS) || error.equals(OpenFlowError.OUT_OF_METERS)
         ? find(
             live,
-            slice -> slice.attachments().stream().anyMatch(each -> !each.addressing().isNone()))
+            slice -> slice.attachments().stream().anyMatch(each -> !each.addressing().isEmpty()))
         : Optional.empty();
   }
 

@@ -1,5 +1,7 @@
 package dev.hitless.controller.core;
 
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.Addressing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
@@ -47,6 +49,10 @@ class NetworkCommitTest {
       rules:
         - allow: {from: web, to: db, protocol: tcp, ports: 443}
       """;
+  private static final String NAMING_MACS =
+      FILE.replace("10.0.1.5}", "10.0.1.5, mac: '52:54:00:00:00:01'}");
+  private static final String LEASING =
+      NAMING_MACS + "subnets: {main: {prefix: 10.0.1.0/24, dhcp: true}}";
 
   private final Bench bench = new Bench(Bench.oneSwitch());
   private int requests;
@@ -109,6 +115,59 @@ class NetworkCommitTest {
     overwriting.getCompileBuilder().setOverwrite(true);
     send(overwriting);
     assertThat(addressingAt(1)).doesNotContain("dhcp");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneThatARollbackTakesAway(boolean automatic) {
+    send(file(NAMING_MACS));
+    send(file(LEASING).setConfirmWithinMs(automatic ? 2_000 : 0));
+
+    if (automatic) {
+      bench.run(3_000);
+    } else {
+      send(put(SHOP, BLOCK).clearChange().setRollbackTo(1));
+    }
+    assertThat(addressingAt(1)).contains("dhcp ended");
+
+    assertThat(send(file(NAMING_MACS.replace("443", "80"))).hasCommitted()).isTrue();
+    assertThat(addressingAt(1)).contains("dhcp ended");
+    assertThat(send(put(SHOP, BLOCK).clearChange().setRollbackTo(2)).hasCommitted()).isTrue();
+    assertThat(addressingAt(1)).endsWith("dhcp");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"10.0.1.5", "2001:db8::5", ""})
+  void andOneThatAChangeInJsonTakesAwayUntilItsAttachmentIsDeletedAndPut(String address) {
+    send(file(LEASING));
+    var plain =
+        new Attachment(
+            1,
+            10,
+            Attachment.NO_MAC,
+            address.isEmpty() ? Addressing.NONE : Addressing.of(Prefix.parse(address)));
+
+    for (int times = 0; times < 2; times++) {
+      assertThat(send(change(new Change.Builder().put(Bench.LEAF, plain))).hasCommitted()).isTrue();
+      assertThat(addressingAt(1)).contains("dhcp ended");
+    }
+
+    send(change(new Change.Builder().delete(Bench.LEAF, plain).put(Bench.LEAF, plain)));
+    assertThat(slice().attachmentAt(1, 10)).contains(plain);
+  }
+
+  @Test
+  void aHostKeepsTheDhcpOfAnotherVlanThatHasNoneFromTheEdge() {
+    String twoVlans = LEASING.replace("10.0.2.7}", "10.0.2.7, mac: '52:54:00:00:00:01'}");
+    send(file(twoVlans));
+
+    send(file(twoVlans.replace("443", "80")));
+
+    assertThat(addressingAt(2)).doesNotContain("dhcp");
+  }
+
+  private Call.Builder change(Change.Builder change) {
+    return Bench.commitOf(SHOP, "r" + ++requests, change.build(false), Stage.IN_FORCE);
   }
 
   private String addressingAt(int port) {

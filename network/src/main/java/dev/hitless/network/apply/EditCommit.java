@@ -57,14 +57,14 @@ public record EditCommit(Change change, EditableFile file, List<String> warnings
                 EditCompiler.compile(file.machines(), after.machines(), fabric, policy, limits));
     if (part.isPresent()) {
       return new EditCommit(
-          EndedLeases.addAllOf(policy, part.get()), edited.orElseThrow(), List.of());
+          EndedLeases.allOf(policy).addTo(part.get()), edited.orElseThrow(), List.of());
     }
     String source = text.text();
     Network network = EditableFile.readEdited(FILE, text, edit);
     FileCommit whole =
         FileCommit.keepingBlocks(source, network, fabric, limits, tenant.get(), policy);
     return new EditCommit(
-        EndedLeases.addAllOf(policy, whole.policy()),
+        EndedLeases.allOf(policy).addTo(whole.policy()),
         EditableFile.of(text, network),
         whole.warnings());
   }

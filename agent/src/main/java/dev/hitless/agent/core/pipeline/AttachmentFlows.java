@@ -43,7 +43,7 @@ public final class AttachmentFlows {
     if (attachment.addressing().learnsMac()) {
       return MacLearningFlows.addTo(HostFlows.of(tenant, attachment), tenant, attachment);
     }
-    return attachment.addressing().isNone()
+    return attachment.addressing().isEmpty()
         ? List.of(ingress(tenant, attachment, true))
         : HostFlows.of(tenant, attachment);
   }
@@ -92,7 +92,7 @@ public final class AttachmentFlows {
                 PipelineLayout.PORT_MASK | PipelineLayout.generationMetadata(lacking));
     boolean addressed = attachment.mac() != Attachment.NO_MAC;
     var actions = new ArrayList<FlowAction>(6);
-    if (!attachment.addressing().isNone()) {
+    if (!attachment.addressing().isEmpty()) {
       // Only the stamped version's addresses are in any match, and the next agent needs them all.
       actions.add(
           new FlowAction.Note(Arrays.stream(attachment.addressing().toWords()).boxed().toList()));

@@ -32,6 +32,9 @@ public final class HostFlows {
   static List<Flow> of(TenantNumber tenant, Attachment at) {
     Addressing addressing = at.addressing();
     var flows = new ArrayList<Flow>();
+    if (addressing.isNone()) {
+      flows.add(AttachmentFlows.ingress(tenant, at, true));
+    }
     for (Prefix source : addressing.addresses(IpVersion.V4)) {
       flows.add(admitting(tenant, at, source));
       flows.add(
@@ -48,6 +51,8 @@ public final class HostFlows {
     flows.addAll(ArpLimit.of(tenant, at, meter(at)));
     if (addressing.hasIpv6()) {
       flows.addAll(new Ipv6HostFlows(tenant, at).all());
+    } else if (addressing.hearsDhcp(IpVersion.V6)) {
+      flows.add(new Ipv6HostFlows(tenant, at).dhcp());
     }
     return flows;
   }

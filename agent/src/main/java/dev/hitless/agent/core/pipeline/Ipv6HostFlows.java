@@ -90,15 +90,21 @@ record Ipv6HostFlows(TenantNumber tenant, Attachment at) {
             new FlowAction.GotoTable(PipelineLayout.EGRESS)));
   }
 
-  private List<Flow> toAgent() {
-    FlowMatch dhcp =
+  /** A host that has lost its last address of IPv6 keeps this one, by which its lease is ended. */
+  Flow dhcp() {
+    return toAgent(
         AttachmentFlows.entering(at, Field.ETH_TYPE_IPV6)
             .with(Field.IP_PROTO, Field.IP_PROTO_UDP)
             .with(Field.SRC_PORT, Dhcpv6Message.CLIENT_PORT)
-            .with(Field.DST_PORT, Dhcpv6Message.SERVER_PORT);
-    return Stream.of(dhcp, icmp(NeighbourDiscovery.ROUTER_SOLICITATION))
-        .map(match -> HostFlows.entry(tenant, SERVICE, match, HostFlows.toAgent(at)))
-        .toList();
+            .with(Field.DST_PORT, Dhcpv6Message.SERVER_PORT));
+  }
+
+  private List<Flow> toAgent() {
+    return List.of(dhcp(), toAgent(icmp(NeighbourDiscovery.ROUTER_SOLICITATION)));
+  }
+
+  private Flow toAgent(FlowMatch match) {
+    return HostFlows.entry(tenant, SERVICE, match, HostFlows.toAgent(at));
   }
 
   private Flow dropping(int priority, FlowMatch match) {

@@ -1,5 +1,12 @@
 package dev.hitless.agent.server.process;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.hitless.openflow.frame.Dhcpv6Message;
+import dev.hitless.openflow.frame.Ipv6Envelope;
+import dev.hitless.openflow.frame.Ipv6Address;
+import com.google.common.primitives.Bytes;
+import java.util.stream.Stream;
 import static dev.hitless.agent.Examples.address;
 import static dev.hitless.agent.Examples.deliver;
 import static dev.hitless.agent.Examples.leasing;
@@ -191,6 +198,35 @@ class HostServicesTest {
 
     assertThat(ask(one, 0, DhcpMessage.REQUEST, address(1)).number(DhcpMessage.TYPE))
         .hasValue(DhcpMessage.NAK);
+    assertThat(site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"10.0.0.1", "2001:db8::1", ""})
+  void soAreThoseOfAHostThatKeepsNoAddressOfTheirVersion(String kept) throws Exception {
+    List<Subnet> ended =
+        Stream.of("10.0.0.0/16", "2001:db8::/64")
+            .map(Prefix::parse)
+            .map(prefix -> new Subnet(prefix, Optional.empty(), Optional.of(Subnet.Dhcp.ENDED)))
+            .toList();
+    List<Prefix> addresses = kept.isEmpty() ? List.of() : List.of(Prefix.parse(kept));
+    var addressing = new Addressing(addresses, ended, List.of(), false);
+    commit(2, SLICE.with(Slice.of(new Attachment(1, Attachment.UNTAGGED, MAC, addressing))));
+    replaceTheAgent();
+
+    assertThat(ask(one, 0, DhcpMessage.REQUEST, address(1)).number(DhcpMessage.TYPE))
+        .hasValue(DhcpMessage.NAK);
+    var leased = new Ipv6Address(0x2001_0db8L << 32, 80);
+    byte[] withNoLifetime =
+        Dhcpv6Message.option(Dhcpv6Message.ADDRESS, Bytes.concat(leased.toBytes(), new byte[8]));
+    var options = Map.of(Dhcpv6Message.ASSOCIATION, Bytes.concat(new byte[12], withNoLifetime));
+    one.send(
+        new Ipv6Envelope(0, MAC, new Ipv6Address(0xfe80L << 48, 7), 1, Ipv6Address.ALL_NODES)
+            .aroundUdp(
+                Dhcpv6Message.CLIENT_PORT,
+                Dhcpv6Message.SERVER_PORT,
+                new Dhcpv6Message(Dhcpv6Message.RENEW, 7, new TreeMap<>(options)).toBytes()));
+    assertThat(one.receive()).containsSequence(withNoLifetime);
     assertThat(site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
   }
 

@@ -107,7 +107,7 @@ public final class RollbackCompiler {
     Provenance.Builder provenance = TenantFiles.storing(kept.text(), plain.toBuilder());
     kept.warning(files.tenant().value()).ifPresent(provenance::addWarnings);
     return NetworkCompiler.compiledAt(
-        level, EndedLeases.addAllOf(present, commit.policy()), provenance, commit.warnings());
+        level, commit.policy(), provenance, commit.warnings());
   }
 
   /**

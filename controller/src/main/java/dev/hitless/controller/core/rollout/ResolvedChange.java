@@ -1,5 +1,7 @@
 package dev.hitless.controller.core.rollout;
 
+import dev.hitless.protocol.Feature;
+import dev.hitless.network.apply.EndedLeases;
 import dev.hitless.controller.core.compile.NetworkCompiler;
 import dev.hitless.controller.core.compile.NetworkCompiler.Compiled;
 import dev.hitless.controller.core.compile.ParsedFiles;
@@ -288,11 +290,18 @@ sealed interface ResolvedChange {
         difference =
             Blocks.completed(difference, basis.policy(), () -> !files.state().file().isEmpty());
       }
+      if (isAsSent && call.getReroutedVersion() != 0) {
+        requireAttachmentsOf(
+            call.getReroutedVersion(),
+            basis.policy().after(difference, basis.next()),
+            tenant,
+            archive);
+      }
+      if (!call.hasCompile() && Feature.ENDED_LEASES.isOnAt(basis.level())) {
+        difference = endingLeases(difference, asked, basis.policy());
+      }
       PackedChange packed = pack(difference, call, provenance);
       Policy result = basis.policy().after(difference, basis.next());
-      if (isAsSent && call.getReroutedVersion() != 0) {
-        requireAttachmentsOf(call.getReroutedVersion(), result, tenant, archive);
-      }
       if (isAsSent && NetworkCompiler.mayClaimFile(call)) {
         provenance = NetworkCompiler.withTrueSource(call, result, basis.level(), files);
       }
@@ -313,6 +322,11 @@ sealed interface ResolvedChange {
     } catch (InvalidPolicyException invalid) {
       return new Invalid(basis, invalid.reason());
     }
+  }
+
+  private static Change endingLeases(Change difference, Change asked, Policy before) {
+    Change ending = EndedLeases.notReplacedBy(asked, before).addTo(difference);
+    return ending.equals(difference) ? difference : before.differenceMadeBy(ending);
   }
 
   /** Release 0.3.0 took changes of up to a whole record, and one may still await confirmation. */
