@@ -44,8 +44,23 @@ Two more holes came to light. A switch with no links sent no report of its links
 
 `WrongLinkTest.theOwnerLetsARestartBeginOnlyAfterTheLastFlip` and the test after it have the controller's part, `RestartPermitTest` the agent's, and `RestartScriptTest.nothingIsStoppedUntilTheControllersHoldCommits` runs the command against a real agent.
 
+## A controller that starts, and an edge that returns
+
+The agent has no stream while its daemon is away, so a controller that started then had not heard of the restart, and committed. And an edge that had missed a commit was flipped as soon as it returned.
+
+| option (reasoned) | verdict |
+|---|---|
+| Controllers tell each other, beside their clocks | It is lost when all of them restart, as the only one of a small cluster does |
+| The agent keeps its streams without a switch | A controller can get shards before that agent has dialled it |
+| **A setting in the ledger** (`RestartNotes`) | Chosen. It takes two records for each restart, and no new kind of record |
+
+No controller gives its word before the ledger has the note. An owner of shards deletes the note when the agent says that the restart is over, or after two minutes.
+
+Once the restart may have begun, `SliceWriter.awaitsRestart` holds back the write to an edge that may stamp an older version. That edge keeps its old rules for up to two minutes longer, and the version is not said to be in force there.
+An edge that has lost its tables, or is isolated, is written at once, since it has no packets to lose. So is each edge of a commit that takes the tenant off the restarting switch.
+
+`WrongLinkTest.controllersThatStartDuringARestartHoldCommitsToo` and both cases of the test after it failed before the fix.
+
 ## What is left
 
-- A controller that starts during the restart has not heard of it. An edge that was down at the last commit is flipped when it returns, even during the restart.
-- No test counts the packets of a tenant that commits during a restart.
 - A switch that has tenants' rules and also lies on other tenants' routes, as in a ring, holds up only the former.

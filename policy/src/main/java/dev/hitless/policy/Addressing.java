@@ -167,7 +167,8 @@ public record Addressing(
     int dhcp = (int) subnets.stream().filter(each -> each.dhcp().isPresent()).count();
     return isNone()
         ? 1 + dhcp
-        : dhcp + flowCount(IpVersion.V4)
+        : dhcp
+            + flowCount(IpVersion.V4)
             + (includesProbes() ? 1 : 0)
             + (learnsMac ? 4 : 0)
             + (hasIpv6() ? flowCount(IpVersion.V6) + CONSTANT_IPV6_FLOWS : 0);

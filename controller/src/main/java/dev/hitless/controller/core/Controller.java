@@ -191,6 +191,7 @@ public final class Controller {
     }
     batches++;
     agentSessions.judgeLinks();
+    agentSessions.followRestarts();
     clockExchange.flush(shardBalancer.members());
     shardBalancer.flush();
     ticker.flush();

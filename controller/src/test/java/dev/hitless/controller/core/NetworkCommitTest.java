@@ -1,7 +1,5 @@
 package dev.hitless.controller.core;
 
-import dev.hitless.policy.Prefix;
-import dev.hitless.policy.Addressing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
@@ -9,12 +7,14 @@ import dev.hitless.controller.core.work.JobScheduler;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.network.apply.CopyMark;
 import dev.hitless.policy.Action;
+import dev.hitless.policy.Addressing;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Entry;
 import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.TenantId;

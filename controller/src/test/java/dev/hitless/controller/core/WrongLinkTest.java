@@ -7,6 +7,7 @@ import dev.hitless.controller.core.event.Event;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Rule;
@@ -26,6 +27,8 @@ import dev.hitless.wire.peer.Standing;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Port 49 of west and of east go to ports 1 and 2 of the core. */
 class WrongLinkTest extends ThreeSwitches {
@@ -83,6 +86,68 @@ class WrongLinkTest extends ThreeSwitches {
 
     bench.runUntil(() -> holdingCommits().contains(owner().value()));
     assertThat(acme().version().value()).isEqualTo(2);
+  }
+
+  @Test
+  void controllersThatStartDuringARestartHoldCommitsToo() {
+    beginRestartOfTheCore();
+
+    bench.restartAll(1_000);
+    bench.run(20_000);
+    Answer refused = untilDecided(call(new Change.Builder().put(EAST, rule(9)), Stage.COMMITTED));
+
+    assertThat(refused.getRefused().getMessage()).contains("being restarted on core");
+    bench.connect(CORE);
+    assertThat(commit(new Change.Builder().put(EAST, rule(9)), Stage.IN_FORCE).hasCommitted())
+        .isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEdgeThatReturnsDuringARestartKeepsItsStampUntilTheEnd(boolean controllersStart) {
+    bench.disconnect(WEST);
+    commit(new Change.Builder().put(EAST, rule(9)), Stage.COMMITTED);
+    beginRestartOfTheCore();
+    if (controllersStart) {
+      bench.restartAll(1_000);
+    }
+
+    bench.connect(WEST);
+    bench.run(30_000);
+    assertThat(stampAt(WEST)).isEqualTo(1);
+
+    bench.connect(CORE);
+    assertSettles();
+    assertThat(stampAt(WEST)).isEqualTo(2);
+  }
+
+  @Test
+  void butOneThatHasLostItsTablesIsRefilled() {
+    bench.disconnect(WEST);
+    commit(new Change.Builder().put(EAST, rule(9)), Stage.COMMITTED);
+    beginRestartOfTheCore();
+
+    bench.agent(WEST).slices.clear();
+    bench.connect(WEST);
+    bench.run(5_000);
+
+    assertThat(stampAt(WEST)).isEqualTo(2);
+  }
+
+  private void beginRestartOfTheCore() {
+    say(CORE, answered().setRestart(Cabling.Restart.UNDER_RULES).setRestartId(7));
+    bench.runUntil(() -> holdingCommits().size() == 3);
+    bench.disconnect(CORE);
+  }
+
+  private int stampAt(SwitchId edge) {
+    return bench
+        .agent(edge)
+        .slices
+        .getOrDefault(acme().number().value(), LiveSlice.ABSENT)
+        .stamp()
+        .version()
+        .value();
   }
 
   private List<String> holdingCommits() {

@@ -1117,4 +1117,9 @@ public final class Ledger {
   public SortedMap<String, ByteString> settings() {
     return new TreeMap<>(administration.settings());
   }
+
+  /** Those whose keys begin so. */
+  public SortedMap<String, ByteString> settingsUnder(String prefix) {
+    return new TreeMap<>(administration.settings().subMap(prefix, prefix + Character.MAX_VALUE));
+  }
 }

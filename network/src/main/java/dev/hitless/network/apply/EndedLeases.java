@@ -82,8 +82,10 @@ public final class EndedLeases {
           for (Attachment at : plain) {
             boolean hasArrived =
                 inPlaceOf(at, before.sliceOn(id)).filter(old -> old.mac() == at.mac()).isEmpty();
-            List<Subnet> brought = hasArrived ? leavers.getOrDefault(at.mac(), List.of()) : List.of();
-            ending.add(ending(stayers.getOrDefault(id, Map.of()).getOrDefault(at.place(), brought), at));
+            List<Subnet> brought =
+                hasArrived ? leavers.getOrDefault(at.mac(), List.of()) : List.of();
+            ending.add(
+                ending(stayers.getOrDefault(id, Map.of()).getOrDefault(at.place(), brought), at));
           }
           return ending.equals(plain)
               ? edit

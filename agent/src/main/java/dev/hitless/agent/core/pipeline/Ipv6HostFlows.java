@@ -14,7 +14,6 @@ import dev.hitless.policy.TenantNumber;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * What {@link HostFlows} is to IPv4. No message of neighbour discovery goes further than the edge,

@@ -1,12 +1,5 @@
 package dev.hitless.agent.server.process;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.hitless.openflow.frame.Dhcpv6Message;
-import dev.hitless.openflow.frame.Ipv6Envelope;
-import dev.hitless.openflow.frame.Ipv6Address;
-import com.google.common.primitives.Bytes;
-import java.util.stream.Stream;
 import static dev.hitless.agent.Examples.address;
 import static dev.hitless.agent.Examples.deliver;
 import static dev.hitless.agent.Examples.leasing;
@@ -15,13 +8,17 @@ import static dev.hitless.agent.Examples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.primitives.Bytes;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.server.process.FakeController.Peer;
 import dev.hitless.openflow.flow.Bits;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.frame.Arp;
 import dev.hitless.openflow.frame.DhcpMessage;
+import dev.hitless.openflow.frame.Dhcpv6Message;
 import dev.hitless.openflow.frame.Headers;
+import dev.hitless.openflow.frame.Ipv6Address;
+import dev.hitless.openflow.frame.Ipv6Envelope;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.openflow.ovs.PrivateOvs;
 import dev.hitless.policy.Action;
@@ -43,10 +40,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * On a real Open vSwitch, whose tenant has host 1 untagged on port 1, and host 2 on VLAN 20 of port

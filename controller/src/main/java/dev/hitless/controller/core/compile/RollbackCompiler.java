@@ -4,7 +4,6 @@ import dev.hitless.controller.core.compile.NetworkCompiler.Compiled;
 import dev.hitless.controller.core.compile.NetworkCompiler.Refused;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.network.apply.CompiledPolicies;
-import dev.hitless.network.apply.EndedLeases;
 import dev.hitless.network.apply.FileCommit;
 import dev.hitless.network.apply.OverwriteException;
 import dev.hitless.network.apply.TenantState;
@@ -106,8 +105,7 @@ public final class RollbackCompiler {
     }
     Provenance.Builder provenance = TenantFiles.storing(kept.text(), plain.toBuilder());
     kept.warning(files.tenant().value()).ifPresent(provenance::addWarnings);
-    return NetworkCompiler.compiledAt(
-        level, commit.policy(), provenance, commit.warnings());
+    return NetworkCompiler.compiledAt(level, commit.policy(), provenance, commit.warnings());
   }
 
   /**

@@ -1,7 +1,5 @@
 package dev.hitless.controller.core.rollout;
 
-import dev.hitless.protocol.Feature;
-import dev.hitless.network.apply.EndedLeases;
 import dev.hitless.controller.core.compile.NetworkCompiler;
 import dev.hitless.controller.core.compile.NetworkCompiler.Compiled;
 import dev.hitless.controller.core.compile.ParsedFiles;
@@ -12,6 +10,7 @@ import dev.hitless.ledger.state.Blocker;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.network.apply.Blocks;
+import dev.hitless.network.apply.EndedLeases;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.InvalidPolicyException;
@@ -21,6 +20,7 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Validation;
 import dev.hitless.policy.Version;
 import dev.hitless.policy.WorkBudget;
+import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.PackedChange;
 import dev.hitless.wire.ledger.PackedEdit;

@@ -211,6 +211,7 @@ final class Rollout {
     return crosses.test(tenant.committed())
         && sliceWriter.targets().stream()
             .filter(target -> target.isEdge() && sessions.isUp(target.id))
+            .filter(edge -> edge.isWriting() || !sliceWriter.awaitsRestart(edge))
             .anyMatch(edge -> sliceWriter.stampOf(edge.id).isBefore(tenant.version()));
   }
 

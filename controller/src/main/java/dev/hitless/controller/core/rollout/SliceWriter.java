@@ -49,6 +49,9 @@ final class SliceWriter {
   /** A confirmation that is not the last of its round is looked at after this long at most. */
   private static final long GATHER_MS = 10;
 
+  /** Nothing says when a restart has taken too long to be waited for. */
+  private static final long RESTART_POLL_MS = 1_000;
+
   /** The writes that were sent together. To look at all switches after each would be quadratic. */
   private static final class Round {
     int unanswered;
@@ -182,7 +185,31 @@ final class SliceWriter {
     return isOwed(sliceProgress)
         && !isPinnedShut(sliceProgress.id)
         && timer.reached(sliceProgress.retryAtMs())
-        && !mayWait(sliceProgress);
+        && !mayWait(sliceProgress)
+        && !awaitsRestart(sliceProgress);
+  }
+
+  /**
+   * A switch whose daemon is away would drop the packets of an edge that got a new stamp now. An
+   * edge whose packets get nowhere has none to lose, and a wave that leaves that switch goes first.
+   */
+  boolean awaitsRestart(SliceProgress edge) {
+    List<SwitchId> restarting = sessions.restartingUnder(tenant.committed());
+    if (restarting.isEmpty()
+        || !edge.isEdge()
+        || !stampOf(edge).isBefore(tenant.version())
+        || edge.needsWhole()
+        || replica.ledger().goesOnWithout(edge.id)
+        || restarting.contains(edge.id)
+        || restarting.stream().noneMatch(sessions.announcedRestarts()::mayHaveBegun)
+        || tenant
+            .open()
+            .filter(it -> sessions.restartingUnder(it.result()).isEmpty())
+            .isPresent()) {
+      return false;
+    }
+    timer.reached(out.nowMs() + RESTART_POLL_MS);
+    return true;
   }
 
   private boolean isAwaited(SliceProgress sliceProgress) {

@@ -106,7 +106,11 @@ public final class AgentSessions {
     unprovenStartCheck = new UnprovenStartCheck(replica, out);
     suspectSlices = new SuspectSlices(replica, this::reaches);
     cablingReports = new CablingReports(replica);
-    announcedRestarts = new AnnouncedRestarts(out);
+    announcedRestarts =
+        new AnnouncedRestarts(
+            replica,
+            out,
+            id -> Optional.ofNullable(lines.get(id)).map(agentSession -> agentSession.stream));
     linkStates = new LinkStates(replica, out);
     drains =
         new LinkDrains(
@@ -145,9 +149,10 @@ public final class AgentSessions {
 
   /** The switches that would drop that policy's packets if it got a new stamp now. */
   public List<SwitchId> restartingUnder(Policy policy) {
-    return announcedRestarts().inTheWayOf(policy).stream()
-        .filter(id -> !replica.ledger().goesOnWithout(id))
-        .toList();
+    List<SwitchId> restarting = announcedRestarts.inTheWayOf(policy);
+    return restarting.isEmpty()
+        ? restarting
+        : restarting.stream().filter(id -> !replica.ledger().goesOnWithout(id)).toList();
   }
 
   /** The agent on that stream has claimed the very hardware that the ledger binds to the id. */
@@ -270,11 +275,13 @@ public final class AgentSessions {
     return announcedRestarts;
   }
 
+  /** Before anything is decided. */
+  public void followRestarts() {
+    changes += announcedRestarts.followLedger() ? 1 : 0;
+  }
+
   public void confirmRestarts(Predicate<SwitchId> mayFlipAcross) {
-    announcedRestarts.confirm(
-        replica,
-        id -> Optional.ofNullable(lines.get(id)).map(agentSession -> agentSession.stream),
-        mayFlipAcross);
+    announcedRestarts.confirm(mayFlipAcross);
   }
 
   public LinkDrains drains() {
