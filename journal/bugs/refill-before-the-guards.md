@@ -46,8 +46,25 @@ Streams that the agent ends itself don't count, since it does that when a switch
 
 **The cost.** If the controllers fail during a longer absence, or hang just before it, its hosts wait for them. They always did after a reboot of the whole machine.
 
-**What is left.** A guard that is added during a restart of under 5 s is missed if the controllers are lost within those same seconds, and no neighbour knows it.
-
 **What no fix can reach.** A switch that was cut off before its restart sees the same whether the controllers are dead or are adding a guard behind a partition. In the first case it must forward, and in the second it was forwarding without the guard anyway.
 
 **The tests** are `RefillTest.norIfTheControllersHaveGoneMeanwhileHoweverOftenItReconnects`, the two after it, and `anotherAgentGoesOnWaiting`, which used to assert the opposite. `OpenVswitchTest.oneWhoseControllerFailedDuringALongerAbsenceWaitsForTheGuards` has real daemons.
+
+## A guard that is added during a short restart
+
+It was missed if the controllers were lost within those same five seconds, and no neighbour knew it.
+
+| option (reasoned) | verdict |
+|---|---|
+| Wait for a survey whenever a controller was still heard after the switch had gone | A failure of the controllers during a restart would cut the hosts off, though no guard had changed |
+| Tell every stream of the newest guard before its hello | An agent that waits to succeed another would need a countersignature for it, at every upgrade |
+| **Listen while the switch is off, and tell only of a guard that has just been added** | Chosen |
+
+No new kind of stream was needed, since a successor's streams also stay open before they claim a switch. Once a reconnection has failed, `AgentLifecycle` opens such streams for the rest of the five seconds.
+A controller tells them a guard's revision when it is added, and for ten seconds afterwards. `EntryHold` takes that as it takes a neighbour's word. Agents of earlier releases skip the field.
+
+**The cost.** One more handshake with each controller for a switch that is away for more than a moment.
+
+**The tests** are `OpenVswitchTest.soDoesOneThatHearsOfANewGuardDuringAShortOne` and `GuardApiTest.anAgentWhoseSwitchIsOffHearsOfANewGuard`.
+
+A controller that fails before those streams are open has told nobody. The switch is then like one that was cut off just before the guard came, and `guard status` names it.

@@ -54,6 +54,7 @@ public final class Agent {
   private @Nullable Fence fence;
   private boolean keptForwarding;
   private boolean wasAwayLong;
+  private long newestHeardGuard;
 
   /** Its predecessor could undo whatever it wrote for a controller meanwhile. */
   private boolean owesNote;
@@ -102,12 +103,20 @@ public final class Agent {
         fence == null
             ? takeover.memory()
             : driftRepair.memory(takeover.tenure().stored(), fence.epoch());
-    return new Agent(id, takeover.tenure(), memory.orElse(null), identification.served());
+    var next = new Agent(id, takeover.tenure(), memory.orElse(null), identification.served());
+    next.newestHeardGuard = fence == null ? newestHeardGuard : 0;
+    return next;
   }
 
   /** Before {@link #start}, if more than {@link #BRIEF_ABSENCE_MS} have passed since it served. */
   public void noteLongAbsence() {
     wasAwayLong = true;
+  }
+
+  /** Also before {@link #start}. A switch that has been off lets no packet in without it. */
+  public void noteGuard(long revision) {
+    newestHeardGuard = Math.max(newestHeardGuard, revision);
+    driftRepair.hold().onGuard(revision);
   }
 
   /** The switch on which it would put back what it had written, with no controller. */
@@ -166,6 +175,7 @@ public final class Agent {
           driftRepair.hold().onTurnedAway();
         }
       }
+      case Event.GuardAdded(long revision) -> noteGuard(revision);
       case Event.RereadDue _ -> {
         driftRepair.advanceCycle();
         rewrites.advanceCycle();
@@ -273,6 +283,7 @@ public final class Agent {
     boolean wasOff = blank || (restored && !keptForwarding);
     if (wasOff || GuardEntries.deniesAll(takeover.fixtures())) {
       takeover.memory().ifPresent(memory -> driftRepair.awaitGuards(memory, wasAwayLong));
+      driftRepair.hold().onGuard(newestHeardGuard);
     }
     if (wasOff) {
       cablingChecks.onSwitchWasOff(blank);

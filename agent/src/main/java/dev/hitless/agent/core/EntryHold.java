@@ -17,7 +17,8 @@ import java.util.function.Supplier;
 /**
  * Lets no packet enter at a switch that has been off, until a survey has brought the guards that
  * came meanwhile. Only a switch that was cut off before, or was away just for a moment, gives up
- * after a short wait, unless a neighbour's agent knows of a guard that this one lacks.
+ * after a short wait, unless a controller or a neighbour's agent has told of a guard that this one
+ * lacks.
  */
 final class EntryHold {
   private static final int CHECKS_FOR_A_STREAM = 2;
@@ -29,7 +30,7 @@ final class EntryHold {
   private final Set<Integer> askedSinceCheck = new HashSet<>();
   private final SortedSet<Integer> owedAnswers = new TreeSet<>();
 
-  /** The revision of a guard that a neighbour has and this switch lacks; 0 if none is known. */
+  /** The revision of a guard that others have and this switch lacks; 0 if none is known. */
   private long missingGuard;
 
   private boolean isOn;
@@ -81,13 +82,15 @@ final class EntryHold {
       owedAnswers.add(frame.port());
     }
     NewestGuard.in(frame.bytes())
-        .filter(told -> awaitsSurvey && cablingChecks.isOpen(frame.port()))
-        .filter(told -> told.revision() > newestKnownGuard())
-        .ifPresent(
-            told -> {
-              missingGuard = told.revision();
-              holdAgain();
-            });
+        .filter(_ -> cablingChecks.isOpen(frame.port()))
+        .ifPresent(told -> onGuard(told.revision()));
+  }
+
+  void onGuard(long revision) {
+    if (awaitsSurvey && revision > newestKnownGuard()) {
+      missingGuard = revision;
+      holdAgain();
+    }
   }
 
   /** Asks over each open link until a survey has come, and answers the neighbours that ask. */

@@ -33,6 +33,9 @@ public sealed interface Event {
 
   record Received(long stream, List<Order> orders) implements Event {}
 
+  /** A controller has told of a guard with that revision, which only a survey can bring. */
+  record GuardAdded(long revision) implements Event {}
+
   /** Time to read the next of the {@link Part#COUNT} parts of the tables. */
   record RereadDue() implements Event {}
 

@@ -74,6 +74,15 @@ class RefillTest {
   }
 
   @Test
+  void norAfterAShortAbsenceInWhichAControllerToldOfAGuard() {
+    rig.reboot();
+    Rig.Running agent = old.reconnected();
+    agent.agent.noteGuard(9);
+
+    assertWaitsForASurvey(agent);
+  }
+
+  @Test
   void norIfItsAgentEndedTheStreamsWhenItFellSilent() {
     for (int check = 0; check < 10; check++) {
       old.tell(new Event.Checked(false));

@@ -1,10 +1,12 @@
 package dev.hitless.agent.server.process;
 
 import dev.hitless.agent.core.Agent;
+import dev.hitless.agent.core.Event;
 import dev.hitless.agent.server.device.Device;
 import dev.hitless.agent.server.device.UnfitSwitchException;
 import dev.hitless.agent.server.disk.FenceFile;
 import dev.hitless.agent.server.metrics.Sample;
+import dev.hitless.agent.server.stream.ControllerStreams;
 import io.netty.channel.EventLoop;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -55,6 +57,10 @@ final class AgentLifecycle {
   private AgentSettings assignment;
   private Agent agent;
   private @Nullable SwitchSession session;
+
+  /** While the switch is off: streams that claim nothing, and only hear of new guards. */
+  private @Nullable ControllerStreams listening;
+
   private boolean hasServed;
   private boolean savesFlows;
   private long servedNanos = System.nanoTime();
@@ -108,6 +114,7 @@ final class AgentLifecycle {
       session.close();
       session = null;
     }
+    stopListening();
     assignment.fence().leave();
   }
 
@@ -119,7 +126,8 @@ final class AgentLifecycle {
     } else {
       complaint = "";
       savesFlows = device.savesFlows();
-      if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - servedNanos) > Agent.BRIEF_ABSENCE_MS) {
+      stopListening();
+      if (isAwayLong()) {
         agent.noteLongAbsence();
       }
       var fresh = new SwitchSession(assignment, facilities, loop, agent, device);
@@ -241,12 +249,43 @@ final class AgentLifecycle {
       return;
     }
     complain(why);
+    listenForGuards();
     boolean isDown = cause instanceof SocketException || cause instanceof FileNotFoundException;
     if (isDown && eagerReconnects > 0) {
       eagerReconnects--;
       loop.schedule(this::connect, EAGER_RECONNECT_MS, TimeUnit.MILLISECONDS);
     } else {
       reconnectSoon();
+    }
+  }
+
+  private boolean isAwayLong() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - servedNanos) > Agent.BRIEF_ABSENCE_MS;
+  }
+
+  /** After a long absence the switch waits for the guards anyway. */
+  private void listenForGuards() {
+    if (isAwayLong()) {
+      stopListening();
+    } else if (listening == null && state.isRunning() && agent.remembered().isPresent()) {
+      listening =
+          ControllerStreams.open(
+              assignment.dialer(facilities, loop),
+              assignment.controllers(),
+              event -> {
+                if (session == null && event instanceof Event.GuardAdded(long revision)) {
+                  agent.noteGuard(revision);
+                }
+                return CompletableFuture.completedFuture(null);
+              },
+              System::nanoTime);
+    }
+  }
+
+  private void stopListening() {
+    if (listening != null) {
+      listening.close();
+      listening = null;
     }
   }
 

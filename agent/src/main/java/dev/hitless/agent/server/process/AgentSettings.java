@@ -3,8 +3,10 @@ package dev.hitless.agent.server.process;
 import dev.hitless.agent.server.device.SwitchAddress;
 import dev.hitless.agent.server.disk.FenceFile;
 import dev.hitless.agent.server.disk.RevokedFolder;
+import dev.hitless.agent.server.stream.ConnectionContext;
 import dev.hitless.agent.server.stream.ControllerList;
 import dev.hitless.policy.SwitchId;
+import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import javax.net.ssl.X509TrustManager;
 
@@ -26,5 +28,18 @@ record AgentSettings(
 
   AgentSettings with(ControllerList others) {
     return new AgentSettings(address, others, tls, trust, fence, revoked);
+  }
+
+  ConnectionContext dialer(SharedResources facilities, EventLoop loop) {
+    return new ConnectionContext(
+        id().value(),
+        tls,
+        trust,
+        loop,
+        facilities.reconnectPacer(),
+        facilities.handshakes().apply(loop),
+        facilities.hostResolver(),
+        revoked,
+        facilities.disk());
   }
 }

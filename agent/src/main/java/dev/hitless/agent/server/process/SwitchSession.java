@@ -12,7 +12,6 @@ import dev.hitless.agent.server.disk.FenceFile;
 import dev.hitless.agent.server.disk.HandoverSocket;
 import dev.hitless.agent.server.metrics.Sample;
 import dev.hitless.agent.server.metrics.SessionMeters;
-import dev.hitless.agent.server.stream.ConnectionContext;
 import dev.hitless.agent.server.stream.ControllerStreams;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.FlowFilter;
@@ -117,20 +116,9 @@ final class SwitchSession {
                       WORKERS_STEPS.incrementAndGet();
                     });
     core = new CoreRunner(loop, workers, agent::mayTakeLong, this::carryOutAll);
-    var dialer =
-        new ConnectionContext(
-            assignment.id().value(),
-            assignment.tls(),
-            assignment.trust(),
-            loop,
-            facilities.reconnectPacer(),
-            facilities.handshakes().apply(loop),
-            facilities.hostResolver(),
-            assignment.revoked(),
-            facilities.disk());
     controllerStreams =
         ControllerStreams.open(
-            dialer,
+            assignment.dialer(facilities, loop),
             assignment.controllers(),
             event -> CompletableFuture.completedFuture(event).thenComposeAsync(this::handle, loop),
             () -> core.isOnWorker() ? WORKERS_STEPS.get() : System.nanoTime());

@@ -303,6 +303,9 @@ public final class ControllerConnections implements ControllerStreams {
   /** What a controller that is obeyed has sent, on a direct stream or a relayed one. */
   CompletableFuture<Void> deliver(long stream, Orders orders) {
     witness(orders);
+    if (orders.getNewGuard() != 0) {
+      emit(new Event.GuardAdded(orders.getNewGuard()));
+    }
     return orders.getOrdersCount() == 0
         ? CompletableFuture.completedFuture(null)
         : emit(new Event.Received(stream, orders.getOrdersList()));

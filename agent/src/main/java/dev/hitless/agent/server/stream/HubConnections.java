@@ -158,6 +158,9 @@ final class HubConnections implements ControllerStreams {
     }
     channel.receipts.obey(orders);
     hubs.witness(orders);
+    if (orders.getNewGuard() != 0) {
+      core.apply(new Event.GuardAdded(orders.getNewGuard()));
+    }
     return orders.getOrdersCount() == 0
         ? Optional.empty()
         : Optional.of(core.apply(new Event.Received(channel.number, orders.getOrdersList())));

@@ -75,6 +75,11 @@ final class FakeController extends AgentStreamGrpc.AgentStreamImplBase implement
     server.shutdown();
   }
 
+  /** The streams on which no agent has said hello. */
+  List<Peer> listeners() {
+    return open.stream().filter(peer -> peer.hello.getSwitch().isEmpty()).toList();
+  }
+
   int connections() {
     return connections.get();
   }

@@ -38,6 +38,7 @@ import dev.hitless.wire.agent.Claim;
 import dev.hitless.wire.agent.Declined;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Report;
 import dev.hitless.wire.agent.Surveyed;
 import io.netty.channel.EventLoopGroup;
@@ -653,6 +654,43 @@ class OpenVswitchTest {
         .atMost(Site.PATIENCE)
         .during(Duration.ofSeconds(6))
         .until(this::flows, now -> now.containsAll(before) && now.size() == before.size() + 2);
+  }
+
+  @Test
+  void soDoesOneThatHearsOfANewGuardDuringAShortOne() throws Exception {
+    site.startAgent(ovs.openflow());
+    site.surveyed(1, CAPACITY).ask(write(1, 7, settled(1, forwarding(0, 5)))).join();
+    Set<String> before = flows();
+    ovs.powerOff();
+    // On a slow machine the absence may become a long one before the agent has been told.
+    for (int attempt = 1; !toldOfANewGuardInTime(); attempt++) {
+      assertThat(attempt).as("absences in which the agent didn't listen").isLessThan(10);
+      ovs.powerOn();
+      site.surveyed(1, CAPACITY);
+      ovs.powerOff();
+    }
+    site.controller.close();
+    ovs.powerOn();
+
+    await()
+        .atMost(Site.PATIENCE)
+        .during(Duration.ofSeconds(6))
+        .until(this::flows, now -> now.containsAll(before) && now.size() == before.size() + 2);
+  }
+
+  /** The agent has taken it once it has answered the receipt behind it. */
+  private boolean toldOfANewGuardInTime() throws InterruptedException {
+    for (long waitedMs = 0; waitedMs < Agent.BRIEF_ABSENCE_MS; waitedMs += 50) {
+      for (Peer listener : site.controller.listeners()) {
+        if (listener.kept.isDone()) {
+          return true;
+        }
+        listener.send(Orders.newBuilder().setNewGuard(9).build());
+        listener.send(Orders.newBuilder().setReceiptsBefore(1).build());
+      }
+      Thread.sleep(50);
+    }
+    return false;
   }
 
   @Test

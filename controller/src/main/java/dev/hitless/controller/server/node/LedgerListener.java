@@ -158,6 +158,7 @@ final class LedgerListener implements ReplicatedState {
                   toMap(
                       each -> RevokedCertificates.serialOf(each.getKey()),
                       Reinstatement::getRevision)));
+      agents.followGuards(ledger.guards());
       tokens.follow(ledger.settings());
       audit.follow(ledger);
       readiness.setAbandonedRollbacks(ledger.abandonedRollbacks().all());

@@ -60,7 +60,8 @@ public final class AgentConnection extends Conversation {
   private volatile ByteString remembered = ByteString.EMPTY;
   private Mark witnessed = Mark.getDefaultInstance();
   private long nextWitnessNanos = System.nanoTime();
-  private boolean claimed;
+  private volatile long toldGuard;
+  private volatile boolean claimed;
   private boolean greeted;
 
   /**
@@ -212,6 +213,7 @@ public final class AgentConnection extends Conversation {
       connectedAgents.receipts().add(reports.getReceiptsList(), this);
     } else if (reports.getReportsCount() == 0) {
       onSignOfLife(reports);
+      tellOfNewGuard();
     }
     List<Event.AgentSaid> events = new ArrayList<>(reports.getReportsCount());
     var sinceAnswer = EnumSet.noneOf(Report.KindCase.class);
@@ -317,6 +319,16 @@ public final class AgentConnection extends Conversation {
   synchronized void check() {
     tellOfRevocations();
     tellOfMissedCommit();
+    tellOfNewGuard();
+  }
+
+  /** Two threads may both send it, which does no harm. */
+  void tellOfNewGuard() {
+    long revision = claimed ? 0 : connectedAgents.newGuard();
+    if (revision != 0 && revision != toldGuard) {
+      toldGuard = revision;
+      send(Orders.newBuilder().setNewGuard(revision).build());
+    }
   }
 
   /**

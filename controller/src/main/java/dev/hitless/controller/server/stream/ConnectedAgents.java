@@ -14,6 +14,8 @@ import dev.hitless.trust.Revocations;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.agent.Challenge;
 import dev.hitless.wire.agent.Countersignature;
+import dev.hitless.wire.agent.Guard;
+import dev.hitless.wire.agent.GuardSet;
 import dev.hitless.wire.agent.HubOffer;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Orders;
@@ -68,6 +70,9 @@ public final class ConnectedAgents implements AutoCloseable {
   /** As much as an agent lets wait. */
   private static final long MAX_QUEUED_BYTES = 256 << 20;
 
+  /** A switch that has been off for as long waits for a survey in any case. */
+  private static final Duration GUARD_IS_NEW = Duration.ofSeconds(10);
+
   private final CoreLoop coreLoop;
   private final Revocations revocations;
   private final MeterRegistry meters;
@@ -95,6 +100,11 @@ public final class ConnectedAgents implements AutoCloseable {
   private volatile long lastChangeRevision;
   private volatile Fabric fabric = Fabric.EMPTY;
   private volatile Mark toWitness = Mark.getDefaultInstance();
+
+  /** It is -1 until the ledger has caught up. */
+  private volatile long newestGuard = -1;
+
+  private volatile long guardIsNewUntilNanos = System.nanoTime();
   private long checkedParts;
 
   // Confined to the deciding thread.
@@ -258,6 +268,22 @@ public final class ConnectedAgents implements AutoCloseable {
   /** Has each agent told of that mark, at one of its next checks. */
   public void spread(Mark mark) {
     toWitness = mark;
+  }
+
+  /** An agent whose switch is off gets no survey, and must still hear that there is a new guard. */
+  public void followGuards(GuardSet guards) {
+    long newest = guards.getGuardsList().stream().mapToLong(Guard::getRevision).max().orElse(0);
+    boolean isNew = newest > newestGuard && newestGuard >= 0;
+    newestGuard = newest;
+    if (isNew) {
+      guardIsNewUntilNanos = System.nanoTime() + GUARD_IS_NEW.toNanos();
+      streams.values().forEach(AgentConnection::tellOfNewGuard);
+    }
+  }
+
+  /** The revision of a guard that has just been added, or else 0. */
+  long newGuard() {
+    return System.nanoTime() - guardIsNewUntilNanos < 0 ? newestGuard : 0;
   }
 
   Mark toWitness() {
