@@ -18,3 +18,9 @@ name, and at least two. It looks four times a second, and once more before a res
 The second was [later](receipts-of-revocations.md) narrowed to one witness.
 
 **A second reader** saw a lost revocation come back by itself, after a restore and after a start from old disks. The fix also [undid a reinstatement](reinstated-and-revoked-again.md) during any hold, which is mended.
+
+## Why the rest stays
+
+What is left is a restore that the operator confirms without any of the agents that hold the receipt. Every record of that revocation is then lost or out of reach, so the restored cluster is in the state that it would have had without it.
+Only a rule that needs no record can refuse the holder. For tokens that rule exists, since a restore revokes all that the operator doesn't keep by name or by `--keep-all-tokens`.
+For certificates it would refuse every agent until it has a new one, so that no switch could be heard and no restore could be planned. Waiting for the silent agents would make a restore depend on switches that may be gone for good. This was reasoned, and nothing more was built.

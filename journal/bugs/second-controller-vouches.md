@@ -100,3 +100,20 @@ A certificate that its controller has replaced is no longer known as a voter's, 
 A voter that has not been heard now counts as the holder. With two such voters, an agent's revocation gets that 503 too. The certificates in `acquaintances` would avoid that, but they miss a renewal.
 
 **The tests.** `StolenControllerTest` has an empty disk, two addresses, and one address after a second voter. The last two fail if the policy is made to obey one controller alone. `MembershipApiTest` has the refused removal and the voter that lacks a revocation.
+
+## An agent that is away when the cluster shrinks
+
+`cluster remove` looked only at the agents that were connected, so one that was away came back to a controller that it would not obey. An agent that has served and is away now counts as lacking the option, unless its switch is evicted.
+The second half of `MembershipApiTest.theLastVoterButOneStaysUntilTheAgentsWouldObeyTheLast` failed without that.
+
+## Why the agent with one address stays
+
+Take a new agent in a cluster of one, and an agent with an empty disk whose single address leads to a thief. Both have the same flags and no state, and the thief has all that the honest controller has. The first must obey, so only something that is stored elsewhere could stop the second. These places were weighed, and none was built.
+
+| where | why not |
+|---|---|
+| On the switch, in an entry or in its database | A machine that loses the agent's disk loses those with it, so the usual case would stay |
+| At the neighbours' agents | A blank switch opens no link before a controller has told it to, so it can't tell a neighbour from a host |
+| In a certificate that was issued beside several controllers' | Existing certificates lack it. And a cluster that has certificates for three controllers and runs one, as before it grows, would stop |
+| In the flags, by demanding `--lone-controller` | It closes the case, and stops every installation of one controller that follows the manual of 0.6.0 |
+| Refuse to grow from one voter while an agent is away | It does nothing for an empty disk. After a restore to one controller, a dead switch would keep the cluster from getting its voters back |

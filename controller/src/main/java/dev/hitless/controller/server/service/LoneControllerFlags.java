@@ -3,6 +3,8 @@ package dev.hitless.controller.server.service;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.stream.AgentConnection;
 import dev.hitless.ledger.raft.Member;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.api.Problem;
 import java.util.List;
@@ -13,13 +15,31 @@ record LoneControllerFlags(ServiceContext parts) {
   /** The last voter would reach the other agents, and be obeyed by none. */
   void requireForRemovalOf(String name) {
     List<String> voters = parts.log().status().voters().stream().map(Member::name).toList();
+    if (voters.size() != 2 || !voters.contains(name)) {
+      return;
+    }
     List<SwitchId> lacking = switchesWhoseFlagIs(false);
-    if (voters.size() == 2 && voters.contains(name) && !lacking.isEmpty()) {
+    if (!lacking.isEmpty()) {
       throw new ProblemException(
           Problem.Reason.CONFLICT,
           "that would leave one voter, and %d of the agents, such as that of %s, obey no controller alone. Restart them, or their hubs, with --lone-controller first"
               .formatted(lacking.size(), lacking.getFirst()));
     }
+    List<SwitchId> absent = parts.coreQueries().read(this::switchesWithAbsentAgents);
+    if (!absent.isEmpty()) {
+      throw new ProblemException(
+          Problem.Reason.CONFLICT,
+          "that would leave one voter, and %d of the agents, such as that of %s, are away and may obey no controller alone. Start them with --lone-controller first. For a switch that is gone, run: hitless switch evict %<s"
+              .formatted(absent.size(), absent.getFirst()));
+    }
+  }
+
+  private List<SwitchId> switchesWithAbsentAgents(Ledger ledger) {
+    return ledger.fabric().switches().stream()
+        .map(Fabric.Switch::id)
+        .filter(id -> ledger.bindings().hasServed(id) && !ledger.evicted().contains(id))
+        .filter(id -> parts.agents().find(id).isEmpty())
+        .toList();
   }
 
   /** With two voters, the flags may have been given for the removal of one. */

@@ -167,6 +167,15 @@ class MembershipApiTest {
 
         assertThat(reply.problem(409, "CONFLICT")).contains("spare", "--lone-controller");
       }
+      await()
+          .atMost(TestCluster.PATIENCE)
+          .until(() -> cluster.node(0).parts.agents().all().isEmpty());
+
+      assertThat(api.send("DELETE", "/v1/cluster/controllers/c2", "").problem(409, "CONFLICT"))
+          .contains("spare", "switch evict");
+
+      api.send("POST", "/v1/switches/spare/evict", "{}").ok();
+      api.send("DELETE", "/v1/cluster/controllers/c2", "").ok();
     }
   }
 
