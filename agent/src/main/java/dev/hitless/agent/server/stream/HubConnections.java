@@ -159,7 +159,7 @@ final class HubConnections implements ControllerStreams {
     channel.receipts.obey(orders);
     hubs.witness(orders);
     if (orders.getNewGuard() != 0) {
-      core.apply(new Event.GuardAdded(orders.getNewGuard()));
+      var _ = core.apply(new Event.GuardAdded(orders.getNewGuard()));
     }
     return orders.getOrdersCount() == 0
         ? Optional.empty()
