@@ -323,7 +323,7 @@ final class GroupRules {
     Service service = clause.service();
     if (part.kind() == Kind.TRACKED_REPLIES) {
       sides = sides.and(List.of(Condition.of(MatchField.REPLY, 1)));
-      boolean hasOwnErrorRules = service.protocol() == ANY && (endsOf(clause).isPresent() || goesByMachines(clause));
+      boolean hasOwnErrorRules = service.protocol() == ANY && endsOf(clause).isPresent();
       if (errorRules.isPresent() && (service.isIcmp() || (clause.allow() && hasOwnErrorRules))) {
         // An error is ICMP too, whatever its connection is.
         sides = sides.and(List.of(Condition.of(MatchField.RELATED, 0)));
@@ -376,33 +376,8 @@ final class GroupRules {
                       : receivers.and(List.of(Condition.of(MatchField.CONNECTION_END, end))))
           .toList();
     }
-    if (goesByMachines(clause)) {
-      Match receivers =
-          at(
-              clausesStageOf(part),
-              Match.of(
-                  List.of(
-                      part.targets()
-                          .conditionFor(clause.to(), MatchField.DST_GROUP, MatchField.IP_DST))));
-      BitSet side = regions.of(clause.from());
-      return senders.stream()
-          .filter(each -> side.get(regions.of(each.address())))
-          .map(
-              each ->
-                  receivers
-                      .in(regions.version())
-                      .and(
-                          List.of(
-                              Condition.of(MatchField.IN_PORT, each.attachment().port()),
-                              Condition.of(MatchField.CONNECTION_END, each.address()))))
-          .toList();
-    }
     boolean hasAnySource = clause.allow() && (!isLevel11 || ends.mayHaveRouters());
     return List.of(hasAnySource ? reporters(part, clause) : sidesOf(part, clause));
-  }
-
-  private boolean goesByMachines(Clause clause) {
-    return isLevel11 && clause.allow() && !ends.mayHaveRouters();
   }
 
   /** Empty if the clause's errors are not told by their connections' addresses. */
