@@ -61,4 +61,19 @@ A drain keeps the form that it finds, and the alarm about outdated policies name
 
 A rule that names endpoints still goes by the error's source. So a machine that it allows can make up an error about a third party's connection with the same protocol and port, if it guesses the other port. So can a machine on the same switch as a gateway, about a connection that a rule for a prefix allows. `anAllowedMachineCannotForgeAnErrorAboutAnothersConnection` is expected to fail. OpenFlow can't compare two fields, so the cure takes one more entry for each machine of every tracked tenant.
 
+**A cure was tried, and works.** On an edge without a gateway, each error rule of an allowing step became one rule for each machine of its side, which matches that machine's port and `connectionEnd`.
+On Open vSwitch the forged error was then dropped, and the other nine cases of `IcmpErrorsTest` passed. But its entries are the product of machines and ports, which the stages exist to avoid. These are the entries of the table of rules, on all switches, for two groups:
+
+| machines | edges | tracked ports | now | with the cure |
+|---|---|---|---|---|
+| 12 | 4 | 3 | 208 | 220 |
+| 60 | 4 | 5 | 768 | 1,028 |
+| 200 | 10 | 10 | 5,070 | 6,870 |
+| 1,000 | 50 | 20 | 107,350 | 125,350 |
+
+So a file that fits today could be refused for a full table. It also lacks edges with a gateway, and the drain and the alarm don't know its form. It was taken out again, and is in the commit "Try error rules for each machine".
+
+Two cures would not multiply, and both are only reasoned. A stage that checks each machine's errors takes two entries for each machine, but must not drop the errors of a waypoint that a plain rule for ICMP allows.
+Or fixtures could compare the error's source with the connection's end bit by bit, in 64 entries for IPv4 and 256 for IPv6, which needs a new field for rules. **So a fix is left to try.**
+
 A side of over 256 prefixes keeps the rule of level 10, since its entries would multiply with the rule's ports.

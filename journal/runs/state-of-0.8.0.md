@@ -12,17 +12,16 @@ The work on it mended the wrong answers that 0.7.0 had left, and began dead swit
 
 ## Wrong answers that remain
 
-Each has had a fix, a real attempt or an argument, and a second reader has checked the arguments.
+Each has had a fix, a real attempt or an argument.
 
 | what | why it stays |
 |---|---|
 | 5-F1, later fragments | Three attempts failed. The only way that stops them loses allowed datagrams |
-| 3-T24, a forged error about another's connection | Narrowed twice. Sides of over 256 prefixes keep the old rule |
-| A lease after a rollback or a change in JSON | Only a file's removal of `dhcp` ends it |
-| A guard that is added during a restart of under 5 s | A stricter rule failed a seed, by keeping a switch dark |
-| K11 and K12 | Not worked on. K12's last case would stop every installation of one controller at its upgrade |
+| 3-T24, a forged error about another's connection | [A cure works](../bugs/icmp-error-outlives-its-rule.md#what-is-left), but takes up to a third more entries. Two cheaper ones are left to try. Sides of over 256 prefixes keep the old rule |
+| A lease whose attachment was removed for a while, or restored | [Nothing is left to carry its end](../bugs/lease-outlived-its-dhcp.md#what-is-left) |
+| K11 and K12 | The cluster or the agent is in the state of an honest one. The arguments for [K11](../bugs/agents-remember-revocations.md#why-the-rest-stays) and [K12](../bugs/second-controller-vouches.md#why-the-agent-with-one-address-stays) have had no second reader |
 
-A commit's stamp can still change during `hitless-restart-ovs`, and no test counts that script's packets. `cluster remove` still goes down to one voter beside an absent agent that lacks `--lone-controller`.
+No test counts the packets of a tenant that commits during `hitless-restart-ovs`. `audit.kernel` could, by committing in that step, but its guest got too little of two shared cores to start its agents.
 
 ## Dead switches
 
