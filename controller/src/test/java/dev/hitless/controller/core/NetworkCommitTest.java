@@ -52,7 +52,8 @@ class NetworkCommitTest {
   private static final String NAMING_MACS =
       FILE.replace("10.0.1.5}", "10.0.1.5, mac: '52:54:00:00:00:01'}");
   private static final String LEASING =
-      NAMING_MACS + "subnets: {main: {prefix: 10.0.1.0/24, dhcp: true}}";
+      NAMING_MACS
+          + "subnets: {main: {prefix: 10.0.1.0/24, dhcp: true}, fixed: {prefix: 10.0.2.0/24}}";
 
   private final Bench bench = new Bench(Bench.oneSwitch());
   private int requests;
@@ -102,7 +103,7 @@ class NetworkCommitTest {
   @ValueSource(strings = {"", "subnets: {main: {prefix: 10.0.1.0/24}}"})
   void aLeaseThatTheFileNoLongerGivesIsEndedUntilItIsOverwritten(String subnets) {
     String plain = FILE.replace("10.0.1.5}", "10.0.1.5, mac: '52:54:00:00:00:01'}");
-    send(file(plain + "subnets: {main: {prefix: 10.0.1.0/24, dhcp: true}}"));
+    send(file(LEASING));
 
     send(file(plain + subnets));
     assertThat(addressingAt(1)).contains("dhcp ended");
