@@ -4,7 +4,6 @@ import dev.hitless.agent.server.stream.ControllerAddress;
 import dev.hitless.agent.server.stream.ControllerList;
 import dev.hitless.protocol.HostAndPort;
 import dev.hitless.protocol.ServerOutput;
-import dev.hitless.protocol.TimeSlice;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.TrustException;
 import java.io.IOException;
@@ -88,7 +87,6 @@ public final class HubCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    TimeSlice.shorten();
     ServerOutput.stopBlocking(lines -> log.warn(ServerOutput.DROPPED, lines));
     var failure = new CompletableFuture<Throwable>();
     try (var _ = new HubServer(settings(), failure::complete)) {

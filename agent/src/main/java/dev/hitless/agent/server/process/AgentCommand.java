@@ -12,7 +12,6 @@ import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.HostAndPort;
 import dev.hitless.protocol.ServerOutput;
-import dev.hitless.protocol.TimeSlice;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.TrustException;
@@ -179,7 +178,6 @@ public final class AgentCommand implements Callable<Integer> {
   public Integer call() {
     List<AgentSettings> assignments = assignments();
     Optional<InetSocketAddress> metricsAddress = metricsAddress();
-    TimeSlice.shorten();
     ServerOutput.stopBlocking(
         lines -> LoggerFactory.getLogger(AgentCommand.class).warn(ServerOutput.DROPPED, lines));
     try (WriteLog writeLog =

@@ -8,7 +8,6 @@ import dev.hitless.controller.server.warmup.CoreWarmUp;
 import dev.hitless.controller.server.warmup.Rehearsal;
 import dev.hitless.ledger.raft.LogFailure;
 import dev.hitless.protocol.ServerOutput;
-import dev.hitless.protocol.TimeSlice;
 import dev.hitless.trust.Credentials;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.TrustException;
@@ -98,7 +97,6 @@ public final class ControllerCommand implements Callable<Integer> {
 
   private void run(ControllerSettings settings, Credentials credentials)
       throws IOException, LogFailure, InterruptedException {
-    TimeSlice.shorten();
     ServerOutput.stopBlocking(lines -> LOG.warn(ServerOutput.DROPPED, lines));
     // gRPC logs through the JDK's logging.
     SLF4JBridgeHandler.removeHandlersForRootLogger();
