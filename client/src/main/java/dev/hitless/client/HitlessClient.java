@@ -102,7 +102,7 @@ public final class HitlessClient implements AutoCloseable {
             : request;
     CommitRequest sent = dispatcher.mayPackCommits() ? PackedRequests.pack(named) : named;
     var clientRequest =
-        new ClientRequest<>(Payload.of(sent), Timing.of(named, patience), _ -> false, dispatcher);
+        new ClientRequest<>(Payload.of(sent), Timing.of(sent, patience), _ -> false, dispatcher);
     dispatcher.submit(clientRequest);
     return clientRequest
         .result()

@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.TenantId;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Stage;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.policy.SwitchId;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -22,13 +27,48 @@ class SurveyPaceTest {
   }
 
   @Test
-  void promptSwitchesAreSurveyedAtTwoInAMillisecond() {
-    long before = bench.total(CoreCounters.Name.SWITCHES_SURVEYED);
+  void aHandoverHasEachSwitchSurveyedOnceAtOneIn3Ms() {
+    long before = surveyCount();
 
     bench.handOver(bench.controllers.lastKey());
-    bench.run(SWITCHES / 2 + 20);
+    bench.run(SWITCHES);
+    assertThat(surveyCount() - before).isBetween(SWITCHES / 3L - 10, SWITCHES / 3L + 10);
 
-    assertThat(bench.total(CoreCounters.Name.SWITCHES_SURVEYED) - before).isEqualTo(SWITCHES);
+    bench.run(2 * SWITCHES + 20);
+    assertThat(surveyCount() - before).isEqualTo(SWITCHES);
+  }
+
+  @Test
+  void aCommitAfterAHandoverBringsNoSurveys() {
+    var change = new Change.Builder();
+    bench.agents.keySet().forEach(id -> change.put(id, ThreeSwitches.rule(1)));
+    long before = surveyCount();
+    long beganMs = bench.nowMs();
+
+    bench.handOver(bench.controllers.lastKey());
+    bench.run(20);
+    Answer answer =
+        bench.await(
+            bench.call(
+                bench.controllers.firstKey(),
+                Bench.commitOf(new TenantId("acme"), "r1", change.build(false), Stage.IN_FORCE)));
+
+    assertThat(answer.getCommitted().getStage()).isIn(Stage.IN_FORCE, Stage.COLLECTED);
+    assertThat(surveyCount() - before)
+        .isLessThan(SWITCHES / 2)
+        .isLessThan((bench.nowMs() - beganMs) / 3 + 10);
+  }
+
+  @Test
+  void aNewLevelHasPromptSwitchesSurveyedAtTwoInAMillisecond() {
+    var older = new Bench(FormatLevel.LOWEST, fabric(), CoreSettings.DEFAULT, 0, 0);
+    long before = older.total(CoreCounters.Name.SWITCHES_SURVEYED);
+
+    older.raiseLevel();
+    older.handOver(older.controllers.lastKey());
+    older.run(SWITCHES / 2 + 20);
+
+    assertThat(older.total(CoreCounters.Name.SWITCHES_SURVEYED) - before).isEqualTo(2 * SWITCHES);
   }
 
   @Test
@@ -42,5 +82,9 @@ class SurveyPaceTest {
 
     bench.run(1_500);
     assertThat(bench.messagesToAgents - before).isEqualTo(SWITCHES);
+  }
+
+  private long surveyCount() {
+    return bench.total(CoreCounters.Name.SWITCHES_SURVEYED);
   }
 }

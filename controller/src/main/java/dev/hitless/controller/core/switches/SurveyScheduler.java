@@ -4,6 +4,7 @@ import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.links.LinkStates;
+import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.Epoch;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,12 @@ public final class SurveyScheduler {
   private static final int GUARD_SURVEYS_PER_MS = 10;
 
   private static final int LONGEST_BURST_MS = 20;
+
+  /**
+   * After a handover, where nothing is known to be wrong. That spreads 2,400 over 7 s, and leaves
+   * the new owner to its commits. See journal/decisions/surveys-after-a-handover.md.
+   */
+  private static final long SWEEP_GAP_MS = 3;
 
   /**
    * Where agents or this thread can't keep that pace, a commit queues behind no more than these.
@@ -85,6 +93,10 @@ public final class SurveyScheduler {
   private final SuspectSlices suspectSlices;
   private final Consumer<Findings> onFindings;
   private final LinkedHashSet<AgentSession> due = new LinkedHashSet<>();
+
+  /** The lines whose last survey still counts, though it came before a handover. */
+  private final LinkedHashSet<AgentSession> toSweep = new LinkedHashSet<>();
+
   private final LinkedHashSet<AgentSession> declined = new LinkedHashSet<>();
 
   /** When each open line was last surveyed, the earliest first. */
@@ -98,6 +110,10 @@ public final class SurveyScheduler {
   /** A survey from before this epoch no longer counts. */
   private Epoch neededEpoch = Epoch.NONE;
 
+  /** One from before this epoch is repeated in its turn, and no order waits for that. */
+  private Epoch wantedEpoch = Epoch.NONE;
+
+  private long nextSweepMs;
   private long nextRoutineMs;
   private long nextRetryMs;
   private long lastFlushMs;
@@ -150,7 +166,7 @@ public final class SurveyScheduler {
   }
 
   int dueCount() {
-    return due.size();
+    return due.size() + toSweep.size();
   }
 
   /**
@@ -158,14 +174,22 @@ public final class SurveyScheduler {
    * closed, however briefly, so no survey from before then counts.
    */
   void follow(AgentSession agentSession) {
-    if (agentSession.open && (isAwaited(agentSession) || isWrong(agentSession))) {
-      due.addFirst(agentSession);
-    } else if (agentSession.open) {
-      due.add(agentSession);
-    } else {
+    followOwnership();
+    boolean isBeforeHandover = agentSession.surveyedEpoch.isBefore(wantedEpoch);
+    if (!agentSession.open) {
       due.remove(agentSession);
+      toSweep.remove(agentSession);
       surveyedMs.remove(agentSession);
       agentSession.surveyedEpoch = Epoch.NONE;
+    } else if (isAwaited(agentSession) || isWrong(agentSession)) {
+      agentSession.surveyedEpoch = isBeforeHandover ? Epoch.NONE : agentSession.surveyedEpoch;
+      due.addFirst(agentSession);
+    } else if (isStale(agentSession)) {
+      due.add(agentSession);
+    } else if (isBeforeHandover && suspectSlices.differsInOwnShard(agentSession.switchId)) {
+      toSweep.addFirst(agentSession);
+    } else if (isBeforeHandover) {
+      toSweep.add(agentSession);
     }
   }
 
@@ -206,24 +230,29 @@ public final class SurveyScheduler {
   private void followOwnership() {
     Ownership ownership = replica.ledger().ownership();
     if (followed == null || !followed.epoch().equals(ownership.epoch())) {
-      neededEpoch =
-          followed != null && isLeftToOthers(followed, ownership) ? neededEpoch : ownership.epoch();
+      Set<ControllerId> announcers = followed == null ? Set.of() : announcers(followed, ownership);
+      neededEpoch = announcers.isEmpty() ? ownership.epoch() : neededEpoch;
+      wantedEpoch = announcers.contains(replica.self()) ? ownership.epoch() : wantedEpoch;
       followed = ownership;
     }
   }
 
-  /** Whoever has gained shards or has just joined tells the switches, and the rest needn't. */
-  private boolean isLeftToOthers(Ownership before, Ownership ownership) {
+  /**
+   * Whoever has gained shards or has just joined tells the switches, and the rest needn't. It is
+   * empty unless the epoch is no more than such a handover.
+   */
+  private static Set<ControllerId> announcers(Ownership before, Ownership ownership) {
+    if (ownership.epoch().value() != before.epoch().value() + 1
+        || ownership.level() != before.level()) {
+      return Set.of();
+    }
     var announcers = new HashSet<>(ownership.members().keySet());
     announcers.removeIf(
         id -> Objects.equals(ownership.members().get(id), before.members().get(id)));
     IntStream.range(0, ownership.shardCount())
         .filter(shard -> ownership.since(shard).equals(ownership.epoch()))
         .forEach(shard -> announcers.add(ownership.owners().get(shard)));
-    return ownership.epoch().value() == before.epoch().value() + 1
-        && ownership.level() == before.level()
-        && !announcers.isEmpty()
-        && !announcers.contains(replica.self());
+    return announcers;
   }
 
   void flush(long nowMs) {
@@ -250,6 +279,7 @@ public final class SurveyScheduler {
         unansweredMs.put(next, nowMs);
       }
     }
+    sweep(nowMs);
     var earliest = surveyedMs.firstEntry();
     if (earliest != null
         && nowMs >= Math.max(nextRoutineMs, earliest.getValue() + ROUTINE_EVERY_MS)) {
@@ -259,28 +289,43 @@ public final class SurveyScheduler {
     }
   }
 
+  private void sweep(long nowMs) {
+    nextSweepMs = Math.max(nextSweepMs, nowMs - LONGEST_BURST_MS);
+    while (nextSweepMs <= nowMs && !toSweep.isEmpty() && unansweredMs.size() < MAX_UNANSWERED) {
+      nextSweepMs += SWEEP_GAP_MS;
+      AgentSession next = toSweep.removeFirst();
+      next.surveyedEpoch = Epoch.NONE;
+      if (sendIfStale(next)) {
+        unansweredMs.put(next, nowMs);
+      }
+    }
+  }
+
+  private boolean isStale(AgentSession agentSession) {
+    Ledger ledger = replica.ledger();
+    return agentSession.surveyedEpoch.isBefore(neededEpoch)
+        || ledger.ownership().epoch().isBefore(agentSession.surveyedEpoch)
+        || agentSession.surveyedRevision != ledger.surveyRevisions().of(agentSession.switchId);
+  }
+
   /**
-   * The survey fences the switch and brings it its links, so it goes ahead of any other order. Says
-   * whether one was sent.
+   * The survey brings the switch its links, so it goes ahead of any other order. A handover alone
+   * needs none, since every order fences the switch. Says whether one was sent.
    */
   boolean sendIfStale(AgentSession agentSession) {
     Ledger ledger = replica.ledger();
-    Epoch epoch = ledger.ownership().epoch();
-    long revision = ledger.surveyRevisions().of(agentSession.switchId);
     followOwnership();
-    boolean isRecent =
-        !agentSession.surveyedEpoch.isBefore(neededEpoch)
-            && !epoch.isBefore(agentSession.surveyedEpoch);
-    if (!agentSession.open
-        || ledger.isTooOldToCommit()
-        || (isRecent && agentSession.surveyedRevision == revision)) {
+    if (!agentSession.open || ledger.isTooOldToCommit() || !isStale(agentSession)) {
       return false;
     }
+    Epoch epoch = ledger.ownership().epoch();
+    long revision = ledger.surveyRevisions().of(agentSession.switchId);
     agentSession.surveyedEpoch = epoch;
     agentSession.lastSurveyEpoch = epoch;
     agentSession.surveyedRevision = revision;
     agentSession.everSurveyed = true;
     due.remove(agentSession);
+    toSweep.remove(agentSession);
     surveyedMs.putLast(agentSession, lastFlushMs);
     Survey.Builder survey = orderFor(ledger, agentSession.switchId);
     sender.send(

@@ -127,6 +127,11 @@ public final class SuspectSlices {
     return bySwitch.get(id) instanceof Doubt doubt && doubt.isFirm();
   }
 
+  boolean differsInOwnShard(SwitchId id) {
+    return bySwitch.get(id) instanceof Doubt doubt
+        && doubt.differing.stream().anyMatch(replica::owns);
+  }
+
   public void onWrong(SwitchId id, TenantNumber tenant) {
     of(id).wrong.add(tenant);
     wrongOn.computeIfAbsent(tenant, _ -> new HashSet<>()).add(id);
