@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
-import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Stage;
-import dev.hitless.protocol.FormatLevel;
-import dev.hitless.policy.SwitchId;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
