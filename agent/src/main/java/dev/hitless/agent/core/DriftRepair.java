@@ -248,7 +248,9 @@ final class DriftRepair {
   /** Whatever the takeover found to be otherwise is drift. */
   void restore(LastKnownTables memory) {
     vouches = true;
-    capacity = memory.capacity();
+    // A restored ledger may give the switch less room than its packets still use.
+    capacity =
+        memory.capacity() == 0 ? 0 : Math.max(memory.capacity(), memory.tables().usage().most());
     level = memory.level();
     keep(memory.fixtures());
     limitsInDoubt = true;

@@ -130,6 +130,19 @@ class RefillTest {
   }
 
   @Test
+  void allIsPutBackThoughARestoredLedgerGivesTheSwitchLessRoomThanItUses() {
+    Order.Builder survey = Examples.survey(1, 1);
+    survey.getSurveyBuilder().setRevision(survey.getSurvey().getRevision() + 1);
+    old.ask(survey);
+    rig.reboot();
+
+    old.reconnected().settle();
+
+    assertThat(rig.flowsIn(PipelineLayout.RULES)).hasSize(2);
+    assertThat(rig.askedCapacity).isEqualTo(2);
+  }
+
+  @Test
   void norIfTheTablesAreFull() {
     Order.Builder survey = Examples.survey(1, 2);
     survey.getSurveyBuilder().setRevision(2);

@@ -40,6 +40,7 @@ final class Rig {
   static final ClusterId CLUSTER = new ClusterId(7);
 
   final FlowTables tables = new FlowTables(CAPACITY);
+  int askedCapacity;
   final List<Running> monitoring = new ArrayList<>();
   private final Set<Long> claimed = new HashSet<>();
   private final List<Life> claimants = new ArrayList<>();
@@ -296,7 +297,10 @@ final class Rig {
             new Event.TablesCopied(Objects.requireNonNull(predecessor).get());
         case Effect.OpenPorts _ -> new Event.Applied();
         case Effect.SyncInterfaces _ -> throw new AssertionError("it names no interfaces");
-        case Effect.SetLimits _ -> new Event.LimitsSet(tables.limit(PipelineLayout.RULES));
+        case Effect.SetLimits(int capacity, _) -> {
+          askedCapacity = capacity;
+          yield new Event.LimitsSet(tables.limit(PipelineLayout.RULES));
+        }
         case Effect.ReadDisk _ ->
             new Event.DiskRead(
                 new Epoch(storedEpoch),

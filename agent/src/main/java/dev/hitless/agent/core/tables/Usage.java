@@ -6,6 +6,11 @@ import java.util.Optional;
 public record Usage(int rules, int attachments, int versions) {
   static final Usage NONE = new Usage(0, 0, 0);
 
+  /** In the fullest of them. */
+  public int most() {
+    return Math.max(rules, Math.max(attachments, versions));
+  }
+
   Usage replace(Usage old, Usage fresh) {
     return new Usage(
         rules - old.rules + fresh.rules,
