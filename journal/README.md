@@ -78,9 +78,11 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Where a start's time went](decisions/quick-starts.md)
 - [A restarted controller rehearses while the others can spare it](decisions/rehearsing-while-spared.md)
 - [Shards are spread over all controllers](decisions/shard-placement.md)
+- [Short time slices from Linux gained nothing](decisions/short-time-slices.md)
 - [The size of a live slice is worked out from the edits between its versions](decisions/slice-sizes-from-edits.md)
 - [Every process starts from a cache of its classes](decisions/start-up-caches.md)
 - [Who writes to RocksDB, and how often it compacts](decisions/store-writes.md)
+- [After a handover the switches are surveyed in turn](decisions/surveys-after-a-handover.md)
 - [Ten times the fabric](decisions/ten-times-the-fabric.md)
 - [The timeline of a wide commit, and the serial work that was taken out](decisions/timeline-of-a-wide-commit.md)
 - [An attachment that is given up is freed at once](decisions/vacant-attachments.md)
@@ -454,6 +456,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [One deletion stopped controller after controller (3-L2)](bugs/record-over-the-limit.md)
 - [A switch that was off forwarded what a new guard denies (3-E7)](bugs/refill-before-the-guards.md)
 - [After a reboot, an evicted edge applied a refused commit (3-T104)](bugs/refill-named-openers-too-early.md)
+- [A switch that rebooted during a restore was not refilled](bugs/refill-under-a-lowered-capacity.md)
 - [An invalid commit got a 503 in place of its refusal (U13)](bugs/refusal-behind-a-silent-switch.md)
 - [A refused first commit used up one of its token's tenants (3-T37)](bugs/refused-tenant-kept-its-place.md)
 - [A reinstated certificate was revoked again](bugs/reinstated-and-revoked-again.md)
