@@ -23,6 +23,28 @@ One race is left by that argument. A rule is made and deleted at once, and the s
 
 The pass runs inside the API call, and not in a thread. Under a web server a worker's threads don't run between requests, and a caller gains a promise: the change is in force when the call returns.
 
+## When the cluster refuses
+
+One refused item would stop all changes of its network, the removal of rules too. So a refused edit is halved until the item is found, with removals first.
+
+- At first every pass did that. With 4,000 ports and a token's share of the tables used up, each call to Neutron spent its whole 30 s on the ports that didn't fit. A call now insists only on its own port, and the sweep tries the rest in random order.
+- One edit with 9,000 new ports never got through in 10 s, on three crowded cores that ran the whole lab. An edit now has 1,000 items at most.
+
+## What it costs
+
+These are the processor seconds that Neutron and the driver together spent on creating and deleting one bound port, on a crowded machine.
+
+| ports in the network | four runs |
+|---|---|
+| 1 | 0.6 to 0.9 |
+| 1,000 | 1.9 to 5.8 |
+| 3,000 | 2.9 to 6.3 |
+
+The slow runs came just after Neutron's start, beside its first sweep. One of those calls took 18 s, and I didn't trace why.
+So a pass costs what the network holds, and only its commit costs what changes. Each pass reads all of the network's ports twice.
+
+Parsing a file of 10,000 ports took 1.6 s for each call. With each port's line cached it takes 0.09 s.
+
 ## Both ends must allow a packet
 
 A network file has one list of rules, and a side of a rule can't be the intersection of two groups.
@@ -47,6 +69,7 @@ A network is the tenant, and not a project, since a project's networks may have 
 
 - ML2 calls no driver when an inactive binding is stored or deleted. The first version took the port's id from the web framework's request, and failed, since those calls go through another framework. It now notes the rows that are written.
 - Neutron unbinds a port for a moment when Nova sets `migrating_to`, and again when it activates a binding. A driver that serves only bound ports would cut the machine off twice in each migration.
+- A pass first ended once the names in its own difference were right. But a rule is named for its contents, so a boot can rename a rule that is being deleted. All rules now count as one.
 - After a restart, Neutron answered a list of ports with a 500. It relies on a type driver's first query to finish its models, and `local` makes none. The driver now does that.
 
 ## Which assumptions it makes false
@@ -61,5 +84,6 @@ A network is the tenant, and not a project, since a project's networks may have 
 ## What is left
 
 - No Nova has driven it, and no Neutron but 21. It reads Neutron's tables by their models, which later releases may change.
+- No network of over 4,000 ports has been served, and no sweep of many networks has been timed.
 - The tests use the user-space datapath, and Neutron's own server rather than a web server.
 - A rule that the cluster refuses for lack of room is only logged, since Neutron has stored it by then and rules have no status.

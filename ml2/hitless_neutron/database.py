@@ -51,8 +51,12 @@ class WrittenBindings:
     def _note(self, _mapper: Any, _connection: Any, binding: Any) -> None:
         self._of_this_request.port_id = binding.port_id
 
-    def networks_of_the_last(self) -> list[str]:
-        return _networks_of_ports(_PORT.id == getattr(self._of_this_request, "port_id", None))
+    def last_port(self) -> str | None:
+        return getattr(self._of_this_request, "port_id", None)
+
+
+def networks_of_port(port_id: str) -> list[str]:
+    return _networks_of_ports(_PORT.id == port_id)
 
 
 def networks_of_group(group_id: str) -> list[str]:

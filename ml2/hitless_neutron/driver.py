@@ -98,7 +98,7 @@ class Driver(api.MechanismDriver):
         changed = {key for key in now if now[key] != before.get(key)}
         awaits_binding = context.host and context.vif_type == portbindings.VIF_TYPE_UNBOUND
         if not awaits_binding and not (changed and changed <= _NOT_IN_THE_FILE):
-            self._update_its_network(context)
+            self._tenants.update([now["network_id"]], now["id"])
 
     def bind_port(self, context: Any) -> None:
         segment = next((each for each in context.segments_to_bind if not each[api.PHYSICAL_NETWORK]), None)
@@ -140,4 +140,5 @@ class Driver(api.MechanismDriver):
         self._tenants.update(database.networks_of_address_group(payload.resource_id))
 
     def _on_binding(self, *_: Any, payload: Any) -> None:
-        self._tenants.update(self._bindings.networks_of_the_last())
+        if port_id := self._bindings.last_port():
+            self._tenants.update(database.networks_of_port(port_id), port_id)

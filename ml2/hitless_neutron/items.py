@@ -1,13 +1,14 @@
 """The items that a network's file should have, those that it has, and the edit between them."""
 
 import functools
+import random
 import re
 from typing import Any
 
 import yaml
 
 from . import rules
-from .model import Items, Key, Network, Port, Subnet
+from .model import Items, Key, Network, Subnet
 
 SECOND_PLACE = "-next"
 
@@ -16,8 +17,8 @@ _LOWEST_IPV6_MTU = 1280
 _LINE_OF_A_PORT = re.compile(r"^ +(port-[\w-]+): (\{.*\binterface: .*\})  # added by an edit$", re.MULTILINE)
 
 
-def endpoint_of(port: Port) -> Key:
-    return "endpoints", f"port-{port.id}"
+def places_of(port_id: str) -> list[Key]:
+    return [("endpoints", f"port-{port_id}{suffix}") for suffix in ("", SECOND_PLACE)]
 
 
 def items_of(network: Network | None) -> Items:
@@ -29,10 +30,8 @@ def items_of(network: Network | None) -> Items:
     items |= {("groups", rules.name_of(profile)): [] for profile in profiles}
     items |= {("subnets", f"subnet-{subnet.id}"): _subnet(subnet, network.mtu) for subnet in network.subnets}
     for port in ports:
-        section, name = endpoint_of(port)
         machine = {"interface": port.id, "mac": port.mac, "addresses": port.addresses, "groups": [rules.name_of(port.groups)]}
-        for place, switch in zip((name, name + SECOND_PLACE), port.switches):
-            items[section, place] = {"switch": switch, **machine}
+        items |= {place: {"switch": switch, **machine} for place, switch in zip(places_of(port.id), port.switches)}
     return items
 
 
@@ -72,10 +71,15 @@ def difference(stored: Items, wanted: Items) -> Items:
     """
     edit = {key: wanted.get(key) for key in stored.keys() | wanted.keys() if stored.get(key) != wanted.get(key)}
 
-    def turn(key: Key) -> tuple[int, str]:
+    # A pass may run out of time, so the same items must not always come last.
+    salt = random.random()
+
+    def turn(key: Key) -> tuple[int, int, str]:
         section, name = key
         if edit[key] is None:
-            return {"endpoints": 0, "rules": 1, "subnets": 2, "groups": 7}[section], name
-        return {"subnets": 3, "groups": 4, "endpoints": 5 if key in stored else 8, "rules": 6}[section], name
+            step = {"endpoints": 0, "rules": 1, "subnets": 2, "groups": 7}[section]
+        else:
+            step = {"subnets": 3, "groups": 4, "endpoints": 5 if key in stored else 8, "rules": 6}[section]
+        return step, hash((salt, name.removesuffix(SECOND_PLACE))), name
 
     return {key: edit[key] for key in sorted(edit, key=turn)}

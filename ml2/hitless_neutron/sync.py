@@ -15,9 +15,22 @@ from .model import Items, Key, Network
 
 LOG = logging.getLogger(__name__)
 
+# A larger edit, as after a restore, might never be done within its time. Of smaller ones, each that is done stays done.
+MOST_ITEMS = 1000
+
+
+def _subjects(edit: Items) -> set[Key]:
+    """All rules count as one, since another change may rename any of them."""
+    return {(section, "" if section == "rules" else name) for section, name in edit}
+
 
 class Pass:
-    def __init__(self, cluster: Cluster, tenant: str, read_network: Callable[[], Network | None]) -> None:
+    """`insists_on` names the new machines that it still tries after a refusal, or is None for all. A caller waits only for its own."""
+
+    def __init__(
+        self, cluster: Cluster, tenant: str, read_network: Callable[[], Network | None], insists_on: set[Key] | None = None
+    ) -> None:
+        self._insists_on = insists_on
         self._cluster = cluster
         self._name = tenant
         self._read_network = read_network
@@ -39,14 +52,12 @@ class Pass:
     def _run_on(self, tenant: Tenant) -> Tenant:
         while network := self._read_network():
             edit = self._still_tried(difference(tenant.items, items_of(network)))
-            if self._owed is not None and self._owed.isdisjoint(edit):
+            self._owed = _subjects(edit) if self._owed is None else self._owed & _subjects(edit)
+            if not self._owed or not (tenant.has_file or any(section == "endpoints" for section, _ in edit)):
                 return tenant
-            if not edit or not (tenant.has_file or any(section == "endpoints" for section, _ in edit)):
-                return tenant
-            self._owed = set(edit) if self._owed is None else self._owed & edit.keys()
             tenant = self._send(tenant, edit)
             # Neutron is read once more: if it has taken any of this back, that change's pass may have found nothing to send.
-            self._owed = set(edit)
+            self._owed = _subjects(edit)
         if tenant.has_file:
             self._require_time()
             self._cluster.delete(tenant)
@@ -61,14 +72,18 @@ class Pass:
         """A refused edit is split, so that one bad item holds up no other."""
         keys = list(edit)
         self._require_time()
-        try:
-            return self._cluster.edit(tenant, edit)
-        except Refused as refusal:
+        if len(keys) <= MOST_ITEMS:
+            try:
+                return self._cluster.edit(tenant, edit)
+            except Refused as error:
+                refusal = error
             if len(keys) == 1:
                 return self._give_up(tenant, keys[0], edit[keys[0]] is None, refusal)
         # New machines come last, and are set apart first, so that a change of rules is still one commit.
-        others = sum(key[0] != "endpoints" or key in tenant.items for key in keys)
-        middle = others if 0 < others < len(keys) else len(keys) // 2
+        new = {key for key in keys if key[0] == "endpoints" and key not in tenant.items}
+        middle = len(keys) - len(new) if 0 < len(new) < len(keys) else len(keys) // 2
+        if self._insists_on is not None:
+            self.given_up |= new - self._insists_on
         for half in keys[:middle], keys[middle:]:
             if part := self._still_tried({key: edit[key] for key in half}):
                 tenant = self._send(tenant, part)

@@ -12,7 +12,8 @@ from oslo_utils import uuidutils
 
 from . import database
 from .cluster import Cluster, Refused, Tenant, Unavailable
-from .items import endpoint_of
+from .items import places_of
+from .model import Key
 from .sync import Pass
 
 LOG = logging.getLogger(__name__)
@@ -39,11 +40,12 @@ class Tenants:
         # Networks with items that were refused, which only the sweep and their own changes try again.
         self._troubled: set[str] = set()
 
-    def update(self, network_ids: Iterable[str]) -> None:
-        """Returns once their present state is in force, or has been given up."""
+    def update(self, network_ids: Iterable[str], port_id: str | None = None) -> None:
+        """Returns once the caller's change is in force, or has been given up. It names the port that it concerns, if any."""
+        own = set(places_of(port_id) if port_id else [])
         for network_id in network_ids:
             with _failing_alone(f"network {network_id}"):
-                if self._cluster.pending_switches(self._sync(network_id)) is None:
+                if self._cluster.pending_switches(self._sync(network_id, own)) is None:
                     LOG.warning("hitless has committed network %s, and has yet to bring it into force", network_id)
 
     def sweep(self) -> None:
@@ -61,8 +63,8 @@ class Tenants:
                     tenant = self._cluster.read(self._prefix + network_id) if is_troubled else self._sync(network_id)
                     self._report(network_id, tenant)
 
-    def _sync(self, network_id: str) -> Tenant:
-        attempt = Pass(self._cluster, self._prefix + network_id, lambda: database.read(network_id))
+    def _sync(self, network_id: str, insists_on: set[Key] | None = None) -> Tenant:
+        attempt = Pass(self._cluster, self._prefix + network_id, lambda: database.read(network_id), insists_on)
         try:
             return attempt.run()
         finally:
@@ -73,7 +75,7 @@ class Tenants:
         pending = self._cluster.pending_switches(tenant)
         network = database.read(network_id)
         for port in network.ports if network else []:
-            switch = tenant.items.get(endpoint_of(port), {}).get("switch")
+            switch = tenant.items.get(places_of(port.id)[0], {}).get("switch")
             is_up = tenant.interfaces.get((switch, port.id)) if port.switches[:1] == [switch] else False
             if port.is_active and is_up is False:
                 self._set_status(port.id, constants.PORT_STATUS_DOWN)

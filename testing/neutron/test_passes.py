@@ -4,9 +4,10 @@ import logging
 import unittest
 from dataclasses import replace
 from ipaddress import ip_network
+from itertools import pairwise
 
 from ml2.hitless_neutron.cluster import Overtaken, Refused, Tenant
-from ml2.hitless_neutron.items import items_in, items_of
+from ml2.hitless_neutron.items import items_in, items_of, places_of
 from ml2.hitless_neutron.model import TCP, Network, Permission, Port, Service, Subnet
 from ml2.hitless_neutron.sync import Pass
 
@@ -27,18 +28,20 @@ class World:
         self.network = start
         self.tenant = Tenant("t", 1, has_file=True, items=items_of(start))
         self.history = []
+        self.attempts = 0
         # Each runs once, just before an edit arrives.
         self.meanwhile = []
         self.refusal_of = lambda key, value: None
 
-    def sync(self, changed):
+    def sync(self, changed, insists_on=None):
         self.network = changed
-        Pass(self, "t", lambda: self.network).run()
+        Pass(self, "t", lambda: self.network, insists_on).run()
 
     def read(self, _):
         return self.tenant
 
     def edit(self, base, edit):
+        self.attempts += 1
         if self.meanwhile:
             self.meanwhile.pop(0)()
         if base.version != self.tenant.version:
@@ -80,11 +83,30 @@ class Passes(unittest.TestCase):
         self.world.sync(network({1: "a", 2: "a"}, 22))
         self.assertEqual(len(self.world.history), 1)
 
+    def test_a_pass_goes_on_if_another_has_only_renamed_the_rule_that_it_removes(self):
+        before = network({1: "a"}, 22)
+        newcomer = replace(network({2: "a"}).ports[0], groups=frozenset("gh"))
+        after = replace(network({1: "a"}), ports=[*before.ports, newcomer])
+
+        def another_commits_what_it_read_earlier():
+            stale = items_of(replace(before, ports=after.ports))
+            self.world.tenant, self.world.network = replace(self.world.tenant, version=2, items=stale), after
+
+        self.world.meanwhile = [another_commits_what_it_read_earlier]
+        self.world.sync(network({1: "a"}))
+        self.assertEqual(self.world.tenant.items, items_of(after))
+
     def test_a_refused_machine_holds_up_no_other_and_rules_still_change_in_one_commit(self):
         self.world.refusal_of = is_on_the_bad_switch
         self.world.sync(network({1: "a", 2: "bad", 3: "a", 4: "a", 5: "a"}, 80, 443))
         self.assertEqual(self.world.history[0], items_of(network({1: "a"}, 80, 443)))
         self.assertEqual(self.world.tenant.items, items_of(network({1: "a", 3: "a", 4: "a", 5: "a"}, 80, 443)))
+
+    def test_a_caller_does_not_wait_while_the_refused_machines_of_others_are_tried_one_by_one(self):
+        self.world.refusal_of = is_on_the_bad_switch
+        self.world.sync(network({1: "a", 2: "a"} | dict.fromkeys(range(3, 99), "bad"), 22), set(places_of("2")))
+        self.assertEqual(self.world.tenant.items, items_of(network({1: "a", 2: "a"}, 22)))
+        self.assertEqual(self.world.attempts, 2)
 
     def test_a_machine_whose_change_is_refused_loses_its_old_place(self):
         self.world = World(network({1: "a", 2: "a"}, 22))
@@ -111,6 +133,13 @@ rules:
         read = {"interface": "1", "mac": "52:54:00:00:00:01", "switch": "a"}
         others = {("groups", "idle"): [], ("rules", "ssh"): {"allow": {"ports": "22"}}}
         self.assertEqual(items_in(text), {("endpoints", "port-1"): read, ("endpoints", "port-2"): read, **others})
+
+    def test_a_large_difference_goes_in_several_edits(self):
+        large = network(dict.fromkeys(range(1, 2500), "a"), 22)
+        self.world.sync(large)
+        sizes = [len(each) for each in [items_of(network({1: "a"}, 22)), *self.world.history]]
+        self.assertLessEqual(max(after - before for before, after in pairwise(sizes)), 1000)
+        self.assertEqual(self.world.tenant.items, items_of(large))
 
     def test_nothing_is_added_beside_a_machine_that_could_not_be_removed_and_rules_still_go(self):
         self.world = World(network({1: "a", 2: "a"}, 22))
