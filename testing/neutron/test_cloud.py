@@ -360,6 +360,7 @@ class Faults(Case):
         later_network = new_network()
         later = new_port(later_network, "leaf-1", [])
         places = places_in(network)
+        self.assertEqual(len(places), 4)
 
         fabric.kill(*fabric.lab.controllers)
         with ThreadPoolExecutor() as threads:
