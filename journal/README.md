@@ -169,6 +169,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A moving machine gets its packets at both places](decisions/moving-machines.md)
 - [Compiling networks so that a small edit is a small change](decisions/network-compiler.md)
 - [The Neutron driver compares, and remembers nothing](decisions/neutron-driver.md)
+- [A peering is two attachments that name each other](decisions/peering.md)
 - [When a revocation holds](decisions/revoking-tokens.md)
 - [The manual is short, and the runs are in the journal](decisions/short-manual.md)
 

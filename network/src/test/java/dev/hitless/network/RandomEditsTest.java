@@ -41,14 +41,22 @@ class RandomEditsTest {
   @Test
   void everyEditGivesWhatItsWholeFileCompilesTo() {
     for (int seed = 0; seed < SEEDS; seed++) {
-      run(seed);
+      run(seed, false);
     }
     assertThat(inPart).as("edits that were compiled in part").isGreaterThan(SEEDS * EDITS / 4);
     assertThat(refused).as("edits that were refused").isGreaterThan(SEEDS);
   }
 
-  private void run(int seed) {
-    var tenant = new Drawn(new Random(seed));
+  @Test
+  void soDoesEveryEditOfATenantWithPeers() {
+    for (int seed = 0; seed < SEEDS / 2; seed++) {
+      run(seed, true);
+    }
+    assertThat(inPart).as("edits that were compiled in part").isGreaterThan(SEEDS * EDITS / 10);
+  }
+
+  private void run(int seed, boolean hasPeers) {
+    var tenant = new Drawn(new Random(seed), hasPeers);
     String text = tenant.file();
     EditableFile file = EditableFile.read("network", text);
     Policy policy = Clos.compile(text, Clos.WHOLE);
@@ -153,9 +161,11 @@ class RandomEditsTest {
     private final int names;
     private final int kinds;
     private final boolean hasIpv6;
+    private final boolean hasPeers;
     private final Map<String, String> hosts = new HashMap<>();
 
-    Drawn(Random random) {
+    Drawn(Random random, boolean hasPeers) {
+      this.hasPeers = hasPeers;
       this.random = random;
       leaves = 3 + random.nextInt(5);
       names = pick(List.of(16, 32, 64));
@@ -200,7 +210,13 @@ class RandomEditsTest {
 
     String edit() {
       int roll = random.nextInt(100);
-      if (roll < 2) {
+      if (hasPeers && roll >= 92) {
+        int number = random.nextInt(4);
+        String peer =
+            "{switch: leaf-%d, peer: t%d, address: 10.9.%<d.0/%d, groups: [a]}"
+                .formatted(random.nextInt(leaves), number, pick(List.of(24, 32)));
+        return "{endpoints: {p%d: %s}}".formatted(number, random.nextInt(5) == 0 ? "null" : peer);
+      } else if (roll < 2) {
         return "{rules: {r%d: %s}}"
             .formatted(random.nextInt(3), random.nextBoolean() ? rule() : "null");
       } else if (roll < 3) {

@@ -117,7 +117,7 @@ final class AddressingWords {
     long[] own = ofKind(words, INTERFACE_ID, IpVersion.V4);
     ByteBuffer letters = ByteBuffer.allocate(own.length * Integer.BYTES);
     Arrays.stream(own).forEach(word -> letters.putInt((int) word));
-    return InterfaceIds.require(new String(letters.array(), StandardCharsets.US_ASCII).trim());
+    return InterfaceIds.requireAny(new String(letters.array(), StandardCharsets.US_ASCII).trim());
   }
 
   private static Optional<Subnet.Dhcp> dhcp(long[] words, IpVersion version) {

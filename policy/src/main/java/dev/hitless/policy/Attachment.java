@@ -57,6 +57,11 @@ public record Attachment(int port, int vlan, long mac, Addressing addressing) im
     return Optional.of(HexFormat.ofDelimiter(":").formatHex(octets));
   }
 
+  /** Whether it leads to another tenant, and not to a host. */
+  public boolean isPeering() {
+    return Peering.isId(interfaceId());
+  }
+
   /** {@link InterfaceIds#NONE} if its port is known by its number. */
   public String interfaceId() {
     return addressing.interfaceId();

@@ -22,6 +22,11 @@ public final class InterfaceIds {
 
   private InterfaceIds() {}
 
+  /** Takes a {@link Peering}'s too. */
+  public static String requireAny(String id) {
+    return Peering.withId(id).map(Peering::id).orElseGet(() -> require(id));
+  }
+
   /** Refuses all but letters, digits and a few signs. */
   public static String require(String id) {
     if (!FORM.matcher(id).matches()) {

@@ -357,6 +357,15 @@ public final class Slice implements Iterable<Entry> {
         : attachments().stream().filter(each -> !each.interfaceId().isEmpty());
   }
 
+  /** How many different stages its rules name. */
+  long stageCount() {
+    return IntStream.range(attachmentCount, size)
+        .map(at -> extensionAt(at).stage())
+        .filter(stage -> stage != Match.ANY)
+        .distinct()
+        .count();
+  }
+
   /** The slice without its rules. */
   public Slice attachmentsAlone() {
     var alone = new SliceAppender(attachmentCount);

@@ -217,6 +217,7 @@ public final class Validation {
       }
       checkInterface(on, attachment);
     }
+    checkPeerings(on, edit, result);
     // A slice unpacks a rule each time that it is asked for it.
     List<Rule> rules =
         edit.put().size() > MAX_UNPACKED ? edit.put().rules() : List.copyOf(edit.put().rules());
@@ -247,6 +248,26 @@ public final class Validation {
             || !InterfaceIds.portsOf(id).contains(attachment.port()))) {
       throw invalid(
           on, attachment, "must be untagged, and at one of the ports " + InterfaceIds.portsOf(id));
+    }
+  }
+
+  private static void checkPeerings(Fabric.Switch on, Edit edit, Slice result) {
+    if (!(result.attachmentsWithIds().filter(Attachment::isPeering).findAny().orElse(null)
+        instanceof Attachment any)) {
+      return;
+    }
+    if (result.stageCount() > Peering.MAX_STAGES) {
+      throw invalid(
+          on,
+          any,
+          "leads to a peer, so the tenant's rules there may have %d stages, and they have %d. Use fewer groups, or peer on a switch without machines"
+              .formatted(Peering.MAX_STAGES, result.stageCount()));
+    }
+    for (Attachment each : edit.put().attachments()) {
+      if (each.isPeering()
+          && (each.addressing().learnsMac() || !each.addressing().subnets().isEmpty())) {
+        throw invalid(on, each, "leads to a peer, and so takes neither learnMac nor a subnet");
+      }
     }
   }
 

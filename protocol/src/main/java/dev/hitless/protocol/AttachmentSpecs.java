@@ -65,7 +65,7 @@ final class AttachmentSpecs {
         subnets,
         spec.getProxyArpList().stream().map(Prefix::parse).toList(),
         spec.getLearnMac(),
-        spec.hasInterface() ? InterfaceIds.require(spec.getInterface()) : InterfaceIds.NONE);
+        spec.hasInterface() ? InterfaceIds.requireAny(spec.getInterface()) : InterfaceIds.NONE);
   }
 
   private static Subnet subnet(SubnetSpec spec, IpVersion version) {

@@ -45,6 +45,9 @@ public enum Feature {
   /** An attachment can name its interface by the id that a hypervisor gives it. */
   NAMED_INTERFACES(FormatLevel.EIGHTH_RELEASE),
 
+  /** Two tenants' attachments on one switch can be joined to each other. */
+  PEERING(FormatLevel.EIGHTH_RELEASE),
+
   /** An operator's token can name the ports at which it may attach tenants. */
   TOKEN_PORTS(FormatLevel.SEVENTH_RELEASE),
 

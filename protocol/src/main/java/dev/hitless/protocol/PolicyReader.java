@@ -7,6 +7,7 @@ import dev.hitless.policy.Entry;
 import dev.hitless.policy.Groups;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Parallel;
+import dev.hitless.policy.Peering;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
@@ -90,6 +91,10 @@ public final class PolicyReader {
                 at ->
                     at.getSubnet().getDhcp().getEnded() || at.getSubnet6().getDhcp().getEnded())) {
       return Optional.of("dhcp that has ended needs format level " + Feature.ENDED_LEASES.since());
+    }
+    if (!Feature.PEERING.isOnAt(level)
+        && items.getAttachmentsList().stream().anyMatch(at -> Peering.isId(at.getInterface()))) {
+      return Optional.of("a peering needs format level " + Feature.PEERING.since());
     }
     if (!Feature.NAMED_INTERFACES.isOnAt(level)
         && items.getAttachmentsList().stream().anyMatch(AttachmentSpec::hasInterface)) {

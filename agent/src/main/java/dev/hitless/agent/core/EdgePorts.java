@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.core.pipeline.PeeringEntries;
 import dev.hitless.agent.core.pipeline.PortEntries;
 import dev.hitless.agent.core.ports.BridgeInterface;
 import dev.hitless.agent.core.ports.PortBindings;
@@ -268,19 +269,17 @@ final class EdgePorts {
 
   /** Those fixtures, with these in place of any others. */
   List<Flow> addTo(List<Flow> fixtures) {
-    if (bridge == null) {
-      return fixtures;
-    }
     var all = new ArrayList<>(fixtures);
-    all.removeIf(PortEntries::isAt);
+    all.removeIf(flow -> PeeringEntries.isAt(flow) || (bridge != null && PortEntries.isAt(flow)));
     all.addAll(entriesFor(tables.edgePorts(), tables.interfaceIds()));
     return all;
   }
 
   /** A write that changes the ports in use has the difference of these in its bundle. */
   List<Flow> entriesFor(Set<Integer> portsInUse, Map<Integer, String> ids) {
+    List<Flow> entries = PeeringEntries.of(ids);
     if (bridge == null || !isOn(bridge)) {
-      return List.of();
+      return entries;
     }
     PortBindings bindings = resolve(bridge, portsInUse, ids);
     var routes = new TreeMap<Integer, PortEntries.Route>();
@@ -293,9 +292,10 @@ final class EdgePorts {
               serving.stream().anyMatch(each -> each.role() == BridgeInterface.Role.BALANCED),
               bindings.takesPackets(port)));
     }
-    var entries = new ArrayList<>(PortEntries.of(routes));
-    barred.forEach(place -> entries.add(PortEntries.barring(place)));
-    return entries;
+    var all = new ArrayList<>(entries);
+    all.addAll(PortEntries.of(routes));
+    barred.forEach(place -> all.add(PortEntries.barring(place)));
+    return all;
   }
 
   /** Until then, a port's number may be another tenant's interface. */
@@ -469,7 +469,7 @@ final class EdgePorts {
     missing = new TreeSet<>(numbered);
     missing.removeIf(port -> !bindings.serving(port).isEmpty());
     releases.forgetUnless(missing::contains);
-    EdgePortList now = PortReports.of(withoutLinks(decidedFor), bindings);
+    EdgePortList now = PortReports.of(withoutLinks(decidedFor), bindings, decidedForIds);
     if (!now.equals(report)) {
       report = now;
       toldStreams.clear();

@@ -23,7 +23,10 @@ final class NamedInterfaces {
         .findFirst()
         .map(
             named ->
-                "names the interface %s on %s, which works only while that switch is complete. Give that endpoint its port number"
-                    .formatted(named.interfaceId(), edge));
+                named.isPeering()
+                    ? "has the peering %s on %s, which the old flows can't carry. Remove that endpoint, and add it once the switch is complete"
+                        .formatted(named.interfaceId(), edge)
+                    : "names the interface %s on %s, which works only while that switch is complete. Give that endpoint its port number"
+                        .formatted(named.interfaceId(), edge));
   }
 }

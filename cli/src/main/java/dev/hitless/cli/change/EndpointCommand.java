@@ -12,6 +12,7 @@ import picocli.CommandLine.Option;
     description = "Add, change or remove one machine of a tenant that has a network file.",
     footer = {
       "  hitless endpoint set shop vm-7 --switch leaf-1 --port 7 --mac 52:54:00:00:01:07 --address 10.0.1.7 --group web",
+      "  hitless endpoint set shop bank --switch leaf-1 --peer bank --address 10.2.0.0/16",
       "  hitless endpoint remove shop vm-7"
     })
 public final class EndpointCommand extends ItemCommand {
@@ -35,6 +36,11 @@ public final class EndpointCommand extends ItemCommand {
               paramLabel = "ID",
               description = "In place of a port: the iface-id of its interface there.")
           @Nullable String interfaceId,
+      @Option(
+              names = "--peer",
+              paramLabel = "TENANT",
+              description = "In place of a port: the tenant that has those addresses.")
+          @Nullable String peer,
       @Option(names = "--vlan", paramLabel = "VLAN", description = "Default: untagged.")
           @Nullable Integer vlan,
       @Option(names = "--mac", paramLabel = "MAC", description = "Its Ethernet address.")
@@ -58,6 +64,7 @@ public final class EndpointCommand extends ItemCommand {
             .with("switch", switchId)
             .with("port", port)
             .with("interface", interfaceId)
+            .with("peer", peer)
             .with("vlan", vlan)
             .with("mac", mac)
             .with("address", addresses.size() == 1 ? addresses.getFirst() : addresses)

@@ -22,8 +22,13 @@ import org.jspecify.annotations.Nullable;
 /** What trace and probe both report, so that the two can be compared. */
 public record Route(
     String tenant, String packet, List<Step> hops, boolean delivered, String ending) {
-  /** The last three are null where the packet hit no rule. */
+  /**
+   * The last three are null where the packet hit no rule.
+   *
+   * @param peer the tenant whose step it is, if that is not the sender's
+   */
   public record Step(
+      @Nullable String peer,
       @JsonProperty("switch") String switchId,
       int inPort,
       @Nullable Integer version,
@@ -43,6 +48,10 @@ public record Route(
       return steps;
     }
 
+    Step in(String tenant) {
+      return new Step(tenant, switchId, inPort, version, priority, match, action);
+    }
+
     /** One for each stage. */
     private static Stream<Step> at(PacketPath.Stop stop, int inPort, @Nullable Integer version) {
       return Stream.concat(stop.earlier().stream().map(Optional::of), Stream.of(stop.rule()))
@@ -52,6 +61,7 @@ public record Route(
     private static Step of(
         SwitchId on, int inPort, @Nullable Integer version, Optional<Rule> rule) {
       return new Step(
+          null,
           on.value(),
           inPort,
           version,
@@ -142,7 +152,7 @@ public record Route(
 
   private static List<?> cells(Step step) {
     return List.of(
-        step.switchId,
+        step.peer == null ? step.switchId : step.switchId + " (" + step.peer + ")",
         step.inPort,
         orBlank(step.version),
         orBlank(step.priority),

@@ -6,6 +6,7 @@ import dev.hitless.cli.output.Phrases;
 import dev.hitless.cli.packet.PacketOptions.Sending;
 import dev.hitless.cli.session.ClusterSession;
 import dev.hitless.cli.session.OperatorCommand;
+import dev.hitless.client.CallFailure;
 import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.network.trace.DecidingLine;
@@ -13,7 +14,9 @@ import dev.hitless.network.trace.Handshake;
 import dev.hitless.network.trace.Packet;
 import dev.hitless.network.trace.PacketPath;
 import dev.hitless.policy.Action;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Peering;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
@@ -23,7 +26,9 @@ import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.GetSwitchRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import dev.hitless.wire.api.PortStatus;
+import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.TenantPolicy;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +36,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -48,6 +54,8 @@ import picocli.CommandLine.Option;
       "  hitless trace acme --from leaf-1:3:120 --src 10.0.1.5 --to 10.0.2.7 --version 3"
     })
 public final class TraceCommand extends OperatorCommand implements Callable<Integer> {
+  private static final int MOST_TENANTS = 6;
+
   @Mixin private PacketOptions options;
 
   @Option(names = "--version", paramLabel = "N", description = "The latest if left out.")
@@ -61,12 +69,57 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
       description = "It is an ICMP error about the connection that the other options describe.")
   private boolean related;
 
+  /** The packet's way through one tenant. */
+  private record Leg(TenantPolicy stored, Policy policy, Sending sending, PacketPath journey) {
+    SwitchId lastSwitch() {
+      return journey.stops().getLast().in().switchId();
+    }
+  }
+
   @Override
   public Integer call() {
     TenantPolicy stored = session().policy(options.tenant(), version, false);
     Sending sending = options.resolve(session(), stored).as(Packet.State.of(reply, related));
     Fabric fabric = session().fabric();
-    Policy policy = PolicyReader.whole(ClusterSession.itemsOf(stored));
+    var legs = new ArrayList<Leg>();
+    Optional<String> failure = follow(fabric, stored, policyOf(stored), sending, legs);
+    var steps = new ArrayList<Route.Step>();
+    for (int index = 0; index < legs.size(); index++) {
+      TenantPolicy own = legs.get(index).stored();
+      for (Route.Step step :
+          Route.Step.along(legs.get(index).journey().stops(), own.getVersion())) {
+        steps.add(index == 0 ? step : step.in(own.getTenant()));
+      }
+    }
+    int exit =
+        new Route(
+                options.tenant(),
+                Route.describe(sending.packet()),
+                steps,
+                failure.isEmpty(),
+                failure.orElseGet(() -> ending(legs.getLast().journey())))
+            .printAsForecast(this);
+    for (Leg leg : legs) {
+      lineOfItsFile(leg.stored(), leg.policy(), leg.sending(), leg.journey())
+          .map(line -> legs.size() == 1 ? line : leg.stored().getTenant() + ": " + line)
+          .ifPresent((wantsJson() ? err() : out())::println);
+      if (failure.isEmpty()) {
+        Handshake.whyNoConnection(
+                fabric, leg.policy(), leg.sending().vlan(), leg.sending().packet(), leg.journey())
+            .ifPresent(err()::println);
+        warnOfFullTrackers(leg.journey(), leg.stored());
+      }
+    }
+    return exit;
+  }
+
+  private static Policy policyOf(TenantPolicy stored) {
+    return PolicyReader.whole(ClusterSession.itemsOf(stored));
+  }
+
+  /** Adds the legs from here on. Says how it ends, unless it is known to reach a host. */
+  private Optional<String> follow(
+      Fabric fabric, TenantPolicy stored, Policy policy, Sending sending, List<Leg> legs) {
     PacketPath journey =
         PacketPath.of(
             fabric,
@@ -76,36 +129,58 @@ public final class TraceCommand extends OperatorCommand implements Callable<Inte
             sending.vlan(),
             sending.packet());
     if (stored.getInForceVersion() < stored.getVersion()) {
-      err().printf("Version %d is not yet in force at every edge.%n", stored.getVersion());
+      err()
+          .printf(
+              "Version %d%s is not yet in force at every edge.%n",
+              stored.getVersion(), legs.isEmpty() ? "" : " of " + stored.getTenant());
     }
     Optional<String> guard =
         version == null && journey.getsIn()
-            ? GuardCommand.guardAgainst(session(), options.tenant(), sending.packet())
+            ? GuardCommand.guardAgainst(session(), stored.getTenant(), sending.packet())
             : Optional.empty();
     if (guard.isPresent()) {
-      String ending = Route.droppedByGuard(sending.entry().switchId().value(), guard.get());
-      return new Route(options.tenant(), Route.describe(sending.packet()), List.of(), false, ending)
-          .print(this);
+      return Optional.of(Route.droppedByGuard(sending.entry().switchId().value(), guard.get()));
     }
-    List<Route.Step> steps = Route.Step.along(journey.stops(), stored.getVersion());
+    legs.add(new Leg(stored, policy, sending, journey));
     Optional<String> broken = version == null ? brokenWay(journey, stored) : Optional.empty();
-    boolean delivered = broken.isEmpty() && journey.ending() == PacketPath.Ending.DELIVERED;
-    int exit =
-        new Route(
-                options.tenant(),
-                Route.describe(sending.packet()),
-                steps,
-                delivered,
-                broken.orElseGet(() -> ending(journey)))
-            .printAsForecast(this);
-    lineOfItsFile(stored, policy, sending, journey)
-        .ifPresent((wantsJson() ? err() : out())::println);
-    if (delivered) {
-      Handshake.whyNoConnection(fabric, policy, sending.vlan(), sending.packet(), journey)
-          .ifPresent(err()::println);
-      warnOfFullTrackers(journey, stored);
+    if (broken.isPresent() || journey.ending() != PacketPath.Ending.DELIVERED) {
+      return broken.or(() -> Optional.of(ending(journey)));
     }
-    return exit;
+    return journey.peeringIn(policy).flatMap(half -> followInto(half, fabric, legs));
+  }
+
+  /** By the peer's latest version, and only as far as the token may read it. */
+  private Optional<String> followInto(Peering half, Fabric fabric, List<Leg> legs) {
+    Leg last = legs.getLast();
+    SwitchId on = last.lastSwitch();
+    if (legs.size() == MOST_TENANTS) {
+      return Optional.of("Dropped on " + on + ": the packet crosses too many tenants.");
+    }
+    Optional<TenantPolicy> stored;
+    try {
+      stored = ClusterSession.ifFound(() -> session().policy(half.peer().value(), null, false));
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof CallFailure failure
+          && failure.problem().getReason() == Problem.Reason.FORBIDDEN) {
+        return Optional.of(
+            "Handed to the peer %s on %s. Its own rules decide from there, and this token may not read them."
+                .formatted(half.peer(), on));
+      }
+      throw e;
+    }
+    Policy policy = stored.map(TraceCommand::policyOf).orElse(Policy.NONE);
+    Optional<Attachment> entry = half.otherHalf().in(policy.sliceOn(on));
+    if (entry.isEmpty()) {
+      return Optional.of(
+          "Dropped on %s: %s has no endpoint there with the peer %s."
+              .formatted(on, half.peer(), half.tenant()));
+    }
+    var sending =
+        new Sending(
+            new Port(on, entry.get().port()),
+            Attachment.UNTAGGED,
+            last.journey().marked(last.sending().packet()));
+    return follow(fabric, stored.orElseThrow(), policy, sending, legs);
   }
 
   /** The packet itself still arrives. */

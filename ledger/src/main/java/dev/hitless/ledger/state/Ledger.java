@@ -520,6 +520,13 @@ public final class Ledger {
       NamedInterfaces interfaces, Policy result, List<Blocker> obstacles) {
     SwitchId on = interfaces.on();
     for (Attachment named : interfaces.addedIn(result.sliceOn(on))) {
+      if (interfaces.isAnothersPeering(named)) {
+        obstacles.add(
+            Blocker.lasting(
+                Refusal.Reason.INVALID,
+                "%s on %s is another tenant's half of a peering. This one's is %s>PEER"
+                    .formatted(named, on, interfaces.tenant().id())));
+      }
       if (interfaces.isPortTaken(named)) {
         obstacles.add(
             Blocker.lasting(

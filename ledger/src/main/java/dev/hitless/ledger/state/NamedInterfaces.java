@@ -2,6 +2,7 @@ package dev.hitless.ledger.state;
 
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.InterfaceIds;
+import dev.hitless.policy.Peering;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantNumber;
@@ -26,6 +27,13 @@ record NamedInterfaces(SwitchId on, Tenant tenant, Tenants tenants) {
             .minus(tenant.committed().sliceOn(on))
             .attachmentsWithIds()
             .toList();
+  }
+
+  /** A switch knows no tenant's name, so it believes that a peering is whose it says. */
+  boolean isAnothersPeering(Attachment named) {
+    return Peering.withId(named.interfaceId())
+        .filter(half -> !half.tenant().equals(tenant.id()))
+        .isPresent();
   }
 
   /** Whether anybody has its port, or may get it back, for anything but that interface. */

@@ -122,6 +122,9 @@ public final class EndedLeases {
   }
 
   private static Attachment ending(List<Subnet> leased, Attachment at) {
+    if (at.isPeering()) {
+      return at;
+    }
     Addressing now = at.addressing();
     for (Subnet former : leased) {
       IpVersion version = former.prefix().version();

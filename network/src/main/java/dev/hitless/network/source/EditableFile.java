@@ -53,7 +53,7 @@ public record EditableFile(NetworkText text, Machines machines) {
         return Optional.empty();
       }
     }
-    if (edited.mentions().anyMatch(items::contains) || hasWide(items)) {
+    if (edited.mentions().anyMatch(items::contains) || concernsAll(items)) {
       return Optional.empty();
     }
     try {
@@ -90,11 +90,9 @@ public record EditableFile(NetworkText text, Machines machines) {
     return false;
   }
 
-  private boolean hasWide(Set<String> items) {
+  private boolean concernsAll(Set<String> items) {
     for (Machine each : machines.all()) {
-      if (each.isSingular()
-          && !each.endpoint().address().isSingle()
-          && items.contains(each.item())) {
+      if (each.concernsAll() && items.contains(each.item())) {
         return true;
       }
     }

@@ -27,7 +27,7 @@ final class EndpointReader {
     var reader = new EndpointReader();
     for (YamlValue value : file.require("endpoints", "{}").entries().values()) {
       // Each is checked before the next is read, or aliases could repeat one without end.
-      for (Endpoint each : endpoints(value, subnets)) {
+      for (Endpoint each : endpoints(value, subnets, file)) {
         reader.requireDistinct(each, file.effort());
         endpoints.add(each);
       }
@@ -46,14 +46,18 @@ final class EndpointReader {
   }
 
   /** One for each of its addresses. */
-  private static List<Endpoint> endpoints(YamlValue value, SubnetReader subnets) {
+  private static List<Endpoint> endpoints(YamlValue value, SubnetReader subnets, YamlValue file) {
     if (!SelectionReader.isName(value.name())) {
       throw value
           .line()
           .error("an endpoint can't be called \"%s\". Use a name like web-1", value.name());
     }
-    value.withKeys("switch", "port", "interface", "vlan", "address", "addresses", "mac", "groups");
+    value.withKeys(
+        "switch", "port", "interface", Peers.KEY, "vlan", "address", "addresses", "mac", "groups");
     SwitchId on = value.require("switch", "leaf-1").as(SwitchId::new);
+    if (value.find(Peers.KEY).isPresent()) {
+      return Peers.endpoints(value, on, addresses(value), file);
+    }
     String id = interfaceOf(value);
     int port =
         id.isEmpty()
@@ -150,6 +154,8 @@ final class EndpointReader {
   private static boolean isSecondPlace(Endpoint first, Endpoint later) {
     return later.name().equals(first.name() + Network.SECOND_PLACE)
         && later.address().isSingle()
+        && !first.attachment().isPeering()
+        && !later.attachment().isPeering()
         && later.attachment().mac() == first.attachment().mac()
         && !later.sharesPortWith(first);
   }

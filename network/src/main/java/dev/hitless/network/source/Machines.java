@@ -30,7 +30,12 @@ public final class Machines {
    * @param isSingular whether rules may depend on it alone: it is a prefix, a rule names it, or it
    *     is a second place
    */
-  public record Machine(String item, Endpoint endpoint, int kind, boolean isSingular) {}
+  public record Machine(String item, Endpoint endpoint, int kind, boolean isSingular) {
+    /** Whether the other machines' kinds may change as it comes or goes. */
+    boolean concernsAll() {
+      return !endpoint.address().isSingle() || endpoint.attachment().isPeering();
+    }
+  }
 
   /**
    * @param included by index, the sides of rules that name it
@@ -81,8 +86,9 @@ public final class Machines {
     return new Machines(bare, sidesOf(bare), prefixes, List.copyOf(kinds.keySet()), all);
   }
 
+  /** The side of {@link Peers} comes last, so the others' places are the same without any peers. */
   private static List<Selection> sidesOf(Network network) {
-    return network.clauses().stream()
+    return network.clauses().reversed().stream()
         .flatMap(each -> Stream.of(each.from(), each.to()))
         .distinct()
         .toList();
@@ -175,7 +181,7 @@ public final class Machines {
     var numbers = new LinkedHashMap<Kind, Integer>();
     kinds.forEach(each -> numbers.put(each, numbers.size()));
     List<Machine> fresh = sorted(read, prefixes, numbers);
-    if (fresh.stream().anyMatch(each -> !each.endpoint().address().isSingle())) {
+    if (fresh.stream().anyMatch(Machine::concernsAll)) {
       return Optional.empty();
     }
     Map<String, List<Machine>> byItem =

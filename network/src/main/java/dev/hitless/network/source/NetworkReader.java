@@ -64,7 +64,7 @@ public final class NetworkReader {
     return Stream.of(
             Stream.of(NetworkText.ABSENT, NetworkText.REPLIES).map(root::find),
             root.require("endpoints", "{}").entries().values().stream()
-                .map(each -> each.find("interface")),
+                .map(each -> each.find("interface").or(() -> each.find(Peers.KEY))),
             root.find("rules").stream()
                 .flatMap(rules -> rules.items().stream())
                 .map(rule -> rule.find("name")))
@@ -108,7 +108,7 @@ public final class NetworkReader {
     return new Network(
         tenant,
         endpoints,
-        clauses,
+        Peers.keptApart(clauses, endpoints),
         switches(paths.flatMap(NetworkReader::through)),
         switches(paths.flatMap(value -> value.find("avoid"))),
         paths.flatMap(value -> value.find("explicit")).filter(YamlValue::isTrue).isPresent(),

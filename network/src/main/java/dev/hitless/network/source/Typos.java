@@ -101,7 +101,7 @@ final class Typos {
             .collect(Collectors.toSet());
     return endpoints.stream()
         .filter(each -> each.address().isSingle() && leased.contains(each.address().version()))
-        .filter(each -> !inASubnet.contains(Host.of(each)))
+        .filter(each -> !inASubnet.contains(Host.of(each)) && !each.attachment().isPeering())
         .toList();
   }
 }

@@ -24,7 +24,10 @@ public final class DecidingLine {
     Network network = whole.in(packet.version());
     Optional<Endpoint> sender = holderOf(network, packet.ipSrc());
     Optional<Endpoint> receiver = holderOf(network, packet.ipDst());
-    if (sender.isEmpty() || receiver.isEmpty()) {
+    if (Stream.of(sender, receiver)
+        .allMatch(end -> end.filter(each -> each.attachment().isPeering()).isPresent())) {
+      return denied("Nothing passes from one peer to another.");
+    } else if (sender.isEmpty() || receiver.isEmpty()) {
       return denied(
           "No endpoint of its network file has the address %s.",
           (sender.isEmpty() ? packet.ipSrc() : packet.ipDst()).toShortString());

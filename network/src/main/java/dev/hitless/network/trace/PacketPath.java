@@ -3,6 +3,7 @@ package dev.hitless.network.trace;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Peering;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Rule;
@@ -126,6 +127,33 @@ public record PacketPath(List<Stop> stops, Ending ending) {
       }
     }
     return new PacketPath(stops, Ending.LOOP);
+  }
+
+  /** The half of a peering that it is delivered to, under the policy that it was followed in. */
+  public Optional<Peering> peeringIn(Policy policy) {
+    Stop last = stops.getLast();
+    return ending == Ending.DELIVERED
+            && last.rule().orElseThrow().action() instanceof Action.Output to
+        ? policy
+            .sliceOn(last.in().switchId())
+            .attachmentAt(to.port(), to.vlan())
+            .flatMap(exit -> Peering.withId(exit.interfaceId()))
+        : Optional.empty();
+  }
+
+  /** The packet as its rules have marked it. */
+  public Packet marked(Packet sent) {
+    Packet packet = sent;
+    for (Stop stop : stops) {
+      int dscp =
+          switch (stop.rule().map(Rule::action).orElse(Action.DROP)) {
+            case Action.Output to -> to.setDscp();
+            case Action.Towards to -> to.setDscp();
+            default -> Action.Output.KEEP_DSCP;
+          };
+      packet = dscp == Action.Output.KEEP_DSCP ? packet : packet.withDscp(dscp);
+    }
+    return packet;
   }
 
   /** Whether its attachment lets it in, after which it meets the provider's guards. */

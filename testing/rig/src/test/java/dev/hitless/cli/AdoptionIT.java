@@ -296,6 +296,32 @@ class AdoptionIT {
         .contains(" 0 received");
   }
 
+  @Test
+  void tenantsPeerOnceAllIsCompleteAndThenItStaysSo() throws IOException {
+    startHitless();
+    prepare();
+    String peering = "  peer: {switch: leaf-1, peer: %s, address: 10.0.%d.0/24}\n";
+    String rules = "rules: [allow: {from: any, to: any, replies: false}]";
+    apply("shop.yaml", endpoints("shop", 1) + peering.formatted("lab", 2) + rules);
+    assertThat(adopt("finish", "shop", "--accept=different,unknown,uncarried").out())
+        .contains("has the peering shop>lab");
+    hitless("endpoint", "remove", "shop", "peer", "--timeout=2m").succeeded();
+    adopt("finish", "shop", "--accept=different,unknown,uncarried").succeeded();
+    adopt("complete").succeeded();
+
+    hitless(
+            "endpoint set shop peer --switch=leaf-1 --peer=lab --address=10.0.2.0/24 --timeout=2m"
+                .split(" "))
+        .succeeded();
+    apply("lab.yaml", endpoints("lab", 2) + peering.formatted("shop", 1) + rules);
+
+    hosts.get(1).run("ip route add default via 10.0.1.254");
+    hosts.get(3).run("ip route add default via 10.0.2.254");
+    hosts.get(1).run("timeout 120 sh -c 'until ping -c 1 -W 0.5 10.0.2.2; do :; done'");
+    assertThat(adopt("complete", "--undo", "--accept=different").exitedWith(6))
+        .contains("leaf-1 stays complete", "has the peering");
+  }
+
   private void bootOnTheSecondLeaf(String tenant, int port) {
     hitless(
             "endpoint set %s h2 --switch=leaf-2 --port=%d --mac=52:54:00:00:0%<d:02 --address=10.0.%<d.2 --timeout=2m"

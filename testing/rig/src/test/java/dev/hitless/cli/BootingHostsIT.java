@@ -103,7 +103,7 @@ class BootingHostsIT {
     }
   }
 
-  private static void plug(LabFile lab, Machine machine, String on, int number, String id)
+  static void plug(LabFile lab, Machine machine, String on, int number, String id)
       throws IOException {
     Path ovs = folderOf(lab, on);
     PrivateOvs.vsctl(

@@ -25,6 +25,7 @@ class DocumentedCommandsTest {
         "ledger",
         "networks",
         "neutron",
+        "peering",
         "security",
         "switch",
         "testing",

@@ -106,7 +106,7 @@ public final class AttachmentFlows {
             Field.ETH_DST, addressed ? attachment.mac() : PipelineLayout.BROADCAST_ADDRESS));
     if (attachment.addressing().learnsMac()) {
       actions.addAll(MacLearningFlows.delivering(attachment));
-    } else {
+    } else if (!attachment.isPeering()) {
       actions.add(new Output(attachment.port()));
     }
     actions.add(new GotoTable(PipelineLayout.EGRESS));

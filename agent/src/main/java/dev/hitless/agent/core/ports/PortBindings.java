@@ -2,6 +2,7 @@ package dev.hitless.agent.core.ports;
 
 import dev.hitless.agent.core.ports.BridgeInterface.Role;
 import dev.hitless.policy.InterfaceIds;
+import dev.hitless.policy.Peering;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -44,7 +45,8 @@ public final class PortBindings {
 
   /**
    * @param interfaces without those at a link's port
-   * @param ids by port, what its attachment names in place of a stored binding; empty if in doubt
+   * @param ids by port, what its attachment names in place of a stored binding; empty if in doubt.
+   *     No interface serves a peering
    * @param addsOrigins whether a binding by name is to get its {@link Origin}
    */
   public PortBindings(
@@ -71,7 +73,9 @@ public final class PortBindings {
       }
     }
     bindings = new TreeMap<>(stored);
-    ids.forEach((port, id) -> bindings.put(port, id.isEmpty() ? IN_DOUBT : bindingTo(id)));
+    ids.forEach(
+        (port, id) ->
+            bindings.put(port, id.isEmpty() || Peering.isId(id) ? IN_DOUBT : bindingTo(id)));
     List<Integer> numbered = this.inUse.stream().filter(port -> !named.contains(port)).toList();
     numbered.forEach(this::followToNewBridge);
     serving = resolve();

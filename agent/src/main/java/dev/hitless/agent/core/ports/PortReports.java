@@ -1,9 +1,12 @@
 package dev.hitless.agent.core.ports;
 
+import dev.hitless.agent.core.pipeline.PeeringEntries;
+import dev.hitless.policy.Peering;
 import dev.hitless.wire.agent.EdgePortList;
 import dev.hitless.wire.api.PortStatus;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Describes ports for operators. */
@@ -14,10 +17,16 @@ public final class PortReports {
   private PortReports() {}
 
   /** If they don't all fit in a report, those that are up are the first to be left out. */
-  public static EdgePortList of(Set<Integer> ports, PortBindings bindings) {
+  public static EdgePortList of(
+      Set<Integer> ports, PortBindings bindings, Map<Integer, String> ids) {
+    Set<Integer> joined = PeeringEntries.joinedAmong(ids).keySet();
     List<PortStatus> all =
         ports.stream()
-            .map(port -> of(port, bindings))
+            .map(
+                port ->
+                    ids.get(port) instanceof String id && Peering.isId(id)
+                        ? ofPeering(port, id, joined.contains(port))
+                        : of(port, bindings))
             .sorted(Comparator.comparing(status -> status.getState() == PortStatus.State.UP))
             .toList();
     var list = EdgePortList.newBuilder();
@@ -29,6 +38,15 @@ public final class PortReports {
       }
     }
     return list.build();
+  }
+
+  /** One that its peer has yet to agree to is no fault, like a machine that is off. */
+  private static PortStatus ofPeering(int port, String id, boolean isJoined) {
+    return PortStatus.newBuilder()
+        .setPort(port)
+        .setInterface(id)
+        .setState(isJoined ? PortStatus.State.UP : PortStatus.State.DOWN)
+        .build();
   }
 
   private static PortStatus of(int port, PortBindings bindings) {

@@ -8,6 +8,7 @@ import dev.hitless.controller.server.stream.AgentConnection;
 import dev.hitless.controller.server.stream.ConnectedAgents;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.InterfaceIds;
+import dev.hitless.policy.Peering;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.api.PortStatus;
@@ -126,7 +127,11 @@ public record PortStatuses(ConnectedAgents agents) {
     return "%s port %d ".formatted(port.getSwitch(), port.getPort())
         + switch (port.getState()) {
           case MISSING -> whyClosed(port);
-          case DOWN -> "is down: %s has no carrier".formatted(name);
+          case DOWN ->
+              port.getNumbersCount() == 0 && Peering.isId(name)
+                  ? "is down: it is the peering %s, and the peer has no endpoint for it on that switch"
+                      .formatted(name)
+                  : "is down: %s has no carrier".formatted(name);
           case MOVED ->
               "is served by %s, which now has the OpenFlow number %s. To undo that, give it ofport_request=%d"
                   .formatted(name, numbers, port.getPort());

@@ -199,7 +199,7 @@ final class EventReader implements Closeable {
   }
 
   private Attachment attachment() throws IOException {
-    return shared(new Attachment(name(), number(), number(), wide(), sources()));
+    return shared(new Attachment(name(), number(), number(), wide(), sources(), name()));
   }
 
   private Set<Prefix> sources() throws IOException {

@@ -218,7 +218,7 @@ final class EventWriter implements Closeable {
     for (Prefix source : attachment.sources()) {
       prefix(source);
     }
-    return this;
+    return name(attachment.peering());
   }
 
   private EventWriter name(String name) throws IOException {

@@ -7,8 +7,10 @@ import java.util.Set;
  * A VLAN on an edge port, and the Ethernet address that frames delivered there are sent to.
  *
  * @param sources those that get in; all do if there are none
+ * @param peering {@code TENANT>PEER} if it leads to another tenant; empty if to a host
  */
-public record Attachment(String switchId, int port, int vlan, long mac, Set<Prefix> sources)
+public record Attachment(
+    String switchId, int port, int vlan, long mac, Set<Prefix> sources, String peering)
     implements Entry {
   /** In the place of a VLAN. */
   public static final int UNTAGGED = 0;
@@ -23,11 +25,18 @@ public record Attachment(String switchId, int port, int vlan, long mac, Set<Pref
   }
 
   public Attachment(String switchId, int port, int vlan, long mac) {
-    this(switchId, port, vlan, mac, Set.of());
+    this(switchId, port, vlan, mac, Set.of(), "");
+  }
+
+  /** The tenant that it leads to. Empty if it leads to a host. */
+  public String peer() {
+    return peering.substring(peering.indexOf('>') + 1);
   }
 
   public Attachment withSources(Set<Prefix> others) {
-    return others.equals(sources) ? this : new Attachment(switchId, port, vlan, mac, others);
+    return others.equals(sources)
+        ? this
+        : new Attachment(switchId, port, vlan, mac, others, peering);
   }
 
   /** Whatever its subnet and proxyArp are, which change the way of no probe. */
@@ -46,7 +55,9 @@ public record Attachment(String switchId, int port, int vlan, long mac, Set<Pref
 
   @Override
   public Attachment identity() {
-    return mac == BROADCAST && sources.isEmpty() ? this : new Attachment(switchId, port, vlan);
+    return mac == BROADCAST && sources.isEmpty() && peering.isEmpty()
+        ? this
+        : new Attachment(switchId, port, vlan);
   }
 
   public String macText() {
@@ -61,6 +72,7 @@ public record Attachment(String switchId, int port, int vlan, long mac, Set<Pref
         + port
         + (vlan == UNTAGGED ? " untagged" : " vlan " + vlan)
         + address
+        + (peering.isEmpty() ? "" : " as " + peering)
         + (sources.isEmpty() ? "" : " from " + sources);
   }
 }

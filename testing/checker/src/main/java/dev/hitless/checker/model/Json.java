@@ -53,7 +53,12 @@ public final class Json {
     for (JsonNode node : part.path("attachments")) {
       entries.add(
           new Attachment(
-              switchId(node), number(node, "port"), vlan(node), mac(node), sources(node)));
+              switchId(node),
+              number(node, "port"),
+              vlan(node),
+              mac(node),
+              sources(node),
+              peering(node)));
     }
     for (JsonNode node : part.path("rules")) {
       Action action = withActions ? action(node.path("action")) : Action.DROP;
@@ -75,6 +80,11 @@ public final class Json {
       throw new IllegalArgumentException("vlan can't be " + vlan);
     }
     return untagged ? Attachment.UNTAGGED : vlan;
+  }
+
+  private static String peering(JsonNode attachment) {
+    String id = attachment.path("interface").asText();
+    return id.contains(">") ? id : "";
   }
 
   private static Set<Prefix> sources(JsonNode attachment) {

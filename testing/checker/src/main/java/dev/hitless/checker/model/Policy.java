@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ public final class Policy {
   private final Map<String, List<Timeline>> rulesBySwitch = new HashMap<>();
   private final Map<Level, List<Timeline>> rulesByLevel = new HashMap<>();
   private final Map<String, List<Timeline>> askingAboutConnections = new HashMap<>();
+  private final Set<Attachment> everPeering = new LinkedHashSet<>();
   private @Nullable WrittenRules written;
   private int version;
 
@@ -45,6 +48,9 @@ public final class Policy {
       }
     }
     for (Entry entry : change.put()) {
+      if (entry instanceof Attachment at && !at.peer().isEmpty()) {
+        everPeering.add(at.identity());
+      }
       set(timelines.computeIfAbsent(entry.identity(), this::newTimeline), entry, growth);
     }
     return growth;
@@ -72,6 +78,15 @@ public final class Policy {
           : held.sources().containsAll(ingress.sources());
     }
     return has(flow, inVersion);
+  }
+
+  /** The place at which that version takes the packets of a peer on a switch. */
+  public Optional<Attachment> placeOfPeer(String peer, String switchId, int inVersion) {
+    return everPeering.stream()
+        .filter(place -> place.switchId().equals(switchId))
+        .filter(
+            place -> at(place, inVersion) instanceof Attachment held && held.peer().equals(peer))
+        .findFirst();
   }
 
   /** The entry with that one's identity. */

@@ -23,7 +23,7 @@ public final class Walker {
 
   private static final int FEW_RULES = 1_000;
 
-  private record Question(Attachment entry, Packet packet, int version, boolean reply) {}
+  private record Question(Attachment entry, Packet packet, int version, boolean reply, int dscp) {}
 
   private record Arrival(Fabric.Port at, Packet packet, int dscp, Stage stage, boolean reply) {}
 
@@ -44,7 +44,12 @@ public final class Walker {
 
   /** Only the switch where it enters can know a packet for a reply. */
   public Walk walk(Attachment entry, Packet packet, int version, boolean reply) {
-    return walks.computeIfAbsent(new Question(entry, packet, version, reply), this::follow);
+    return walk(entry, packet, version, reply, 0);
+  }
+
+  /** A packet that comes from a peer has the DSCP that it left there with. */
+  public Walk walk(Attachment entry, Packet packet, int version, boolean reply, int dscp) {
+    return walks.computeIfAbsent(new Question(entry, packet, version, reply, dscp), this::follow);
   }
 
   private Walk follow(Question question) {
@@ -64,7 +69,7 @@ public final class Walker {
     }
     var steps = new ArrayList<List<Rule>>();
     var at = new Fabric.Port(entry.switchId(), entry.port());
-    int dscp = 0;
+    int dscp = question.dscp();
     Stage stage = Stage.ON_ARRIVAL;
     int copied = 0;
     for (int hops = 0; hops < MAX_HOPS; ) {

@@ -5,7 +5,6 @@ import dev.hitless.checker.model.Attachment;
 import dev.hitless.checker.model.Fabric;
 import dev.hitless.checker.verdict.Verdict;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -43,7 +42,7 @@ public final class Checks {
       if (facts.isEntangled(dossier.tenant())) {
         entangled.add(dossier);
       } else {
-        judge(List.of(replay.of(dossier)), Map.of());
+        judge(Map.of(dossier.tenant(), replay.of(dossier)), Map.of());
       }
     }
   }
@@ -61,15 +60,15 @@ public final class Checks {
               holders.put(attachment, sharers);
               ExclusiveAttachments.check(attachment, sharers, decisions);
             });
-    judge(tenants.values(), holders);
+    judge(tenants, holders);
     bounds.check(facts.fabric(), decisions);
     refusals.check(facts, verdict);
     return verdict;
   }
 
-  private void judge(Collection<Tenant> tenants, Map<Attachment, List<Tenant>> holders) {
-    var packets = new OneVersionPerPacket(excuses, verdict);
-    for (Tenant tenant : tenants) {
+  private void judge(Map<String, Tenant> tenants, Map<Attachment, List<Tenant>> holders) {
+    var packets = new OneVersionPerPacket(excuses, new Crossings(tenants), verdict);
+    for (Tenant tenant : tenants.values()) {
       List<Tenant> alone = List.of(tenant);
       for (Event.Probe probe : tenant.dossier().all(Event.Probe.class)) {
         packets.check(probe, holders.getOrDefault(probe.entry(), alone));

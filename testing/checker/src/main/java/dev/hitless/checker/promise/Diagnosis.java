@@ -15,7 +15,8 @@ record Diagnosis(Probe probe, List<Tenant> holders, List<Candidate> possible) {
   private static final int HOPS_SHOWN = 8;
 
   void report(Verdict verdict) {
-    if (holders.stream().noneMatch(this::ownsEveryHop)) {
+    if (holders.stream().noneMatch(this::ownsEveryHop)
+        && possible.stream().noneMatch(this::crossesEveryHopsTenant)) {
       verdict.add(Breach.MIXED, "tenant isolation", () -> evidence("met another tenant's rules"));
     } else if (possible.stream().anyMatch(Candidate::wasCutShort)) {
       verdict.add(Breach.DROPPED, "no loss", () -> evidence("was lost with no fault on its path"));
@@ -58,6 +59,12 @@ record Diagnosis(Probe probe, List<Tenant> holders, List<Candidate> possible) {
     return probe.hops().stream().allMatch(hop -> hop.tenant().equals(tenant.name()));
   }
 
+  private boolean crossesEveryHopsTenant(Candidate candidate) {
+    return probe.hops().stream()
+        .allMatch(
+            hop -> candidate.legs().anyMatch(leg -> leg.tenant().name().equals(hop.tenant())));
+  }
+
   private boolean hitUncommittedRule(Tenant tenant) {
     return probe.hops().stream().map(Hop::rule).anyMatch(tenant::neverCommitted);
   }
@@ -94,6 +101,15 @@ record Diagnosis(Probe probe, List<Tenant> holders, List<Candidate> possible) {
                   candidate.tenant().name(),
                   maker == null ? "" : " (" + maker + ")",
                   candidate.walk().describe("    ")));
+      candidate
+          .legs()
+          .skip(1)
+          .forEach(
+              leg ->
+                  text.append(
+                      "\n  and then version %d of %s:\n%s"
+                          .formatted(
+                              leg.version(), leg.tenant().name(), leg.walk().describe("    "))));
     }
     if (possible.size() > VERSIONS_SHOWN) {
       text.append("\n  and so on up to version ").append(possible.getLast().version());

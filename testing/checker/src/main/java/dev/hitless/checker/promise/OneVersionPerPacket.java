@@ -9,17 +9,20 @@ import java.util.Map;
 
 /**
  * Promise 1, and the probes of promise 4: all that happens to a packet is what one committed
- * version gives, and that version was possible at the time. Tags play no part in it.
+ * version gives, and that version was possible at the time. Tags play no part in it. One that
+ * crosses to a peer meets one version of each tenant.
  */
 final class OneVersionPerPacket {
   private final Excuses excuses;
+  private final Crossings crossings;
   private final Verdict verdict;
   private final EdgeOrder edgeOrder = new EdgeOrder();
   private final Map<String, Replies> replies = new HashMap<>();
   private long probes;
   private long excused;
 
-  OneVersionPerPacket(Excuses excuses, Verdict verdict) {
+  OneVersionPerPacket(Excuses excuses, Crossings crossings, Verdict verdict) {
+    this.crossings = crossings;
     this.excuses = excuses;
     this.verdict = verdict;
   }
@@ -61,7 +64,7 @@ final class OneVersionPerPacket {
               .possibleFor(probe);
       for (int version = oldest; version <= newest; version++) {
         for (boolean reply : isReply) {
-          candidates.add(Candidate.of(probe, tenant, version, reply));
+          candidates.addAll(crossings.continuing(Candidate.of(probe, tenant, version, reply)));
         }
         mayLackIt |= !candidates.getLast().admits();
       }
@@ -76,9 +79,11 @@ final class OneVersionPerPacket {
   private boolean isExcused(List<Candidate> possible) {
     for (Candidate candidate : possible) {
       Probe probe = candidate.probe();
-      if (excuses.forAnything(probe, candidate.tenant(), candidate.walk())
-          || (candidate.wasCutShort() && excuses.forLoss(probe, candidate.walk()))) {
-        return true;
+      for (Candidate leg = candidate; leg != null; leg = leg.onward()) {
+        if (excuses.forAnything(probe, leg.tenant(), leg.walk())
+            || (candidate.wasCutShort() && excuses.forLoss(probe, leg.walk()))) {
+          return true;
+        }
       }
     }
     return false;

@@ -62,7 +62,10 @@ final class RunFacts {
     return sharers;
   }
 
-  /** Whether it can only be judged together with the tenants that it shares attachments with. */
+  /**
+   * Whether it can only be judged together with the tenants that it shares attachments or peers
+   * with.
+   */
   boolean isEntangled(String tenant) {
     return entangled.contains(tenant);
   }
@@ -71,6 +74,9 @@ final class RunFacts {
     for (Entry entry : change.put()) {
       if (entry instanceof Attachment attachment) {
         addUse(attachment.identity(), change.tenant());
+        if (!attachment.peer().isEmpty()) {
+          entangled.addAll(List.of(change.tenant(), attachment.peer()));
+        }
       }
     }
   }

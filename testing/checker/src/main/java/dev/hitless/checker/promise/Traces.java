@@ -37,8 +37,18 @@ final class Traces {
     return !(probe.ending() instanceof Ending.Delivered) && follows(probe, tenant, walk);
   }
 
+  /** It went the whole of the walk, as far as is known, whatever became of it afterwards. */
+  static boolean beginsWith(Probe probe, String tenant, Walk walk) {
+    int steps = walk.steps().size();
+    return !probe.traced()
+        || (probe.hops().size() >= steps && follows(probe.hops().subList(0, steps), tenant, walk));
+  }
+
   private static boolean follows(Probe probe, String tenant, Walk walk) {
-    List<Hop> hops = probe.hops();
+    return follows(probe.hops(), tenant, walk);
+  }
+
+  private static boolean follows(List<Hop> hops, String tenant, Walk walk) {
     if (hops.size() > walk.steps().size()) {
       return false;
     }

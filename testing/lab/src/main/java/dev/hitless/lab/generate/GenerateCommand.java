@@ -25,7 +25,7 @@ public final class GenerateCommand implements Runnable {
   @Parameters(
       paramLabel = "NAME",
       description =
-          "steady, release, peak, gray, sites, groups, paths, burst, pressure, chaos, fairness, flood, soak or ramp.")
+          "steady, release, cloud, peak, gray, sites, groups, boots, peers, paths, burst, pressure, chaos, fairness, flood, soak or ramp.")
   private String name;
 
   @Option(

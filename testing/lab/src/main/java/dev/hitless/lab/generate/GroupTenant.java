@@ -16,9 +16,7 @@ import org.jspecify.annotations.Nullable;
  * One in four has stateless replies and names no Ethernet address. The others have tracked replies
  * and DHCP, and a third of those IPv6 too.
  */
-record GroupTenant(int number, int machines, List<String> leaves) {
-  static final int CHANGES = 3;
-
+record GroupTenant(int number, int machines, List<String> leaves) implements FileTenant {
   private static final int VLANS = 4_000;
   private static final int PORTS = 4;
   private static final int TCP = 6;
@@ -43,7 +41,8 @@ record GroupTenant(int number, int machines, List<String> leaves) {
         - allow: {from: any, to: any, protocol: icmp, icmpTypes: [echo-request, echo-reply], replies: false}
       """;
 
-  String name() {
+  @Override
+  public String name() {
     return "grouped-" + number;
   }
 
@@ -55,7 +54,8 @@ record GroupTenant(int number, int machines, List<String> leaves) {
     return number % 4 == 1;
   }
 
-  String file(int shape) {
+  @Override
+  public String file(int shape) {
     var file =
         new StringBuilder("tenant: " + name() + (isStateless() ? "" : SUBNETS) + "\nendpoints:\n")
             .append(endpoint("internet", 0, "0.0.0.0/0", ""));
@@ -133,8 +133,8 @@ record GroupTenant(int number, int machines, List<String> leaves) {
     return Prefix.parse("2001:db8::%x".formatted(address & 0xffff));
   }
 
-  /** Each change turns at least one of them from delivered to dropped, or back. */
-  List<Route.Probe> probes() {
+  @Override
+  public List<Route.Probe> probes() {
     int office = Prefix.parse("198.51.100.9").address();
     List<Route.Probe> probes =
         List.of(

@@ -24,19 +24,20 @@ import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 
 /**
- * Tenants with security groups, and their commits. A commit sends the file, and its line also has
- * the rules that the controller must make of it, by which the checker judges.
+ * Tenants with security groups or with peers, and their commits. A commit sends the file, and its
+ * line also has the rules that the controller must make of it, by which the checker judges.
  */
 final class GroupTenants {
   private static final int AT_FULL_SIZE = 2_000;
+  private static final int PEERED_AT_FULL_SIZE = 200;
   private static final int FEWEST_MACHINES = 10;
   private static final int MOST_MACHINES = 1_000;
   private static final int MOST_LEAVES = 16;
 
   /** A commit: the tenant's whole file, so that any order of them is valid. */
-  record Apply(long atMs, GroupTenant tenant, int shape) {}
+  record Apply(long atMs, FileTenant tenant, int shape) {}
 
-  private final List<GroupTenant> tenants = new ArrayList<>();
+  private final List<FileTenant> tenants = new ArrayList<>();
   private final List<Apply> commits = new ArrayList<>();
   private Fabric fabric = Fabric.EMPTY;
 
@@ -46,26 +47,51 @@ final class GroupTenants {
   void draw(Recipe recipe, Clos clos, long[] commitTimesMs, Room room, RandomGenerator random) {
     fabric = fabricOf(clos);
     sendsEdits = recipe.scenario() == Scenario.BOOTS;
-    for (int number = 0; number < recipe.scaled(AT_FULL_SIZE, 3); number++) {
-      int machines = (int) Math.min(MOST_MACHINES, FEWEST_MACHINES / (1 - random.nextDouble()));
-      List<Clos.Node> leaves =
-          Draw.some(clos.leaves(), Math.min(MOST_LEAVES, 2 + machines / 10), random);
-      tenants.add(new GroupTenant(number, machines, leaves.stream().map(Clos.Node::id).toList()));
+    if (recipe.scenario() == Scenario.PEERS) {
+      drawPeers(recipe, clos, random);
+    } else {
+      drawGroups(recipe, clos, random);
     }
-    Map<GroupTenant, List<Integer>> shapes = new HashMap<>();
+    Map<FileTenant, List<Integer>> shapes = new HashMap<>();
     tenants.forEach(tenant -> shapes.put(tenant, new ArrayList<>(List.of(0))));
     for (long atMs : commitTimesMs) {
-      GroupTenant tenant = Draw.one(tenants, random);
+      FileTenant tenant = Draw.one(tenants, random);
       List<Integer> had = Objects.requireNonNull(shapes.get(tenant));
-      had.add(had.getLast() ^ (sendsEdits ? 1 : 1 << random.nextInt(GroupTenant.CHANGES)));
+      had.add(had.getLast() ^ (sendsEdits ? 1 : 1 << random.nextInt(FileTenant.CHANGES)));
       commits.add(new Apply(atMs, tenant, had.getLast()));
     }
     shapes.entrySet().parallelStream()
         .forEach(each -> makeRoom(each.getKey(), each.getValue(), room));
   }
 
+  private void drawGroups(Recipe recipe, Clos clos, RandomGenerator random) {
+    for (int number = 0; number < recipe.scaled(AT_FULL_SIZE, 3); number++) {
+      int machines = (int) Math.min(MOST_MACHINES, FEWEST_MACHINES / (1 - random.nextDouble()));
+      List<Clos.Node> leaves =
+          Draw.some(clos.leaves(), Math.min(MOST_LEAVES, 2 + machines / 10), random);
+      tenants.add(new GroupTenant(number, machines, leaves.stream().map(Clos.Node::id).toList()));
+    }
+  }
+
+  /** The checker must know a peering's ports, so no two on a switch may prefer the same. */
+  private void drawPeers(Recipe recipe, Clos clos, RandomGenerator random) {
+    var taken = new HashSet<Map.Entry<String, Integer>>();
+    for (int number = 0; number < recipe.scaled(PEERED_AT_FULL_SIZE, 8); number += 2) {
+      List<String> leaves =
+          Draw.some(clos.leaves(), 3, random).stream().map(Clos.Node::id).toList();
+      var pair =
+          List.of(
+              new PeeredTenant(number, leaves.get(1), leaves.getFirst()),
+              new PeeredTenant(number + 1, leaves.get(2), leaves.getFirst()));
+      if (pair.stream()
+          .allMatch(each -> taken.add(Map.entry(each.gateway(), each.portOfPeering())))) {
+        tenants.addAll(pair);
+      }
+    }
+  }
+
   /** For all its shapes at once. The same capacity bounds the attachments. */
-  private void makeRoom(GroupTenant tenant, List<Integer> shapes, Room room) {
+  private void makeRoom(FileTenant tenant, List<Integer> shapes, Room room) {
     var entries = new HashMap<SwitchId, Set<Object>>();
     for (int shape : new TreeSet<>(shapes)) {
       compile(tenant.file(shape))
@@ -93,7 +119,7 @@ final class GroupTenants {
     return fabric.build();
   }
 
-  List<GroupTenant> tenants() {
+  List<FileTenant> tenants() {
     return tenants;
   }
 
@@ -102,18 +128,17 @@ final class GroupTenants {
   }
 
   void writeFirstPolicies(LineWriter out) throws IOException {
-    for (GroupTenant tenant : tenants) {
+    for (FileTenant tenant : tenants) {
       out.writeValue(line(tenant, 0, "source"));
     }
   }
 
   void write(Apply commit, LineWriter out) throws IOException {
     ObjectNode line = line(commit.tenant(), commit.shape(), "network");
-    if (sendsEdits) {
+    if (sendsEdits && commit.tenant() instanceof GroupTenant tenant) {
       line.remove("network");
       line.set(
-          "edit",
-          LineWriter.MAPPER.valueToTree(Map.of("endpoints", commit.tenant().edit(commit.shape()))));
+          "edit", LineWriter.MAPPER.valueToTree(Map.of("endpoints", tenant.edit(commit.shape()))));
     }
     out.writeValue(
         line.put("atMs", commit.atMs())
@@ -121,7 +146,7 @@ final class GroupTenants {
             .put("expect", "commit"));
   }
 
-  private ObjectNode line(GroupTenant tenant, int shape, String fileField) throws IOException {
+  private ObjectNode line(FileTenant tenant, int shape, String fileField) throws IOException {
     String file = tenant.file(shape);
     var change =
         CommitRequest.newBuilder()

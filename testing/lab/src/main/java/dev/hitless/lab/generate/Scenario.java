@@ -15,6 +15,8 @@ public enum Scenario {
   GROUPS(300, 20),
   /** The same, but those commits are edits that add or remove one machine. */
   BOOTS(300, 20),
+  /** As {@link #GROUPS}, but the files are of tenants whose probes cross peerings. */
+  PEERS(300, 20),
   /** Tenants with network files, and so on the underlay, while links and spines fail. */
   PATHS(300, 20),
   /** The length is that of each of its two rounds. */

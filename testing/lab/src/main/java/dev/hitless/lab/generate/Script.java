@@ -57,7 +57,7 @@ final class Script {
       case PEAK -> peak();
       case GRAY -> gray();
       case SITES -> sites();
-      case GROUPS, BOOTS -> groups();
+      case GROUPS, BOOTS, PEERS -> groups();
       case PATHS -> paths();
       case BURST -> burst();
       case PRESSURE -> pressure();

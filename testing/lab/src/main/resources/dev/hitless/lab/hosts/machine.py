@@ -147,6 +147,16 @@ def connects(address: str, port: int, own_port: int) -> bool:
         return attempt.connect_ex((address, port)) == 0
 
 
+def asks(address: str, port: int, size: int) -> bool:
+    """Whether a datagram of that size is answered."""
+    with socket.socket(socket.AF_INET6 if ":" in address else socket.AF_INET, socket.SOCK_DGRAM) as attempt:
+        attempt.settimeout(1)
+        attempt.sendto(bytes(size), (address, port))
+        with contextlib.suppress(TimeoutError):
+            return bool(attempt.recv(64))
+        return False
+
+
 class Conversation:
     """Numbered questions over one TCP connection, and over UDP, which sends nothing again."""
 
@@ -214,6 +224,8 @@ def main(mac: str, folder: Path) -> None:
                 serve(int(port))
             case ["connects", address, port, own_port]:
                 result = connects(address, int(port), int(own_port))
+            case ["asks", address, port, size]:
+                result = asks(address, int(port), int(size))
             case ["talk", port, *addresses]:
                 conversations = [Conversation((address, int(port))) for address in addresses]
             case ["await", count]:

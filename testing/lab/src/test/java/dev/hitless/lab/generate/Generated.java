@@ -70,12 +70,12 @@ record Generated(
     return fabric.capacities().getOrDefault(switchId, 0);
   }
 
-  private static Attachment entry(JsonNode probe) {
+  static Attachment entry(JsonNode probe) {
     return new Attachment(
         probe.path("switch").asText(), probe.path("port").asInt(), probe.path("vlan").asInt());
   }
 
-  private static Packet packet(JsonNode probe) {
+  static Packet packet(JsonNode probe) {
     return new Packet(
         Prefix.parse(probe.path("ipSrc").asText()).address(),
         Prefix.parse(probe.path("ipDst").asText()).address(),

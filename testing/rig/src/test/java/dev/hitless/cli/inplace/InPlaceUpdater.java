@@ -100,7 +100,7 @@ public final class InPlaceUpdater implements AutoCloseable {
   private Flow flow(long tenant, Entry entry) {
     FlowMatch ip = FlowMatch.ANY.with(Field.ETH_TYPE, IPV4);
     return switch (entry) {
-      case Attachment(String _, int port, int vlan, long _, _) ->
+      case Attachment(String _, int port, int vlan, long _, _, _) ->
           new Flow(
               ATTACHMENTS,
               1,
