@@ -21,8 +21,17 @@
 **The tests** are `MutualTlsTest`, `LogQueueTest`, `ControllerListTest`, `PeerConnectionTest` and `RepeatedCallTest`. They were not run against the code without its fixes. Y5 has none.
 The scripts that found the six bugs, which failed on 0.6.0, each passed once on real processes.
 
-## What is left
+## Large packets, stuck threads and clients
 
-- **Y2:** a leader that loses only large packets is not replaced, since its heartbeats are small. One idea is to pad heartbeats to 9,000 bytes while an append is overdue, so that the fault becomes a plain cut. Both connections to a follower would need that, because either resets its election timer.
-- Controllers whose deciding threads are all stuck alike still say that they are ready.
-- The command line and the Java client wait for gRPC's own time limit before they try a name's second address.
+**Y2:** a leader that lost only large packets was not replaced, since its heartbeats are small.
+
+| option | |
+|---|---|
+| The leader resigns when no majority stores its entries | It may have none to send, since the followers' parcels don't get to it either |
+| Pad the heartbeats while an append is overdue | The same holds, and both connections to a follower would need it |
+| Each follower sends the leader 10,000 bytes every 2 s | **Chosen** (`LargePacketCheck`). After three failures, while it hears the leader and another voter gets such calls, it counts the leader as missing. A majority must agree, so one bad path causes no election |
+
+The first version passed its test and failed on real processes: such a leader leaves both followers behind, so neither was fit to stand. They now stand all the same, and no leader hands over to a voter that loses large packets.
+In network namespaces, commits of 100 rules were then back after 17 s, where none had got through in 45 s.
+
+A controller whose deciding thread has stood still for 10 s is no longer ready, whatever the others do. The command line and the Java client give each of a name's addresses 1 s, as controllers do.

@@ -30,7 +30,7 @@ The deciding threads were busy all the time, with batches of 130 ms and an inbox
 | When another administrative record came first, the finding was thrown away, and the switch was asked again | It is proposed again at once | By reading |
 | A switch that had rebooted while it was still `LEAVING` had its links closed afterwards | It stays in | `ReturnUnderOverloadTest` |
 
-The simulation has at most six tenants, which leave gaps between their waves. So with only the first two causes planted, its overloaded switch still returned within the 20 batches that it is allowed. The planted bug also takes away the commits' wait.
+The simulation has at most six tenants, which leave gaps between their waves. So with the first two causes planted, a switch under starved controllers still returned within the 20 batches that it is allowed. What catches the first is a wave that stays open, because it waits for another switch.
 
 ## What is left
 

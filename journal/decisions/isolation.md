@@ -70,5 +70,12 @@ None of the 325 beside a dark switch was, none of the 214 beside a planned reboo
 A mute neighbour can't close its link, so commits whose packets could go that way wait. For a tenant on the underlay that includes a mute leaf, a dark spine and a dark leaf in a row, since a detour may bounce off the mute leaf.
 To end that, every sender would have to stop using the isolated switch's label, and confirm it.
 
-When a whole site loses its power and one switch stays off, the hold of the unproven start still needs a person. The other switches come blank and get no survey during the hold, so they know no links and can't say that it is dark.
-They would have to be told their cables without anything being written from a ledger that may be old.
+## After a site's loss of power (8-T3)
+
+If one switch stayed off, the hold of the unproven start needed a person. The other switches came blank and got no survey during the hold, so they knew no links and couldn't say that it was dark.
+
+| option | |
+|---|---|
+| Take a switch for dark if all its neighbours are blank | Its paths are cut either way. But a mute switch that kept its power may be the only one that knows of a lost commit |
+| Survey the blank neighbours as usual | That gives them an epoch, a mark and a revision from a ledger that may be old |
+| A survey with the cables alone, under the agent's own epoch and revision 0 | **Chosen** (`BlankWitnesses`). It opens no link, and any later survey replaces it |

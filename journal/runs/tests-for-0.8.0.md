@@ -11,7 +11,7 @@ Reading found all of these, and the load none. Each was shown in a lab of three 
 |---|---|---|---|
 | 8-T1 | A leaf's agent is paused, and a file with a confirm window denies everything | The commit went on without that edge, and its rollback then needed the edge. Two live edges stayed cut off, and a rollback by hand timed out (P27, P76) | Fixed in `da7e8cfb` and `7ba308c8` |
 | 8-T2 | `switch isolate` of one spine, and then of the other | It said "can be rebooted", and no packet crossed the fabric (P8) | Fixed in `35484038` |
-| 8-T3 | Controllers and switches lose power together, and one leaf stays off | Blank neighbours get no survey during the hold, so none reported the dead links. The hold lasted, and every switch stayed empty (P190) | Open, and a [known issue](../../docs/known-issues.md) |
+| 8-T3 | Controllers and switches lose power together, and one leaf stays off | Blank neighbours get no survey during the hold, so none reported the dead links. The hold lasted, and every switch stayed empty (P190) | [Fixed](../decisions/isolation.md#after-a-sites-loss-of-power-8-t3) |
 | 8-T4 | In a confirm window, an edit says what the unconfirmed file says | The automatic rollback brought a deleted machine back, and took an added one away (P200) | Fixed, and its script has passed since |
 | 8-T5 | An edit deletes a machine, a file follows, and then `rollback --to 1` | The machine was attached again (P199) | Fixed, and its script has passed since |
 | 8-T6 | A tool puts a fabric that names no halls, while the agents use hubs | Every agent was turned away | Fixed in `a38e4e775`: a hall that is left out is kept. Putting one switch in a wrong hall still turns its agent away, with an alarm |

@@ -3,9 +3,11 @@ package dev.hitless.client;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.net.InetAddresses;
 import com.google.protobuf.Timestamp;
 import dev.hitless.protocol.DeadlineHeader;
 import dev.hitless.protocol.Feature;
+import dev.hitless.protocol.HostAndPort;
 import dev.hitless.protocol.RequestIdHeader;
 import dev.hitless.protocol.Shards;
 import dev.hitless.wire.api.OperatorGrpc;
@@ -21,6 +23,7 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.NettyChannelBuilder;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -228,7 +231,11 @@ final class ControllerChannel {
   }
 
   private ManagedChannel channel(ChannelCredentials credentials) {
-    return NettyChannelBuilder.forAddress(address.getHost(), address.getPort(), credentials)
+    var builder = NettyChannelBuilder.forAddress(address.getHost(), address.getPort(), credentials);
+    if (!InetAddresses.isUriInetAddress(address.getHost())) {
+      builder.withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, HostAndPort.MS_FOR_EACH_ADDRESS);
+    }
+    return builder
         .eventLoopGroup(loops)
         .channelType(NioSocketChannel.class)
         .directExecutor()

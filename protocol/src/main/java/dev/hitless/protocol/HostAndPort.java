@@ -9,8 +9,8 @@ import java.nio.charset.StandardCharsets;
 /** Reads the addresses of controllers as strictly as gRPC does when it dials them. */
 public final class HostAndPort {
   /**
-   * How long a controller waits for TCP to connect to one of a name's addresses. gRPC goes on to
-   * the next only then, and a dial that starts over begins with the first again.
+   * How long a controller or a client waits for TCP to connect to one of a name's addresses. gRPC
+   * goes on to the next only then, and a dial that starts over begins with the first again.
    */
   public static final int MS_FOR_EACH_ADDRESS = 1_000;
 

@@ -3,7 +3,6 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
-import dev.hitless.knownbug.KnownBug;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
@@ -309,18 +308,25 @@ class IsolationTest extends IsolatingEast {
   @Test
   void norDoesOneWhoseNeighboursCameBackBlank() {
     bench.disconnect(EAST);
+    FakeAgent core = bench.agent(CORE);
+    core.slices.clear();
+    core.openLinks = List.of();
+    core.saysItIsEmpty = true;
+    long epoch = core.epoch;
     bench.recordUnprovenStart();
     bench.restartAll(100);
-    int surveys = bench.agent(CORE).surveys;
+    int surveys = core.surveys;
+    int surveysOfSpine = bench.agent(SPINE).surveys;
     bench.run(20_000);
 
-    if (bench.agent(CORE).surveys > surveys) {
-      darkenEast();
-    }
-    bench.run(20_000);
+    assertThat(core.surveys).isGreaterThan(surveys);
+    assertThat(core.epoch).isEqualTo(epoch);
+    assertThat(core.openLinks).isEmpty();
+    assertThat(core.slices).isEmpty();
+    assertThat(bench.agent(SPINE).surveys).as("it has its tables").isEqualTo(surveysOfSpine);
 
-    boolean isHeld = bench.ledger().quarantines().isHeld();
-    KnownBug.shows("8-T3", "held", () -> assertThat(isHeld).as("held").isFalse());
+    darkenEast();
+    bench.runUntil(() -> !core.slices.isEmpty());
   }
 
   @Test

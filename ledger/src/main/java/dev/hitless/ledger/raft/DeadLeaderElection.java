@@ -60,9 +60,10 @@ final class DeadLeaderElection implements Runnable {
           term = raft.term();
           leader = raft.leader().filter(name -> !name.equals(raft.name()));
         }
+        // Such a leader leaves all its followers behind, and so unfit.
         if (leader.isPresent()
-            && localMemberState.missesLeader()
-            && localMemberState.isFitToLead()) {
+            && (localMemberState.distrustsLeaderOf(term)
+                || (localMemberState.missesLeader() && localMemberState.isFitToLead()))) {
           succeedIfGone(leader.get());
         }
       }
@@ -116,14 +117,14 @@ final class DeadLeaderElection implements Runnable {
 
   /** Every voter sees the same answers, so just one stands, and it is one that can win. */
   private void succeedIfGone(String leader) {
-    if (!isGone(leader)) {
+    if (!localMemberState.distrustsLeaderOf(raft.term()) && !isGone(leader)) {
       return;
     }
     List<String> voters = MemberList.names(raft.voters());
     List<RollCallAnswer> bereft = thoseWhoMiss(leader, voters);
     if (2 * bereft.size() > voters.size()
         && bereft.stream().max(BEST_LOG).orElseThrow().getName().equals(raft.name())
-        && localMemberState.missesLeader()) {
+        && localMemberState.wantsAnotherLeader(raft.term())) {
       try {
         localMemberState
             .logger()

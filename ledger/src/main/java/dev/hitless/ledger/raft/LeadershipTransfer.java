@@ -111,7 +111,10 @@ final class LeadershipTransfer {
         calls.add(
             memberStatusPoll
                 .ask(voter)
-                .thenApply(answer -> answer.filter(each -> isFit(each, lowestIndex)))
+                .thenCombine(
+                    memberStatusPoll.getsLargePackets(voter),
+                    (answer, getsThem) ->
+                        answer.filter(each -> getsThem && isFit(each, lowestIndex)))
                 .thenAccept(fit -> fit.ifPresent(_ -> first.complete(Optional.of(voter)))));
       }
     }

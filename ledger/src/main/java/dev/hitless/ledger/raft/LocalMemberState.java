@@ -27,6 +27,7 @@ final class LocalMemberState {
   private final CompletableFuture<Void> opening = new CompletableFuture<>();
   private final Duration heartbeat;
   private final BooleanSupplier stateCanLead;
+  private volatile long distrustedTerm = -1;
   private volatile StartGate gate;
   private volatile Optional<ParcelPlace> firstPlace = Optional.empty();
   private volatile boolean restored;
@@ -209,6 +210,19 @@ final class LocalMemberState {
   boolean missesLeader() {
     return gate.phase() == StartPhase.OPEN
         && !heardLeaderWithin(heartbeat.multipliedBy(2).plus(roundTrip));
+  }
+
+  /** The leader of that term is heard, and yet of no use; -1 for none. */
+  void distrustLeaderOf(long term) {
+    distrustedTerm = term;
+  }
+
+  boolean distrustsLeaderOf(long term) {
+    return distrustedTerm == term;
+  }
+
+  boolean wantsAnotherLeader(long term) {
+    return missesLeader() || distrustsLeaderOf(term);
   }
 
   /** Keeps a member that is about to stop from becoming the leader. */

@@ -2,6 +2,7 @@ package dev.hitless.ledger.raft;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.MemberReport;
@@ -31,6 +32,8 @@ import java.util.concurrent.ConcurrentHashMap;
 final class MemberStatusPoll {
   private static final Duration DEADLINE = Duration.ofMillis(500);
   private static final int MAX_TERMS_NAMED = 32;
+  private static final ByteString PADDING = ByteString.copyFrom(new byte[10_000]);
+  private static final Duration PADDED_DEADLINE = Duration.ofSeconds(3);
 
   final PeerAuthorizer peerAuthorizer;
   final LeftOutVoters leftOut = new LeftOutVoters();
@@ -137,7 +140,7 @@ final class MemberStatusPoll {
         .setIntact(answer.intact())
         .setRecordsPromises(localMemberState.recordsPromises())
         .setFitToLead(localMemberState.isFitToLead())
-        .setMissesLeader(!raft.leads() && localMemberState.missesLeader())
+        .setMissesLeader(!raft.leads() && localMemberState.wantsAnotherLeader(raft.term()))
         .setServing(localMemberState.isServing())
         .addAllTerms(raft.lastTerms(MAX_TERMS_NAMED))
         .build();
@@ -218,6 +221,14 @@ final class MemberStatusPoll {
         .handle(
             (_, failure) ->
                 failure == null ? Status.Code.OK : Status.fromThrowable(failure).getCode());
+  }
+
+  /** Whether it answers a call that fills more than one packet of any usual size. */
+  CompletableFuture<Boolean> getsLargePackets(String member) {
+    var padded = peerAuthorizer.addTo(request).toBuilder().setPadding(PADDING).build();
+    return transport
+        .call(member, RaftRpcs.ROLL_CALL, padded, PADDED_DEADLINE)
+        .handle((_, failure) -> failure == null);
   }
 
   private CompletableFuture<RollCallAnswer> call(String member, RollCallRequest asked) {

@@ -192,6 +192,7 @@ final class RaftAssembly {
     spawn(
         "succession",
         new DeadLeaderElection(raft, memberStatusPoll, localMemberState, settings.tuning()));
+    spawn("large-packets", new LargePacketCheck(raft, memberStatusPoll, localMemberState));
     spawn("handover", leadershipTransfer::yieldWhileUnfit);
   }
 

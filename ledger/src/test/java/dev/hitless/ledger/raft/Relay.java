@@ -14,6 +14,7 @@ final class Relay implements AutoCloseable {
   private final IntSupplier targetPort;
   private volatile boolean cut;
   private volatile long delayMs;
+  private volatile int largestPiece = Integer.MAX_VALUE;
   private volatile int bytesPerMs = Integer.MAX_VALUE;
   private final AtomicLong bytesUntilCut = new AtomicLong(Long.MAX_VALUE);
 
@@ -43,6 +44,11 @@ final class Relay implements AutoCloseable {
   /** For each connection. */
   void setBytesPerMs(int bytesPerMs) {
     this.bytesPerMs = bytesPerMs;
+  }
+
+  /** A connection stalls for good at the first larger piece, as behind a port with a low MTU. */
+  void setLargestPiece(int bytes) {
+    largestPiece = bytes;
   }
 
   /** Cuts by itself in the middle of a large message. */
@@ -81,7 +87,7 @@ final class Relay implements AutoCloseable {
           bytesUntilCut.set(Long.MAX_VALUE);
           cut = true;
         }
-        while (cut) {
+        while (cut || length > largestPiece) {
           Thread.sleep(5);
         }
         long waitMs = delayMs + length / bytesPerMs;
@@ -98,6 +104,7 @@ final class Relay implements AutoCloseable {
   @Override
   public void close() throws IOException {
     cut = false;
+    largestPiece = Integer.MAX_VALUE;
     listener.close();
   }
 }

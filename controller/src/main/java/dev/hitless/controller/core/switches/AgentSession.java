@@ -47,6 +47,9 @@ final class AgentSession {
   /** Unlike the one above, it stays when the survey is to be repeated. */
   Epoch lastSurveyEpoch = Epoch.NONE;
 
+  /** See {@link BlankWitnesses}. */
+  boolean knowsCables;
+
   /** In a row. */
   int declinedSurveys;
 

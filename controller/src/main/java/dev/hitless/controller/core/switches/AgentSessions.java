@@ -74,6 +74,7 @@ public final class AgentSessions {
   private final OpenLinkQuery openLinks = new OpenLinkQuery(lines, this::send);
   private final LedgerWitnesses witnesses;
   private final UnprovenStartCheck unprovenStartCheck;
+  private final BlankWitnesses blankWitnesses;
   private final QuarantineRecorder quarantines;
   private final AgentUpgrades upgrades = new AgentUpgrades(() -> this.changes++);
   private final MovingChannels movingChannels = new MovingChannels();
@@ -104,6 +105,7 @@ public final class AgentSessions {
     quarantines = new QuarantineRecorder(replica);
     witnesses = new LedgerWitnesses(replica);
     unprovenStartCheck = new UnprovenStartCheck(replica, out);
+    blankWitnesses = new BlankWitnesses(replica, out, unprovenStartCheck, lines);
     suspectSlices = new SuspectSlices(replica, this::reaches);
     cablingReports = new CablingReports(replica);
     announcedRestarts =
@@ -721,6 +723,7 @@ public final class AgentSessions {
       drains.flush();
     } else {
       restoreDrains.flush();
+      blankWitnesses.flush();
     }
   }
 

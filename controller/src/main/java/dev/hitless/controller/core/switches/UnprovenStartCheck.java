@@ -87,8 +87,12 @@ public final class UnprovenStartCheck {
 
   /** Whether the hold is likely to end in a moment, so that a call had better wait for that. */
   public boolean mayEndSoon() {
-    return quarantines().awaitsSwitches()
-        && (hasNews || awaited.isEmpty() || out.nowMs() - lastNewsMs < QUIET_MS + replica.lagMs());
+    return quarantines().awaitsSwitches() && (awaited.isEmpty() || !isQuietFor(QUIET_MS));
+  }
+
+  /** Whether no awaited switch has been heard for that long. */
+  boolean isQuietFor(long ms) {
+    return !hasNews && out.nowMs() - lastNewsMs >= ms + replica.lagMs();
   }
 
   /** A snapshot may hide that the record on its way has applied. */

@@ -33,6 +33,9 @@ public final class Readiness {
   /** Longer than most elections, during which no other controller would do better. */
   private static final long LEADERLESS_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** A shorter one counts only if the other controllers don't share it. */
+  private static final long LONGEST_STALL_MS = 10_000;
+
   private static final String AWAITING_AGENTS =
       "this controller is starting: it is warming up while the agents connect";
   private static final int KEPT_ALARMS = 10;
@@ -251,6 +254,9 @@ public final class Readiness {
   public Optional<String> whyNotReady() {
     if (leaving) {
       return STOPPING;
+    }
+    if (of(self).said().getStalledMs() > LONGEST_STALL_MS) {
+      return Optional.of("this controller's deciding thread is stuck");
     }
     return whyNotServing()
         .or(() -> arrived ? Optional.empty() : Optional.of(AWAITING_AGENTS))

@@ -15,12 +15,14 @@ import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Dice;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.fault.Starvation;
+import dev.hitless.simulation.reference.Amendment;
 import dev.hitless.simulation.workload.Administrator;
 import dev.hitless.simulation.workload.Conversation;
 import dev.hitless.simulation.workload.Operators;
 import dev.hitless.wire.ledger.Isolation;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Answer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
@@ -120,7 +122,11 @@ final class IsolationTrial {
       case 0 -> pauseAMuteSwitch(target);
       case 1 -> rebootAsPlanned(target);
       case 2 -> startUnprovenBeside(target);
-      default -> rebootUnderOverload(target);
+      default -> {
+        returnBesideAnOpenWave(target);
+        settling.await("after " + target + " returned beside an open wave");
+        rebootUnderOverload(target);
+      }
     }
     settling.await("before " + target + " went dark");
     if (turn % 4 != 2) {
@@ -216,6 +222,24 @@ final class IsolationTrial {
     requireReturn(target);
   }
 
+  /** A wave that changes it waits for another switch, for as long as a return may take. */
+  private void returnBesideAnOpenWave(SwitchNode target) {
+    administrator.isolate(target.id(), Isolation.Stage.LEAVING);
+    requireShutOut(target, 2 * SECOND);
+    SwitchNode late = dice.oneOf(cluster.sites().stream().filter(each -> each != target).toList());
+    cluster.markTroubled(late);
+    late.frozen().lastFor(RETURN_MICROS + SECOND);
+    var both = new ArrayList<>(Operators.addingRule(target.id(), rules++).put());
+    both.addAll(Operators.addingRule(late.id(), rules++).put());
+    operators.submitWithin(dice.oneOf(referee.histories()), Amendment.putting(both), 10_000);
+    engine.runFor(SECOND / 10);
+    administrator.isolate(target.id(), Isolation.Stage.IN);
+    Check.OVERLOAD_KEEPS_NO_SWITCH_OUT.require(
+        engine.runUntil(() -> !isIsolated(target), RETURN_MICROS),
+        () -> target + " is right, and a wave that waits for " + late + " keeps it out");
+    engine.runUntil(() -> !late.frozen().isOn(), 2 * RETURN_MICROS);
+  }
+
   /** Every pass through a controller takes long, and some wave that changes it is always open. */
   private void rebootUnderOverload(SwitchNode target) {
     administrator.isolate(target.id(), Isolation.Stage.LEAVING);
@@ -242,6 +266,17 @@ final class IsolationTrial {
     long offMicros = 2 * NOTICED_MICROS;
     darken(target, dice.percent(50), offMicros);
     cluster.controllers().forEach(ControllerNode::crash);
+    if (dice.percent(50)) {
+      // The whole site has lost its power.
+      for (SwitchNode other : cluster.sites()) {
+        if (other != target) {
+          cluster.markTroubled(other);
+          other.killAgents();
+          other.reboot();
+          other.startAgent();
+        }
+      }
+    }
     cluster.log().recordUnprovenStart();
     cluster.controllers().forEach(ControllerNode::start);
     // The time counts from when its neighbours' agents have dialled again.
