@@ -36,9 +36,11 @@ That tenant's removal had been sent 5 s or more earlier, but had been turned awa
 | case | now |
 |---|---|
 | The holder has given it up, and its collection is late | A 503 at the deadline, unless an edge of the holder is silent and not isolated |
-| The removal is among the calls that an owner turned away while it was behind | For 10 s that owner answers the same token with a 503 in place of this `CONFLICT` |
-| Any turning away counts | Tried first. In seed 287 one tenant's own backlog kept a true conflict undecided for 44 s, with no controller behind |
-| The removal is held up by another owner alone, or before it reaches any, or has passed its own machine's arrival | Still refused, and rightly by what the cluster has seen. Only a cluster that keeps up prevents that |
+| The removal has been turned away, or has passed its own machine's arrival | Still refused, and rightly by what the ledger says. Only a cluster that keeps up prevents that |
+
+**What failed.** For 10 s after an owner that was behind had turned a commit away, it gave that token a 503 in place of any such `CONFLICT` (`403389466`). An independent run of `audit.load` then had 103 true conflicts answered so,
+25 s after its last fault, because one impatient caller kept being turned away. A cloud has one token, and might never have heard of a conflict. It was taken out again.
+To be exact, the taker's owner would have to ask the holder's, and neither knows of a call that was turned away before it got there.
 
 ## Not built
 

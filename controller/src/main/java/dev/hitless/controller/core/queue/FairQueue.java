@@ -97,11 +97,6 @@ public final class FairQueue {
       return expectedTurnMs;
     }
 
-    /** Those of the whole queue. */
-    public OverloadedTokens overloadedTokens() {
-      return overloadedTokens;
-    }
-
     /** Whether anybody waits for the window that this tenant last used. */
     public boolean isCrowded() {
       return !tenantQueue.isEmpty();
@@ -173,7 +168,6 @@ public final class FairQueue {
   private final Outbox out;
   private final BooleanSupplier isBehind;
   private final int window;
-  private final OverloadedTokens overloadedTokens = new OverloadedTokens();
   private final TenantQueue narrow;
   private final TenantQueue wide;
 

@@ -31,13 +31,6 @@ record LateCommits(LedgerReplica replica, AgentSessions sessions) {
               + " begun in time"
               + SEND_AGAIN);
 
-  static final Answer OUT_OF_ORDER =
-      CallAnswers.undecided(
-          "another tenant has an attachment that this commit needs, and the commit that gives it up"
-              + " may be among those that this token has lately been told to send again"
-              + SEND_AGAIN,
-          CallAnswers.MAX_RETRY_AFTER_MS);
-
   /** How a commit ends. */
   sealed interface Ending {}
 

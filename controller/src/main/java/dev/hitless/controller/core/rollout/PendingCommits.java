@@ -344,9 +344,6 @@ final class PendingCommits {
   private void turnAway(PendingCommit pendingCommit, Answer answer) {
     if (!endings.isBeingRefused(pendingCommit.id())) {
       out.count(CoreCounters.Name.COMMITS_TOO_LATE);
-      if (replica.isBehind() && !pendingCommit.isBlocked()) {
-        place.overloadedTokens().add(pendingCommit.call(), out.nowMs());
-      }
       endings.dismiss(pendingCommit.id(), answer);
     }
   }

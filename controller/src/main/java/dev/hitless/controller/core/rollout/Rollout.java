@@ -128,7 +128,6 @@ final class Rollout {
             sliceWriter,
             endings,
             holds,
-            place.overloadedTokens(),
             confirmTimer,
             onNews);
     pendingCommits =

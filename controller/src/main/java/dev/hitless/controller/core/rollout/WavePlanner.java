@@ -6,7 +6,6 @@ import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Outbox;
-import dev.hitless.controller.core.queue.OverloadedTokens;
 import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.ledger.state.Blocker;
 import dev.hitless.ledger.state.Ledger;
@@ -50,7 +49,6 @@ final class WavePlanner {
   private final LivenessCheck liveness;
   private final CapacityRequester capacityRequester;
   private final CapacityHolds holds;
-  private final OverloadedTokens overloadedTokens;
   private final ConfirmTimer confirmTimer;
   private final Runnable onNews;
 
@@ -64,7 +62,6 @@ final class WavePlanner {
       SliceWriter sliceWriter,
       Endings endings,
       CapacityHolds holds,
-      OverloadedTokens overloadedTokens,
       ConfirmTimer confirmTimer,
       Runnable onNews) {
     this.replica = replica;
@@ -76,7 +73,6 @@ final class WavePlanner {
     this.endings = endings;
     this.onNews = onNews;
     this.holds = holds;
-    this.overloadedTokens = overloadedTokens;
     this.confirmTimer = confirmTimer;
     admission = new Admission(replica, sessions, coreSettings);
     liveness = new LivenessCheck(replica, sessions, out, timer, onNews);
@@ -438,10 +434,6 @@ final class WavePlanner {
       // What is missing may be just what an earlier request is waiting to bring.
       pendingCommit.await(new Wait.Earlier(obstacle.refusal()));
       waiting.add(pendingCommit);
-    } else if (!pendingCommit.isAutomatic()
-        && overloadedTokens.include(call, out.nowMs())
-        && !pendingCommit.holdersBehind(obstacle.refusal(), tenant).isEmpty()) {
-      endings.dismiss(pendingCommit.id(), LateCommits.OUT_OF_ORDER);
     } else if (isCertain) {
       endings.refuse(
           tenant,
