@@ -13,6 +13,7 @@ import dev.hitless.lab.process.Supervisor;
 import dev.hitless.lab.process.Supervisor.Lifetime;
 import dev.hitless.lab.workload.Workload;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -46,6 +47,13 @@ final class PrepareCommand extends LabStep {
       description = "They share the switches and their agents.")
   private List<String> switchHosts;
 
+  @Option(
+      names = "--hub-hosts",
+      split = ",",
+      paramLabel = "HOST",
+      description = "They share the hubs. Default: the hosts of each hall's switches.")
+  private List<String> hubHosts = new ArrayList<>();
+
   @Option(names = "--first-port", paramLabel = "PORT", description = "Default: 7100.")
   private int firstPort = 7100;
 
@@ -55,7 +63,7 @@ final class PrepareCommand extends LabStep {
   boolean perform() {
     Workload workload = Workload.in(workloadDir);
     var dir = new LabDir(root);
-    var hosts = new Shape.Hosts(controllerHosts, switchHosts, firstPort);
+    var hosts = new Shape.Hosts(controllerHosts, switchHosts, hubHosts, firstPort);
     Layout layout = shape.shape(workload).across(hosts, workload.fabric());
     Preparation.prepare(dir, layout, workload);
     var supervisor = new Supervisor(dir.root(), Lifetime.DETACHED);

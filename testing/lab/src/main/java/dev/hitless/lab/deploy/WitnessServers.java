@@ -10,6 +10,7 @@ import dev.hitless.lab.layout.Site;
 import dev.hitless.lab.process.Folders;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
@@ -28,6 +29,7 @@ import java.util.regex.Pattern;
 public final class WitnessServers {
   private static final Pattern LISTED = Pattern.compile("href=\"([\\w-]+)\"");
   private static final int TIMEOUT_MS = 30_000;
+  private static final int MAX_ATTEMPTS = 10;
 
   private WitnessServers() {}
 
@@ -72,10 +74,23 @@ public final class WitnessServers {
     String listing = new String(get(root), StandardCharsets.UTF_8);
     var logs = new TreeMap<String, byte[]>();
     for (String name : LISTED.matcher(listing).results().map(link -> link.group(1)).toList()) {
-      logs.put(name, get(root.resolve(name)));
+      logs.put(name, getGrowing(root.resolve(name)));
     }
     for (var log : logs.entrySet()) {
       Files.write(into.resolve(host + "-" + log.getKey()), log.getValue());
+    }
+  }
+
+  /** The server breaks off if the file grows while it is being sent. */
+  private static byte[] getGrowing(URI address) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return get(address);
+      } catch (IOException e) {
+        if (attempt == MAX_ATTEMPTS || e instanceof SocketTimeoutException) {
+          throw e;
+        }
+      }
     }
   }
 

@@ -45,9 +45,15 @@ public record Shape(
   /**
    * Where processes run. A host may be named several times, and in both lists.
    *
+   * @param hubs if there are none, a hall's hubs run on the hosts of its switches
    * @param firstPort each host's ports count up from this one
    */
-  public record Hosts(List<String> controllers, List<String> switches, int firstPort) {}
+  public record Hosts(
+      List<String> controllers, List<String> switches, List<String> hubs, int firstPort) {
+    public Hosts(List<String> controllers, List<String> switches, int firstPort) {
+      this(controllers, switches, List.of(), firstPort);
+    }
+  }
 
   public Shape {
     if (controllers < 1 || switchesPerProcess.orElse(1) < 1) {
@@ -75,7 +81,7 @@ public record Shape(
     List<String> hosts = Stream.generate(() -> Layout.LOOPBACK).limit(controllers).toList();
     return new Layout(
         sites(hosts, _ -> ports.next()),
-        hubs(groups, _ -> ports.next()),
+        hubs(groups, List.of(), _ -> ports.next()),
         groups,
         dataplane,
         perProcess,
@@ -100,7 +106,7 @@ public record Shape(
     }
     return new Layout(
         sites,
-        hubs(groups, nextPort),
+        hubs(groups, hosts.hubs(), nextPort),
         groups,
         dataplane,
         perProcess,
@@ -129,8 +135,9 @@ public record Shape(
     return sites;
   }
 
-  /** A hall's hubs run on the hosts of its switches, in turn. */
-  private List<HubSite> hubs(List<SwitchGroup> groups, ToIntFunction<String> nextPort) {
+  /** They take their own hosts in turn, or else those of their hall's switches. */
+  private List<HubSite> hubs(
+      List<SwitchGroup> groups, List<String> ownHosts, ToIntFunction<String> nextPort) {
     List<HubSite> hubs = new ArrayList<>();
     for (String hall : groups.stream().map(SwitchGroup::hall).distinct().toList()) {
       List<String> hosts =
@@ -140,7 +147,10 @@ public record Shape(
               .distinct()
               .toList();
       for (int place = 0; place < halls.hubs(); place++) {
-        String host = hosts.get(place % hosts.size());
+        String host =
+            ownHosts.isEmpty()
+                ? hosts.get(place % hosts.size())
+                : ownHosts.get(hubs.size() % ownHosts.size());
         hubs.add(
             new HubSite(
                 Role.HUB.processName(hubs.size() + 1), hall, host, nextPort.applyAsInt(host)));

@@ -25,6 +25,9 @@ import java.util.function.IntFunction;
 
 /** Reads what the switches really hold once a run has settled. */
 public final class FinalTables implements FlowSink {
+  /** Between hosts, reading is mostly waiting. */
+  private static final int MIN_READERS = 16;
+
   /** One tenant's flows on the switch. */
   private static final class Slice {
     final List<Entry> entries = new ArrayList<>();
@@ -87,7 +90,7 @@ public final class FinalTables implements FlowSink {
     try (var progress = new Progress("Reading tables", switches.size())) {
       Parallel.forEach(
           switches,
-          Math.max(1, Parallel.CORES / 2),
+          Math.max(MIN_READERS, Parallel.CORES / 2),
           one -> {
             var tables = new FinalTables(one.id(), recorder.labelled());
             try (SwitchClient client = Loops.openflow(one.openflow())) {
