@@ -613,6 +613,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 
 ## Runs
 
+- [A release day at 24,000 switches](runs/24000-switches.md)
 - [Against OVN](runs/against-ovn.md)
 - [What the tests take for granted](runs/assumptions.md)
 - [Benchmarks](runs/benchmarks.md)

@@ -82,14 +82,42 @@ So hubs added 4 to 14% at the median. **That doesn't show that they add at most 
 With 300 switches in the hall, the slowest commit across the death of a hub took 1.3 and 1.5 s. With 1,200 it took 4.8 s, and 4.6 s in a lab that had only just started. Whether that is more than the crowded machine is not known.
 In a run of 24 switches with every fault of hubs, two moves of a hall and the leader's death, none of 2,200 commits was refused and none of 333,442 probes was lost.
 
+Measured again on four cores that ran nothing else, with 480 switches and six samples of 400 commits for each hall, **hubs added 0.5 to 1.8 ms at the median**, which was 20 to 24 ms, and 0.2 to 1.6 ms at p10. It was not repeated with 2,400.
+
+## The death of a hub
+
+The 4.8 s came back in a hall of 1,200 switches on four cores. The first death delayed a commit by 5.8 s, and the second, of the hub that now carried every channel, by 10 s. There were two causes.
+
+- **The lab's cores were full.** 1,200 agents each said three hellos, took three surveys and checked a signature, with code that was then compiled. Every phase was slow, even a write to the ledger, at 0.6 s. Real agents do that on their own machines.
+- **Shards moved, four times.** Each controller lost another share of its channels, and got them back at its own pace. Two of them then "reached under half of the switches that another does", and commits waited 6 s for an owner.
+  A switch whose channel has ended now counts as up for 10 s in that comparison (`MovingChannels`). A controller that is really cut from the hubs is reached through another one meanwhile.
+
+We had guessed at the 5 s lease of the remaining hub. A profile showed the signatures at a tenth of the agents' work, and no agent logged a lapse.
+
+A hub's signs of life were also late when it was busy. Its timer had a fixed delay between 40 parts, so the lateness of each added up, and agents move when one hub is 1.25 s behind the other. `PartPace` makes up for it. That was found by reading, and its gain by itself was not measured.
+
+## What the lab costs at rest
+
+An idle switch with 30 links and its agent cost 0.7 to 0.9 ms of CPU a second, which is 17 to 22 cores for 24,000. Most of it is the links' questions, each of which crosses two sockets.
+The built-in switch now lets the answers to one round share a write (`HeldPacketIns`). We had expected a quarter of the cost to go. It was a tenth at best, so **24,000 switches still don't fit on one machine** beside a workload.
+
+| the threads that serve switches and agents, before and after | cores | wake-ups a second |
+|---|---|---|
+| 720 switches in ten processes, two samples each | 0.60 and 0.65; 0.55 and 0.57 | 8,500 and 8,000; 6,500 and 6,400 |
+| 480 switches in four processes | 0.34; 0.34 | 6,600; 3,100 |
+
+Putting each pod in one process would keep three fifths of the questions off the sockets. It was not built, since probes would then skip those sockets too, and runs could no longer be compared with earlier ones.
+
 ## Where hubs meet the rest
 
 | assumption that hubs make false | what holds now | tested by |
 |---|---|---|
-| A stream's end means that the agent or its path has failed | A hall's streams can end at once while all its switches work. They are mute, and none is isolated | `HubTrial`, with both hubs gone for 20 s; `HubsIT` |
+| A stream's end means that the agent or its path has failed | A hall's streams can end at once while all its switches work. They are mute, and none is isolated | `HubTrial`, with both hubs gone for 20 s; `HubsIT`; `HubsMeetOthersTest`, beside a cut cable and in the hold of an unproven start |
 | An order can wait only in a socket | It can wait in a paused hub, and is dropped or fenced | The planted bugs `hub-*`, caught at seeds 9 to 214 |
 | The certificate of a connection names the switch | The hub names it, and is believed for its hall only. An agent's revocation ends its channels | `HubsTest`, `HubsIT` |
-| An agent sees its controller's certificate | The hub offers the serial number, and the agent refuses one that it knows to be revoked | Not tested |
+| An agent sees its controller's certificate | The hub offers the serial number, and the agent refuses one that it knows to be revoked | `StolenHubTest` |
+| Controllers that reach different numbers of switches differ in health | Not while a hall moves between its hubs | `HubsTest` |
+| A hello is examined just before its survey | The survey may come much later. The read of rule 8 and the check of the mark don't wait for it | `HubsMeetOthersTest` |
 | A revocation is outwaited in 6.5 s | It takes up to 9 s once the fabric has halls, and also with one voter | `StolenHubTest`, without the timing |
 | `--lone-controller` is the agent's | The hub's flag is reported for its agents | Not tested |
 | A hello is followed by a survey at once | Within the queue's turn, and before any order | `HubsTest`. A planted bug that dropped that survey was not caught in 1,000 seeds, since a later epoch or order always brought one, so it was not kept |

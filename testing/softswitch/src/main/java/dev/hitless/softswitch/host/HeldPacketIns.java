@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lets the answers to one round of an agent's questions share a write. They come back from many
  * processes, and each would otherwise wake a thread here and another in the agent. Thread-safe. See
- * journal/decisions/idle-rig.md.
+ * journal/decisions/hubs.md.
  */
 final class HeldPacketIns {
   /** After this the missing answers are not waited for. */
