@@ -101,4 +101,4 @@ So two more waits went. Admission asked every controller whether the old instanc
 And a survey whose digests are all zero is as good as an empty listing, which saves one pass through a busy controller's queue. Neither gain was timed in a lab.
 
 **That run failed,** with 2,293 of 454,701 probes dropped. The ten that the report lists were sent from 89 s on. One controller then took 40 s to start, the leader was paused, and the third got 7 to 12% of a core, with events waiting for seconds.
-A refill passes that queue six times: for the claim, the others' answers, the binding, the hello, the read of the ledger and the survey. It has no lane of its own, so **U7 stays open** for starved controllers.
+A refill passes that queue six times: for the claim, the others' answers, the binding, the hello, the read of the ledger and the survey. It had no lane of its own then, and [has one now](late-returns.md).

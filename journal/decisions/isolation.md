@@ -33,6 +33,9 @@ A switch that has never had an agent holds no tenant. Isolating those would use 
 
 The limit is a twentieth of a hall, but at least two, so that the smallest fabric goes on without a leaf and its spine.
 
+Dark edges beyond the limit used to pin all of a tenant's versions: with 20 of 30 leaves dark, a commit that changed none of them was refused. Now the owner of shard 0 evicts such an edge once a tenant that it pins has 32 live versions.
+That closes no link. If the verdict is wrong, because a cut lies between two parts that both work, the far part gets no collection either, and its packets are lost only from the cut's end until its flip.
+
 ## The return
 
 | option | |

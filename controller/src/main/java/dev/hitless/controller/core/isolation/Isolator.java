@@ -5,6 +5,7 @@ import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.links.LinkEvidence;
 import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.ledger.state.Ledger;
+import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.Feature;
@@ -172,7 +173,25 @@ public final class Isolator {
       IsolateSwitches steps =
           replica.owns(0) ? stepsFor(ledger) : IsolateSwitches.getDefaultInstance();
       propose(steps.getStepsCount() > 0 ? steps : stepsForCallers(ledger));
+      if (proposal == null && replica.owns(0)) {
+        toEvict(ledger).ifPresent(id -> propose(AdminRecord.newBuilder().setEvict(id.value())));
+      }
     }
+  }
+
+  /**
+   * A dark switch beyond the limit keeps its links, and commits that need it are refused. But its
+   * pins must not stop those that don't, and no packet that it stamps gets to another switch.
+   */
+  private Optional<SwitchId> toEvict(Ledger ledger) {
+    if (darkSwitches.beyondLimit().isEmpty() || sessions.quarantines().isHeld()) {
+      return Optional.empty();
+    }
+    return ledger.unfinishedTenants().stream()
+        .filter(tenant -> tenant.live().size() >= LiveSlice.MAX_ROWS)
+        .flatMap(tenant -> darkSwitches.beyondLimit().stream().filter(tenant.pins()::containsKey))
+        .filter(id -> !ledger.evicted().contains(id) && !ledger.isInTheWay(id))
+        .findFirst();
   }
 
   private boolean isStillWanted(SwitchId id) {
@@ -290,13 +309,13 @@ public final class Isolator {
   }
 
   private void propose(IsolateSwitches steps) {
-    if (steps.getStepsCount() == 0) {
-      return;
+    if (steps.getStepsCount() > 0) {
+      propose(AdminRecord.newBuilder().setIsolate(steps));
     }
-    var record =
-        AdminRecord.newBuilder()
-            .setReadRevision(replica.ledger().adminRevision())
-            .setIsolate(steps);
+  }
+
+  private void propose(AdminRecord.Builder record) {
+    record.setReadRevision(replica.ledger().adminRevision());
     proposal = replica.propose(LedgerRecord.newBuilder().setAdmin(record), _ -> proposal = null);
   }
 
