@@ -40,13 +40,30 @@ These are shares of that profile and of later ones, on a crowded machine. The ch
 | Each replica applied a wave's steps one by one | then 31% of the deciding thread | The steps are added up first |
 | The longest path was searched from each switch to each machine | 2.4 s for each version of 10,000 machines | A policy whose packets take one trip through the underlay is not searched |
 
-`EditBenchmark` gave these processor times for one controller and 20 leaves, before the last change of the table. The machine was crowded, so they are upper bounds. The goals have not been timed on a quiet one, for which there is `scripts/measure-edits`.
+`EditBenchmark` gave these processor times for one controller and 20 leaves, before the last change of the table. The machine was crowded, so they are upper bounds.
 
 | case | waves | workers | deciding thread |
 |---|---|---|---|
 | Twenty callers add 1,000 machines | 50 | 4.4 s, of which a fifth searched paths | 1.7 s |
 | The first edit of a file of 1,000 | 1 | 104 ms | 53 ms |
 | The first edit of a file of 10,000, which reads the file | 1 | 933 ms | 250 ms |
+
+## On a quiet machine: single joins meet their musts, and the burst doesn't
+
+`scripts/measure-edits` ran on 32 cores, three times for each commit in turn, with three bursts in a run. The first run of the earlier commit, `1c535f9c7`, ended at the time limit without a result.
+The later commit takes work off the deciding thread: it no longer reads and digests a version for its warnings, and makes no labels or sizes that nobody asks for. These changes were timed only together.
+
+| case | must | before | after |
+|---|---|---|---|
+| Twenty callers add 1,000 machines | 5 s | 9.5 to 15.5 s | **10.2 to 16.5 s: missed, and no gain** |
+| A machine joins 1,000, median | 250 ms | 98 to 115 ms | 61 to 69 ms |
+| The same, first edit of the file | | 129 and 237 ms | 124, 249 and, while the host took CPU away, 328 ms |
+| A machine joins 10,000, median | 1 s | 310 ms | 231 to 283 ms |
+| The same, first edit of the file | | 790 ms | 745 to 823 ms |
+
+The burst runs as about 100 waves of ten. A call spends 36 to 80 ms behind the tenant's earlier edits, 55 to 96 ms while its group is compiled, and 105 to 120 ms in the wave's four phases.
+An edit costs a worker about 4.4 ms, and a tenant's edits are compiled one after another, so compiling alone nearly fills the 5 s. A third of that is the sample, a fifth reading the excerpt, and a quarter copying slices.
+Compiling the next group during the wave would give about 7 s by this arithmetic, and was not built. The must needs that and a cheaper edit: each commit still copies, digests and stores every slice that it changes whole.
 
 ## Interfaces
 
@@ -72,9 +89,12 @@ And a `baseVersion` first counted as knowing of the edits, so a program that sen
 
 ## What is left
 
-- `cloud` still sends its machines as rules in JSON, to tenants that have no file, so that earlier releases can run it. The workload `boots` sends edits, but a tenant's edits there concern one machine, and they are a fifth of the commits.
-- The simulation sends no edits, and no planted bug covers them. No test has an edit meet a restore or an adoption, or names an interface in a switch that restarts.
+- The burst misses its must, as above.
+- `cloud` still sends its machines as rules in JSON. The workload `boots` sends edits, but a tenant's edits there concern one machine, and they are a fifth of the commits.
+  The branch `edits-cloud` has a `cloud` that sends edits. It is not on `main`, since it ran worse in both small runs, each on three saturated cores. At 48 switches it dropped 146 probes against none, and the bystanders' median was 1,846 ms against 161.
+  At 24 switches it dropped 180 against 9, and the median was 1,325 ms against 385. The drops were at closed links, a few seconds after the leader's pause, as rebooted leaves returned. They are not traced.
+- The simulation's trial `EDITS`, one seed in 40, sends edits through faults and a restore, and sends them again. Its judge of the tables only counts an attachment's address flows, so a wrong source address or subnet there shows only if a probe meets it.
 - A tenant with blocks, with `paths` or with an open confirm window is compiled whole for each edit.
 - An edit is refused while its tenant has changes in JSON other than blocks, even if it only removes a machine.
-- A file may still have a machine outside its subnets, with a warning, since files of earlier releases may. Only an edit is refused for it.
+- A file may keep a machine that is already outside its subnets, with a warning, since files of earlier releases may. A new one is refused from level 11.
 - A rollback that has to be compiled gives a returning interface the first of its ports, and is refused if another tenant has taken that.
