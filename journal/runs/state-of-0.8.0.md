@@ -48,8 +48,8 @@ The extra hop was 3 to 6 ms on a crowded machine. Killing a hub of 1,200 switche
 
 ## A cloud's needs
 
-[Edits](../decisions/edits.md) work through every interface, and with Linux hosts on Open vSwitch. They are not finished: 1,000 machines took 22 to 33 s on an overloaded machine against a must of 5, `cloud` doesn't send them,
-the simulation doesn't either, and nothing tries them beside a restore or an adoption. `scripts/measure-edits` needs a quiet machine. Neutron, peering, translation and counts are not begun.
+[Edits](../decisions/edits.md) work through every interface, and with Linux hosts on Open vSwitch. A single machine joins in time. A burst of 1,000 takes 10 to 16 s on a quiet machine, against a must of 5,
+and `cloud` doesn't send edits, since it ran worse with them (branch `edits-cloud`). [Peering](../decisions/peering.md) works on Open vSwitch, but the simulation and the audit don't know it. There is a driver for Neutron. Translation and counts are not begun.
 
 ## The testing
 
