@@ -25,10 +25,11 @@ The pass runs inside the API call, and not in a thread. Under a web server a wor
 
 ## When the cluster refuses
 
-One refused item would stop all changes of its network, the removal of rules too. So a refused edit is halved until the item is found, with removals first.
+One refused item would stop all changes of its network, the removal of rules too. So a refused edit is sent in parts: first the rules, with the machines whose profiles change, and then the other machines. A part that is refused is halved until the item is found.
 
 - At first every pass did that. With 4,000 ports and a token's share of the tables used up, each call to Neutron spent its whole 30 s on the ports that didn't fit. A call now insists only on its own port, and the sweep tries the rest in random order.
-- One edit with 9,000 new ports never got through in 10 s, on three crowded cores that ran the whole lab. An edit now has 1,000 items at most.
+- One edit with 9,000 new ports never got through in 10 s, on three crowded cores that ran the whole lab. An edit now sets 1,000 machines at most.
+- Rules were first named for their contents, so a boot with a new profile removed every rule and added another. A tester stopped one agent and changed a port behind it. The next such boot was split, its removals were committed, and its additions never were: the network had no rules until the agent returned. I had checked that no part allows too much, and not that none allows too little. A rule is now named for its two permissions and changes in place, so a removal is always something that Neutron has taken away.
 
 ## What it costs
 
@@ -69,7 +70,6 @@ A network is the tenant, and not a project, since a project's networks may have 
 
 - ML2 calls no driver when an inactive binding is stored or deleted. The first version took the port's id from the web framework's request, and failed, since those calls go through another framework. It now notes the rows that are written.
 - Neutron unbinds a port for a moment when Nova sets `migrating_to`, and again when it activates a binding. A driver that serves only bound ports would cut the machine off twice in each migration.
-- A pass first ended once the names in its own difference were right. But a rule is named for its contents, so a boot can rename a rule that is being deleted. All rules now count as one.
 - After a restart, Neutron answered a list of ports with a 500. It relies on a type driver's first query to finish its models, and `local` makes none. The driver now does that.
 
 ## Which assumptions it makes false

@@ -117,7 +117,7 @@ def _ports(session: Any, network_id: str, is_enabled: bool) -> list[Port]:
     return [
         Port(
             row.id,
-            row.mac_address,
+            unsupported.mac_of(row.mac_address),
             sorted(addresses[row.id]),
             frozenset(groups[row.id]),
             _switches(bindings[row.id]) if is_enabled and row.admin_state_up else [],
@@ -174,4 +174,5 @@ def _permission(rule: Any, address_groups: dict[str, list[str]]) -> Permission:
         Service(protocol, None if first is None else (first, last)),
         rule.remote_group_id,
         None if prefixes is None else tuple(ip_network(each, strict=False) for each in prefixes),
+        rule.remote_address_group_id,
     )

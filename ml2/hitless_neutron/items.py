@@ -65,10 +65,7 @@ _parse_port = functools.lru_cache(maxsize=20_000)(_parse)
 
 
 def difference(stored: Items, wanted: Items) -> Items:
-    """None removes an item. The order is one in which the items can also be sent a few at a time.
-
-    Machines and rules that are no longer wanted go first. So at no point does a packet pass that neither file allows.
-    """
+    """None removes an item. The order is one in which the items can also be sent a few at a time."""
     edit = {key: wanted.get(key) for key in stored.keys() | wanted.keys() if stored.get(key) != wanted.get(key)}
 
     # A pass may run out of time, so the same items must not always come last.
@@ -77,9 +74,9 @@ def difference(stored: Items, wanted: Items) -> Items:
     def turn(key: Key) -> tuple[int, int, str]:
         section, name = key
         if edit[key] is None:
-            step = {"endpoints": 0, "rules": 1, "subnets": 2, "groups": 7}[section]
+            step = {"endpoints": 0, "rules": 1, "subnets": 2, "groups": 6}[section]
         else:
-            step = {"subnets": 3, "groups": 4, "endpoints": 5 if key in stored else 8, "rules": 6}[section]
+            step = {"subnets": 3, "groups": 4, "rules": 5, "endpoints": 7 if key in stored else 8}[section]
         return step, hash((salt, name.removesuffix(SECOND_PLACE))), name
 
     return {key: edit[key] for key in sorted(edit, key=turn)}

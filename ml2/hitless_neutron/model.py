@@ -31,6 +31,8 @@ class Permission:
     service: Service
     remote_group: str | None = None
     remote_prefixes: tuple[Prefix, ...] | None = None
+    # The address group that those prefixes are of, if any.
+    address_group: str | None = None
 
 
 @dataclass(frozen=True)

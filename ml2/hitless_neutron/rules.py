@@ -10,7 +10,6 @@ Any side of a rule is then a list of profiles, and a machine with a known profil
 import hashlib
 import json
 from collections import defaultdict
-from collections.abc import Iterator
 from itertools import product
 from typing import Any
 
@@ -29,14 +28,7 @@ def name_of(profile: Profile) -> str:
 
 
 def rules_of(profiles: set[Profile], permissions: dict[str, list[Permission]], subnets: list[Prefix]) -> Items:
-    """A rule is named for its contents, so no edit ever changes one. Their order doesn't matter, since all allow."""
-    rules = ({"allow": each} for each in _allowances(profiles, permissions, subnets))
-    return {("rules", f"allow-{_digest(rule)}"): rule for rule in rules}
-
-
-def _allowances(
-    profiles: set[Profile], permissions: dict[str, list[Permission]], subnets: list[Prefix]
-) -> Iterator[dict[str, Any]]:
+    """A rule is named for its two permissions, and changes in place as profiles come and go. So its removal never takes what is still allowed."""
     holders: dict[Permission, set[Profile]] = defaultdict(set)
     for profile in profiles:
         for group in profile:
@@ -50,10 +42,29 @@ def _allowances(
 
     sending = [each for each in holders if each.is_egress]
     receiving = [each for each in holders if not each.is_egress]
+    rules: Items = {}
     for egress, ingress in product(sending, receiving):
         service = _common(egress.service, ingress.service) if egress.ip_version == ingress.ip_version else None
         if service and (source := side(egress, ingress)) and (target := side(ingress, egress)):
-            yield {"from": source, "to": target, **_written(service), "replies": "true"}
+            name = f"allow-{_digest([_identity(egress), _identity(ingress)])}"
+            rules["rules", name] = {"allow": {"from": source, "to": target, **_written(service), "replies": "true"}}
+    return rules
+
+
+def _identity(permission: Permission) -> list[Any]:
+    far = permission.remote_group or permission.address_group or [str(each) for each in permission.remote_prefixes or ()]
+    return [permission.ip_version, permission.service.protocol, permission.service.ports, far]
+
+
+def takes_away(old: Any, new: Any, profiles: set[str]) -> bool:
+    """Whether that change of a rule leaves any of those profiles with less."""
+
+    def selected(side: Any) -> set[tuple[str, str]]:
+        included, excepted = (side["in"], side.get("except", [])) if isinstance(side, dict) else (side, [])
+        prefixes = [each for each in included if "/" in each]
+        return set(product(profiles - set(excepted), prefixes) if prefixes else product(profiles & set(included), [""]))
+
+    return "allow" not in old or any(selected(old["allow"][end]) - selected(new["allow"][end]) for end in ("from", "to"))
 
 
 def _side(

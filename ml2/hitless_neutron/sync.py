@@ -9,23 +9,19 @@ import logging
 import time
 from collections.abc import Callable
 
+from . import rules
 from .cluster import Cluster, Overtaken, Refused, Tenant, Unavailable
 from .items import SECOND_PLACE, difference, items_of
 from .model import Items, Key, Network
 
 LOG = logging.getLogger(__name__)
 
-# A larger edit, as after a restore, might never be done within its time. Of smaller ones, each that is done stays done.
-MOST_ITEMS = 1000
-
-
-def _subjects(edit: Items) -> set[Key]:
-    """All rules count as one, since another change may rename any of them."""
-    return {(section, "" if section == "rules" else name) for section, name in edit}
+# An edit with more, as after a restore, might never be done within its time. Of smaller ones, each that is done stays done.
+MOST_MACHINES = 1000
 
 
 class Pass:
-    """`insists_on` names the new machines that it still tries after a refusal, or is None for all. A caller waits only for its own."""
+    """`insists_on` names the machines that it still tries after a refusal, or is None for all. A caller waits only for its own."""
 
     def __init__(
         self, cluster: Cluster, tenant: str, read_network: Callable[[], Network | None], insists_on: set[Key] | None = None
@@ -37,8 +33,11 @@ class Pass:
         self._deadline = time.monotonic() + cluster.timeout_s
         # The items that it has yet to see right. Later changes of others are left to the passes of those changes.
         self._owed: set[Key] | None = None
-        # Set once an outdated item has had to stay. New rules could let too much through beside it.
+        # Set once an outdated rule or profile has had to stay. Other machines or rules could get too much beside it.
         self._only_removes = False
+        self._wanted: Items = {}
+        # A refusal can take ten seconds, and a part may be all of its edit.
+        self._last_refused: tuple[int, Items, Refused] | None = None
         self.given_up: set[Key] = set()
 
     def run(self) -> Tenant:
@@ -51,53 +50,81 @@ class Pass:
 
     def _run_on(self, tenant: Tenant) -> Tenant:
         while network := self._read_network():
-            edit = self._still_tried(difference(tenant.items, items_of(network)))
-            self._owed = _subjects(edit) if self._owed is None else self._owed & _subjects(edit)
+            self._wanted = items_of(network)
+            edit = self._still_tried(difference(tenant.items, self._wanted))
+            self._owed = set(edit) if self._owed is None else self._owed & edit.keys()
             if not self._owed or not (tenant.has_file or any(section == "endpoints" for section, _ in edit)):
                 return tenant
             tenant = self._send(tenant, edit)
             # Neutron is read once more: if it has taken any of this back, that change's pass may have found nothing to send.
-            self._owed = _subjects(edit)
+            self._owed = set(edit)
         if tenant.has_file:
             self._require_time()
             self._cluster.delete(tenant)
         return Tenant(tenant.name)
 
     def _still_tried(self, edit: Items) -> Items:
-        return {
-            key: value for key, value in edit.items() if key not in self.given_up and (value is None or not self._only_removes)
-        }
+        return {key: value for key, value in edit.items() if key not in self.given_up}
 
     def _send(self, tenant: Tenant, edit: Items) -> Tenant:
-        """A refused edit is split, so that one bad item holds up no other."""
-        keys = list(edit)
-        self._require_time()
-        if len(keys) <= MOST_ITEMS:
-            try:
-                return self._cluster.edit(tenant, edit)
-            except Refused as error:
-                refusal = error
-            if len(keys) == 1:
-                return self._give_up(tenant, keys[0], edit[keys[0]] is None, refusal)
-        # New machines come last, and are set apart first, so that a change of rules is still one commit.
-        new = {key for key in keys if key[0] == "endpoints" and key not in tenant.items}
-        middle = len(keys) - len(new) if 0 < len(new) < len(keys) else len(keys) // 2
+        """If the edit is refused, the rules go first, together with the machines whose profiles they rely on. Then the rest follows."""
+        if isinstance(sent := self._try(tenant, edit), Tenant):
+            return sent
+        machines = [key for key, value in edit.items() if key[0] == "endpoints" and value is not None]
+        regrouped = {key for key in machines if key in tenant.items and tenant.items[key].get("groups") != edit[key]["groups"]}
+        later = {key for key in edit if key[0] == "subnets" and key in tenant.items and edit[key]} | set(machines)
+        first = {key: value for key, value in edit.items() if key not in later or key in regrouped}
+        if regrouped and isinstance(sent := self._try(tenant, first), Tenant):
+            tenant, later = sent, later - regrouped
+        else:
+            # No machine may stay in a profile that the rules no longer know.
+            tenant = self._send_in_parts(tenant, dict.fromkeys(regrouped) | {key: first[key] for key in first if key not in later})
         if self._insists_on is not None:
-            self.given_up |= new - self._insists_on
-        for half in keys[:middle], keys[middle:]:
-            if part := self._still_tried({key: edit[key] for key in half}):
-                tenant = self._send(tenant, part)
+            self.given_up |= (later & set(machines)) - regrouped - self._insists_on
+        return self._send_in_parts(tenant, {key: value for key, value in edit.items() if key in later})
+
+    def _send_in_parts(self, tenant: Tenant, edit: Items) -> Tenant:
+        """A refused edit is halved, so that one bad item holds up no other."""
+        if self._only_removes:
+            self.given_up |= {key for key, value in edit.items() if value is not None and not self._takes_away(tenant, key)}
+        edit = self._still_tried(edit)
+        sent = self._try(tenant, edit) if edit else tenant
+        if isinstance(sent, Tenant):
+            return sent
+        keys = list(edit)
+        if len(keys) == 1:
+            return self._give_up(tenant, keys[0], edit[keys[0]] is None, sent)
+        for half in keys[: len(keys) // 2], keys[len(keys) // 2 :]:
+            tenant = self._send_in_parts(tenant, {key: edit[key] for key in half})
         return tenant
+
+    def _try(self, tenant: Tenant, edit: Items) -> Tenant | Refused:
+        self._require_time()
+        if sum(section == "endpoints" and value is not None for (section, _), value in edit.items()) > MOST_MACHINES:
+            return Refused("TIMED_OUT", "the edit is too large")
+        if self._last_refused and self._last_refused[:2] == (tenant.version, edit):
+            return self._last_refused[2]
+        try:
+            return self._cluster.edit(tenant, edit)
+        except Refused as refusal:
+            self._last_refused = tenant.version, edit, refusal
+            return refusal
+
+    def _takes_away(self, tenant: Tenant, key: Key) -> bool:
+        if key[0] != "rules" or key not in tenant.items:
+            return False
+        in_use = {group for (section, _), value in tenant.items.items() if section == "endpoints" for group in value.get("groups", [])}
+        return rules.takes_away(tenant.items[key], self._wanted[key], in_use)
 
     def _give_up(self, tenant: Tenant, key: Key, is_removal: bool, refusal: Refused) -> Tenant:
         section, name = key
         LOG.error("hitless refused to %s %s of tenant %s: %s", "remove" if is_removal else "set", name, tenant.name, refusal)
-        if section == "endpoints" and key in tenant.items and not is_removal and refusal.is_lasting:
+        if key in tenant.items and not is_removal and refusal.is_lasting and (section == "endpoints" or self._takes_away(tenant, key)):
             # It must not keep its old place or rights.
-            tenant = self._send(tenant, {key: None})
+            tenant = self._send_in_parts(tenant, {key: None})
         # Without its machine, a second place would be taken for the first.
         self.given_up |= {key} if is_removal else {key, (section, name + SECOND_PLACE)}
-        self._only_removes |= section in ("endpoints", "rules") and key in tenant.items
+        self._only_removes |= key in tenant.items and (section == "rules" or (section == "endpoints" and is_removal))
         return tenant
 
     def _require_time(self) -> None:

@@ -4,6 +4,7 @@ from collections.abc import Iterator, Mapping
 from ipaddress import ip_address, ip_network
 from typing import Any
 
+import netaddr
 from neutron_lib import constants
 
 from .model import ICMP, ICMPV6, SCTP, TCP, UDP
@@ -16,6 +17,11 @@ _MOST_DNS_SERVERS = 8
 
 def protocol_number(protocol: str | None) -> int | None:
     return None if protocol is None else int(constants.IP_PROTOCOL_MAP.get(protocol, protocol))
+
+
+def mac_of(text: str) -> str:
+    """Neutron stores it as it was typed."""
+    return str(netaddr.EUI(text, dialect=netaddr.mac_unix_expanded))
 
 
 def in_network(network: Resource, segments: list[Resource]) -> Iterator[str]:
@@ -54,7 +60,7 @@ def in_port(port: Resource) -> Iterator[str]:
         yield "a port can't have allowed address pairs. Give it more fixed addresses instead"
     if port.get("extra_dhcp_opts"):
         yield "DHCP gives out no extra options"
-    if int(port["mac_address"][:2], 16) & 1:
+    if int(mac_of(port["mac_address"])[:2], 16) & 1:
         yield "a port's MAC address can't be a multicast one"
 
 

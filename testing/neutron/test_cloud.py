@@ -283,7 +283,7 @@ class Calls(Case):
             ("port", {"network_id": network, "allowed_address_pairs": [{"ip_address": "10.0.1.200"}]}, "address pairs"),
             ("port", {"network_id": network, "extra_dhcp_opts": [{"opt_name": "tftp-server", "opt_value": "a"}]}, "extra options"),
             ("port", {"network_id": network, "device_owner": "network:dhcp"}, "no routers"),
-            ("port", {"network_id": network, "mac_address": "01:00:5e:00:00:01"}, "multicast"),
+            ("port", {"network_id": network, "mac_address": "1-0-5E-0-0-1"}, "multicast"),
             ("security_group", {"name": "stateless", "stateful": False}, "can't be stateless"),
             ("security_group_rule", rule | {"protocol": "0"}, "protocol 0"),
             ("security_group_rule", rule | {"protocol": "dccp", "port_range_min": 1, "port_range_max": 2}, "only for TCP"),
@@ -321,7 +321,7 @@ class Calls(Case):
         network, group = new_network(), new_group()
         ports = [new_port(network, "leaf-1", [group])]
         fabric.commit("apply", "-f", block_in(network), "--confirm-within", "1h")
-        ports.append(new_port(network, "leaf-2", [group]))
+        ports.append(new_port(network, "leaf-2", [group], mac_address="FA-16-3E-00-00-0A"))
         self.assertIn("confirmBy", tenant_of(network))
         self.assertEqual(len(places_in(network)), 2)
         for port in ports:

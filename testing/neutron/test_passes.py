@@ -58,6 +58,18 @@ def is_on_the_bad_switch(_, value):
     return "INVALID" if isinstance(value, dict) and value.get("switch") == "bad" else None
 
 
+def with_port(base, number, switch, groups):
+    port = replace(network({number: switch}).ports[0], groups=frozenset(groups))
+    return replace(base, ports=[*(each for each in base.ports if each.id != port.id), port])
+
+
+def open_ports(items, source, target):
+    """For rules that name no prefixes."""
+    [sender], [receiver] = (items.get(("endpoints", f"port-{each}"), {"groups": [None]})["groups"] for each in (source, target))
+    rules = [value["allow"] for (section, _), value in items.items() if section == "rules"]
+    return {int(rule["ports"]) for rule in rules if sender in rule["from"] and receiver in rule["to"]}
+
+
 class Passes(unittest.TestCase):
     def setUp(self):
         logging.disable()
@@ -83,7 +95,7 @@ class Passes(unittest.TestCase):
         self.world.sync(network({1: "a", 2: "a"}, 22))
         self.assertEqual(len(self.world.history), 1)
 
-    def test_a_pass_goes_on_if_another_has_only_renamed_the_rule_that_it_removes(self):
+    def test_a_pass_goes_on_if_another_has_only_changed_the_rule_that_it_removes(self):
         before = network({1: "a"}, 22)
         newcomer = replace(network({2: "a"}).ports[0], groups=frozenset("gh"))
         after = replace(network({1: "a"}), ports=[*before.ports, newcomer])
@@ -95,6 +107,42 @@ class Passes(unittest.TestCase):
         self.world.meanwhile = [another_commits_what_it_read_earlier]
         self.world.sync(network({1: "a"}))
         self.assertEqual(self.world.tenant.items, items_of(after))
+
+    def assertAlwaysOpen(self, ports):
+        self.assertTrue(self.world.history)
+        for items in self.world.history:
+            self.assertEqual(open_ports(items, 1, 2), ports)
+
+    def test_a_stuck_change_of_one_machine_cuts_off_no_other_when_a_new_profile_boots(self):
+        for groups in "g", "gk":
+            with self.subTest(groups):
+                self.world = World(network({1: "a", 2: "a", 3: "a"}, 22))
+                self.world.refusal_of = lambda *item: is_on_the_bad_switch(*item) and "SWITCH_UNREACHABLE"
+                self.world.sync(with_port(with_port(self.world.network, 3, "bad", groups), 4, "a", "gh"), set(places_of("4")))
+                self.assertAlwaysOpen({22})
+                self.assertEqual(open_ports(self.world.tenant.items, 4, 1), {22})
+                # It may keep its old place, but not its old groups.
+                self.assertEqual(("endpoints", "port-3") in self.world.tenant.items, groups == "g")
+
+    def test_a_new_profile_cuts_nothing_among_very_many_rules(self):
+        self.world = World(network({1: "a", 2: "a"}, *range(1, 1500)))
+        self.world.sync(with_port(self.world.network, 3, "a", "gh"))
+        self.assertAlwaysOpen(set(range(1, 1500)))
+
+    def test_rules_without_room_for_a_new_profile_stay_and_a_deleted_one_goes(self):
+        self.world = World(network({1: "a", 2: "a"}, 22, 80, 443))
+        self.world.refusal_of = lambda key, value: key[0] == "rules" and value and "TABLE_FULL"
+        self.world.sync(with_port(network({1: "a", 2: "a"}, 22, 80), 3, "a", "gh"))
+        self.assertAlwaysOpen({22, 80})
+        self.assertNotIn(("endpoints", "port-3"), self.world.tenant.items)
+
+    def test_a_refused_rule_goes_if_it_allows_what_has_been_taken_away(self):
+        start = with_port(network({1: "a"}, 22), 2, "a", "k")
+        self.world = World(replace(start, permissions={"g": start.permissions["g"], "k": start.permissions["g"]}))
+        self.world.refusal_of = lambda key, value: key[0] == "rules" and value and "TABLE_FULL"
+        self.assertEqual(open_ports(self.world.tenant.items, 1, 2), {22})
+        self.world.sync(start)
+        self.assertEqual(open_ports(self.world.tenant.items, 1, 2), set())
 
     def test_a_refused_machine_holds_up_no_other_and_rules_still_change_in_one_commit(self):
         self.world.refusal_of = is_on_the_bad_switch
