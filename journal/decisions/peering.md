@@ -47,7 +47,7 @@ The last was a wrong guess. `EndedLeases` took a half for a machine with the sam
 
 ## What is left
 
-- The kernel datapath has not been tried, nor a restore on real processes. The simulation has no peerings, and the audit doesn't know them.
+- The kernel datapath has not been tried. A second tester took a peering through new agents, a block, isolation, a restore and a reboot on Open vSwitch, by hand. The simulation has no peerings, and the audit doesn't know them.
 - A token that may not read the peer learns only that its packet is handed over. To say more, the controller would have to trace it.
 - The checker lets any probe of a tenant with a peer pass for a reply or not, as it does where tenants share attachments.
 - A peering has one switch, and moving it loses packets.
