@@ -64,7 +64,7 @@ def takes_away(old: Any, new: Any, profiles: set[str]) -> bool:
         prefixes = [each for each in included if "/" in each]
         return set(product(profiles - set(excepted), prefixes) if prefixes else product(profiles & set(included), [""]))
 
-    return "allow" not in old or any(selected(old["allow"][end]) - selected(new["allow"][end]) for end in ("from", "to"))
+    return "allow" not in old or "allow" not in new or any(selected(old["allow"][end]) - selected(new["allow"][end]) for end in ("from", "to"))
 
 
 def _side(

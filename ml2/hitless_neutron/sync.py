@@ -20,6 +20,10 @@ LOG = logging.getLogger(__name__)
 MOST_MACHINES = 1000
 
 
+def _profiles_in_use(tenant: Tenant) -> set[str]:
+    return {group for (section, _), value in tenant.items.items() if section == "endpoints" for group in value.get("groups", [])}
+
+
 class Pass:
     """`insists_on` names the machines that it still tries after a refusal, or is None for all. A caller waits only for its own."""
 
@@ -55,7 +59,7 @@ class Pass:
             self._owed = set(edit) if self._owed is None else self._owed & edit.keys()
             if not self._owed or not (tenant.has_file or any(section == "endpoints" for section, _ in edit)):
                 return tenant
-            tenant = self._send(tenant, edit)
+            tenant = self._send_in_parts(tenant, edit) if self._only_removes else self._send(tenant, edit)
             # Neutron is read once more: if it has taken any of this back, that change's pass may have found nothing to send.
             self._owed = set(edit)
         if tenant.has_file:
@@ -85,9 +89,17 @@ class Pass:
 
     def _send_in_parts(self, tenant: Tenant, edit: Items) -> Tenant:
         """A refused edit is halved, so that one bad item holds up no other."""
-        if self._only_removes:
-            self.given_up |= {key for key, value in edit.items() if value is not None and not self._takes_away(tenant, key)}
         edit = self._still_tried(edit)
+        if self._only_removes:
+            changes = {key for key, value in edit.items() if value is not None}
+            self.given_up |= {key for key in changes if not self._takes_away(tenant, key)}
+            # The new text doesn't know a profile that should have gone, and so can't leave it out.
+            outdated = {each for each in _profiles_in_use(tenant) if ("groups", each) not in self._wanted}
+            for key in changes - self.given_up:
+                if rules.takes_away(edit[key], tenant.items[key], outdated):
+                    tenant = self._send_in_parts(tenant, {key: None})
+                    self.given_up.add(key)
+            edit = self._still_tried(edit)
         sent = self._try(tenant, edit) if edit else tenant
         if isinstance(sent, Tenant):
             return sent
@@ -113,8 +125,7 @@ class Pass:
     def _takes_away(self, tenant: Tenant, key: Key) -> bool:
         if key[0] != "rules" or key not in tenant.items:
             return False
-        in_use = {group for (section, _), value in tenant.items.items() if section == "endpoints" for group in value.get("groups", [])}
-        return rules.takes_away(tenant.items[key], self._wanted[key], in_use)
+        return rules.takes_away(tenant.items[key], self._wanted[key], _profiles_in_use(tenant))
 
     def _give_up(self, tenant: Tenant, key: Key, is_removal: bool, refusal: Refused) -> Tenant:
         section, name = key

@@ -144,6 +144,16 @@ class Passes(unittest.TestCase):
         self.world.sync(start)
         self.assertEqual(open_ports(self.world.tenant.items, 1, 2), set())
 
+    def test_a_deleted_port_that_has_to_stay_gains_nothing_from_a_rule_that_shrinks(self):
+        egress = Permission(True, 4, Service())
+        ingress = Permission(False, 4, Service(TCP, (22, 22)), remote_prefixes=(ip_network("10.0.0.0/25"),))
+        kept = with_port(network({1: "a"}), 2, "a", "k")
+        self.world = World(replace(with_port(kept, 3, "a", "x"), permissions={"g": [egress, ingress], "k": [egress]}))
+        self.world.refusal_of = lambda key, _: "SWITCH_UNREACHABLE" if key == ("endpoints", "port-3") else None
+        self.world.sync(replace(kept, permissions={"g": [egress, ingress]}))
+        senders = [value["allow"]["from"] for (section, _), value in self.world.tenant.items.items() if section == "rules"]
+        self.assertEqual([each for each in senders if not {"sg-k", "sg-x"} <= set(each["except"])], [])
+
     def test_a_refused_machine_holds_up_no_other_and_rules_still_change_in_one_commit(self):
         self.world.refusal_of = is_on_the_bad_switch
         self.world.sync(network({1: "a", 2: "bad", 3: "a", 4: "a", 5: "a"}, 80, 443))
