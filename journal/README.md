@@ -647,6 +647,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [`release` at full size: 0.7.0 beside the first version](runs/release-on-0.7.0.md)
 - [The scripts that showed the bugs of 0.3.0, run again](runs/scripts-of-the-finds.md)
 - [A second look at 0.8.0](runs/second-look-at-0.8.0.md)
+- [A second look at the Neutron driver, and at four fixes](runs/second-look-at-neutron.md)
 - [A second reading of the changed tests, and of the arguments that no fix is possible](runs/second-reading-for-0.5.0.md)
 - [A second reading of the changed tests and the arguments, for 0.6.0](runs/second-reading-for-0.6.0.md)
 - [Testing 0.6.0 again](runs/second-tests-for-0.6.0.md)

@@ -86,6 +86,13 @@ class Passes(unittest.TestCase):
         self.world.sync(network({1: "a"}, 22, 80))
         self.assertEqual(self.world.tenant.items, items_of(network({1: "a"}, 22)))
 
+    @unittest.expectedFailure
+    def test_such_a_change_never_comes_into_force(self):
+        """This is the known issue 9-N4."""
+        self.world.meanwhile = [lambda: self.world.sync(network({1: "a"}, 22))]
+        self.world.sync(network({1: "a"}, 22, 80))
+        self.assertNotIn(items_of(network({1: "a"}, 22, 80)), self.world.history)
+
     def test_a_pass_ends_once_another_has_sent_its_change(self):
         def others_go_on():
             self.world.sync(network({1: "a", 2: "a", 3: "a"}, 22))
