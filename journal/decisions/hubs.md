@@ -92,7 +92,7 @@ The 4.8 s came back in a hall of 1,200 switches on four cores. The first death d
 - **Shards moved, four times.** Each controller lost another share of its channels, and got them back at its own pace. Two of them then "reached under half of the switches that another does", and commits waited 6 s for an owner.
   A switch whose channel has ended now counts as up for 10 s in that comparison (`MovingChannels`). A controller that is really cut from the hubs is reached through another one meanwhile.
 
-We had guessed at the 5 s lease of the remaining hub. A profile showed the signatures at a tenth of the agents' work, and no agent logged a lapse.
+We had guessed at the 5 s lease of the remaining hub. A profile showed the signatures at a tenth of the agents' work.
 
 A hub's signs of life were also late when it was busy. Its timer had a fixed delay between 40 parts, so the lateness of each added up, and agents move when one hub is 1.25 s behind the other. `PartPace` makes up for it. That was found by reading, and its gain by itself was not measured.
 
