@@ -24,6 +24,7 @@ class Changes:
 
     def __init__(self, rng, count):
         self.rng, self.count = rng, count
+        self.confirming = ANY_VERSION  # Earlier releases refuse that field, and confirm without it.
 
     def first_hop(self, leaf, spine, priority=100):
         return [rule(leaf, dst(leaf), {"setDscp": self.rng.randrange(8), "output": 48 + number(spine)}, priority)]
@@ -63,7 +64,7 @@ class Changes:
         claim = {"attachments": [shared | {"mac": model.mac(tenant, n)}], "rules": [rule(to, dst(leaf), {"output": shared["port"], "vlan": shared["vlan"]}, 150)]}
         edges = {"rules": self.first_hop(leaf, spine) + self.last_hop(tenant, leaf, to), "attachments": self.hosts(tenant, [to], n)}
         if kind == "window":
-            return {"put": self.whole(tenant, n, ring), "confirmWithinMs": rng.choice((300, 1000, 3000))} | ANY_VERSION if roll < .8 else dict(ANY_VERSION)
+            return {"put": self.whole(tenant, n, ring), "confirmWithinMs": rng.choice((300, 1000, 3000))} | self.confirming if roll < .8 else dict(self.confirming)
         if kind == "edges":  # It never changes a spine, but for a rare change that may well fail.
             return {"put": edges} if roll < .95 else {"put": {"rules": self.middle(leaf, to, spine)}}
         if kind == "moving":  # Each flow is on one spine, and leaves the other.

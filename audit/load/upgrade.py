@@ -4,6 +4,7 @@ import signal
 import time
 from asyncio import sleep
 
+from .clients import ANY_VERSION
 from .faults import alive, until
 
 
@@ -45,6 +46,7 @@ async def there_and_back(faults, earlier):
         await parts[1]()
         await expect(f"on {build}", first)
         await sleep(5)
+    faults.clients.changes.confirming = ANY_VERSION
     highest, said = max((await levels())[1].values()), ""
 
     async def raised():

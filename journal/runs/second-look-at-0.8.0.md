@@ -22,3 +22,82 @@ It had three to seven cores of a crowded machine. The numbers are those of [the 
 
 The runs below showed three more faults of the audit. It took a token for revoked only after a 200, and so judged nothing after a lost answer and a 404.
 Two forgeries could pick a packet whose loss is no finding: one beside a planned isolation, and one from an endpoint to itself.
+
+Changes that came later that day were read too.
+
+| change | verdict |
+|---|---|
+| The simulation's `Paths`, `Intent`, `SliceWatch` and `Traffic`, for the trial `EDITS` | No looser for any older trial. In that trial the tables' judge only counts an attachment's flows for addresses, so a wrong address shows only if a probe meets it |
+| The set-up of `NetworkCommitTest`'s leases | The assertions are the same |
+| `SurveyPaceTest` | As strict for a new level. After a handover it pins the slower pace, for which no promise names a time |
+| `IsolationTest`, for 8-T3 | Stricter. It asserts what the known bug's test only noted, with a neighbour that is really blank |
+| The checker's `Crossings` | A probe without peers is judged as before. One that crosses may have met any version of the peer that was possible, as a reply or not |
+| The argument for K11 | It holds |
+| The argument for K12 | It is a trade-off. To demand `--lone-controller`, with an upgrade step, would close the case |
+
+## What was found
+
+| id | what it takes | what happened | outcome |
+|---|---|---|---|
+| 9-T6 | A switch is isolated on Open vSwitch | Packets still got into it, and met two versions (P1, P181) | [Fixed](../bugs/lease-kept-a-closed-link-open.md) |
+| 9-T4 | `switch isolate` of a mute spine, or `isolateSilent`, while that is the last way | It was taken out, which cuts all hosts off (P183). Only a switch with an agent was checked | Fixed. A silent switch is a way until all of its links are down |
+| 9-T1 | A running machine's endpoint changes from `port` to `interface` | The answer was `IN_FORCE`, and the machine was cut off for 12 s (P8) | Fixed, and its script has passed since |
+| 9-T2 | An endpoint names its `interface` on an adopted switch | It was never served, since the patch port has another id (P202) | Fixed. It works once the switch is complete, and `adopt` refuses it until then |
+| 9-T7 | One commit of a token misses its deadline in each 10 s | That token's true conflicts over attachments were answered with a 503 (P30) | Fixed, by taking that 503 out |
+| 9-T3 | Both hubs of a hall are gone | The status had no alarm, though it has one for a single hub | Fixed |
+| 9-T5 | A hub's certificate is revoked | The command warned that nothing uses it | Fixed |
+
+The load found 9-T6 and 9-T7, and reading or plain use the others.
+
+**A wrong guess.** A dead switch's link was shown as up, which looked like BFD that had not come back after an isolation. The built-in switch notices a dead process only by a lost frame, and that link had no traffic.
+
+## What held, by script
+
+- **Interfaces,** on Open vSwitch: two with one id, ids that swap between tenants, a numbered port at a named interface's number, a new number after a restart, an id that passes to another tenant, and killed and upgraded agents.
+- **Edits across a restore:** the lost ones were undone and could be sent again under their ids, and a copy of the lost file was refused. Rollbacks and a confirm window kept the right machines across the skipped versions.
+- **Hubs:** with one dead, the hall moved to the controllers and back, and the leader was killed. Both were gone for 90 s, beside a guard and a commit. A revoked hub stayed revoked across a restore. No probe was lost.
+- **The rehearsal,** in a fabric of 104 switches of which four ran: another controller was killed or stopped during it, and the rehearsing one was stopped, killed, paused and backed up. No commit took over 0.5 s, and the next rehearsal removed what a kill had left.
+- **Packed commits,** by the command line: a token's ports and quota, an ambiguous rule and a full table were refused as in JSON, and the same change in JSON got the first outcome.
+- **Edits of the fabric:** spines were drained, removed and entered again, beside a killed leader and a killed agent, with no probe lost.
+- **A peering,** on Open vSwitch: through new agents, explicit paths, a block, a restore and a reboot of its switch. A peer that was replaced while the switch was isolated got no packet in. If that switch is mute, the peering's end is `COMMITTED` with it pending, and packets pass until it is back.
+- **Ended leases,** on Open vSwitch: a renewal was refused after a rollback, an automatic one, a change in JSON, a move and a new agent.
+
+Y3 to Y7 and Y9 were only read. Nothing was tried of Neutron's driver, the kernel datapath, or a guard or a commit during `hitless-restart-ovs`.
+
+In an idle lab of Open vSwitch, BFD goes down and up every 3 s, and the status then has an alarm. Under load it rarely does. Dummy ports probably send only when the daemon's main thread wakes, but that was not shown.
+
+## The load
+
+Each is `python3 -m audit.load --network-files --quick-compiler --seed SEED`. Built-in switches had `--rate 15 --probe-rate 500`, and Open vSwitch `--rate 12 --probe-rate 400`.
+*Absences* stands for `long-mute,dark,dark-intact,planned-reboot,urgent-deny`.
+
+| seed | build | cores | more arguments | faults, versions, probes | verdict |
+|---|---|---|---|---|---|
+| 81001 | `1c535f9c7` | 3 | `--forge --seconds 120 --gap 1.5 --faults all,-flood,-starve` | 69, 1,106, 178,615 | **Failed,** see below |
+| 81002 | `1c535f9c7` | 7 | `--forge --hubs --seconds 120 --gap 2 --faults` absences`,hub-kill,hub-pause,hub-cut,hubs-gone,agent-kill,agent-upgrade,reboot,zombie,pause,handover,kill,cut-control,hang,tamper` | 19, 1,847, 82,307 | **Failed,** see below |
+| 81003 | `1c535f9c7` | 5 | `--forge --dataplane ovs --seconds 130 --gap 2 --faults` absences`,agent-kill,agent-pause,agent-upgrade,reboot,zombie,pause,handover,kill,cut-control,hang,tamper,cut-link,evict` | 20, 1,398, 64,976 | No finding, and **one forgery missed.** No switch was isolated |
+| 81004 | `1c535f9c7` | 5 | `--forge --dataplane ovs --seconds 110 --gap .6 --faults` absences`,handover` | 22, 1,281, 54,207 | **Failed:** 9-T6 |
+| 81004 | `283032d95` | 7 | The same, without `--forge` | 22, 1,639, 54,410 | Passed, with the fix |
+| 81005 | `283032d95` | 7 | `--forge --hubs --dataplane ovs --seconds 120 --gap .9 --faults` absences`,hub-kill,hub-pause,hubs-gone,evicts-after-refusals,fails-on-silent,agentless-spine,blank-leaf,blank-spine,drains-beside-cut,zombie` | 61, 1,629, 73,241 | **Failed:** 9-T7, and see below |
+| 81006 | `9760882aa` | 7 | `--dataplane ovs --upgrade-from` a build of `a9b126d8`, `--faults none --seconds 1` | 28, 4,636, 174,521 | **Failed:** 9-T7, and see below |
+MOREROWS
+The order of the faults' names doesn't matter. A build shared the cores of seed 81002, and perhaps of 81001, for part of its time.
+
+**Seed 81001** had far too many faults for three cores: controllers took over 30 s to start, and an agent 19 s. No packet was mixed or leaked, and no answer was wrong.
+
+- 54 probes and 260 hosts' packets were lost at a spine whose agent had yet to start, while the other spine had no agent and two controllers had faults.
+- One controller was not ready for 180 s, in which it was killed or stopped five times. 43 commits had no outcome in 7 s. Those were not traced one by one.
+- The forged use of a revoked token was missed, by the first fault of the audit above.
+
+**Seed 81002** had two findings, and missed the forged drop.
+
+- A leaf stayed isolated for 11 s after `switch return`, while each spine in turn was mute or off. Any open wave that changed it then kept it out, which [has been mended](../bugs/late-returns.md) since. That this was the cause is reasoned.
+- Two packets for that leaf were lost 1.4 s after its return, as one spine's agent came back from a cut and the other's had just started. That is not traced.
+
+**Seed 81005** also lost six packets for a leaf, 1.2 to 1.8 s after its isolation had ended, where the judge allows 1 s. About half of the underlay's packets for it arrived in that time, and a spine had been refilled 5 s before, so that spine may have lacked its route there.
+That is not traced. With no such spine, a leaf that had stood still for 14 s lost nothing after its return, in two tries.
+
+**Seed 81006** went to this release, back to 0.7.0, forward again, and raised the level. No packet was mixed, leaked or lost.
+
+- The audit sent `confirmsUpTo` to controllers of 0.7.0, which refuse the field. The judge took each such 400 for the request's outcome, which explains all 121 findings about ids and reads. The audit now leaves the field out until the raise.
+- At the end an alarm rightly asked for `recompile --outdated`, which the audit doesn't run.
