@@ -23,3 +23,5 @@ The trial now lets 20 ms pass between the kill and the rollback. The judge is un
 
 **It did hide a needless delay.** In seed 2428 a window of 2 ms was rolled back after 4 s. We guessed that the rollback had waited for room. But a commit that is held back for another's room extends its tenant's window by 4 s, so that it can still confirm it,
 and it did so even if it could confirm nothing. Now only a commit that would confirm the window extends it (`StarvedRoomTest`).
+
+**Since then** the judge has been [made strict again](../runs/second-look-at-0.8.0.md#second-readings), and the other two changes have been read.

@@ -80,8 +80,11 @@ Each is `python3 -m audit.load --network-files --quick-compiler --seed SEED`. Bu
 | 81004 | `283032d95` | 7 | The same, without `--forge` | 22, 1,639, 54,410 | Passed, with the fix |
 | 81005 | `283032d95` | 7 | `--forge --hubs --dataplane ovs --seconds 120 --gap .9 --faults` absences`,hub-kill,hub-pause,hubs-gone,evicts-after-refusals,fails-on-silent,agentless-spine,blank-leaf,blank-spine,drains-beside-cut,zombie` | 61, 1,629, 73,241 | **Failed:** 9-T7, and see below |
 | 81006 | `9760882aa` | 7 | `--dataplane ovs --upgrade-from` a build of `a9b126d8`, `--faults none --seconds 1` | 28, 4,636, 174,521 | **Failed:** 9-T7, and see below |
-MOREROWS
-The order of the faults' names doesn't matter. A build shared the cores of seed 81002, and perhaps of 81001, for part of its time.
+| 81007 | `ba3cc6625` | 7 | `--hubs --dataplane ovs --seconds 100 --gap .9 --faults` absences`,hub-kill,hub-pause,hubs-gone,agent-upgrade,kill,zombie,handover` | 41, 1,383, 68,963 | Passed, with a dark and an urgent isolation |
+| 81008 | `ba3cc6625` | 7 | `--forge --seconds 100 --gap .9 --faults` absences`,agent-kill,agent-upgrade,reboot,cut-control,kill,pause,zombie,handover,cut` | 36, 1,371, 61,888 | **Failed,** see below. No forgery was missed |
+| 81009 | `c5ea8e1b1` | 7 | `--hubs --dataplane ovs --seconds 100 --gap .7 --faults` absences`,hub-kill,hub-cut,evict,agent-kill,pause,upgrade` | 57, 1,145, 63,016 | **Failed,** see below |
+
+The order of the faults' names doesn't matter. A build shared the cores of seeds 81002 and 81008, and perhaps of 81001, for part of their time.
 
 **Seed 81001** had far too many faults for three cores: controllers took over 30 s to start, and an agent 19 s. No packet was mixed or leaked, and no answer was wrong.
 
@@ -99,5 +102,18 @@ That is not traced. With no such spine, a leaf that had stood still for 14 s los
 
 **Seed 81006** went to this release, back to 0.7.0, forward again, and raised the level. No packet was mixed, leaked or lost.
 
-- The audit sent `confirmsUpTo` to controllers of 0.7.0, which refuse the field. The judge took each such 400 for the request's outcome, which explains all 121 findings about ids and reads. The audit now leaves the field out until the raise.
+- The audit sent `confirmsUpTo` to controllers of 0.7.0, which refuse the field. The judge took each such 400 for the request's outcome, which explains all 121 findings about ids and reads. The audit now leaves the field out until the raise, and has not been run so.
 - At the end an alarm rightly asked for `recompile --outdated`, which the audit doesn't run.
+
+**Seed 81008** refilled a leaf 0.5 s late, and lost 26 probes there. Two agents had started on it at once, neither spine had an agent for part of that time, and a build was running. That fits U7.
+The leaf was off for 35 s and never isolated, since neither spine kept one agent for long enough to call its link dead.
+
+**Seed 81009** lost 1,259 probes and 72 hosts' packets, in three bursts (9-T8). No packet was mixed or leaked, and no answer was wrong. Only the first burst is explained.
+
+| seconds | lost | beside |
+|---|---|---|
+| 35 to 42 | All between leaf-4 and spine-1 | The leaf had returned from an isolation while that spine's agent was dead, so the spine couldn't open its link. The loss ended when the agent came back. The judge doesn't excuse that, and the manual doesn't mention it |
+| 80 to 92 | Between spine-2 and leaf-4, and from 84 s only towards the leaf | The spine had returned from a planned isolation while the agents at both ends were dead. They were back at 81 and 83 s, with empty disks. **The last 8 s are not traced** |
+| 99 to 115 | From leaf-3 to spine-2 | The leaf's agent was dead from 86 to 114 s, and the spine's was killed twice. It began 13 s after the leaf's agent died, **so that link's lease probably ran out, though the link was whole. That is not traced** |
+
+The fix for 9-T6 changed when a link has the entry that leads to its lease. It only leaves that entry out, so it should end no lease, but this seed was not run without it.

@@ -7,7 +7,7 @@ The work on it mended the wrong answers that 0.7.0 had left, and began dead swit
 
 1. **[`cloud` at full size fails](cloud-on-0.8.0.md),** with dropped probes, wrong refusals and a p99 of 63 s. Trace the drops first, since they break a promise, and then the collapse during the agents' upgrade.
 2. **The simulation's judge of late refusals [was loosened](../bugs/seeds-behind-windows.md),** with no second reader, and the late rollbacks behind it are not traced. Then bring back [the prompt freeing of attachments](../decisions/vacant-attachments.md), which `cloud` needs.
-3. **Three runs of `audit.load` failed** on an overloaded machine, [with findings that are not traced](tests-for-0.8.0.md). Repeat them on a quiet one, with `--hubs` and with `--dataplane ovs`.
+3. **`audit.load` still fails on drops.** Trace [seed 81009](second-look-at-0.8.0.md#the-load) first, in which whole links of Open vSwitch carried nothing one way (9-T8). Its run with `--upgrade-from` has yet to pass.
 4. **[`release` at full size](release-on-0.7.0.md)** was three times slower on 0.7.0 than on the first version, and has not been run at that size since.
 
 ## Wrong answers that remain
@@ -19,7 +19,7 @@ Each has had a fix, a real attempt or an argument.
 | 5-F1, later fragments | Three attempts failed. The only way that stops them loses allowed datagrams |
 | 3-T24, a forged error about another's connection | [A cure works](../bugs/icmp-error-outlives-its-rule.md#what-is-left), but takes up to a third more entries. Two cheaper ones are left to try. Sides of over 256 prefixes keep the old rule |
 | A lease whose attachment was removed for a while, or restored | [Nothing is left to carry its end](../bugs/lease-outlived-its-dhcp.md#what-is-left) |
-| K11 and K12 | The cluster or the agent is in the state of an honest one. The arguments for [K11](../bugs/agents-remember-revocations.md#why-the-rest-stays) and [K12](../bugs/second-controller-vouches.md#why-the-agent-with-one-address-stays) have had no second reader |
+| K11 and K12 | The cluster or the agent is in the state of an honest one. The arguments for [K11](../bugs/agents-remember-revocations.md#why-the-rest-stays) and [K12](../bugs/second-controller-vouches.md#why-the-agent-with-one-address-stays) have had [a second reader](second-look-at-0.8.0.md), who found K12 a trade-off |
 
 No test counts the packets of a tenant that commits during `hitless-restart-ovs`. `audit.kernel` could, by committing in that step, but its guest got too little of two shared cores to start its agents.
 
@@ -54,8 +54,7 @@ and `cloud` doesn't send edits, since it ran worse with them (branch `edits-clou
 ## The testing
 
 - Many new tests were not seen failing first. 20,000 fresh seeds have not been run since 0.6.0.
-- These changes of tests and judges had no second reader: the audit's `may_lag`, `awaits_switches`, excuses for isolation and `forgeries.mix`; the bound of the trial `ISOLATION`; the simulation's `Exchange`; `AccessTest`, `MachinesTest`, `AgentWarmUpTest`, `LiveWebPageIT`, `IsolationIT` and `IsolationMeetsOthersIT`.
-- Nobody but its author has tried the rehearsal, packed commits, or endpoints that name an `interface`.
+- The changed tests and judges have had [a second reader](second-look-at-0.8.0.md), but for that reader's own: `TenantHistory.recordRefusal`, and the audit's `probe` and `last_reply`. Y3 to Y9 were tried only by their author.
 - Most changes were merged after their own tests only, and the whole check did not run on the final commit. Its jobs ran in parts, on a host that took up to 39% of the CPU away. `ChaosIT`'s lone part and `strict-chaos` did not run, and `audit` last ran before the final merges.
 - `OutdatedMembersTest.underTlsAVoterThatMissedAChangeLetsTheNewcomerIn` timed out once in four runs, with `c` restarted, at a load average of about 100. The cluster gave no read for 90 s. That is not traced.
 
