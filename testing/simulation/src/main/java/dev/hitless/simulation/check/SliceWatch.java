@@ -320,8 +320,15 @@ final class SliceWatch {
   private boolean lagsUnnoticed(int version, Set<Entry> seen) {
     Intent intent = tenant.carriedBy(version);
     return seen.stream().anyMatch(Attachment.class::isInstance)
-        && holding.stamp() < version
+        && (holding.stamp() < version || wasTakenPast(version))
         && new Paths(scenario.cabling(), intent, Intent.of(on, seen)).areSameOnArrivalAt(on);
+  }
+
+  /** A restore can't give a lagging edge the lost version, so the edge never stamps it. */
+  private boolean wasTakenPast(int version) {
+    return tenant.isLost(version)
+        && holding.stamp() != version
+        && !stampedUntilMicros.containsKey(version);
   }
 
   /** Closed links keep away no version that a switch on this side of them has stamped. */
