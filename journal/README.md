@@ -368,6 +368,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [The kernel's tracker doesn't learn every connection in mid-stream (3-T80)](bugs/kernel-learns-no-connection.md)
 - [On the kernel datapath, one tenant's lone fragments stop another's fragmented datagrams (3-X5)](bugs/kernel-shares-its-fragment-store.md)
 - [Three failures of the lab and the judge under `audit.load`](bugs/lab-failed-beside-the-load.md)
+- [Seed 2126: a lagging edge that a restore took past a lost version](bugs/lagging-edge-and-restore.md)
 - [A large write stopped Open vSwitch's forwarding (S3)](bugs/large-bundles.md)
 - [Reading a large slice stopped Open vSwitch's forwarding (S3)](bugs/large-dumps.md)
 - [An acknowledged commit overflowed table 7 at its flip (3-R7)](bugs/last-table-overflowed.md)
