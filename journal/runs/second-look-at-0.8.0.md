@@ -108,12 +108,19 @@ That is not traced. With no such spine, a leaf that had stood still for 14 s los
 **Seed 81008** refilled a leaf 0.5 s late, and lost 26 probes there. Two agents had started on it at once, neither spine had an agent for part of that time, and a build was running. That fits U7.
 The leaf was off for 35 s and never isolated, since neither spine kept one agent for long enough to call its link dead.
 
-**Seed 81009** lost 1,259 probes and 72 hosts' packets, in three bursts (9-T8). No packet was mixed or leaked, and no answer was wrong. Only the first burst is explained.
+**Seed 81009** lost 1,259 probes and 72 hosts' packets, in three bursts (9-T8). No packet was mixed or leaked, and no answer was wrong.
 
 | seconds | lost | beside |
 |---|---|---|
 | 35 to 42 | All between leaf-4 and spine-1 | The leaf had returned from an isolation while that spine's agent was dead, so the spine couldn't open its link. The loss ended when the agent came back. The judge doesn't excuse that, and the manual doesn't mention it |
-| 80 to 92 | Between spine-2 and leaf-4, and from 84 s only towards the leaf | The spine had returned from a planned isolation while the agents at both ends were dead. They were back at 81 and 83 s, with empty disks. **The last 8 s are not traced** |
-| 99 to 115 | From leaf-3 to spine-2 | The leaf's agent was dead from 86 to 114 s, and the spine's was killed twice. It began 13 s after the leaf's agent died, **so that link's lease probably ran out, though the link was whole. That is not traced** |
+| 80 to 92 | Between spine-2 and leaf-4, and from 84 s only towards the leaf | The spine had returned from a planned isolation while the agents at both ends were dead. They were back at 81 and 83 s, with empty disks. The last 8 s are not traced, and may have the cause below |
+| 99 to 115 | From leaf-3 to spine-2 | The leaf's agent was dead from 86 to 114 s, and the spine's was killed twice. It began 13 s after the leaf's agent died, so that link's lease ran out, though the link was whole |
 
-The fix for 9-T6 changed when a link has the entry that leads to its lease. It only leaves that entry out, so it should end no lease, but this seed was not run without it.
+**Why a whole link loses its lease.** An entry of table 0 at priority 8 clears the bit of an IP frame's source address that says that the sender opened the connection. It also takes a lease's echoes, whose source is the far port's address.
+If that address has the bit, as about half do, the echo then matches no longer. Dumps from before the fix for 9-T6 show it: 110 frames met that entry at such a port, and no echo was counted there until the link was closed, which removes the entry.
+In another lab, a leaf had no lease for its link to spine-2 after 40 s. So:
+
+- Such a link normally needs no lease, and a cable that is moved while its agent is down goes on carrying packets (P116). That follows from the dumps, and was not tried.
+- While it is closed its echoes work, so it needs a lease when it opens again. The agent gives that up after five answers without an echo. If it dies before, the link stops 13 s later. This chain fits the third burst, and was not reproduced.
+
+The cure is to keep echoes and turned BFD away from that entry, or to leave the bit out of their match and of `LeaseEntries.isEchoFrom`. It changes entries of level 10, so it needs a `Feature`.
