@@ -35,3 +35,9 @@ The simulation has at most six tenants, which leave gaps between their waves. So
 ## What is left
 
 A return still takes a dozen passes, so a controller whose *batches* take half a second makes it miss the 5 s. Only keeping up prevents that.
+
+**The next full-size run still failed,** with 11,107 probes dropped and 46 wrong refusals. Until the leader's kill at 213 s, the count of isolated switches stayed at the 13 to 15 that the faults explain, but for two samples of 19.
+In the run before, it had been 15 to 25 from 50 s on, but that cluster was also much further behind, so this is no measure of these changes alone.
+After the kill the host took away up to 16 of the 32 cores, a controller got a quarter of a core, and its batches took 0.2 to 2 s. The ten drops that the report lists were all sent after 300 s, and ended as those above do or, once, at a core switch.
+
+The drops of three runs of [`audit.load`](../runs/tests-for-0.8.0.md), whose rebooted leaves got their routes late, were not run again. A leaf on the underlay needs one more record and a new plan after its return.
