@@ -68,6 +68,9 @@ so they now ask again as soon as the leaf prompts them.
 One run of `cloud` with 120 switches, 20 commits a second and 90 s, without its faults of controllers and agents' upgrade, on four cores of a crowded machine: of 1,900 commits 36 were refused, all beside the mute leaf.
 None of the 325 beside a dark switch was, none of the 214 beside a planned reboot, and none of the 156 beside a switch that failed just then. The slowest of those took 13.7 s. No promise was broken.
 
+With 1,200 switches and 1% of the leaves dead, on six cores of a crowded machine, none of 865 commits was refused, where 42 of 762 had been. But 78 took over a second, among them 7 of the 24 wide ones.
+That phase begins 4 s after the leaves die, and they keep their carriers, so they are isolated only some 10 s into it. In the next 20 s none of 385 took a second.
+
 ## What is left
 
 A mute neighbour can't close its link, so commits whose packets could go that way wait. For a tenant on the underlay that includes a mute leaf, a dark spine and a dark leaf in a row, since a detour may bounce off the mute leaf.
