@@ -56,3 +56,19 @@ A switch that gets no order hears of the epoch that much later too. The runs' CP
 | A write follows a survey of its epoch | Only one of its level and of its switch's settings | `SurveyPaceTest` |
 | A new owner soon surveys every switch | In turn | The planted bug `new-owner-leaves-the-survey-to-others` |
 | The underlay's new owner learns the routes from surveys | It asks for them itself, and a survey only confirms them | The simulation's trials of the underlay |
+
+## At 500 commits a second the must is far off
+
+`lab generate peak --scale 1 --seconds 70 --seed 91003`, cut to its first 70 s and to the tenants that commit, with 1,000 probes a second. The only fault was the controllers' upgrade, from the eighth second.
+The later build is `2760315e`, which has other changes too. The machine was of the same kind. The first run of each build waited 636 and 235 processor-seconds for its host, and was stopped after 260 s with no figures. The other four kept every promise.
+
+| | `b86a6876` | `2760315e` |
+|---|---|---|
+| p50, in ms | 890, 883 | 664, 865 |
+| **p99, in s** | **20.8, 28.4** | **9.5, 9.9** |
+| The slowest, in s | 27, 49 | 25, 13 |
+| The upgrade took, in s | 90, 89 | 86, 88 |
+
+**The must is 400 ms.** These figures are also much worse than the 2.1 s of 0.6.0, which came from a bare driver with no probes, checker or observer. The two were not run alike, so we don't know whether this is a regression.
+Even the median commit spent 80 to 130 ms in each of receiving, beginning, preparing and committing, with 21 of the 32 cores busy. So the deciding threads seem to have been behind throughout, and not only after an epoch.
+The slowest commits spent most of their time in the client, before the attempt that succeeded. One guess is that two controllers now carry all shards for most of the upgrade, since the third [rehearses](rehearsing-while-spared.md). That was not traced.
