@@ -74,7 +74,8 @@ Each column is **one run**, on a virtual machine of 32 AMD EPYC cores and 64 GiB
 3. **Far past the capacity, overload still feeds itself.** New calls share the deciding thread's one inbox with the records and reports of the work under way, and are turned away only after they have been taken in, or once the inbox is 2 s long.
    From 270 to 300 s, 42 commits a second succeeded while 561 were turned away. After the kill, the new map of shards waited 0.8 s behind the backlog. A separate queue for new calls, shared out by token, is the next thing to build.
 4. **That also lets one token's load reach another's.** On three starved cores, at 400 commits a second, another token's commits had a median of 26 s. Their last attempts had waited only 89 ms for a turn, and 600 to 840 ms in each later phase.
-   Waves took so long that they were turned away 610 times as too late. This was not repeated on quiet cores, and nor were the 2,000 watchers or the huge tenant.
+   Waves took so long that they were turned away 610 times as too late. On 32 quiet cores fair turns do work. One token sent 4,000 commits a second for 15 s to 120 switches, about twice what was done. Another token's 60 commits took 441 ms at the median, 1,455 at the 90th percentile and 2,972 at most, against 34 before, and none was turned away.
+   That misses the must of 1 s. They waited 18 ms for a turn, and about 80 ms in the inbox at each of five steps. The 2,000 watchers and the huge tenant were not run again.
 5. **A deciding thread's profile is flat.** Applying records is 40% of it, and reading the store 11%. The largest single waste is 3%, for judging every agent's claim again after each administrative record.
 6. **Loading is bound by the deciding threads,** which run or are ready for over 90% of the time. Each takes 0.6 to 0.7 ms for a tenant, so 80 s needs fewer records for each tenant. Loading and memory were not worked on.
 7. **`release`'s p99 is now the slower wide commits, and the first second after a fault.** The slowest wide ones came with replaced agents, whose empty rounds alone make a floor of 90 to 129 ms.
