@@ -303,6 +303,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A commit confirmed one that was sent after it (3-T60)](bugs/earlier-commit-confirmed.md)
 - [A pause just after a start ended a time-out early (U14)](bugs/early-time-out-after-a-pause.md)
 - [Commits that waited for a dead switch shut out those that didn't need it (C6)](bugs/echo-counts-as-blocked.md)
+- [Half of all links never got a lease (9-T8)](bugs/echoes-lost-a-bit.md)
 - [A distant edge of busy tenants stayed distrusted, or evicted](bugs/edge-always-a-flip-behind.md)
 - [Backups of an empty ledger replaced the true ones (3-D4)](bugs/empty-cluster-replaces-backups.md)
 - [`apply -f ""` applied the working folder (3-A13)](bugs/empty-path.md)

@@ -123,4 +123,4 @@ In another lab, a leaf had no lease for its link to spine-2 after 40 s. So:
 - Such a link normally needs no lease, and a cable that is moved while its agent is down goes on carrying packets (P116). That follows from the dumps, and was not tried.
 - While it is closed its echoes work, so it needs a lease when it opens again. The agent gives that up after five answers without an echo. If it dies before, the link stops 13 s later. This chain fits the third burst, and was not reproduced.
 
-The cure is to keep echoes and turned BFD away from that entry, or to leave the bit out of their match and of `LeaseEntries.isEchoFrom`. It changes entries of level 10, so it needs a `Feature`.
+The cure is to keep echoes and turned BFD away from that entry, or to leave the bit out of their match and of `LeaseEntries.isEchoFrom`. It changes entries of level 10, so it needs a `Feature`. [The first was built](../bugs/echoes-lost-a-bit.md).

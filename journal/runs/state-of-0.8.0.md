@@ -7,7 +7,7 @@ The work on it mended the wrong answers that 0.7.0 had left, and began dead swit
 
 1. **[`cloud` at full size fails](cloud-on-0.8.0.md),** with dropped probes, wrong refusals and a p99 of 63 s. Trace the drops first, since they break a promise, and then the collapse during the agents' upgrade.
 2. **The simulation's judge of late refusals [was loosened](../bugs/seeds-behind-windows.md),** with no second reader, and the late rollbacks behind it are not traced. Then bring back [the prompt freeing of attachments](../decisions/vacant-attachments.md), which `cloud` needs.
-3. **`audit.load` still fails on drops.** Mend [the leases' echoes](second-look-at-0.8.0.md#the-load) first, which half of the links of Open vSwitch don't hear (9-T8). Its run with `--upgrade-from` has yet to pass.
+3. **`audit.load` still fails on drops.** One cause, [the leases' echoes](../bugs/echoes-lost-a-bit.md), is mended at level 11, but the audit has not been run since. [The others](second-look-at-0.8.0.md#the-load) are open (9-T8). Its run with `--upgrade-from` has yet to pass.
 4. **[`release` at full size](release-on-0.7.0.md)** was three times slower on 0.7.0 than on the first version, and has not been run at that size since.
 
 ## Wrong answers that remain

@@ -60,6 +60,9 @@ public enum Feature {
   /** Open vSwitch stops sending over a link whose far port no longer echoes, with no agent. */
   LINK_LEASES(FormatLevel.SEVENTH_RELEASE),
 
+  /** An echo keeps the bit of its source that marks an opener in a tenant's frame. */
+  UNALTERED_ECHOES(FormatLevel.EIGHTH_RELEASE),
+
   /** Agents replace the addresses that an operator has given a link's BFD, so it is turned too. */
   READDRESSED_BFD(FormatLevel.SEVENTH_RELEASE),
 

@@ -294,6 +294,7 @@ final class CablingChecks {
   List<Flow> addTo(List<Flow> fixtures) {
     var all = new ArrayList<>(fixtures);
     all.removeIf(LinkEntries::isAt);
+    all.replaceAll(leases::besideEchoes);
     for (CablingCheck cablingCheck : byPort.values()) {
       all.add(answering(cablingCheck));
       if (nonces != null) {

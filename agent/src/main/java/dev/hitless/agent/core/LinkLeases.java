@@ -2,6 +2,7 @@ package dev.hitless.agent.core;
 
 import dev.hitless.agent.core.pipeline.BaseFlows;
 import dev.hitless.agent.core.pipeline.LeaseEntries;
+import dev.hitless.agent.core.pipeline.OpenerBit;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowUpdate;
 import dev.hitless.policy.Port;
@@ -47,6 +48,7 @@ final class LinkLeases {
 
   private boolean switchLearns;
   private boolean isOn;
+  private boolean sparesEchoes;
   private boolean hasAskedForTicks;
 
   LinkLeases(SwitchId id, Outbox outbox, IntPredicate isOpen) {
@@ -61,6 +63,7 @@ final class LinkLeases {
 
   void recall(List<Flow> fixtures, Collection<Integer> links) {
     isOn = switchLearns && LeaseEntries.areAmong(fixtures);
+    sparesEchoes = isOn && fixtures.stream().anyMatch(OpenerBit::sparesEchoes);
     links.stream()
         .filter(port -> isOn && fixtures.contains(LeaseEntries.requiringLease(port)))
         .forEach(port -> required.putIfAbsent(port, new Lease()));
@@ -68,6 +71,7 @@ final class LinkLeases {
 
   void adopt(int level) {
     isOn = switchLearns && Feature.LINK_LEASES.isOnAt(level);
+    sparesEchoes = isOn && Feature.UNALTERED_ECHOES.isOnAt(level);
     forgetClosedLinks();
   }
 
@@ -182,6 +186,11 @@ final class LinkLeases {
       }
     }
     return false;
+  }
+
+  /** Any other fixture, as it must be for echoes to arrive with the far port's address. */
+  Flow besideEchoes(Flow fixture) {
+    return sparesEchoes ? OpenerBit.sparingEchoes(fixture) : fixture;
   }
 
   /**

@@ -114,7 +114,7 @@ public final class LinkEntries {
         entry(PipelineLayout.EGRESS, CLOSING, leaving));
   }
 
-  /** Of the other fixtures of those tables, only the {@link BfdEntries} have such a priority. */
+  /** The {@link BfdEntries} have such a priority too, and so may the {@link OpenerBit}'s. */
   public static boolean isAt(Flow flow) {
     return (flow.table() == PipelineLayout.PORTS || flow.table() == PipelineLayout.EGRESS)
         && flow.priority() >= CLOSING

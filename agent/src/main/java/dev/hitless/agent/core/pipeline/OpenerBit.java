@@ -22,6 +22,13 @@ public final class OpenerBit {
   /** Above all that its table does with a link's frames. */
   private static final int ARRIVING = 8;
 
+  /**
+   * Below the {@link LeaseEntries}, whose frames have a port's address as their source, and above
+   * all that lets a frame in. The entry that closes a link has it too, and drops a frame whichever
+   * of the two that meets first.
+   */
+  private static final int BELOW_ECHOES = 3;
+
   /** Below the routes, and above all that output. */
   private static final int LEAVING = 12;
 
@@ -69,10 +76,25 @@ public final class OpenerBit {
     return new Flow(PipelineLayout.PORTS, ARRIVING, 0, match, actions);
   }
 
+  /** Any fixture, as it is where the bit is left in a link's own frames. */
+  public static Flow sparingEchoes(Flow fixture) {
+    return isReading(fixture) ? at(BELOW_ECHOES, fixture) : fixture;
+  }
+
+  public static boolean sparesEchoes(Flow flow) {
+    return flow.priority() == BELOW_ECHOES && isReading(flow);
+  }
+
   public static boolean isReading(Flow flow) {
     int port = (int) flow.match().value(Field.IN_PORT);
-    return flow.priority() == ARRIVING
+    return flow.table() == PipelineLayout.PORTS
+        && (flow.priority() == ARRIVING || flow.priority() == BELOW_ECHOES)
         && Stream.of(reading(port, true), reading(port, false))
+            .map(own -> at(flow.priority(), own))
             .anyMatch(own -> flow.equals(own) || flow.equals(Ipv6Matches.twinOf(own)));
+  }
+
+  private static Flow at(int priority, Flow flow) {
+    return new Flow(flow.table(), priority, flow.cookie(), flow.match(), flow.actions());
   }
 }

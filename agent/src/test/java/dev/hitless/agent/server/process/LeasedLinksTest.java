@@ -9,9 +9,12 @@ import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.ovs.PrivateOvs;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Port;
+import dev.hitless.policy.RouteTable;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.FormatLevel;
+import dev.hitless.protocol.RouteOrders;
 import dev.hitless.wire.agent.Cable;
 import dev.hitless.wire.agent.Order;
 import java.io.IOException;
@@ -21,10 +24,13 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,15 +39,22 @@ import org.junit.jupiter.api.io.TempDir;
 class LeasedLinksTest {
   private static final List<Integer> LINKS = List.of(49, 51, 53);
 
+  private static final long OPENER_BIT = 1L << 31;
+
+  /** Its test has a switch whose ports' addresses have that bit. */
+  private static final String WITH_THE_BIT = "with-the-bit";
+
   private final Path folder;
+  private final SwitchId id;
   private final Site site;
   private final PrivateOvs ovs;
   private final AgentServer agent;
   private final Peer peer;
 
-  LeasedLinksTest(@TempDir Path folder) throws Exception {
+  LeasedLinksTest(@TempDir Path folder, TestInfo test) throws Exception {
     this.folder = folder;
-    site = new Site(folder);
+    id = test.getTags().contains(WITH_THE_BIT) ? new SwitchId("leaf-2") : Site.ID;
+    site = new Site(folder, id);
     ovs = site.own(PrivateOvs.start(folder));
     ovs.addPorts(List.of(1, 2, 50, 52, 54), Map.of());
     for (int port : LINKS) {
@@ -117,6 +130,68 @@ class LeasedLinksTest {
     await().atMost(Site.PATIENCE).until(() -> requiresLease(49) && carries(49));
   }
 
+  @Test
+  @Tag(WITH_THE_BIT)
+  void aLinkGetsItsLeaseThoughItsFarAddressHasTheOpenersBit() throws Exception {
+    assertThat(new Port(id, 50).address() & OPENER_BIT).isNotZero();
+    peer.ask(surveyAt(FormatLevel.SEVENTH_RELEASE)).join();
+    await().atMost(Site.PATIENCE).until(() -> forwardsAnOpenersFrame(49));
+    assertThat(flows()).as("the entries of a released level").contains("priority=8,ip,in_port=49,");
+
+    Order.Builder raised = surveyAt(FormatLevel.EIGHTH_RELEASE);
+    raised.getSurveyBuilder().setTurnsBfd(true);
+    peer.ask(raised).join();
+    await()
+        .atMost(Site.PATIENCE)
+        .until(
+            () -> {
+              assertThat(carries(49) && forwardsAnOpenersFrame(49)).isTrue();
+              return requiresLease(49) && requiresLease(51);
+            });
+    var routes = List.of(new RouteTable.Run(2, 9, List.of(49)));
+    peer.ask(Order.newBuilder().setEpoch(1).setSetRoutes(RouteOrders.write(1, routes, false)))
+        .join();
+    String turnedBfd = "dl_dst=00:23:20:00:68:02,dl_src=" + textOf(new Port(id, 50).address());
+    await().atMost(Site.PATIENCE).until(() -> trace(49, turnedBfd).contains("learn("));
+
+    await().atMost(Site.PATIENCE).until(() -> forwardsAnOpenersFrame(54));
+    ovs.appctl("netdev-dummy/set-admin-state", "p54", "down");
+    await().atMost(Site.PATIENCE).until(() -> !forwardsAnOpenersFrame(54));
+
+    AgentServer next = site.startAgent(ovs.openflow());
+    Peer nextPeer = site.nextHello();
+    assertThat(trace(49, turnedBfd)).contains("learn(");
+    nextPeer.ask(raised).join();
+    assertThat(site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
+    assertThat(nextPeer.drifted).isNotDone();
+    await().atMost(Site.PATIENCE).until(() -> requiresLease(51));
+    next.stop(id);
+
+    plug(51, PrivateOvs.port(folder, 2));
+    await()
+        .atMost(Site.PATIENCE)
+        .until(
+            () -> {
+              assertThat(carries(49) && forwardsAnOpenersFrame(49)).isTrue();
+              return !carries(51);
+            });
+  }
+
+  private boolean forwardsAnOpenersFrame(int from) throws IOException {
+    String tag = "dl_dst=02:00:00:00:00:07,dl_src=" + textOf(0x0201_0000_0001L | OPENER_BIT);
+    return trace(from, tag + ",nw_dst=10.0.0.53").contains("output:53");
+  }
+
+  private String trace(int from, String fields) throws IOException {
+    return ovs.appctl(
+        "ofproto/trace", PrivateOvs.BRIDGE, "in_port=%d,udp,nw_ttl=9,%s".formatted(from, fields));
+  }
+
+  private static String textOf(long address) {
+    return HexFormat.ofDelimiter(":")
+        .formatHex(ByteBuffer.allocate(Long.BYTES).putLong(address).array(), 2, Long.BYTES);
+  }
+
   private void raiseTheLevel() throws IOException {
     assertThat(ovs.vsctl("list-ports", PrivateOvs.BRIDGE)).doesNotContain("ticks");
     peer.ask(surveyAt(FormatLevel.SEVENTH_RELEASE)).join();
@@ -167,11 +242,11 @@ class LeasedLinksTest {
     return Examples.rule(port, new Action.Output(port, 0, Action.Output.KEEP_DSCP));
   }
 
-  private static Order.Builder surveyAt(int level) {
+  private Order.Builder surveyAt(int level) {
     Order.Builder order = Examples.survey(1, 100);
     order.getSurveyBuilder().setLevel(level).clearLinkPorts();
     for (int port = 49; port <= 54; port++) {
-      var farEnd = new Port(Site.ID, port % 2 == 1 ? port + 1 : port - 1);
+      var farEnd = new Port(id, port % 2 == 1 ? port + 1 : port - 1);
       order
           .getSurveyBuilder()
           .addLinkPorts(port)

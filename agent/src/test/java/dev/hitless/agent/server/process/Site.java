@@ -42,16 +42,22 @@ final class Site implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private final Path folder;
+  private final SwitchId switchId;
   private final BlockingQueue<Peer> greeted = new LinkedBlockingQueue<>();
   private final List<AutoCloseable> started = new ArrayList<>();
   private final WriteLog writeLog;
   final FakeController controller;
 
   Site(Path folder) throws IOException {
+    this(folder, ID);
+  }
+
+  Site(Path folder, SwitchId switchId) throws IOException {
     this.folder = folder;
+    this.switchId = switchId;
     Authority authority = Authority.in(folder);
     authority.issueController("c1", List.of());
-    authority.issueAgents(List.of(ID.value()));
+    authority.issueAgents(List.of(switchId.value()));
     writeLog = WriteLog.appendingTo(folder.resolve("witness"));
     controller = newController(0);
   }
@@ -66,7 +72,7 @@ final class Site implements AutoCloseable {
 
   /** Its slow cycle never comes round, so it must learn of foreign writes from its switch. */
   AgentServer startAgent(Endpoint openflow, List<ControllerAddress> controllers) {
-    return start(List.of(assignment(ID, openflow, controllers)));
+    return start(List.of(assignment(switchId, openflow, controllers)));
   }
 
   /** Its process has another agent too, which waits for its switch for ever. */
@@ -75,7 +81,7 @@ final class Site implements AutoCloseable {
     List<ControllerAddress> controllers = List.of(controller.address());
     return start(
         List.of(
-            assignment(ID, openflow, controllers),
+            assignment(switchId, openflow, controllers),
             assignment(new SwitchId("leaf-2"), absent, controllers)));
   }
 
@@ -94,7 +100,7 @@ final class Site implements AutoCloseable {
             writeLog,
             Duration.ofDays(365),
             CompletableFuture::new);
-    AgentSettings assignment = assignment(ID, openflow, List.of(controller.address()));
+    AgentSettings assignment = assignment(switchId, openflow, List.of(controller.address()));
     var agentLifecycle = new AgentLifecycle(assignment, facilities, takeoverQueue, () -> {});
     own(() -> CompletableFuture.runAsync(agentLifecycle::stop, takeoverQueue.loop()).join());
     takeoverQueue.loop().execute(agentLifecycle::connect);
@@ -105,14 +111,15 @@ final class Site implements AutoCloseable {
     return new AgentSettings(
         new SwitchAddress(id, openflow, Optional.empty()),
         new ControllerList(controllers, false, controllers.size() > 1),
-        Credentials.load(folder, Identity.agent(ID.value())).forDialingControllers(),
+        Credentials.load(folder, Identity.agent(switchId.value())).forDialingControllers(),
         trust(),
         new FenceFile(folder.resolve("disk")),
         new RevokedFolder(folder.resolve("disk/revoked")));
   }
 
   X509TrustManager trust() {
-    return Credentials.load(folder, Identity.agent(ID.value())).trusting(Identity.Kind.CONTROLLER);
+    return Credentials.load(folder, Identity.agent(switchId.value()))
+        .trusting(Identity.Kind.CONTROLLER);
   }
 
   private AgentServer start(List<AgentSettings> assignments) {
