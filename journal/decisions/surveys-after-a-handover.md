@@ -43,7 +43,7 @@ The three epochs at the end of each controller's turn in an upgrade come within 
 
 The slowest commits of the upgrade are now wide ones. A small one still takes up to 185 ms when the first controller stops, against 25 at other times.
 
-A second version of the same change was written at the same time, and dropped. In one run beside its parent, with three pauses and a kill, 18 commits took over 250 ms against 34, but the host was also quieter.
+A second version of the same change (`06ba0ac6`) was written at the same time, and dropped. In one run beside its parent, with three pauses and a kill, 18 commits took over 250 ms against 34, but the host was also quieter.
 What is left of a kill includes about 3 ms at each agent for its lost stream, in code that it has never run. It loads no class for that, so the start-up cache can't help.
 
 **What it costs.** A slice that is wrong with no firm sign, and that the old owner had not finished with, may be found up to 7 s later at 2,400 switches, and 72 s later at 24,000. Ordinary surveys come no oftener than that anyway.
