@@ -615,7 +615,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 
 ## Runs
 
-- [A release day at 24,000 switches](runs/24000-switches.md)
+- [A release day at 24,000 switches: every promise kept, and a p99 of 1.4 s against a must of 0.5](runs/24000-switches.md)
 - [Against OVN](runs/against-ovn.md)
 - [What the tests take for granted](runs/assumptions.md)
 - [Benchmarks](runs/benchmarks.md)

@@ -128,7 +128,7 @@ The simulation runs `Hub` and `HubChannels`, with a small stand-in for the contr
 
 ## What limits it next
 
-- **Surveys go out at 2,000 a second.** After a new epoch, the last of 24,000 switches is fenced and compared 12 s later, and the last of 100,000 would be after 50 s. A switch that gets an order is fenced first, so no promise depends on that.
+- **Surveys are [paced](surveys-after-a-handover.md).** After a handover, the last of 24,000 switches is fenced and compared 72 s later. A switch that gets an order is fenced first, so no promise depends on that.
 - **A return still grows with the fabric,** by about 0.3 s and 1 s of CPU for each 1,000 switches here. At 100,000 that is over half a minute, and summaries or several ledgers would pay.
 - **A scrape of `/metrics` walks over all agents** about ten times.
-- A day of releases at 24,000 switches with real agents has not been run, and nor has `cloud` with hubs.
+- [A release day at 24,000 switches](../runs/24000-switches.md) with real agents shows what limits it more than these.
