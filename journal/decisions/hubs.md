@@ -82,7 +82,23 @@ So hubs added 4 to 14% at the median. **That doesn't show that they add at most 
 With 300 switches in the hall, the slowest commit across the death of a hub took 1.3 and 1.5 s. With 1,200 it took 4.8 s, and 4.6 s in a lab that had only just started. Whether that is more than the crowded machine is not known.
 In a run of 24 switches with every fault of hubs, two moves of a hall and the leader's death, none of 2,200 commits was refused and none of 333,442 probes was lost.
 
-Measured again on four cores that ran nothing else, with 480 switches and six samples of 400 commits for each hall, **hubs added 0.5 to 1.8 ms at the median**, which was 20 to 24 ms, and 0.2 to 1.6 ms at p10. It was not repeated with 2,400.
+Measured again on four cores that ran nothing else, with 480 switches and six samples of 400 commits for each hall, **hubs added 0.5 to 1.8 ms at the median**, which was 20 to 24 ms, and 0.2 to 1.6 ms at p10. The next section has 2,400.
+
+## A release day at 2,400 switches, with hubs and without
+
+The question for a machine of its own was whether the manual should advise hubs at this size too.
+`release --scale 1 --tenant-share 0.2 --seed 80101` ran once each way on `ba3cc662`, with hubs first, on one virtual machine of 32 cores. That is 8 million rules. Both runs kept every promise.
+
+| ms, unless it says otherwise | `--hubs 2` | none |
+|---|---|---|
+| p50; p99; slowest | 20.1; 148; 583 | 20.4; 159; 1,069 |
+| The median of `small`; of its floor | 19.4; 15.3 | 19.4; 13.6 |
+| The median of `wide` | 98 | 105 |
+| The p99 in the controllers' upgrade; in the agents'; from the leader's kill until it is back | 168; 130; 509 | 91; 151; 875 |
+| The controllers' upgrade; the agents', in s | 60; 84 | 60; 98 |
+| Cores at work | 15.2 | 16.3 |
+
+Single runs can't tell the two apart. A small commit was no slower with hubs, though its floor was 1.7 ms higher. So the manual still advises them only above 4,800 switches, since they are two more processes to run. **`cloud` has not been run with hubs.**
 
 ## The death of a hub
 
