@@ -37,6 +37,7 @@ Commits go on without silent edges and isolated switches, and callers are told a
 
 | what | state |
 |---|---|
+| [`release`](release-on-0.8.0.md) | At a quarter of the size its p99 is 0.75 of the first version's, against a must of 0.5. At full size it was 287 ms in one run, with no baseline beside it |
 | [A wide commit](../decisions/packed-commits.md) | 0.87 of 0.6.0's median by gRPC, against a must of 0.65. The owner's sums, cheap old versions and preparing during the begin are not built |
 | [The controllers' upgrade](../decisions/rehearsing-while-spared.md) | The first cure is built, and [surveys are paced](../decisions/surveys-after-a-handover.md). The upgrade takes twice as long, so a kill can meet it and cost the majority, as `peak` may. The second cure is not built |
 | The agents' upgrade and a paused leader | Replaced agents cost twice the CPU, half of it for signs of life. A pause still costs the election's 250 ms |
@@ -61,7 +62,7 @@ and `cloud` doesn't send edits, since it ran worse with them (`83b8674d`). So th
 - Many new tests were not seen failing first. 20,000 fresh seeds have not been run since 0.6.0.
 - The changed tests and judges have had [a second reader](second-look-at-0.8.0.md). `TenantHistory.recordRefusal` always grants a window its 4 s of extension, and a restore doesn't take its windows back. No forgery tests a drop beside an isolation.
 - Y2 to Y9, the eviction of dark edges beyond the limit of isolations, and the change to rule 1 for [late returns](../bugs/late-returns.md) were tried only by their authors and by the check. A client's second address and the inbox's second lane have no test of their wiring.
-- Most changes were merged after their own tests only.
+- Most changes were merged after their own tests only. The whole check passed on `30e193ed`, in 39 minutes. Only the mending of the echoes came later, and the jobs that use Open vSwitch were run again with it.
 - `OutdatedMembersTest.underTlsAVoterThatMissedAChangeLetsTheNewcomerIn` timed out once in four runs, with `c` restarted, at a load average of about 100. The cluster gave no read for 90 s. That is not traced, and 25 more runs under load passed.
 
 ## Traps
