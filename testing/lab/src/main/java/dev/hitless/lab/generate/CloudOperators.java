@@ -31,6 +31,7 @@ final class CloudOperators {
   CloudOperators(
       Population population,
       Operators operators,
+      MachineForm form,
       FaultyFleet faultyFleet,
       Room room,
       RandomGenerator random) {
@@ -38,7 +39,7 @@ final class CloudOperators {
     this.operators = operators;
     this.room = room;
     this.random = random;
-    machines = new Machines(population, operators, faultyFleet, room, random);
+    machines = new Machines(form, faultyFleet, random);
     List<OrdinaryTenant> largestFirst =
         population.ordinary().stream()
             .sorted(Comparator.comparingInt(OrdinaryTenant::size).reversed())

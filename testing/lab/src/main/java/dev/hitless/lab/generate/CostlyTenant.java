@@ -102,7 +102,13 @@ final class CostlyTenant {
       Map<String, Integer> options,
       Supplier<Change> change) {
     commits.add(
-        new Commit(atMs, tenant, CommitLine.COSTLY + "-" + kind, expectation, change, options));
+        new Commit(
+            atMs,
+            tenant,
+            CommitLine.COSTLY + "-" + kind,
+            expectation,
+            new Commit.Rules(change),
+            options));
   }
 
   /**

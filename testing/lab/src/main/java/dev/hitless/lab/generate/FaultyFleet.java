@@ -97,7 +97,7 @@ final class FaultyFleet {
         commit.tenant(),
         label,
         condition == Condition.MUTE ? Expectation.EITHER : Expectation.COMMIT,
-        commit.change(),
+        commit.content(),
         condition == Condition.FAILING ? Map.of("timeoutMs", PATIENCE_MS) : Map.of());
   }
 

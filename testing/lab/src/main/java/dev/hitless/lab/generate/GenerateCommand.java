@@ -25,7 +25,7 @@ public final class GenerateCommand implements Runnable {
   @Parameters(
       paramLabel = "NAME",
       description =
-          "steady, release, cloud, peak, gray, sites, groups, boots, peers, paths, burst, pressure, chaos, fairness, flood, soak or ramp.")
+          "steady, release, cloud, cloud-json, peak, gray, sites, groups, boots, peers, paths, burst, pressure, chaos, fairness, flood, soak or ramp.")
   private String name;
 
   @Option(
@@ -85,11 +85,11 @@ public final class GenerateCommand implements Runnable {
 
   private <T extends Enum<T>> T named(T[] choices, String given) {
     for (T choice : choices) {
-      if (choice.name().equalsIgnoreCase(given)) {
+      if (choice.name().replace('_', '-').equalsIgnoreCase(given)) {
         return choice;
       }
     }
-    String known = List.of(choices).toString().toLowerCase(Locale.ROOT);
+    String known = List.of(choices).toString().toLowerCase(Locale.ROOT).replace('_', '-');
     throw new CommandLine.ParameterException(spec.commandLine(), given + " is not one of " + known);
   }
 }

@@ -74,6 +74,10 @@ public final class Generator {
     if (!grouped.tenants().isEmpty()) {
       write("tenants/grouped.jsonl.gz", grouped::writeFirstPolicies);
     }
+    MachineEdits edits = script.machineEdits();
+    if (edits.tenantCount() > 0) {
+      write("tenants/machines.jsonl.gz", edits::writeFirstPolicies);
+    }
     write("commits.jsonl.gz", out -> writeCommits(script.commits(), grouped, out));
     if (!script.requests().isEmpty()) {
       write("requests.jsonl.gz", out -> writeRequests(script.requests(), out));
@@ -90,7 +94,10 @@ public final class Generator {
     write("fabric.json", out -> out.writeValue(fabric()));
     return new Summary(
         clos.switches().size(),
-        tenants.size() + script.extraTenants().size() + grouped.tenants().size(),
+        tenants.size()
+            + script.extraTenants().size()
+            + grouped.tenants().size()
+            + edits.tenantCount(),
         room.totalLoad(),
         clos.switches().stream().mapToLong(node -> room.capacity(node.id())).sum(),
         script.commits().size() + grouped.commits().size(),

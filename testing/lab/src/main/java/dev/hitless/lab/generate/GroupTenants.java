@@ -1,17 +1,9 @@
 package dev.hitless.lab.generate;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.protobuf.util.JsonFormat;
-import dev.hitless.network.compile.Compiler;
-import dev.hitless.network.source.NetworkReader;
-import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
-import dev.hitless.policy.Policy;
-import dev.hitless.policy.Port;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.protocol.PolicyWriter;
-import dev.hitless.wire.api.CommitRequest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,13 +31,13 @@ final class GroupTenants {
 
   private final List<FileTenant> tenants = new ArrayList<>();
   private final List<Apply> commits = new ArrayList<>();
-  private Fabric fabric = Fabric.EMPTY;
+  private FileCompiler compiler = new FileCompiler(Fabric.EMPTY);
 
   /** A tenant's edits all concern one machine, so that in any order the last decides its file. */
   private boolean sendsEdits;
 
   void draw(Recipe recipe, Clos clos, long[] commitTimesMs, Room room, RandomGenerator random) {
-    fabric = fabricOf(clos);
+    compiler = FileCompiler.of(clos);
     sendsEdits = recipe.scenario() == Scenario.BOOTS;
     if (recipe.scenario() == Scenario.PEERS) {
       drawPeers(recipe, clos, random);
@@ -94,7 +86,8 @@ final class GroupTenants {
   private void makeRoom(FileTenant tenant, List<Integer> shapes, Room room) {
     var entries = new HashMap<SwitchId, Set<Object>>();
     for (int shape : new TreeSet<>(shapes)) {
-      compile(tenant.file(shape))
+      compiler
+          .compile(tenant.file(shape))
           .edits()
           .forEach(
               (id, edit) -> {
@@ -104,19 +97,6 @@ final class GroupTenants {
               });
     }
     entries.forEach((id, rules) -> room.allowFor(id.value(), rules.size()));
-  }
-
-  private static Fabric fabricOf(Clos clos) {
-    var fabric = new Fabric.Builder();
-    clos.switches().forEach(node -> fabric.add(new SwitchId(node.id()), 1_000, false));
-    clos.links()
-        .forEach(
-            link ->
-                fabric.link(
-                    new Port(new SwitchId(link.a().switchId()), link.a().number()),
-                    new Port(new SwitchId(link.b().switchId()), link.b().number()),
-                    false));
-    return fabric.build();
   }
 
   List<FileTenant> tenants() {
@@ -146,18 +126,8 @@ final class GroupTenants {
             .put("expect", "commit"));
   }
 
-  private ObjectNode line(FileTenant tenant, int shape, String fileField) throws IOException {
+  private ObjectNode line(FileTenant tenant, int shape, String fileField) {
     String file = tenant.file(shape);
-    var change =
-        CommitRequest.newBuilder()
-            .setTenant(tenant.name())
-            .setReplace(true)
-            .setPut(PolicyWriter.difference(compile(file)).getPut());
-    return ((ObjectNode) LineWriter.MAPPER.readTree(JsonFormat.printer().print(change)))
-        .put(fileField, file);
-  }
-
-  private Change compile(String file) {
-    return Compiler.compile(NetworkReader.read("generated", file), fabric, Policy.NONE);
+    return FileCompiler.lineOf(tenant.name(), compiler.compile(file)).put(fileField, file);
   }
 }

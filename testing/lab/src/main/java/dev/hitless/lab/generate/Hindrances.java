@@ -127,7 +127,10 @@ final class Hindrances {
   }
 
   private static Set<String> switchesNamedBy(Commit commit) {
-    Change change = commit.change().get();
+    if (!(commit.content() instanceof Commit.Rules rules)) {
+      return commit.tenant().switches();
+    }
+    Change change = rules.change().get();
     return Stream.concat(change.put().stream(), change.delete().stream())
         .map(Entry::switchId)
         .collect(toSet());

@@ -59,7 +59,14 @@ final class LineWriter implements Closeable {
     for (var option : new TreeMap<>(commit.options()).entrySet()) {
       json.writeNumberField(option.getKey(), option.getValue());
     }
-    fields(commit.change().get());
+    switch (commit.content()) {
+      case Commit.Rules rules -> fields(rules.change().get());
+      case Commit.Line line -> {
+        for (var field : line.fields().get().properties()) {
+          json.writeObjectField(field.getKey(), field.getValue());
+        }
+      }
+    }
     endLine();
   }
 

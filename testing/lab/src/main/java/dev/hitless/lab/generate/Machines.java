@@ -23,22 +23,16 @@ final class Machines {
 
   private static final int VACANT_MS = 5_000;
 
-  /** Above the routes and the sites that any tenant starts with. */
-  private static final int FIRST_ROUTE = 20_000;
-
-  private static final int FIRST_SUBNET = 256;
-
   /**
    * @param holders the tenants that have had it, none of which gets it again
    */
   private record Place(Attachment attachment, Set<String> holders, long vacantFromMs) {}
 
-  private record Machine(OrdinaryTenant tenant, Place place, Feature feature, Commit arrival) {}
+  private record Machine(
+      OrdinaryTenant tenant, Place place, Commit arrival, Commit.Content departure) {}
 
-  private final Population population;
-  private final Operators operators;
+  private final MachineForm form;
   private final FaultyFleet faultyFleet;
-  private final Room room;
   private final RandomGenerator random;
   private final Map<String, Deque<Machine>> byTenant = new HashMap<>();
   private final Map<String, Integer> arrivals = new HashMap<>();
@@ -46,16 +40,9 @@ final class Machines {
 
   private final Deque<Machine> oldestFirst = new ArrayDeque<>();
 
-  Machines(
-      Population population,
-      Operators operators,
-      FaultyFleet faultyFleet,
-      Room room,
-      RandomGenerator random) {
-    this.population = population;
-    this.operators = operators;
+  Machines(MachineForm form, FaultyFleet faultyFleet, RandomGenerator random) {
+    this.form = form;
     this.faultyFleet = faultyFleet;
-    this.room = room;
     this.random = random;
   }
 
@@ -85,7 +72,8 @@ final class Machines {
             tenant,
             machine.arrival().label(),
             Expectation.COMMIT,
-            () -> machine.feature().change(tenant.name(), 2));
+            machine.departure(),
+            Map.of());
     // Beside a faulty switch the attachment may rightly stay with its tenant.
     if (!faultyFleet.affects(machine.arrival()) && !faultyFleet.affects(removal)) {
       Attachment attachment = machine.place().attachment();
@@ -102,27 +90,14 @@ final class Machines {
         .flatMap(machine -> removeFrom(machine.tenant(), atMs));
   }
 
-  /** It has a route to its tenant's first site, and one back. */
   private Machine arriving(long atMs, OrdinaryTenant tenant, String label) {
-    TenantSite home = tenant.sites().getFirst();
     int index = random.nextInt(tenant.sites().size());
     Clos.Node leaf = (index == 0 ? tenant.visitor() : tenant.sites().get(index)).leaf();
     Place place = placeOn(leaf, tenant, atMs);
     int number = arrivals.merge(tenant.name(), 1, Integer::sum);
-    var site = new TenantSite(leaf, place.attachment(), TenantSite.subnetOf(FIRST_SUBNET + number));
-    Feature feature =
-        Feature.visit(
-            List.of(site),
-            tenant.between(site, home, FIRST_ROUTE + 2 * number, random),
-            tenant.between(home, site, FIRST_ROUTE + 2 * number + 1, random));
-    room.allowFor(feature);
-    operators.watch(tenant, feature.probes());
-    return new Machine(
-        tenant,
-        place,
-        feature,
-        new Commit(
-            atMs, tenant, label, Expectation.COMMIT, () -> feature.change(tenant.name(), 1)));
+    MachineForm.Life life = form.add(tenant, number, leaf, place.attachment());
+    var arrival = new Commit(atMs, tenant, label, Expectation.COMMIT, life.arrival(), Map.of());
+    return new Machine(tenant, place, arrival, life.departure());
   }
 
   private Place placeOn(Clos.Node leaf, Tenant tenant, long atMs) {
@@ -131,7 +106,7 @@ final class Machines {
         vacant.reversed().stream()
             .filter(one -> one.vacantFromMs() <= atMs && !one.holders().contains(tenant.name()))
             .findFirst()
-            .orElseGet(() -> new Place(population.newAttachment(leaf), new HashSet<>(), atMs));
+            .orElseGet(() -> new Place(form.newAttachment(leaf), new HashSet<>(), atMs));
     vacant.remove(place);
     place.holders().add(tenant.name());
     return place;

@@ -106,7 +106,11 @@ final class Operators {
 
   /** Has these packets probed for the whole run. */
   void watch(Tenant tenant, List<Route.Probe> more) {
-    List<Route.Probe> watched = probes.computeIfAbsent(tenant.name(), _ -> new ArrayList<>());
+    watch(tenant.name(), more);
+  }
+
+  void watch(String tenant, List<Route.Probe> more) {
+    List<Route.Probe> watched = probes.computeIfAbsent(tenant, _ -> new ArrayList<>());
     more.stream().filter(probe -> !watched.contains(probe)).forEach(watched::add);
   }
 

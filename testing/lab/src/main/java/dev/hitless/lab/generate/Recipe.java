@@ -25,7 +25,8 @@ public record Recipe(
     if (!(seconds > 0 && commitsPerSecond >= 0) || classes.isEmpty()) {
       throw new LabException("a workload needs a length above 0, a rate of 0 or more and a class");
     }
-    if (scenario == Scenario.CLOUD && classes.size() < CommitClass.values().length) {
+    if ((scenario == Scenario.CLOUD || scenario == Scenario.CLOUD_JSON)
+        && classes.size() < CommitClass.values().length) {
       throw new LabException("cloud has a mix of commits of its own, so leave out --classes");
     }
     classes = EnumSet.copyOf(classes);

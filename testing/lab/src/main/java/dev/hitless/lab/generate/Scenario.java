@@ -6,6 +6,8 @@ public enum Scenario {
   RELEASE(300, 20),
   /** A release day at ten times the rate, with machines that come and go, and faulty switches. */
   CLOUD(300, 200),
+  /** The same with its machines as rules in JSON, which releases before 0.8.0 can run. */
+  CLOUD_JSON(300, 200),
   /** A run too short for its faults is made longer. */
   PEAK(300, 500),
   GRAY(300, 100),

@@ -34,6 +34,7 @@ final class Script {
   private final Room room;
   private final RandomGenerator random;
   private final Operators operators;
+  private final MachineEdits machineEdits;
   private final FaultSchedule faults = new FaultSchedule();
   private final Hindrances hindrances = new Hindrances();
   private final GroupTenants grouped = new GroupTenants();
@@ -50,10 +51,11 @@ final class Script {
     this.room = room;
     this.random = random;
     operators = new Operators(recipe, clos, population, room, random);
+    machineEdits = new MachineEdits(clos, operators, room);
     switch (recipe.scenario()) {
       case STEADY -> everyday();
       case RELEASE -> release();
-      case CLOUD -> cloud();
+      case CLOUD, CLOUD_JSON -> cloud();
       case PEAK -> peak();
       case GRAY -> gray();
       case SITES -> sites();
@@ -82,6 +84,10 @@ final class Script {
 
   GroupTenants grouped() {
     return grouped;
+  }
+
+  MachineEdits machineEdits() {
+    return machineEdits;
   }
 
   List<Request> requests() {
@@ -120,7 +126,11 @@ final class Script {
   private void cloud() {
     long backlogMs = Math.max(0, releaseFaults() - 100);
     var faultyFleet = new FaultyFleet(recipe.lengthMs(), clos, faults, random);
-    var cloud = new CloudOperators(population, operators, faultyFleet, room, random);
+    MachineForm form =
+        recipe.scenario() == Scenario.CLOUD
+            ? machineEdits
+            : new MachineForm.AsRules(population, operators, room, random);
+    var cloud = new CloudOperators(population, operators, form, faultyFleet, room, random);
     for (long atMs : operators.arrivals(0, recipe.lengthMs(), recipe.commitsPerSecond())) {
       boolean isStalled = backlogMs - STALL_MS <= atMs && atMs < backlogMs;
       slots.add(
