@@ -172,6 +172,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A peering is two attachments that name each other](decisions/peering.md)
 - [When a revocation holds](decisions/revoking-tokens.md)
 - [The manual is short, and the runs are in the journal](decisions/short-manual.md)
+- [`cloud` runs worse with edits, so this branch has not landed](runs/cloud-with-edits.md)
 
 ## Security
 
