@@ -30,6 +30,14 @@ public final class JsonFiles {
     }
   }
 
+  public static void writeLines(Path file, Iterable<?> values) {
+    try (var lines = MAPPER.writer().withRootValueSeparator("\n").writeValues(file.toFile())) {
+      lines.writeAll(values);
+    } catch (IOException e) {
+      throw new LabException("can't write " + file, e);
+    }
+  }
+
   /** A reader sees the old content or the new, never a part. */
   public static void write(Path file, Object value, FileAttribute<?>... attributes) {
     try {

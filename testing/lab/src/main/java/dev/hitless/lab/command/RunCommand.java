@@ -69,6 +69,12 @@ final class RunCommand extends LabStep {
   private Path reportFile;
 
   @Option(
+      names = "--every-commit",
+      paramLabel = "FILE",
+      description = "Write a line of JSON for each commit, with its phases and attempts.")
+  private @Nullable Path everyCommitFile;
+
+  @Option(
       names = "--dir",
       paramLabel = "DIR",
       description = "The lab's folder, which is then kept. Default: beside the report.")
@@ -222,10 +228,12 @@ final class RunCommand extends LabStep {
   private boolean judge(LabDir dir, Driven driven) {
     try {
       Verdict verdict = CheckCommand.check(dir.history());
-      Report report =
-          new Reporter(driven.measurements(), verdict, driven.lab())
-              .report(workloadDir, new Minimums(minCommits, minProbes, minFaults));
+      var reporter = new Reporter(driven.measurements(), verdict, driven.lab());
+      Report report = reporter.report(workloadDir, new Minimums(minCommits, minProbes, minFaults));
       JsonFiles.write(reportFile, report);
+      if (everyCommitFile != null) {
+        JsonFiles.writeLines(everyCommitFile, reporter.everyCommit(report).toList());
+      }
       Files.writeString(
           besideReport(".html"), new HtmlReport(report, driven.measurements().commits()).page());
       System.out.println(TextReport.of(report));

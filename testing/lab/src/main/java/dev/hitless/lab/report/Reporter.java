@@ -244,6 +244,12 @@ public record Reporter(Measurements run, Verdict verdict, LabFile lab) {
         .toList();
   }
 
+  /** Every commit, described as the report's slowest are. */
+  public Stream<Report.Slow> everyCommit(Report report) {
+    return run.commits().stream()
+        .map(commit -> new Breakdown(commit, report.faults(), this::controllerAt).describe());
+  }
+
   private String controllerAt(URI url) {
     return lab.controllers().stream()
         .filter(controller -> controller.url().equals(url.toString()))
