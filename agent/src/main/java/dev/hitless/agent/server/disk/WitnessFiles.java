@@ -85,9 +85,11 @@ public final class WitnessFiles {
   private synchronized void save(boolean withSince) {
     Witnessed now = witnessed;
     try {
-      SmallFiles.replace(latestFile, now.getLatest().toByteArray());
       if (withSince) {
+        SmallFiles.replace(latestFile, now.getLatest().toByteArray());
         SmallFiles.replaceDurably(sinceFile, now.getSince().toByteArray());
+      } else {
+        SmallFiles.rewrite(latestFile, now.getLatest().toByteArray());
       }
     } catch (IOException e) {
       log.warn("Can't write {}: {}", latestFile, e.toString());
