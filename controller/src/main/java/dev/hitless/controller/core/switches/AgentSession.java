@@ -43,6 +43,8 @@ final class AgentSession {
 
   Epoch surveyedEpoch = Epoch.NONE;
   long surveyedRevision;
+  int surveyedLevel;
+  int unansweredSurveys;
 
   /** Unlike the one above, it stays when the survey is to be repeated. */
   Epoch lastSurveyEpoch = Epoch.NONE;

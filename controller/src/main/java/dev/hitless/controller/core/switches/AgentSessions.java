@@ -332,7 +332,7 @@ public final class AgentSessions {
    */
   public void send(SwitchId switchId, Order.Builder order, Consumer<Optional<Report>> then) {
     AgentSession agentSession = Objects.requireNonNull(lines.get(switchId));
-    surveys.sendIfStale(agentSession);
+    surveys.sendAheadOfOrder(agentSession);
     send(agentSession, order, then);
   }
 

@@ -32,8 +32,18 @@ import org.jspecify.annotations.Nullable;
  * then without a reason, so that no lost repair lasts.
  */
 public final class SurveyScheduler {
-  /** Those that nothing is waiting for are spread out, so that commits don't queue behind them. */
+  /** The most that are sent, of all kinds. */
   private static final int SURVEYS_PER_MS = 2;
+
+  /**
+   * Those that only tell of a new epoch are spread over this long, because they fall due just when
+   * the commits that a handover has held up need the controllers and the agents. See
+   * journal/decisions/surveys-after-a-handover.md.
+   */
+  private static final int SPREAD_OVER_MS = 8_000;
+
+  /** But a small fabric's are no slower than this. */
+  private static final int LONGEST_SPREAD_GAP_MS = 3;
 
   /**
    * While a change of the guards goes out. That reaches 2,400 switches in a quarter of a second.
@@ -85,6 +95,7 @@ public final class SurveyScheduler {
   private final SuspectSlices suspectSlices;
   private final Consumer<Findings> onFindings;
   private final LinkedHashSet<AgentSession> due = new LinkedHashSet<>();
+  private final LinkedHashSet<AgentSession> setAside = new LinkedHashSet<>();
   private final LinkedHashSet<AgentSession> declined = new LinkedHashSet<>();
 
   /** When each open line was last surveyed, the earliest first. */
@@ -101,6 +112,7 @@ public final class SurveyScheduler {
   private long nextRoutineMs;
   private long nextRetryMs;
   private long lastFlushMs;
+  private double nextSpreadMs;
 
   /** Of the guards that had been sent to all, when last none was due. */
   private long sentGuardsRevision;
@@ -150,7 +162,7 @@ public final class SurveyScheduler {
   }
 
   int dueCount() {
-    return due.size();
+    return due.size() + setAside.size();
   }
 
   /**
@@ -158,6 +170,7 @@ public final class SurveyScheduler {
    * closed, however briefly, so no survey from before then counts.
    */
   void follow(AgentSession agentSession) {
+    setAside.remove(agentSession);
     if (agentSession.open && (isAwaited(agentSession) || isWrong(agentSession))) {
       due.addFirst(agentSession);
     } else if (agentSession.open) {
@@ -240,7 +253,7 @@ public final class SurveyScheduler {
     long allowed = Math.min(nowMs - lastFlushMs, LONGEST_BURST_MS) * rate;
     lastFlushMs = nowMs;
     unansweredMs.values().removeIf(sentMs -> nowMs - sentMs > PATIENCE_MS);
-    for (; allowed > 0 && !due.isEmpty(); allowed--) {
+    for (; allowed > 0 && hasDue(nowMs); allowed--) {
       boolean isUrgent = bringsGuards || isAwaited(due.getFirst()) || isWrong(due.getFirst());
       if (!isUrgent && unansweredMs.size() >= MAX_UNANSWERED) {
         break;
@@ -259,10 +272,46 @@ public final class SurveyScheduler {
     }
   }
 
+  /** Those that lack only the epoch are set aside, and come back one at a time. */
+  private boolean hasDue(long nowMs) {
+    while (!due.isEmpty() && lacksOnlyTheEpoch(due.getFirst())) {
+      setAside.add(due.removeFirst());
+    }
+    if (due.isEmpty()
+        && !setAside.isEmpty()
+        && nowMs >= nextSpreadMs
+        && unansweredMs.size() < MAX_UNANSWERED) {
+      double gapMs = (double) SPREAD_OVER_MS / replica.ledger().fabric().switches().size();
+      nextSpreadMs =
+          Math.max(nextSpreadMs, nowMs - LONGEST_BURST_MS) + Math.min(gapMs, LONGEST_SPREAD_GAP_MS);
+      due.add(setAside.removeFirst());
+    }
+    return !due.isEmpty();
+  }
+
+  /** Whether the switch has confirmed its present settings, and nothing has put it in doubt. */
+  private boolean lacksOnlyTheEpoch(AgentSession agentSession) {
+    Ledger ledger = replica.ledger();
+    return !agentSession.surveyedEpoch.equals(Epoch.NONE)
+        && agentSession.surveyedEpoch.isBefore(neededEpoch)
+        && agentSession.unansweredSurveys == 0
+        && agentSession.surveyedRevision == ledger.surveyRevisions().of(agentSession.switchId)
+        && agentSession.surveyedLevel == ledger.ownership().level()
+        && !suspectSlices.hasFirmSign(agentSession.switchId);
+  }
+
   /**
-   * The survey fences the switch and brings it its links, so it goes ahead of any other order. Says
-   * whether one was sent.
+   * A survey brings the switch its links and guards, so it goes ahead of any other order. A new
+   * epoch is no reason for that, since every order carries the epoch.
    */
+  void sendAheadOfOrder(AgentSession agentSession) {
+    followOwnership();
+    if (!lacksOnlyTheEpoch(agentSession)) {
+      sendIfStale(agentSession);
+    }
+  }
+
+  /** Says whether one was sent. */
   boolean sendIfStale(AgentSession agentSession) {
     Ledger ledger = replica.ledger();
     Epoch epoch = ledger.ownership().epoch();
@@ -279,8 +328,11 @@ public final class SurveyScheduler {
     agentSession.surveyedEpoch = epoch;
     agentSession.lastSurveyEpoch = epoch;
     agentSession.surveyedRevision = revision;
+    agentSession.surveyedLevel = ledger.ownership().level();
     agentSession.everSurveyed = true;
+    agentSession.unansweredSurveys++;
     due.remove(agentSession);
+    setAside.remove(agentSession);
     surveyedMs.putLast(agentSession, lastFlushMs);
     Survey.Builder survey = orderFor(ledger, agentSession.switchId);
     sender.send(
@@ -288,6 +340,7 @@ public final class SurveyScheduler {
         Order.newBuilder().setSurvey(survey),
         answer -> {
           unansweredMs.remove(agentSession);
+          agentSession.unansweredSurveys--;
           if (answer.isPresent()
               && answer.get().getSurveyed().getDigestsCount() == survey.getShardCount()) {
             agentSession.declinedSurveys = 0;
