@@ -651,3 +651,4 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [The tests of the agent's fixes for 0.6.0, without those fixes](runs/tests-without-their-fixes.md)
 - [A third reading of the changed tests, for 0.6.0](runs/third-reading-for-0.6.0.md)
 - [The promises, one by one](runs/verdicts.md)
+- [Where the time goes at full size](runs/where-the-time-goes.md)
