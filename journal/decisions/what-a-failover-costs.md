@@ -20,6 +20,8 @@ Prompt switches are surveyed as fast as before. Slow ones hear of the epoch late
 **This rests on reading the code. Its gain was not measured by itself**, and not at full size, where it should matter. With both changes, on [full cores](rehearsing-while-spared.md), the slowest commit beside a killed leader took
 1,171, 835 and 830 ms, against 919, 1,183 and 1,175.
 
+Both of the following [were built later](surveys-after-a-handover.md), after a measurement at full size.
+
 | not built | why |
 |---|---|
 | A slower pace for all | More wide commits would carry 500 surveys and syncs in their prepare |
