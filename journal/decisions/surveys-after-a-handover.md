@@ -17,6 +17,20 @@ The survey ahead of a write had been kept because its findings decide which slic
 **The cost.** A switch that gets no order hears of a new epoch up to 8 s later, where it took 1.2 s, or 7 s if switches were slow. Until then it may obey a replaced owner, whose writes describe a state that the ledger has had, and whose records the ledger ignores.
 A wrong slice of which no agent has told is found that much later too.
 
+## What it gained by itself
+
+There was one run of each build, on one machine of 32 cores, with 2,400 switches, 15% of the tenants and 20 commits a second for 90 s. The leader was paused three times, and killed once. Both runs passed.
+
+| | before | after |
+|---|---|---|
+| Commits over 250 ms in the 3 s after each fault | 18, 8, 2, 6 | 3, 7, 2, 6 |
+| The slowest after each, in ms | 717, 568, 339, 389 | 393, 474, 344, 406 |
+| p50; p99 of the run | 25; 339 | 27; 254 |
+| Cores that the host took during each fault | 5.7, 3.3, 1.8, 4.9 | 0.2, 3.9, 4.1, 3.2 |
+
+**This is weak evidence.** Nearly all of the gain is in the first pause, in which the host was also far quieter. With small tables and no replaced agents the machine had 16 idle cores, and the burst did little harm even before.
+The full-size runs in [the table](../runs/where-the-time-goes.md) have other changes too.
+
 ## Not built
 
 | option | why not |
