@@ -81,6 +81,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [The size of a live slice is worked out from the edits between its versions](decisions/slice-sizes-from-edits.md)
 - [Every process starts from a cache of its classes](decisions/start-up-caches.md)
 - [Who writes to RocksDB, and how often it compacts](decisions/store-writes.md)
+- [After a handover, commits go first and surveys are spread out](decisions/surveys-after-a-handover.md)
 - [Ten times the fabric](decisions/ten-times-the-fabric.md)
 - [The timeline of a wide commit, and the serial work that was taken out](decisions/timeline-of-a-wide-commit.md)
 - [An attachment that is given up is freed at once](decisions/vacant-attachments.md)
