@@ -25,4 +25,7 @@ The raise moves the entry in one bundle, or else adds before it deletes. A new a
 | Question, answer, prompt, drain, and what agents tell each other | A port's address, or a constant | Untouched, since they are not IP |
 
 **The test** is `LeasedLinksTest.aLinkGetsItsLeaseThoughItsFarAddressHasTheOpenersBit`. Without the fix, its links had no lease after two minutes.
-The stop of a whole link after an isolation was not reproduced, and the load audit has not been run with the fix. Level 10 keeps the bug, since its entries are frozen.
+The stop of a whole link after an isolation was not reproduced. Level 10 keeps the bug, since its entries are frozen.
+
+**The audit's seed 81009 still fails with the fix.** In one run of `29d6475f`, with the same arguments and on 12 cores, it lost 201 probes from the 39th second and 15 packets of connections from the 47th, against 1,259 and 72 before.
+The two later bursts, which were put down to leases, did not come. The first loss fits the spine whose agent was dead when a leaf returned. The second came during the other spine's planned reboot, and is not traced.
