@@ -31,6 +31,9 @@ public final class FormatLevel {
   /** The level of release 0.8.0. */
   public static final int EIGHTH_RELEASE = 11;
 
+  /** The level of release 0.9.0. */
+  public static final int NINTH_RELEASE = 12;
+
   /**
    * The lowest level at which this build commits, and writes to switches. A ledger below it opens,
    * replays, answers reads and can be raised.
@@ -38,7 +41,7 @@ public final class FormatLevel {
   public static final int LOWEST = SIXTH_RELEASE;
 
   /** The highest level that this build understands. */
-  public static final int SUPPORTED = EIGHTH_RELEASE;
+  public static final int SUPPORTED = NINTH_RELEASE;
 
   /** Why nothing is committed below {@link #LOWEST}. */
   public static final String TOO_OLD_TO_COMMIT =

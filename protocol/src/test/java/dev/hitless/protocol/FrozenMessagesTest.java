@@ -16,7 +16,19 @@ import org.junit.jupiter.api.Test;
 class FrozenMessagesTest {
   /** Add a line for a new level, and never change that of a released one. */
   private static final Map<Integer, Long> CHECKSUMS =
-      Map.of(7, 1111289176L, 8, 3937380494L, 9, 1194982551L, 10, 2530929626L, 11, 2851501784L);
+      Map.of(
+          7,
+          1111289176L,
+          8,
+          3937380494L,
+          9,
+          1194982551L,
+          10,
+          2530929626L,
+          11,
+          2851501784L,
+          12,
+          2851501784L);
 
   @Test
   void aChangeOfFeaturesOrOfWhatNodesStoreAndExchangeTakesANewLevel() {

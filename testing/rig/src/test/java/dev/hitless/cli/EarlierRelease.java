@@ -14,7 +14,8 @@ enum EarlierRelease {
   FOURTH("6a131e5b", FormatLevel.FOURTH_RELEASE),
   FIFTH("a963ec6e", FormatLevel.FIFTH_RELEASE),
   SIXTH("6bacc579", FormatLevel.SIXTH_RELEASE),
-  SEVENTH("a9b126d8", FormatLevel.SEVENTH_RELEASE);
+  SEVENTH("a9b126d8", FormatLevel.SEVENTH_RELEASE),
+  EIGHTH("6ddb2363", FormatLevel.EIGHTH_RELEASE);
 
   private static final int BUILD_MINUTES = 20;
 
