@@ -57,11 +57,11 @@ The entries match Open vSwitch's `ct_nw_src` and its three siblings directly. Un
 
 A drain keeps the form that it finds, and the alarm about outdated policies names the tenants with the old one. Both tell the forms apart by compiling the file.
 
-## What is left
+## Forged errors
 
-A rule that names endpoints still goes by the error's source. So a machine that it allows can make up an error about a third party's connection with the same protocol and port, if it guesses the other port. So can a machine on the same switch as a gateway, about a connection that a rule for a prefix allows. `anAllowedMachineCannotForgeAnErrorAboutAnothersConnection` is expected to fail. OpenFlow can't compare two fields, so the cure takes one more entry for each machine of every tracked tenant.
+At level 11 a rule that names endpoints goes by the error's source. So a machine that it allows can make up an error about a third party's connection with the same protocol and port, if it guesses the other port. So can a machine on the same switch as a gateway, about a connection that a rule for a prefix allows. OpenFlow can't compare two fields.
 
-**A cure was tried, and works.** On an edge without a gateway, each error rule of an allowing step became one rule for each machine of its side, which matches that machine's port and `connectionEnd`.
+**A first cure worked, and cost too much.** On an edge without a gateway, each error rule of an allowing step became one rule for each machine of its side, which matches that machine's port and `connectionEnd`.
 On Open vSwitch the forged error was then dropped, and the other nine cases of `IcmpErrorsTest` passed. But its entries are the product of machines and ports, which the stages exist to avoid. These are the entries of the table of rules, on all switches, for two groups:
 
 | machines | edges | tracked ports | now | with the cure |
@@ -73,7 +73,20 @@ On Open vSwitch the forged error was then dropped, and the other nine cases of `
 
 So a file that fits today could be refused for a full table. It also lacks edges with a gateway, and the drain and the alarm don't know its form. It was taken out again, and is in the commit "Try error rules for each machine".
 
-Two cures would not multiply, and both are only reasoned. A stage that checks each machine's errors takes two entries for each machine, but must not drop the errors of a waypoint that a plain rule for ICMP allows.
-Or fixtures could compare the error's source with the connection's end bit by bit, in 64 entries for IPv4 and 256 for IPv6, which needs a new field for rules. **So a fix is left to try.**
+Two more were only reasoned: a stage that checks each machine's errors, at two entries for each machine, and fixtures that compare the two addresses bit by bit, in 320 entries and with a new field for rules.
 
-A side of over 256 prefixes keeps the rule of level 10, since its entries would multiply with the rule's ports.
+**The fix,** from level 12, takes no entry of a tenant's. The table of attachments already knows which addresses each machine may use. So `ErrorFixtures` has a related error visit that table with its connection's end in place of its source, and then puts the source back.
+If no attachment admitted it, the tracker's verdict is cleared, and the rules see an ordinary packet of ICMP. It takes twelve fixtures in place of two, and covers machines beside a gateway too.
+
+- Dropping the error on a miss would have saved four fixtures, but lost errors that a rule for ICMP allows.
+- If the tenant ceases to be tracked between the lookup and the visit, its attachment leads straight to the stamps. One fixture there ends the visit, or the packet would be sent twice. No test meets that race.
+- On the user-space datapath fragments come back from the tracker another way, so a forger had only to fragment its error. An error in fragments is now never related there.
+- It changes what `related` means in JSON, for a machine that reports on connections whose addresses it may not use. The changelog has the step.
+- The built-in switch lacks the actions, and still believes any error.
+
+Four tests of `IcmpErrorsTest` failed without it: for either side, in IPv6, and in fragments.
+
+## What is left
+
+A side of over 256 prefixes keeps the rule of level 10, since its entries would multiply with the rule's ports, and a file that fits today could be refused. To go by the error's source there would lose the errors of honest routers, which hosts need to find a path's MTU.
+`aRuleForHundredsOfOtherPrefixesLetsNoErrorPass` is expected to fail.

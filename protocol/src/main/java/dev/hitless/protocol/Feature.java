@@ -93,6 +93,9 @@ public enum Feature {
    */
   ONLY_KNOWN_OPENERS(FormatLevel.SEVENTH_RELEASE),
 
+  /** An ICMP error is related only if its attachment may send as its connection's end. */
+  OWN_ERRORS(FormatLevel.NINTH_RELEASE),
+
   /**
    * A network file that begins to track its tenant keeps the connections of open rules, and its
    * rules for prefixes judge an ICMP error by its connection's address.

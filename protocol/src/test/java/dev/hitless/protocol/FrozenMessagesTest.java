@@ -1,6 +1,7 @@
 package dev.hitless.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.wire.agent.Agent;
@@ -16,19 +17,13 @@ import org.junit.jupiter.api.Test;
 class FrozenMessagesTest {
   /** Add a line for a new level, and never change that of a released one. */
   private static final Map<Integer, Long> CHECKSUMS =
-      Map.of(
-          7,
-          1111289176L,
-          8,
-          3937380494L,
-          9,
-          1194982551L,
-          10,
-          2530929626L,
-          11,
-          2851501784L,
-          12,
-          2851501784L);
+      Map.ofEntries(
+          entry(7, 1111289176L),
+          entry(8, 3937380494L),
+          entry(9, 1194982551L),
+          entry(10, 2530929626L),
+          entry(11, 2851501784L),
+          entry(12, 2851501784L));
 
   @Test
   void aChangeOfFeaturesOrOfWhatNodesStoreAndExchangeTakesANewLevel() {

@@ -2,6 +2,7 @@ package dev.hitless.agent.core;
 
 import dev.hitless.agent.core.pipeline.BaseFlows;
 import dev.hitless.agent.core.pipeline.EntryForm;
+import dev.hitless.agent.core.pipeline.ErrorFixtures;
 import dev.hitless.agent.core.pipeline.FragmentBan;
 import dev.hitless.agent.core.pipeline.FragmentFlows;
 import dev.hitless.agent.core.pipeline.Ipv6Fixtures;
@@ -30,6 +31,7 @@ final class EntryForms {
   private boolean isRaisedForFragments;
 
   private boolean guesses = true;
+  private boolean checksErrors;
   private boolean isInUserSpace;
 
   /** The last agent's bans stay until the store has been looked at. */
@@ -56,7 +58,10 @@ final class EntryForms {
     isRaisedForFragments = true;
     boolean guessed = guesses;
     guesses = !Feature.ONLY_KNOWN_OPENERS.isOnAt(level);
+    boolean checked = checksErrors;
+    checksErrors = Feature.OWN_ERRORS.isOnAt(level);
     return () -> {
+      checksErrors = checked;
       guesses = guessed;
       isRaised = before;
       isRaisedForFragments = beforeForFragments;
@@ -71,6 +76,7 @@ final class EntryForms {
     isRaisedForFragments |=
         FragmentFlows.fixtures(List.of(), Ipv6Fixtures.NONE).stream().anyMatch(fixtures::contains);
     guesses &= !fixtures.contains(TrackerFixtures.VOUCHED_FOR);
+    checksErrors |= fixtures.contains(ErrorFixtures.ENDING_VISITS);
     banned = new LinkedHashSet<>(FragmentFlows.bannedBy(fixtures));
   }
 
@@ -110,10 +116,11 @@ final class EntryForms {
       boolean isOpenVswitch = isInUserSpace || fromLink == Turning.AFTER_LOOKUP;
       flows.addAll(
           guesses ? TrackerFixtures.guessing() : TrackerFixtures.refusingToGuess(isOpenVswitch));
+      var all = new ArrayList<>(ipv6.withTwins(flows));
       if (isOpenVswitch && !guesses) {
-        flows.add(TrackerFixtures.ADMITTING_AN_ERROR);
+        all.addAll(checksErrors ? ErrorFixtures.checking(ipv6) : ErrorFixtures.believing(ipv6));
       }
-      return ipv6.withTwins(flows);
+      return all;
     }
     return zones.anyInUse() ? ipv6.withTwins(TrackerFixtures.earlier(ignoresSctpPorts)) : List.of();
   }
@@ -125,6 +132,7 @@ final class EntryForms {
         flow ->
             TrackerFixtures.isAt(flow) || FragmentFlows.isAt(flow) || OpenerBit.isReading(flow));
     all.remove(MacLearningFlows.ENDING_COPIES);
+    all.remove(ErrorFixtures.ENDING_VISITS);
     all.addAll(trackerFixtures(ipv6));
     if (isCurrent()) {
       all.replaceAll(MacLearningFlows::sparingCopies);

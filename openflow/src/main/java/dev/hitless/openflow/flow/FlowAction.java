@@ -375,6 +375,19 @@ public sealed interface FlowAction {
     }
   }
 
+  /**
+   * Runs that table for an ICMP error as if it came from {@link Field#CT_END}, and then puts its
+   * source and its VLAN tag back. Only Open vSwitch has it.
+   */
+  record VisitAsConnectionEnd(int table, boolean isIpv6, boolean isReply) implements FlowAction {
+    @Override
+    public String toString() {
+      String version = isIpv6 ? "ipv6" : "nw";
+      return "push:%1$s_src,push:vlan_tci,push:ct_%1$s_%2$s,pop:%1$s_src,resubmit(,%3$d),pop:vlan_tci,pop:%1$s_src"
+          .formatted(version, isReply ? "dst" : "src", table);
+    }
+  }
+
   /** As {@link SetInPort}, with the last two bytes of the Ethernet source. */
   record SetInPortFromSource() implements FlowAction {
     @Override

@@ -168,6 +168,10 @@ final class ActionCodec {
         HostActionCodec.write(out, visit);
         return;
       }
+      case FlowAction.VisitAsConnectionEnd visit -> {
+        HostActionCodec.write(out, visit);
+        return;
+      }
       case FlowAction.Note note -> HostActionCodec.write(out, note);
       case FlowAction.AnswerSolicitation answer -> {
         HostActionCodec.write(out, answer);

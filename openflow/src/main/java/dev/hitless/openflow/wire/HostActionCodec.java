@@ -35,10 +35,13 @@ final class HostActionCodec {
   private static final int NXM_REG13 = 1 << 16 | 13 << 9 | 4;
   private static final int NXM_REG14 = 1 << 16 | 14 << 9 | 4;
   private static final int NXM_CT_NW_PROTO = 1 << 16 | 119 << 9 | 1;
+  private static final int NXM_CT_NW_SRC = 1 << 16 | 120 << 9 | 4;
+  private static final int NXM_CT_IPV6_SRC = 1 << 16 | 122 << 9 | 16;
   private static final int NXM_CT_TP_DST = 1 << 16 | 125 << 9 | 2;
   private static final int NXM_ETH_DST = 1 << 9 | 6;
   private static final int NXM_ETH_SRC = 2 << 9 | 6;
   private static final int NXM_VLAN_TCI = 4 << 9 | 2;
+  private static final int NXM_IP_SRC = 7 << 9 | 4;
   private static final int NXM_ARP_SPA = 16 << 9 | 4;
   private static final int NXM_ARP_TPA = 17 << 9 | 4;
   private static final int NXM_ARP_SHA = 1 << 16 | 17 << 9 | 6;
@@ -60,6 +63,7 @@ final class HostActionCodec {
   private static final int CLONED_AT = 16;
   private static final int COPY_TABLE_AT = 28;
   private static final int VISITED_TABLE_AT = 3 * STACK_BYTES + COPY_TABLE_AT;
+  private static final int TABLE_AFTER_SWAP_AT = 4 * STACK_BYTES + 12;
   private static final int ARP_REPLY_BYTES = 8 * STACK_BYTES + 3 * 16;
 
   private HostActionCodec() {}
@@ -152,6 +156,21 @@ final class HostActionCodec {
     stack(out, POP, NXM_IN_PORT);
     stack(out, POP, NXM_ETH_SRC);
     stack(out, POP, NXM_VLAN_TCI);
+  }
+
+  static void write(ByteBuf out, FlowAction.VisitAsConnectionEnd visit) {
+    int source = visit.isIpv6() ? NXM_IPV6_SRC : NXM_IP_SRC;
+    stack(out, PUSH, source);
+    stack(out, PUSH, NXM_VLAN_TCI);
+    stack(out, PUSH, connectionEnd(visit.isIpv6(), visit.isReply()));
+    stack(out, POP, source);
+    ActionCodec.write(out, new FlowAction.Resubmit(visit.table()));
+    stack(out, POP, NXM_VLAN_TCI);
+    stack(out, POP, source);
+  }
+
+  private static int connectionEnd(boolean isIpv6, boolean isReply) {
+    return (isIpv6 ? NXM_CT_IPV6_SRC : NXM_CT_NW_SRC) + (isReply ? 1 << 9 : 0);
   }
 
   /** A zone of 0 stands for the low 16 bits of that field. */
@@ -247,6 +266,8 @@ final class HostActionCodec {
           switch (run.getInt(STACKED_FIELD_AT)) {
             case NXM_ETH_DST -> new FlowAction.StackDestination(true);
             case NXM_CT_NW_PROTO -> new FlowAction.NoteConnection();
+            case NXM_IP_SRC -> guessVisitAsEnd(run, false);
+            case NXM_IPV6_SRC -> guessVisitAsEnd(run, true);
             case NXM_VLAN_TCI ->
                 run.readableBytes() > VISITED_TABLE_AT
                     ? new FlowAction.VisitUntagged(run.getUnsignedByte(VISITED_TABLE_AT))
@@ -256,6 +277,15 @@ final class HostActionCodec {
       case POP -> new FlowAction.StackDestination(false);
       default -> null;
     };
+  }
+
+  private static @Nullable FlowAction guessVisitAsEnd(ByteBuf run, boolean isIpv6) {
+    return run.readableBytes() > TABLE_AFTER_SWAP_AT
+        ? new FlowAction.VisitAsConnectionEnd(
+            run.getUnsignedByte(TABLE_AFTER_SWAP_AT),
+            isIpv6,
+            run.getInt(2 * STACK_BYTES + STACKED_FIELD_AT) == connectionEnd(isIpv6, true))
+        : null;
   }
 
   private static @Nullable FlowAction guessAnswer(ByteBuf run) {

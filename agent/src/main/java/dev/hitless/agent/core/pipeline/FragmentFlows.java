@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  */
 public final class FragmentFlows {
   // Above the tracker's other entries.
-  private static final int RETURNING = 65;
+  static final int RETURNING = 65;
   private static final int BANNING_ALL = 67;
   private static final int TRYING = 68;
   private static final int TRACKING = 69;
@@ -160,7 +160,7 @@ public final class FragmentFlows {
     return match.with(Field.CT_STATE, 0, Field.CT_INVALID);
   }
 
-  private static FlowMatch fragments(FlowMatch match) {
+  static FlowMatch fragments(FlowMatch match) {
     return match.with(Field.IP_FRAG, Field.FRAGMENT, Field.FRAGMENT);
   }
 }

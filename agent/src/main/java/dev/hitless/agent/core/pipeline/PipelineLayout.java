@@ -97,7 +97,7 @@ public final class PipelineLayout {
   /** The most entries that a table may hold on a switch of that capacity. */
   public static int limit(int table, int capacity) {
     if (table == STAMPS) {
-      return Math.clamp((long) capacity + GuardSpecs.MAX_ENTRIES + 1, 0, Integer.MAX_VALUE);
+      return Math.clamp((long) capacity + GuardSpecs.MAX_ENTRIES + 2, 0, Integer.MAX_VALUE);
     } else if (table == EGRESS) {
       // No attachment has twice as many entries there as the capacity counts for it.
       return Math.clamp(2L * capacity + FIXTURE_ROOM, 0, Integer.MAX_VALUE);

@@ -36,7 +36,7 @@ public final class TrackerFixtures {
   private static final int DISBELIEVING = 22;
   private static final int LEAVING = 50;
   private static final int COMMITTING = 55;
-  private static final int ENTERING = 60;
+  static final int ENTERING = 60;
 
   private static final FlowAction AGAIN = new Resubmit(PipelineLayout.EGRESS);
   private static final FlowMatch IP = FlowMatch.ANY.with(Field.ETH_TYPE, Field.ETH_TYPE_IPV4);
@@ -62,15 +62,6 @@ public final class TrackerFixtures {
           new FlowAction.SetInPortFromSource(),
           new FlowAction.StackDestination(true),
           new Resubmit(PipelineLayout.ATTACHMENTS));
-
-  /** For Open vSwitch from level 10 on, whose rules may ask what an ICMP error is about. */
-  public static final Flow ADMITTING_AN_ERROR =
-      entry(
-          ENTERING + 1,
-          inState(ADMITTING_AGAIN.match(), CT_RELATED, 0),
-          Stream.concat(
-                  Stream.of(new FlowAction.NoteConnection()), ADMITTING_AGAIN.actions().stream())
-              .toArray(FlowAction[]::new));
 
   private static final FlowMatch SENT_ON =
       IP.with(TrackerFlags.FIELD, ENTERED, LOOKED_UP | ENTERED);
@@ -254,7 +245,7 @@ public final class TrackerFixtures {
         .with(Field.ETH_SRC, source, Field.ETH_SRC.fullMask() & ~Field.IN_PORT.fullMask());
   }
 
-  private static FlowMatch inState(FlowMatch match, int set, int clear) {
+  static FlowMatch inState(FlowMatch match, int set, int clear) {
     return match.with(Field.CT_STATE, set, set | clear);
   }
 

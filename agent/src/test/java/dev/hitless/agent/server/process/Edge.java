@@ -18,6 +18,7 @@ import dev.hitless.network.source.NetworkReader;
 import dev.hitless.openflow.flow.Bits;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.frame.Headers;
+import dev.hitless.openflow.frame.Ipv6Address;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.openflow.ovs.PrivateOvs;
 import dev.hitless.policy.Action;
@@ -55,6 +56,7 @@ final class Edge implements AutoCloseable {
   static final int SYN = Field.TCP_SYN;
   static final int ACK = Field.TCP_ACK;
 
+  private static final int CAPACITY = 1_000;
   private static final int TENANT = 7;
   private static final int IP_AT = Headers.ETHERNET_BYTES + Headers.TAG_BYTES;
   private static final int FRAGMENT_BYTES = 552;
@@ -90,7 +92,7 @@ final class Edge implements AutoCloseable {
   }
 
   private void surveyAt(int level) {
-    Order.Builder survey = Examples.survey(1, 100);
+    Order.Builder survey = Examples.survey(1, CAPACITY);
     survey.getSurveyBuilder().setLevel(level);
     assertThat(peer.ask(survey).join().hasSurveyed()).isTrue();
   }
@@ -141,7 +143,7 @@ final class Edge implements AutoCloseable {
 
   void startAgent() throws InterruptedException {
     agent = site.startAgent(ovs.openflow());
-    peer = site.surveyed(1, 100);
+    peer = site.surveyed(1, CAPACITY);
   }
 
   void commit(Slice slice) {
@@ -240,6 +242,37 @@ final class Edge implements AutoCloseable {
     return packet(from, to, Match.ICMP, 0, icmp.putChar(2, checksum(icmp.clear(), 0)));
   }
 
+  /** The same error, padded, in two fragments. */
+  static byte[][] fragmentsOfErrorAbout(byte[] frame, int from, int to) {
+    var icmp = ByteBuffer.allocate(2 * FRAGMENT_BYTES).putLong(0x0304L << 48).put(frame, IP_AT, 28);
+    icmp.putChar(2, checksum(icmp.clear(), 0));
+    return split(from, to, Match.ICMP, 0, icmp.clear(), FRAGMENT_BYTES, FRAGMENT_BYTES);
+  }
+
+  static byte[] ipv6Datagram(int from, int to) {
+    var udp = ByteBuffer.allocate(8).putChar((char) from).putChar((char) to).putChar((char) 8);
+    return ipv6Packet(from, to, Match.UDP, udp, 6);
+  }
+
+  static byte[] ipv6ErrorAbout(byte[] frame, int from, int to) {
+    var icmp = ByteBuffer.allocate(8 + frame.length - IP_AT).putLong(0x0104L << 48);
+    return ipv6Packet(from, to, Match.ICMPV6, icmp.put(frame, IP_AT, frame.length - IP_AT), 2);
+  }
+
+  private static byte[] ipv6Packet(int from, int to, int ipProto, ByteBuffer data, int checksumAt) {
+    var probe = new Probe(1, 0, VLAN, 0, 0, ipProto, 0, 0);
+    var frame = ByteBuffer.allocate(IP_AT + 40 + data.capacity());
+    frame.put(probe.inIpv6(ipv6Address(from), ipv6Address(to)).toFrame(), 0, IP_AT + 40);
+    frame.putChar(IP_AT + 4, (char) data.capacity());
+    long addresses = frame.slice(IP_AT + 8, 32).asCharBuffer().chars().sum();
+    data.putChar(checksumAt, checksum(data.clear(), addresses + ipProto + data.capacity()));
+    return frame.put(data.array()).array();
+  }
+
+  private static Ipv6Address ipv6Address(int host) {
+    return new Ipv6Address(0x2001_0db8L << 32, host);
+  }
+
   static byte[] echo(int from, int to) {
     var icmp = ByteBuffer.allocate(8).putLong(0x0800_0000_0007_0001L);
     return packet(from, to, Match.ICMP, 0, icmp.putChar(2, checksum(icmp.clear(), 0)));
@@ -248,7 +281,7 @@ final class Edge implements AutoCloseable {
   /** The rules that a network file has for this switch. */
   void apply(String file) {
     var builder = new Fabric.Builder();
-    builder.add(Site.ID, 100, false);
+    builder.add(Site.ID, CAPACITY, false);
     Fabric fabric = builder.build();
     Network network = NetworkReader.read("net.yaml", file);
     Change change =
@@ -268,12 +301,17 @@ final class Edge implements AutoCloseable {
   static byte[][] fragments(int from, int to, int id, int... sizes) {
     var udp = ByteBuffer.allocate(IntStream.of(sizes).sum());
     udp.putChar(0, (char) from).putChar(2, (char) to).putChar(4, (char) udp.capacity());
+    return split(from, to, Match.UDP, id, udp, sizes);
+  }
+
+  private static byte[][] split(
+      int from, int to, int ipProto, int id, ByteBuffer whole, int... sizes) {
     var frames = new byte[sizes.length][];
     for (int each = 0; each < sizes.length; each++) {
-      int offset = udp.position() / 8;
+      int offset = whole.position() / 8;
       var data = new byte[sizes[each]];
-      int more = udp.get(data).hasRemaining() ? 0x2000 : 0;
-      frames[each] = packet(from, to, Match.UDP, id << 16 | more | offset, ByteBuffer.wrap(data));
+      int more = whole.get(data).hasRemaining() ? 0x2000 : 0;
+      frames[each] = packet(from, to, ipProto, id << 16 | more | offset, ByteBuffer.wrap(data));
     }
     return frames;
   }

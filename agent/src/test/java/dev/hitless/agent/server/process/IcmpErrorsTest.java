@@ -2,12 +2,17 @@ package dev.hitless.agent.server.process;
 
 import static dev.hitless.agent.server.process.Edge.datagram;
 import static dev.hitless.agent.server.process.Edge.errorAbout;
+import static dev.hitless.agent.server.process.Edge.ipv6Datagram;
+import static dev.hitless.agent.server.process.Edge.ipv6ErrorAbout;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.agent.Examples;
 import dev.hitless.knownbug.KnownBug;
+import dev.hitless.openflow.flow.Field;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -110,15 +115,92 @@ class IcmpErrorsTest {
   }
 
   @Test
-  void anAllowedMachineCannotForgeAnErrorAboutAnothersConnection() throws IOException {
-    String file = GuessedConnectionsTest.FILE.replace("rules:", OTHER + "\nrules:");
+  void anAllowedMachineCannotForgeAnErrorAboutAnothersConnection() throws Exception {
+    applyWithOther(ITS_OWN.replace("server", "[server, other]"));
+    assertThat(edge.carried(1, 2, datagram(1, 2))).hasSize(1);
+    edge.replaceAgent();
+
+    assertThat(edge.carried(3, 1, errorAbout(datagram(1, 2), 3, 1))).as("the forged").isEmpty();
+    assertThat(edge.carried(2, 1, errorAbout(datagram(1, 2), 2, 1))).as("the true one").hasSize(1);
+    assertThat(edge.site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
+  }
+
+  @Test
+  void norAboutAnotherClientsConnection() throws IOException {
+    applyWithOther(ITS_OWN.replace("client", "[client, other]"));
+    assertThat(edge.carried(1, 2, datagram(1, 2))).hasSize(1);
+    assertThat(edge.carried(2, 1, datagram(2, 1))).hasSize(1);
+
+    assertThat(edge.carried(3, 2, errorAbout(datagram(2, 1), 3, 2))).isEmpty();
+    assertThat(clientsErrorPasses()).isTrue();
+  }
+
+  @Test
+  void norInIpv6() throws IOException {
+    String file = fileWithOther(allow("protocol: udp").replace("server", "[server, other]"));
+    edge.apply(file.replaceAll("10\\.0\\.0\\.(\\d)", "'2001:db8::$1'"));
+    assertThat(edge.carried(1, 2, ipv6Datagram(1, 2))).hasSize(1);
+    assertThat(edge.carried(2, 1, ipv6Datagram(2, 1))).hasSize(1);
+
+    assertThat(edge.carried(3, 1, ipv6ErrorAbout(ipv6Datagram(1, 2), 3, 1))).isEmpty();
+    assertThat(edge.carried(2, 1, ipv6ErrorAbout(ipv6Datagram(1, 2), 2, 1))).hasSize(1);
+    assertThat(edge.carried(1, 2, ipv6ErrorAbout(ipv6Datagram(2, 1), 1, 2))).hasSize(1);
+  }
+
+  @Test
+  void norInFragments() throws IOException {
+    applyWithOther("{allow: {from: client, to: [server, other]}}");
+    assertThat(edge.carried(1, 2, datagram(1, 2))).hasSize(1);
+
+    edge.send(3, Edge.fragmentsOfErrorAbout(datagram(1, 2), 3, 1));
+
+    assertThat(edge.takeFrom(1)).isEmpty();
+  }
+
+  @Test
+  void aRuleForIcmpLetsItPassLikeAnyOtherPacket() throws IOException {
+    applyWithOther(ITS_OWN + ", {allow: {from: other, to: client, protocol: icmp}}");
+    assertThat(edge.carried(1, 2, datagram(1, 2))).hasSize(1);
+
+    assertThat(edge.carried(3, 1, errorAbout(datagram(1, 2), 3, 1)))
+        .extracting(error -> error.get(Field.IPV4_SRC))
+        .containsExactly((long) Examples.address(3));
+  }
+
+  @Test
+  void aRoutersErrorKeepsItsSource() throws IOException {
+    applyWithGateway(ITS_OWN);
+    assertThat(edge.carried(1, 2, datagram(1, 2))).hasSize(1);
+
+    assertThat(edge.carried(2, 1, errorAbout(datagram(1, 2), 77, 1)))
+        .extracting(error -> error.get(Field.IPV4_SRC))
+        .containsExactly((long) Examples.address(77));
+  }
+
+  @Test
+  void aRuleForHundredsOfOtherPrefixesLetsNoErrorPass() throws IOException {
+    String file = GuessedConnectionsTest.FILE.replace("[10.0.0.2]", "[10.0.0.0/16]");
     edge.apply(file.formatted(Site.ID, ITS_OWN));
     assertThat(edge.carried(1, 2, datagram(1, 2))).hasSize(1);
-    edge.apply(file.formatted(Site.ID, ITS_OWN.replace("server", "other")));
+    List<String> others =
+        IntStream.range(0, 300)
+            .mapToObj(n -> "10.0.%d.%d".formatted(1 + n / 2, n % 2 * 4))
+            .toList();
+    edge.apply(file.formatted(Site.ID, ITS_OWN.replace("server", others.toString())));
 
-    boolean passed = !edge.carried(3, 1, errorAbout(datagram(1, 2), 3, 1)).isEmpty();
+    boolean passed = routersErrorAbout(datagram(1, 2));
 
     KnownBug.shows("3-T24", "the error", () -> assertThat(passed).as("the error").isFalse());
+  }
+
+  private void applyWithOther(String rules) {
+    edge.apply(fileWithOther(rules));
+  }
+
+  private static String fileWithOther(String rules) {
+    return GuessedConnectionsTest.FILE
+        .replace("rules:", OTHER + "\nrules:")
+        .formatted(Site.ID, rules);
   }
 
   private void applyWithGateway(String rules) {

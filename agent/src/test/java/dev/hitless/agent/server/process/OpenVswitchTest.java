@@ -382,7 +382,7 @@ class OpenVswitchTest {
     ofctl("add-flows", "--bundle", Files.write(folder.resolve("strays"), strays).toString());
     await()
         .atMost(Site.PATIENCE)
-        .until(() -> ofctl("dump-aggregate", "table=2").strip().endsWith("flow_count=1"));
+        .until(() -> ofctl("dump-aggregate", "table=2").strip().endsWith("flow_count=2"));
 
     assertThat(tap.largestBundle()).isLessThan(2_000);
   }
@@ -403,7 +403,7 @@ class OpenVswitchTest {
 
     assertThat(tap.largestBundle()).as("entries in one bundle").isLessThan(2_000);
     assertThat(ofctl("dump-aggregate", "table=1")).contains("flow_count=3000");
-    assertThat(ofctl("dump-aggregate", "table=2")).contains("flow_count=2");
+    assertThat(ofctl("dump-aggregate", "table=2")).contains("flow_count=3");
   }
 
   @Test
@@ -423,7 +423,7 @@ class OpenVswitchTest {
     site.startAgent(tap.endpoint());
     Peer next = site.surveyed(1, CAPACITY);
     assertThat(ofctl("dump-aggregate", "table=1")).contains("flow_count=6000");
-    assertThat(ofctl("dump-aggregate", "table=2")).contains("flow_count=3");
+    assertThat(ofctl("dump-aggregate", "table=2")).contains("flow_count=4");
     assertThat(portsThatAdmit()).containsExactly(1);
 
     assertThat(next.ask(write(1, 7, flipped)).join().hasWritten()).isTrue();

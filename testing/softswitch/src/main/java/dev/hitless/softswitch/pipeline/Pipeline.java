@@ -164,7 +164,10 @@ public final class Pipeline {
                     FlowAction.ChooseLive.OFFSET,
                     FlowAction.ChooseLive.BITS,
                     choose(choice)));
-        case FlowAction.OutputToLive _, FlowAction.VisitUntagged _, FlowAction.TrackCopy _ ->
+        case FlowAction.OutputToLive _,
+            FlowAction.VisitUntagged _,
+            FlowAction.VisitAsConnectionEnd _,
+            FlowAction.TrackCopy _ ->
             throw new IllegalStateException("it is never accepted");
         case FlowAction.Resubmit(int next) -> {
           return ++resubmits > MAX_RESUBMITS ? FINISHED : next;

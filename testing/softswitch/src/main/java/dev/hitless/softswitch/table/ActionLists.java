@@ -113,7 +113,10 @@ final class ActionLists {
                         .map(Long::valueOf)
                         .toList(),
                     list);
-            case FlowAction.OutputToLive _, FlowAction.VisitUntagged _, FlowAction.TrackCopy _ ->
+            case FlowAction.OutputToLive _,
+                FlowAction.VisitUntagged _,
+                FlowAction.VisitAsConnectionEnd _,
+                FlowAction.TrackCopy _ ->
                 throw new IllegalStateException("it is never accepted");
             case FlowAction.GotoTable(int table) -> prepend(GOTO_TABLE, table, list);
             case FlowAction.WriteMetadata(long value, long mask) ->

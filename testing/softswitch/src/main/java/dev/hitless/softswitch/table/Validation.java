@@ -108,7 +108,10 @@ public final class Validation {
           OpenFlowError.TOO_MANY_ACTIONS.unless(noted <= MAX_NOTED_WORDS);
         }
         // This switch has no bonds, and its tracker holds no fragments.
-        case FlowAction.OutputToLive _, FlowAction.VisitUntagged _, FlowAction.TrackCopy _ ->
+        case FlowAction.OutputToLive _,
+            FlowAction.VisitUntagged _,
+            FlowAction.VisitAsConnectionEnd _,
+            FlowAction.TrackCopy _ ->
             throw OpenFlowError.BAD_ACTION.exception();
         case FlowAction.GotoTable(int next) ->
             OpenFlowError.BAD_GOTO.unless(last && next > table && FlowTables.exists(next));
