@@ -12,6 +12,7 @@ import dev.hitless.policy.Policy;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
+import dev.hitless.protocol.Feature;
 import dev.hitless.simulation.cluster.Disk;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Engine;
@@ -174,7 +175,8 @@ final class LedgerWatch {
     }
     requireCancelledOnlyIfDue(history, requestId, outcome);
     if (outcome.hasRefusal()) {
-      history.recordRefusal(requestId, outcome.getRefusal(), engine.nowMicros());
+      boolean onlyStated = ledger.has(Feature.ONLY_STATED_CONFIRMATIONS);
+      history.recordRefusal(requestId, outcome.getRefusal(), onlyStated, engine.nowMicros());
       return;
     }
     engine.coverage().add(Volume.COMMITS_MADE, 1);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
+import dev.hitless.simulation.check.WindowExcuses.Window;
 import dev.hitless.simulation.engine.Check;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.reference.Intent;
@@ -35,12 +36,11 @@ public final class TenantHistory {
       Set<String> refused,
       Map<String, ByteString> firstChanges,
       Set<ByteString> turnedAway,
-      int unconfirmedSince) {}
+      int unconfirmedSince,
+      Window window,
+      WindowExcuses.Saved excuses) {}
 
   private record Lost(Intent intent, Set<SwitchId> reached) {}
-
-  /** A window is extended by this much at most, if a commit is held back at its end. */
-  private static final long EXTENSION_MICROS = 4 * Engine.SECOND;
 
   private final TenantId id;
   private final Fabric cabling;
@@ -64,10 +64,10 @@ public final class TenantHistory {
   private boolean restoring;
   private int unconfirmedSince = -1;
 
-  private long windowEndMicros;
+  /** The latest version's, which is open only while that is unconfirmed. */
+  private Window window = new Window(0, 0, 0);
 
-  /** The requests that were refused for a confirm window that was open, and rightly so. */
-  private final Set<String> behindAWindow = new HashSet<>();
+  private final WindowExcuses excuses = new WindowExcuses();
 
   private int saidInForce;
   private int saidCollected;
@@ -124,7 +124,9 @@ public final class TenantHistory {
         Set.copyOf(refused),
         Map.copyOf(firstChanges),
         Set.copyOf(turnedAway),
-        unconfirmedSince);
+        unconfirmedSince,
+        window,
+        excuses.save());
   }
 
   void goBackTo(Saved saved) {
@@ -142,6 +144,8 @@ public final class TenantHistory {
     firstChanges.keySet().retainAll(saved.firstChanges().keySet());
     turnedAway.retainAll(saved.turnedAway());
     unconfirmedSince = saved.unconfirmedSince();
+    window = saved.window();
+    excuses.goBackTo(saved.excuses());
     skippedTo = 0;
     saidInForce = 0;
     saidCollected = 0;
@@ -198,6 +202,7 @@ public final class TenantHistory {
 
   public void submit(Request request) {
     submitted.put(request.call().getFingerprint(), request);
+    excuses.submitted(request.call());
   }
 
   public void askToCancel(String requestId) {
@@ -268,18 +273,19 @@ public final class TenantHistory {
     }
   }
 
-  /** A commit that confirms nothing waits for every window, however many follow each other. */
-  void recordRefusal(String requestId, Refusal refusal, long nowMicros) {
-    if (unconfirmedSince >= 0
-        && nowMicros <= windowEndMicros + EXTENSION_MICROS
-        && refusal.getMessage().startsWith("version " + (unconfirmedSince + 1) + " awaits")) {
-      behindAWindow.add(requestId);
+  /**
+   * @param onlyStated whether the format level lets only a commit confirm that says so
+   */
+  void recordRefusal(String requestId, Refusal refusal, boolean onlyStated, long nowMicros) {
+    if (unconfirmedSince >= 0) {
+      excuses.refused(requestId, refusal, window, onlyStated, nowMicros);
     }
+    excuses.decided(requestId, nowMicros);
     refuse(requestId, refusal);
   }
 
   boolean wasBehindAWindow(String requestId) {
-    return behindAWindow.contains(requestId);
+    return excuses.covers(requestId);
   }
 
   static boolean isForLateness(Refusal refusal) {
@@ -294,6 +300,7 @@ public final class TenantHistory {
     Check.ACKNOWLEDGED_COMMIT_SURVIVES.require(
         committed.putIfAbsent(requestId, Math.max(latest() + 1, skippedTo)) == null,
         () -> requestId + " committed twice");
+    excuses.decided(requestId, nowMicros);
     Request request = submitted.get(firstChanges.get(requestId));
     if (request == null) {
       Check.RIGHT_VERDICT.require(
@@ -317,7 +324,8 @@ public final class TenantHistory {
       return false;
     }
     add(call.hasRollbackTo() ? at(call.getRollbackTo()) : at(latest()).after(request.amendment()));
-    windowEndMicros = nowMicros + call.getConfirmWithinMs() * Engine.MILLISECOND;
+    window =
+        new Window(latest(), nowMicros, nowMicros + call.getConfirmWithinMs() * Engine.MILLISECOND);
     return false;
   }
 
