@@ -16,6 +16,9 @@ import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Rule;
 import dev.hitless.simulation.scenario.Scenario;
+import dev.hitless.wire.agent.RowName;
+import dev.hitless.wire.agent.Write;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -26,7 +29,7 @@ public final class Flows {
   static final int PORTS = 0;
   static final int ATTACHMENTS = 1;
   public static final int STAMPS = 2;
-  static final int VERSIONS = 3;
+  public static final int VERSIONS = 3;
   static final int FLOOR = 4;
   static final int RULES = 5;
   static final int DELIVERY = 6;
@@ -41,6 +44,19 @@ public final class Flows {
 
   public static int stampOf(Flow stamp) {
     return (int) valueSet(stamp, Field.ETH_SRC, 0);
+  }
+
+  /** Whether these flows have just the rows and the stamp that the write names for its tenant. */
+  public static boolean areAsIn(Write write, List<Flow> flows) {
+    var holding = new Holding();
+    holding.change(
+        List.of(), flows.stream().filter(each -> tenantOf(each) == write.getTenant()).toList());
+    return holding.stamp() == write.getStamp().getVersion()
+        && holding.rows().stream()
+            .map(Flows::versionOf)
+            .sorted()
+            .toList()
+            .equals(write.getRowsList().stream().map(RowName::getVersion).sorted().toList());
   }
 
   /** All that an edge writes on a packet for the rows to match: the version and its series. */

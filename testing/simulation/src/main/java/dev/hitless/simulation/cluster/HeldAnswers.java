@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Dates the confirmations that a wait for the flow cache sets free. They were decided before it
@@ -20,8 +21,8 @@ final class HeldAnswers {
   /** Without one whose stamp an unanswered write has too: the tables can't tell those apart. */
   private final Map<Integer, Order> lastWriteByTenant = new HashMap<>();
 
-  /** When a write's own stamp reached the tables, if no later write of its tenant had come. */
-  private final Map<Order, Long> flippedMicros = new IdentityHashMap<>();
+  /** When a write reached the tables, if no later write of its tenant had come. */
+  private final Map<Order, Long> madeMicros = new IdentityHashMap<>();
 
   /** Those of them that a write of a newer epoch followed, with no change in between. */
   private final Map<Order, Long> ownChangeMicros = new IdentityHashMap<>();
@@ -34,10 +35,10 @@ final class HeldAnswers {
         lastWriteByTenant.put(tenant, order);
       }
       if (before != null
-          && flippedMicros.remove(before) instanceof Long flipped
+          && madeMicros.remove(before) instanceof Long made
           && before.getEpoch() < order.getEpoch()
-          && flipped.equals(changedMicrosByTenant.get(tenant))) {
-        ownChangeMicros.put(before, flipped);
+          && made.equals(changedMicrosByTenant.get(tenant))) {
+        ownChangeMicros.put(before, made);
       }
     }
     if (order.hasWrite() || order.hasSurvey() || order.hasListSlices()) {
@@ -57,9 +58,25 @@ final class HeldAnswers {
       if (flow.table() == Flows.STAMPS
           && lastWriteByTenant.get((int) flow.cookie()) instanceof Order last
           && Flows.stampOf(flow) == last.getWrite().getStamp().getVersion()) {
-        flippedMicros.put(last, nowMicros);
+        madeMicros.put(last, nowMicros);
       }
     }
+  }
+
+  /** A write that flips nothing is known by its rows, if its tenant has no other unanswered. */
+  void onBundleEnded(Supplier<List<Flow>> tables, long nowMicros) {
+    lastWriteByTenant.forEach(
+        (tenant, last) -> {
+          if (changedMicrosByTenant.getOrDefault(tenant, -1L) == nowMicros
+              && receivedMicros.getOrDefault(last, nowMicros) < nowMicros
+              && receivedMicros.keySet().stream()
+                      .filter(other -> other.getWrite().getTenant() == tenant)
+                      .count()
+                  == 1
+              && Flows.areAsIn(last.getWrite(), tables.get())) {
+            madeMicros.put(last, nowMicros);
+          }
+        });
   }
 
   void onChanged(List<Flow> flows, long nowMicros) {
@@ -75,11 +92,10 @@ final class HeldAnswers {
   long decidedMicros(Order order, long latestMicros) {
     Long received = receivedMicros.remove(order);
     Long own = ownChangeMicros.remove(order);
-    Long flipped = flippedMicros.remove(order);
-    if (flipped != null
-        && flipped.equals(changedMicrosByTenant.get(order.getWrite().getTenant()))) {
-      // Its flip is the last that the tables saw of its tenant, however late the wait began.
-      return Math.min(flipped, latestMicros);
+    Long made = madeMicros.remove(order);
+    if (made != null && made.equals(changedMicrosByTenant.get(order.getWrite().getTenant()))) {
+      // Its change is the last that the tables saw of its tenant, however late the wait began.
+      return Math.min(made, latestMicros);
     }
     Long earliest = earliestByBeginning.get(latestMicros);
     if (received == null || earliest == null) {

@@ -338,6 +338,7 @@ public final class SwitchNode {
       cache.onBundle();
       heldAnswers.onChanged(change.removed(), engine.nowMicros());
       heldAnswers.onAdded(change.added(), engine.nowMicros());
+      heldAnswers.onBundleEnded(() -> tables.flows(FlowFilter.ALL), engine.nowMicros());
       cluster.costs().onBundle(bundle.size());
       tellMonitors(author, change);
     } catch (OpenFlowException refusal) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.openflow.flow.FlowAction.SetField;
+import dev.hitless.openflow.flow.FlowAction.WriteMetadata;
 import dev.hitless.openflow.flow.FlowMatch;
 import dev.hitless.simulation.check.Flows;
 import dev.hitless.wire.agent.Order;
@@ -26,7 +27,7 @@ class HeldAnswersTest {
     answers.onOrder(old, 20);
     answers.onAdded(stamp(2), 30);
 
-    assertThat(dateAfterTheNextOwnersFlip()).isEqualTo(30);
+    assertThat(dateAfterTheNextOwnersFlip(old)).isEqualTo(30);
   }
 
   @Test
@@ -34,7 +35,7 @@ class HeldAnswersTest {
     answers.onOrder(old, 20);
     answers.onAdded(stamp(1), 30);
 
-    assertThat(dateAfterTheNextOwnersFlip()).isGreaterThan(NEXT_EPOCH);
+    assertThat(dateAfterTheNextOwnersFlip(old)).isGreaterThan(NEXT_EPOCH);
   }
 
   @Test
@@ -43,7 +44,7 @@ class HeldAnswersTest {
     answers.onOrder(old, 20);
     answers.onAdded(stamp(2), 30);
 
-    assertThat(dateAfterTheNextOwnersFlip()).isGreaterThan(NEXT_EPOCH);
+    assertThat(dateAfterTheNextOwnersFlip(old)).isGreaterThan(NEXT_EPOCH);
   }
 
   @Test
@@ -63,11 +64,57 @@ class HeldAnswersTest {
     assertThat(answers.decidedMicros(old, LAST_WAIT)).isGreaterThan(NEXT_EPOCH);
   }
 
-  private long dateAfterTheNextOwnersFlip() {
+  @Test
+  void aPrepareThatWasMadeBeforeTheNextEpochIsDatedByItself() {
+    Order prepare = prepare(2);
+    answers.onOrder(prepare, 20);
+    addRow(2, 30);
+
+    assertThat(dateAfterTheNextOwnersFlip(prepare)).isEqualTo(30);
+  }
+
+  @Test
+  void anotherRowDoesNotVouchForIt() {
+    Order prepare = prepare(2);
+    answers.onOrder(prepare, 20);
+    addRow(1, 30);
+
+    assertThat(dateAfterTheNextOwnersFlip(prepare)).isGreaterThan(NEXT_EPOCH);
+  }
+
+  @Test
+  void norDoesItsOwnWhileAnotherWriteIsUnanswered() {
+    Order prepare = prepare(2);
+    answers.onOrder(old, 10);
+    answers.onOrder(prepare, 20);
+    addRow(2, 30);
+
+    assertThat(dateAfterTheNextOwnersFlip(prepare)).isGreaterThan(NEXT_EPOCH);
+  }
+
+  private static Order prepare(int version) {
+    var order = Order.newBuilder().setEpoch(1);
+    order.getWriteBuilder().setTenant(TENANT).addRowsBuilder().setVersion(version);
+    return order.build();
+  }
+
+  private void addRow(long version, long micros) {
+    var row =
+        new Flow(
+            Flows.VERSIONS,
+            1,
+            TENANT,
+            FlowMatch.ANY,
+            List.of(new WriteMetadata(version << 32, -1)));
+    answers.onAdded(List.of(row), micros);
+    answers.onBundleEnded(() -> List.of(row), micros);
+  }
+
+  private long dateAfterTheNextOwnersFlip(Order order) {
     answers.onOrder(flip(2, 3), NEXT_EPOCH);
     answers.onAdded(stamp(3), 50);
     answers.onWaitEnded(LAST_WAIT, FIRST_WAIT);
-    return answers.decidedMicros(old, LAST_WAIT);
+    return answers.decidedMicros(order, LAST_WAIT);
   }
 
   private static Order flip(int epoch, int version) {
