@@ -79,6 +79,23 @@ class IsolationTest extends IsolatingEast {
     assertThat(isolated()).containsExactly(EAST);
   }
 
+  /** No question reached it while it was awake, so its links have been silent all along. */
+  @Test
+  void aSwitchThatWokeBrieflyMayPauseForTenSecondsAgain() {
+    bench.disconnect(EAST);
+    bench.run(7_000);
+    bench.connect(EAST);
+    bench.run(1_000);
+    bench.disconnect(EAST);
+    say(CORE, silent(2));
+    say(SPINE, silent(2));
+    bench.run(10_000);
+    assertThat(isolated()).isEmpty();
+
+    bench.run(3_000);
+    assertThat(isolated()).containsExactly(EAST);
+  }
+
   @Test
   void bfdAloneIsolatesNothing() {
     bench.disconnect(EAST);

@@ -104,7 +104,7 @@ record DarkSwitches(List<SwitchId> toIsolate, List<SwitchId> beyondLimit) {
     int lead = 0;
     for (Port end : farEnds(id, ledger).toList()) {
       SwitchId neighbour = end.switchId();
-      if (evidence.verdictAt(end) == Verdict.DEAD) {
+      if (evidence.condemns(end, id)) {
         lead++;
       } else if (!suspects.contains(neighbour)
           && !ledger.isolatedSwitches().contains(neighbour)

@@ -48,6 +48,7 @@ public final class LinkEvidence {
   private final Map<SwitchId, Witness> witnesses = new HashMap<>();
   private final SortedMap<SwitchId, SortedMap<Integer, Fault>> faults = new TreeMap<>();
   private final Map<SwitchId, Long> lostMs = new HashMap<>();
+  private final Map<SwitchId, Long> lastHelloMs = new HashMap<>();
   private long nowMs;
   private long lastStepMs;
 
@@ -66,6 +67,7 @@ public final class LinkEvidence {
   public void onReport(SwitchId id, Cabling cabling, Set<Integer> ports) {
     long helloMs = witnesses.get(id) instanceof Witness known ? known.sinceMs() : nowMs;
     witnesses.put(id, new Witness(helloMs, cabling.getProvenMap().keySet()));
+    lastHelloMs.put(id, helloMs);
     lostMs.remove(id);
     Map<Integer, Fault> before = faults.getOrDefault(id, new TreeMap<>());
     var now = new TreeMap<Integer, Fault>();
@@ -121,8 +123,7 @@ public final class LinkEvidence {
     if (!(witnesses.get(end.switchId()) instanceof Witness witness)) {
       return Verdict.UNKNOWN;
     }
-    Map<Integer, Fault> own = faults.get(end.switchId());
-    Fault fault = own == null ? null : own.get(end.number());
+    Fault fault = faultAt(end);
     boolean isProven = witness.proven().contains(end.number());
     if (fault == null) {
       return isProven || nowMs >= witness.sinceMs() + BEYOND_A_PAUSE_MS
@@ -133,6 +134,21 @@ public final class LinkEvidence {
       return Verdict.ANSWERS;
     }
     return nowMs >= fault.deadAtMs() ? Verdict.DEAD : Verdict.UNKNOWN;
+  }
+
+  /**
+   * Whether that end shows the far switch to be dead. One that woke between two questions said
+   * hello, so silence counts against it only once it has outlasted a pause since then.
+   */
+  public boolean condemns(Port end, SwitchId far) {
+    return verdictAt(end) == Verdict.DEAD
+        && (nowMs >= lastHelloMs.getOrDefault(far, 0L) + BEYOND_A_PAUSE_MS
+            || (faultAt(end) instanceof Fault fault && fault.state() == State.NO_CARRIER));
+  }
+
+  private @Nullable Fault faultAt(Port end) {
+    Map<Integer, Fault> own = faults.get(end.switchId());
+    return own == null ? null : own.get(end.number());
   }
 
   public int heardCount() {
@@ -146,8 +162,7 @@ public final class LinkEvidence {
 
   /** Whether it is among the {@link #overdueEnds}. */
   public boolean isOverdue(Port end) {
-    Map<Integer, Fault> own = faults.get(end.switchId());
-    return own != null && own.get(end.number()) instanceof Fault fault && nowMs >= fault.deadAtMs();
+    return faultAt(end) instanceof Fault fault && nowMs >= fault.deadAtMs();
   }
 
   /** The ends at which {@link #verdictAt} may be {@code DEAD}. It costs as much as the faults. */
