@@ -525,6 +525,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [After `ovs-ctl restart`, DHCP had no limit (3-T2)](bugs/saved-flows-lost-the-dhcp-meter.md)
 - [Saved flows mixed versions after `ovs-ctl restart` (K7)](bugs/saved-flows.md)
 - [An agent that had missed a controller's revocation obeyed it (K12)](bugs/second-controller-vouches.md)
+- [A switch that paused twice was isolated](bugs/second-pause-isolated-a-switch.md)
 - [A host's second VLAN tag took its packets to another tenant (3-T1)](bugs/second-vlan-tag.md)
 - [Four of the check's seeds failed on 0.8.0](bugs/seeds-behind-windows.md)
 - [Five failing seeds were mistakes of the simulation](bugs/seeds-that-the-judge-got-wrong.md)

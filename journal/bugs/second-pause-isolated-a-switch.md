@@ -1,0 +1,13 @@
+# A switch that paused twice was isolated
+
+**Found by** seed 1001314 of the simulation, at `dc198ea60`.
+
+**How it showed.** A switch paused for 10 s, ran for a second, and paused again. It was isolated 2.8 s into the second pause (P180), and a version went whose packets it held (P82).
+
+**The cause.** A neighbour asks over a link every 2.4 s, so no question had met the switch awake. Its links had been silent for 12 s, although its agent had said hello in between.
+
+**The fix.** Silent links count against a switch only 12.7 s after its own last hello. A lost carrier counts at once, as before. A dark switch says no hello, so it is isolated as soon as it was.
+
+**The test.** `IsolationTest.aSwitchThatWokeBrieflyMayPauseForTenSecondsAgain`, which failed first. The seed passes with only this change.
+
+**What is left.** A switch whose agent is down says no hello. If it pauses again and again, and is never awake when a question comes, it can't be told from a dark one.
