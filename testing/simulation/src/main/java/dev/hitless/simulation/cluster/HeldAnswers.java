@@ -21,11 +21,14 @@ final class HeldAnswers {
   /** Without one whose stamp an unanswered write has too: the tables can't tell those apart. */
   private final Map<Integer, Order> lastWriteByTenant = new HashMap<>();
 
-  /** When a write reached the tables, if no later write of its tenant had come. */
-  private final Map<Order, Long> madeMicros = new IdentityHashMap<>();
+  /** When a write's own stamp reached the tables, if no later write of its tenant had come. */
+  private final Map<Order, Long> flippedMicros = new IdentityHashMap<>();
 
   /** Those of them that a write of a newer epoch followed, with no change in between. */
   private final Map<Order, Long> ownChangeMicros = new IdentityHashMap<>();
+
+  /** When a bundle last left the tables as this write asks, and as no other unanswered one does. */
+  private final Map<Order, Long> fulfilledMicros = new IdentityHashMap<>();
 
   void onOrder(Order order, long nowMicros) {
     if (order.hasWrite()) {
@@ -35,10 +38,10 @@ final class HeldAnswers {
         lastWriteByTenant.put(tenant, order);
       }
       if (before != null
-          && madeMicros.remove(before) instanceof Long made
+          && flippedMicros.remove(before) instanceof Long flipped
           && before.getEpoch() < order.getEpoch()
-          && made.equals(changedMicrosByTenant.get(tenant))) {
-        ownChangeMicros.put(before, made);
+          && flipped.equals(changedMicrosByTenant.get(tenant))) {
+        ownChangeMicros.put(before, flipped);
       }
     }
     if (order.hasWrite() || order.hasSurvey() || order.hasListSlices()) {
@@ -58,25 +61,29 @@ final class HeldAnswers {
       if (flow.table() == Flows.STAMPS
           && lastWriteByTenant.get((int) flow.cookie()) instanceof Order last
           && Flows.stampOf(flow) == last.getWrite().getStamp().getVersion()) {
-        madeMicros.put(last, nowMicros);
+        flippedMicros.put(last, nowMicros);
       }
     }
   }
 
-  /** A write that flips nothing is known by its rows, if its tenant has no other unanswered. */
   void onBundleEnded(Supplier<List<Flow>> tables, long nowMicros) {
-    lastWriteByTenant.forEach(
-        (tenant, last) -> {
-          if (changedMicrosByTenant.getOrDefault(tenant, -1L) == nowMicros
-              && receivedMicros.getOrDefault(last, nowMicros) < nowMicros
-              && receivedMicros.keySet().stream()
-                      .filter(other -> other.getWrite().getTenant() == tenant)
-                      .count()
-                  == 1
-              && Flows.areAsIn(last.getWrite(), tables.get())) {
-            madeMicros.put(last, nowMicros);
-          }
-        });
+    List<Order> fulfilled =
+        receivedMicros.keySet().stream()
+            .filter(Order::hasWrite)
+            .filter(each -> changedMicrosByTenant.getOrDefault(tenantOf(each), -1L) == nowMicros)
+            .filter(each -> Flows.areAsIn(each.getWrite(), tables.get()))
+            .toList();
+    for (Order order : fulfilled) {
+      if (fulfilled.stream().filter(other -> tenantOf(other) == tenantOf(order)).count() == 1) {
+        fulfilledMicros.put(order, nowMicros);
+      } else {
+        fulfilledMicros.remove(order);
+      }
+    }
+  }
+
+  private static int tenantOf(Order order) {
+    return order.getWrite().getTenant();
   }
 
   void onChanged(List<Flow> flows, long nowMicros) {
@@ -88,14 +95,21 @@ final class HeldAnswers {
     earliestByBeginning.merge(beganMicros, earliestMicros, Math::min);
   }
 
-  /** Never before the order came, nor before a write's tenant last changed on the switch. */
+  /** A write is dated by its own last bundle, if that is known. */
   long decidedMicros(Order order, long latestMicros) {
+    long estimate = estimateMicros(order, latestMicros);
+    return fulfilledMicros.remove(order) instanceof Long own ? Math.min(own, estimate) : estimate;
+  }
+
+  /** Never before the order came, nor before a write's tenant last changed on the switch. */
+  private long estimateMicros(Order order, long latestMicros) {
     Long received = receivedMicros.remove(order);
     Long own = ownChangeMicros.remove(order);
-    Long made = madeMicros.remove(order);
-    if (made != null && made.equals(changedMicrosByTenant.get(order.getWrite().getTenant()))) {
-      // Its change is the last that the tables saw of its tenant, however late the wait began.
-      return Math.min(made, latestMicros);
+    Long flipped = flippedMicros.remove(order);
+    if (flipped != null
+        && flipped.equals(changedMicrosByTenant.get(order.getWrite().getTenant()))) {
+      // Its flip is the last that the tables saw of its tenant, however late the wait began.
+      return Math.min(flipped, latestMicros);
     }
     Long earliest = earliestByBeginning.get(latestMicros);
     if (received == null || earliest == null) {

@@ -13,6 +13,10 @@ public final class Trouble {
     untilMicros = Math.max(untilMicros, engine.nowMicros() + micros);
   }
 
+  public long remainingMicros() {
+    return Math.max(0, untilMicros - engine.nowMicros());
+  }
+
   public boolean isOn() {
     return engine.nowMicros() < untilMicros;
   }

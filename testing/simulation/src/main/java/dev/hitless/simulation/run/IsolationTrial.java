@@ -327,11 +327,12 @@ final class IsolationTrial {
         () -> target + " is back, and still isolated");
   }
 
+  /** The time counts from when the path to it is no longer slow, since routes take many rounds. */
   private void requireShutOut(SwitchNode target, long withinMicros) {
     Check.COMMITS_PASS_THE_ISOLATED.require(
         engine.runUntil(
             () -> isIsolated(target) && referee.ledger().isolatedSwitches().closing().isEmpty(),
-            withinMicros),
+            withinMicros + target.host().slow().remainingMicros()),
         () -> target + " is not isolated");
   }
 

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hitless.agent.core.pipeline.LinkEntries;
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.flow.FlowAction;
+import dev.hitless.openflow.flow.FlowMatch;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.simulation.engine.Engine;
 import dev.hitless.simulation.engine.Timeline;
@@ -42,6 +46,17 @@ class DriftWatchTest {
     watch.offered(survey(1, 5));
 
     assertThatThrownBy(this::answerWithoutTheLink).hasMessageContaining("before it had mended");
+  }
+
+  @Test
+  void aStepOfARouteIsNoLinkThatTheSurveyLacks() {
+    watch.offered(survey(2, 5, LINK));
+    long step = (long) FlowAction.ChooseLive.SAMPLING_PORT << Integer.SIZE;
+    var sampling = new Flow(7, 14, 0, FlowMatch.ANY.with(Field.METADATA, step), List.of());
+    watch.corrupted(List.of(sampling), List.of());
+
+    assertThatThrownBy(() -> watch.answered(Report.getDefaultInstance(), 1))
+        .hasMessageContaining("before it had mended");
   }
 
   private void answerWithoutTheLink() {

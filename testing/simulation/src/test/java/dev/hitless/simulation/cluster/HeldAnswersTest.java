@@ -83,13 +83,25 @@ class HeldAnswersTest {
   }
 
   @Test
-  void norDoesItsOwnWhileAnotherWriteIsUnanswered() {
+  void norDoesARowThatAnotherUnansweredWriteAsksForToo() {
     Order prepare = prepare(2);
-    answers.onOrder(old, 10);
+    answers.onOrder(prepare(2), 10);
     answers.onOrder(prepare, 20);
     addRow(2, 30);
 
     assertThat(dateAfterTheNextOwnersFlip(prepare)).isGreaterThan(NEXT_EPOCH);
+  }
+
+  @Test
+  void aWriteThatReachesTheTablesAfterTheNextEpochsIsDatedAfterIt() {
+    Order prepare = prepare(2);
+    answers.onOrder(prepare, 20);
+    addRow(2, 30);
+    answers.onOrder(prepare(3), NEXT_EPOCH);
+    addRow(3, 45);
+    addRow(2, 50);
+
+    assertThat(answers.decidedMicros(prepare, LAST_WAIT)).isEqualTo(50);
   }
 
   private static Order prepare(int version) {
