@@ -9,6 +9,7 @@ import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
 import dev.hitless.wire.peer.Standing;
 import dev.hitless.wire.peer.Undecided;
+import java.util.List;
 
 /** Made as a call is sent, and judges its answer at the moment that a controller gives it. */
 public final class AnswerCheck {
@@ -88,7 +89,7 @@ public final class AnswerCheck {
             "a read of %s gave %d as in force after %d"
                 .formatted(history, inForce, inForceWhenAsked));
     if (inForce > history.saidInForce()) {
-      referee.requireRemovedEdgesCutOff(tenant, inForce);
+      referee.requireRemovedEdgesCutOff(tenant, inForce, List.of());
     }
     history.sayInForce(inForce);
     if (standing.getStage() == Stage.COLLECTED) {
@@ -104,7 +105,7 @@ public final class AnswerCheck {
       engine.reach(RarePath.ANSWERED_IN_FORCE_ELSEWHERE);
       tenant.requireInForceExceptAt(standing.getPendingSwitchesList(), version);
       if (version > history.saidInForce()) {
-        referee.requireRemovedEdgesCutOff(tenant, version);
+        referee.requireRemovedEdgesCutOff(tenant, version, standing.getPendingSwitchesList());
       }
     }
     if (standing.getPendingSwitchesCount() > 0) {
