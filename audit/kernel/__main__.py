@@ -31,6 +31,12 @@ def main() -> int:
         "--to", dest="new", type=Path, metavar="DIR", help="the one to test; by default this one"
     )
     parser.add_argument("--commits", type=int, default=10, help="the least in each step")
+    parser.add_argument(
+        "--commit-in-restart",
+        action="store_true",
+        help="commit also while Open vSwitch restarts. That is off by default, since commits are held for only"
+        " two minutes, and the emulated restart can take as long on a busy machine",
+    )
     parser.add_argument("--tracking", action="store_true", help="instead, try flips, a move and removed rules of a tracked tenant")
     options = parser.parse_args()
     if not options.new:
@@ -45,7 +51,7 @@ def main() -> int:
         if options.tracking:
             faults = Tracking(folder, new, cleanup).faults()
         else:
-            record = Scenario(folder, (options.old or new).resolve(), new, options.commits, cleanup).run()
+            record = Scenario(folder, (options.old or new).resolve(), new, options.commits, options.commit_in_restart, cleanup).run()
             print(verdict.table(record))
             faults = verdict.faults(record)
     for fault in faults:

@@ -34,29 +34,25 @@ class Record(NamedTuple):
 
 
 class Scenario:
-    def __init__(self, folder: Path, old: Path, new: Path, commits: int, cleanup: ExitStack) -> None:
+    def __init__(self, folder: Path, old: Path, new: Path, commits: int, commits_in_restart: bool, cleanup: ExitStack) -> None:
+        self._commits_in_restart = commits_in_restart
         self._old, self._new, self._least_commits = old, new, commits
         self._guest = Guest(folder, cleanup)
         self._cluster = Cluster(folder, old, cleanup)
         self._steps: list[Step] = []
         self._commits = 0
-        # That needs format level 6, which an upgrade reaches only near its end.
-        self._serves_hosts = old == new
 
     def run(self) -> Record:
         self._set_up()
         self._step("traffic starts", self._start_traffic, committing=False, refills_cache=True)
-        # Agents before this release crash Open vSwitch when they commit, so they go first.
-        self._step("agents upgraded", self._upgrade_agents, committing=self._old == self._new)
+        self._step("agents upgraded", self._upgrade_agents)
         self._step("commits alone", lambda: None)
         self._step("leader killed", self._kill_leader)
         self._step("controllers upgraded", self._upgrade_controllers)
-        # With no daemon to ask, the kernel drops the first packets of a new version.
-        self._step("Open vSwitch restarted", self._restart, committing=False, refills_cache=True)
+        self._step("Open vSwitch restarted", self._restart, committing=self._commits_in_restart, refills_cache=True)
         self._step("commits again", lambda: None)
         by_tenant = self._guest.call("stop_traffic")
-        if self._serves_hosts:
-            self._try_known_bugs()
+        self._try_known_bugs()
         return Record(self._steps, by_tenant, self._guest.call("aborts"))
 
     def _try_known_bugs(self) -> None:
@@ -81,11 +77,11 @@ class Scenario:
         print("The guest has", self._guest.call("describe"), flush=True)
         self._cluster.await_switches()
         for tenant in plan.TENANTS:
-            self._cluster.commit(tenant, 0, self._serves_hosts)
+            self._cluster.commit(tenant, 0, serves_hosts=True)
         self._apply_file()
 
     def _apply_file(self) -> None:
-        if self._serves_hosts and self._commits % COMMITS_PER_FILE == 0:
+        if self._commits % COMMITS_PER_FILE == 0:
             self._cluster.commit(plan.GROUPED, self._commits)
 
     def _step(
@@ -113,13 +109,13 @@ class Scenario:
         least = self._commits + self._least_commits
         while self._commits < least or not done.is_set():
             self._commits += 1
-            self._cluster.commit(plan.COMMITTER, self._commits, self._serves_hosts)
+            self._cluster.commit(plan.COMMITTER, self._commits, serves_hosts=True)
             self._guest.call("note_in_force", self._commits)
             self._apply_file()
             time.sleep(PAUSE_BETWEEN_COMMITS_S)
 
     def _start_traffic(self) -> None:
-        self._guest.call("start_traffic", self._serves_hosts)
+        self._guest.call("start_traffic")
         time.sleep(2)
 
     def _start_agents(self, build: Path) -> None:
@@ -152,6 +148,9 @@ class Scenario:
             self._cluster.command("cluster", "raise-level")
 
     def _restart(self) -> None:
-        self._guest.call("restart_open_vswitch", str(self._new))
+        """The guest goes on answering meanwhile, so that it learns what is in force."""
+        self._guest.call("begin_restart", str(self._new))
+        while not self._guest.call("has_restarted"):
+            time.sleep(0.5)
         self._cluster.await_switches()
         time.sleep(1)

@@ -18,6 +18,7 @@ from .clients import Clients, rule
 from .faults import Faults, until
 
 FAULTS = {"long-mute": 3, "dark": 2, "dark-intact": 1, "planned-reboot": 2, "urgent-deny": 1}
+OF_PAIRS = {"planned-beside-mute": 1, "returns-beside-blank": 1}
 OF_HUBS = {"hub-kill": 3, "hub-pause": 2, "hub-cut": 2, "hubs-gone": 1}  # They need --hubs.
 TENANT, HUBS = "absent", ["hub-1", "hub-2"]
 # Seconds, as in the manual: until no caller waits for a silent switch, and until a dark one is isolated.
@@ -117,9 +118,9 @@ class Absences:
             with faults.span(do, [switch], "frozen", "mute", "overdue"):
                 await faults.freeze([faults.switch[switch], faults.agent[switch]], lambda: self.go_on_without(switch, ISOLATED + 3))
 
-    async def planned_reboot(self, do: str, rng: random.Random) -> None:
+    async def planned_reboot(self, do: str, rng: random.Random, switch: str | None = None) -> None:
         """At times the operator thinks better of it."""
-        switch, clients = rng.choice(self.faults.switches + list(model.SPINES)), self.clients
+        switch, clients = switch or rng.choice(self.faults.switches + list(model.SPINES)), self.clients
 
         async def is_closed() -> bool:
             isolation = (await clients.call("switch", "GET", f"/v1/switches/{switch}"))[1].get("isolation", {"state": "LEAVING"})
@@ -132,6 +133,22 @@ class Absences:
                 await clients.administer("isolate", "POST", f"/v1/switches/{switch}/return", {})
             else:
                 await self.power_cycle(do, rng, switch, self.go_on_without(switch, 0))
+
+    async def planned_beside_mute(self, do: str, rng: random.Random) -> None:
+        """A leaf that can't change its routes sends through the spine that is to be rebooted."""
+        async def plan() -> None:
+            await sleep(2)
+            await self.planned_reboot(do, rng, rng.choice(model.SPINES))
+        await asyncio.gather(self.silence(do, rng, rng.choice(model.leaves(4)), lambda: sleep(9)), plan())
+
+    async def returns_beside_blank(self, do: str, rng: random.Random) -> None:
+        """A spine is refilled while a leaf is isolated, and so has no route to it when it returns."""
+        leaf = rng.choice(model.leaves(4))
+        with self.faults.span(do, [leaf], "planned"):
+            await self.clients.administer("isolate", "POST", f"/v1/switches/{leaf}/isolate", {})
+            await self.power_cycle(do, rng, rng.choice(model.SPINES), sleep(1))
+            await sleep(rng.uniform(1, 15))
+            await self.clients.administer("isolate", "POST", f"/v1/switches/{leaf}/return", {})
 
     async def urgent_deny(self, do: str, rng: random.Random) -> None:
         """A deny must stop the hosts behind a mute edge, so its caller has that edge isolated."""

@@ -3,6 +3,7 @@
 import multiprocessing
 
 from . import false_alarms, model
+from .connection_judge import ConnectionJudge
 
 
 def calls(j, what, test=lambda c: True):
@@ -110,6 +111,39 @@ def escape(j):
     (p := next(p for p in j.probes if p[1] > c["t1"] and p[0] == before[0])).append((p[1], before[2][1]))
 
 
+def is_otherwise_well(j, t, isolated):
+    """Nothing but that switch has been in any trouble that could cost a packet."""
+    others = {*model.leaves(4), *model.SPINES} - {isolated}
+    return not (j.during("frozen off boot damage evicted shut overdue", t - 15, t + 3, others) or j.during("link", t - 15, t + 3) or j.absences.is_isolated(others, t - 3, t + 3)
+                or any(off < t + 3 and t < due + 9 for other in others for off, due, _ in j.rebuilds[other]))
+
+
+def drop_beside_isolation(j):
+    """A probe is lost while a switch that none of its tenant's versions sends it through is isolated."""
+    streams = model.streams(j.run["leaves"])
+    for stay in j.absences.stays:
+        for p in (p for p in j.probes if stay.seen < p[1] < stay.last_seen and len(p) == 3 and streams[p[0]][3] == ["still"] and p[2][0] - p[1] < .1):
+            if is_otherwise_well(j, p[1], stay.switch) and not any(stay.switch in model.forward(policy, *streams[p[0]][:3])[0] for policy in j.policy["still"]):
+                return p.pop()
+    raise StopIteration
+
+
+def drop_on_the_underlay(j, cause, switches, moments):
+    """A request between two leaves is lost at one of the moments of such an isolation. Only an isolated leaf's own may be, and only until its return."""
+    hosts = ConnectionJudge(j)
+    for stay in (stay for stay in j.absences.stays if stay.cause in cause and stay.switch in switches):
+        t0, t1 = moments(stay)
+        for seen in (e for e in j.of["arrived"] if t0 < e["t0"] < t1 and is_otherwise_well(j, e["t0"], stay.switch)):
+            sent, t = hosts.sent[seen["number"]], seen["t0"]
+            edges, versions = {sent["entry"].switch, seen["switch"]}, hosts.versions(sent, t + 2)
+            is_its_own = stay.switch in edges
+            if len(edges) == 2 and is_its_own == (t0 > stay.over) and t0 < sent["t0"] and not j.during("frozen overdue", t - 10, t + 3) \
+                    and not (is_its_own and hosts.rebooted(edges, t - 1, t + 2)) \
+                    and all(hosts.meaning(sent["tenant"], v).takes_underlay() and hosts.outcome(sent, v, False) for v in versions):
+                return seen.update(k="forged")
+    raise StopIteration
+
+
 def lag_noticeably(j):
     """At the end, a leaf lacks the rule for the packets that the spines send there."""
     d = next(d for d in j.of["dump"] if d["switch"] == "leaf-2" and d.get("final"))
@@ -135,6 +169,10 @@ FORGERIES = {
     "waited-for-absent: planned": lambda j: beside(j, "planned").update(status=503, body={}),
     "stale-packet: in force elsewhere": deny_the_lag,
     "not-isolated": escape,
+    "dropped: beside an isolation": drop_beside_isolation,
+    "dropped-connection: as a spine leaves": lambda j: drop_on_the_underlay(j, ("OPERATOR",), model.SPINES, lambda stay: (stay.seen, stay.last_seen)),
+    "dropped-connection: beside an isolated leaf": lambda j: drop_on_the_underlay(j, ("OPERATOR", "DARK", "COMMIT"), model.leaves(4), lambda stay: (stay.seen, stay.last_seen)),
+    "dropped-connection: after a leaf's return": lambda j: drop_on_the_underlay(j, ("OPERATOR", "COMMIT"), model.leaves(4), lambda stay: (stay.over + 1.1, stay.over + 3)),
     "network-file: an edit is lost": lose_an_edit,
     "flow-missing: at an edge": lag_noticeably,
     "network-file": lambda j: last_reply(j).update(vlan=1999),

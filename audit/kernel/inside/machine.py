@@ -5,6 +5,7 @@ import re
 import signal
 import subprocess
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .. import plan
@@ -52,7 +53,14 @@ class Machine:
     def exit_code_of_first_agents(self) -> int | None:
         return self._agents[0].poll()
 
-    def restart_open_vswitch(self, build: str) -> None:
+    def begin_restart(self, build: str) -> None:
+        self._restart = ThreadPoolExecutor(1).submit(self._restart_open_vswitch, build)
+
+    def has_restarted(self) -> bool:
+        """It raises what the restart has raised."""
+        return self._restart.done() and self._restart.result() is None
+
+    def _restart_open_vswitch(self, build: str) -> None:
         pid_files = [Path(f"/run/openvswitch/{name}.pid") for name in DAEMONS]
         before = {file.read_text() for file in pid_files}
         ofctl = ["ovs-ofctl", "-O", "OpenFlow14"]
@@ -87,15 +95,10 @@ class Machine:
             raise RuntimeError(f"a neighbouring switch would send by a detour when {moment}")
         restart.send_signal(signal.SIGCONT)
 
-    def start_traffic(self, by_dhcp: bool) -> None:
-        if not by_dhcp:
-            del self._hosts[plan.GROUPED]
+    def start_traffic(self) -> None:
         for host in (host for own in self._hosts.values() for host in own):
-            if by_dhcp:
-                host.set_up_by_dhcp()
-                self._using_arp.append(host)
-            else:
-                host.set_up_by_hand()
+            host.set_up_by_dhcp()
+            self._using_arp.append(host)
         self._traffic = {tenant.name: Traffic(*own) for tenant, own in self._hosts.items()}
         for traffic in self._traffic.values():
             traffic.start()

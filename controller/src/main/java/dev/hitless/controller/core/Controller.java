@@ -113,7 +113,7 @@ public final class Controller {
     reconciler = new Reconciler(replica, agentSessions, out, coreSettings, rollouts);
     suspectSliceRecorder = new SuspectSliceRecorder(replica, agentSessions, out);
     underlay = new Underlay(replica, agentSessions, peerMessenger, jobScheduler, out, coreSettings);
-    isolator = new Isolator(replica, agentSessions, out, underlay::hasGoneAround);
+    isolator = new Isolator(replica, agentSessions, out, underlay);
     administrator =
         new AdminProposer(replica, agentSessions, isolator, peerMessenger, out, coreSettings);
     guards = new GuardProgress(replica, agentSessions);

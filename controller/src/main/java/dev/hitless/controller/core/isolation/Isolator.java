@@ -4,6 +4,7 @@ import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.links.LinkEvidence;
 import dev.hitless.controller.core.switches.AgentSessions;
+import dev.hitless.controller.core.underlay.Underlay;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Port;
@@ -20,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +60,11 @@ public final class Isolator {
     /** Since when its tables have been right, or the routes have avoided it. */
     long readySinceMs = Long.MAX_VALUE;
 
+    /** Since when no silent neighbour has kept the routes from being moved. */
+    long movableSinceMs;
+
     Visit(Stage stage, long sinceMs, long mayReturnAtMs) {
+      movableSinceMs = sinceMs;
       this.stage = stage;
       this.sinceMs = sinceMs;
       this.mayReturnAtMs = mayReturnAtMs;
@@ -70,7 +74,7 @@ public final class Isolator {
   private final LedgerReplica replica;
   private final AgentSessions sessions;
   private final Outbox out;
-  private final Predicate<SwitchId> areRoutesOff;
+  private final Underlay underlay;
   private final ReturnDamper returnDamper = new ReturnDamper();
   private final Map<SwitchId, Visit> visits = new HashMap<>();
   private DarkSwitches darkSwitches = DarkSwitches.NONE;
@@ -78,15 +82,11 @@ public final class Isolator {
   private long nextLookMs;
   private long nextWayLookMs;
 
-  /**
-   * @param areRoutesOff whether the underlay has gone around a switch, wherever it can
-   */
-  public Isolator(
-      LedgerReplica replica, AgentSessions sessions, Outbox out, Predicate<SwitchId> areRoutesOff) {
+  public Isolator(LedgerReplica replica, AgentSessions sessions, Outbox out, Underlay underlay) {
     this.replica = replica;
     this.sessions = sessions;
     this.out = out;
-    this.areRoutesOff = areRoutesOff;
+    this.underlay = underlay;
   }
 
   /** The dark switches that are not isolated, because too many of their hall are already. */
@@ -276,8 +276,11 @@ public final class Isolator {
     return switch (visit.stage) {
       case LEAVING -> {
         // The packets on the old routes get until the next look.
-        boolean isClear = visit.readySinceMs < nowMs || nowMs >= visit.sinceMs + MAX_LEAVING_MS;
-        visit.readySinceMs = areRoutesOff.test(id) ? nowMs : Long.MAX_VALUE;
+        boolean isClear = visit.readySinceMs < nowMs;
+        boolean isStuck = underlay.isUsedBySilentNeighbour(id);
+        visit.readySinceMs = !isStuck && underlay.hasGoneAround(id) ? nowMs : Long.MAX_VALUE;
+        visit.movableSinceMs = isStuck ? nowMs : visit.movableSinceMs;
+        isClear |= nowMs >= visit.movableSinceMs + MAX_LEAVING_MS;
         // To close the links after the reboot would only cut its hosts off a second time.
         yield hasRebooted(id, isolation)
             ? Stage.IN

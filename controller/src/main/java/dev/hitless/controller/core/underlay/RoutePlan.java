@@ -4,6 +4,9 @@ import static dev.hitless.policy.RouteTable.KEYS_PER_LAYER;
 import static dev.hitless.policy.RouteTable.LAYERS;
 
 import com.google.common.collect.Lists;
+import dev.hitless.ledger.state.ClosedLinks;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchLabels;
 import java.util.Arrays;
@@ -131,6 +134,29 @@ public final class RoutePlan {
     return reach > 0
         && topology.fabric().require(id).links().values().stream()
             .allMatch(link -> reachOf(link.peer().switchId()) <= reach);
+  }
+
+  /**
+   * Whether it has no routes to a target that now has a link again. A switch that was refilled
+   * meanwhile drops the packets which the others' old routes send through it.
+   */
+  boolean lacksTargetReachableDespite(ClosedLinks down) {
+    Fabric fabric = topology.fabric();
+    BitSet cutOff = fabric.labels().targets();
+    cutOff.andNot(graph.targets);
+    return cutOff.stream()
+        .mapToObj(label -> fabric.labels().names().get(label - 1))
+        .filter(id -> !down.switches().contains(id) && !topology.unlabelled().contains(id))
+        .flatMap(id -> fabric.find(id).stream())
+        .anyMatch(on -> hasLinkDespite(down, on));
+  }
+
+  private static boolean hasLinkDespite(ClosedLinks down, Fabric.Switch on) {
+    return on.links().entrySet().stream()
+        .anyMatch(
+            link ->
+                !down.includes(new Port(on.id(), link.getKey()))
+                    && !down.includes(link.getValue().peer()));
   }
 
   private int reachOf(SwitchId id) {

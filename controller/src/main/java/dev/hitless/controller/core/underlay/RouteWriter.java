@@ -4,6 +4,7 @@ import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.RouteTable;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.SwitchLabels;
@@ -26,6 +27,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,6 +144,33 @@ final class RouteWriter {
     return !Collections.disjoint(awaited, unwritable.keySet())
         || targets.entrySet().stream()
             .anyMatch(each -> each.getValue().awaitsMore && isWritable.test(each.getKey()));
+  }
+
+  /**
+   * Whether that port's switch takes no routes, and may have a shortest path that leads through the
+   * other switch to an edge beyond it.
+   */
+  boolean isStuckSending(Port from, Fabric.Switch through, Predicate<SwitchId> isEdge) {
+    SwitchId id = from.switchId();
+    Target target = target(id);
+    if ((isWritable.test(id) && !unwritable.containsKey(id))
+        || target.isWrong
+        || !target.isLabelled) {
+      return false;
+    } else if (target.holds == null || plan == null) {
+      // Nobody can tell what it holds. But no path crosses a leaf that has only spines around it.
+      return !isEdge.test(through.id())
+          || through.links().values().stream()
+              .map(link -> link.peer().switchId())
+              .anyMatch(beyond -> !beyond.equals(id) && isEdge.test(beyond));
+    }
+    List<SwitchId> names = plan.topology().fabric().labels().names();
+    return target.holds.table().runs().stream()
+        .filter(run -> run.ports().contains(from.number()))
+        .flatMapToInt(run -> IntStream.rangeClosed(run.first(), run.last()))
+        .takeWhile(key -> key <= names.size())
+        .mapToObj(label -> names.get(label - 1))
+        .anyMatch(beyond -> !beyond.equals(through.id()) && isEdge.test(beyond));
   }
 
   void follow(RoutePlan next) {

@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -169,7 +170,10 @@ public final class Underlay {
 
   private boolean isGapOver(RouteWriter current) {
     long passedMs = out.nowMs() - plannedMs;
-    return passedMs >= gapMs || (passedMs >= URGENT_GAP_MS && current.needsPlanSoon());
+    return passedMs >= gapMs
+        || (passedMs >= URGENT_GAP_MS
+            && (current.needsPlanSoon()
+                || latest.filter(plan -> plan.lacksTargetReachableDespite(down)).isPresent()));
   }
 
   private Set<Port> stalledLinks() {
@@ -260,8 +264,29 @@ public final class Underlay {
   public boolean hasGoneAround(SwitchId leaving) {
     return replica.ledger().fabric().labels().isEmpty()
         || (planned != null
+            && writer != null
             && isSettled()
+            && planned.unwritable().keySet().equals(writer.unwritable().keySet())
             && sessions.linkStates().linksOf(leaving).stream().allMatch(planned::avoids));
+  }
+
+  /**
+   * Whether a neighbour that takes no routes may still send other switches' packets through one
+   * that is leaving. It would lose them for as long as its agent is away.
+   */
+  public boolean isUsedBySilentNeighbour(SwitchId leaving) {
+    Ledger ledger = replica.ledger();
+    Fabric fabric = ledger.fabric();
+    Predicate<SwitchId> isEdge =
+        id -> fabric.find(id).isPresent() && ledger.use(id).attachments() > 0;
+    return writer instanceof RouteWriter current
+        && !fabric.labels().isEmpty()
+        && fabric.require(leaving).links().entrySet().stream()
+            .filter(link -> !down.includes(new Port(leaving, link.getKey())))
+            .map(link -> link.getValue().peer())
+            .filter(peer -> !down.includes(peer))
+            .filter(peer -> ledger.isolations().stageOf(peer.switchId()) == Isolation.Stage.IN)
+            .anyMatch(peer -> current.isStuckSending(peer, fabric.require(leaving), isEdge));
   }
 
   private void planIfChanged(RouteWriter current, Fabric fabric) {

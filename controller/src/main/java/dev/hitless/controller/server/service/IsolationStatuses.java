@@ -49,7 +49,10 @@ final class IsolationStatuses {
   private static String messageOf(Isolation isolation) {
     String id = isolation.getSwitch();
     return switch (isolation.getStage()) {
-      case LEAVING -> id + " is about to be isolated. The routes are going around it";
+      case LEAVING ->
+          id
+              + " is about to be isolated. The routes are going around it, which takes the agent of each"
+              + " neighbour that sends through it. Bring back any that is away, or isolate its switch too";
       case AWAITING_REBOOT ->
           ("%s is isolated, and can be rebooted or switched off. It returns by itself afterwards."
                   + " To take it back without that: hitless switch return %s")
