@@ -518,6 +518,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [An automatic rollback waited for a route to a dead leaf](bugs/rollback-waited-for-a-route.md)
 - [A deleted tenant whose return was rolled back stayed listed (3-T36)](bugs/rolled-back-return.md)
 - [Sound switches were blamed when room came at the last moment](bugs/room-at-the-last-moment.md)
+- [Routes beside an isolation lost packets in two ways](bugs/routes-beside-isolations.md)
 - [A restore left the lost history's routes on the switches (3-O3)](bugs/routes-of-a-lost-history.md)
 - [A deny that named a second place denied nothing (3-T30)](bugs/rule-for-a-second-place.md)
 - [A running agent put nothing back after Open vSwitch's restart (3-T15)](bugs/running-agent-leaves-switch-dark.md)
@@ -637,6 +638,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Recorded runs](runs/lab-runs.md)
 - [The release of 0.3.0 and its last changes, checked from outside](runs/last-check-of-0.3.0.md)
 - [Starts, holds, members and revocations of 0.7.0 on real processes](runs/ledger-tests-for-0.7.0.md)
+- [The load audit of 0.9.0](runs/load-audit-of-0.9.0.md)
 - [The main job, through upgrades to 0.6.0 (`1099fa37`)](runs/main-job-of-0.6.0.md)
 - [On many machines](runs/many-machines.md)
 - [Tests of files, blocks, tracking and ports, for 0.7.0](runs/packet-tests-for-0.7.0.md)
