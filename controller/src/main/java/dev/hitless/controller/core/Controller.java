@@ -190,6 +190,7 @@ public final class Controller {
       return List.of();
     }
     batches++;
+    agentSessions.roundTimes().advanceTo(out.nowMs());
     agentSessions.judgeLinks();
     agentSessions.followRestarts();
     clockExchange.flush(shardBalancer.members());
@@ -329,7 +330,8 @@ public final class Controller {
         replica.clocks().isWrong(),
         replica.isRestored() ? ledger().marks().newest().getPosition() : 0,
         replica.pendingRead(),
-        agentSessions.upCount());
+        agentSessions.upCount(),
+        agentSessions.roundTimes().medianMs());
   }
 
   public long clockSkewMs() {

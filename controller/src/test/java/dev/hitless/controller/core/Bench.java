@@ -245,7 +245,8 @@ final class Bench {
 
   /** From now on its deciding thread gets to each event that much later. */
   void lag(ControllerId id, long lagMs) {
-    lagging.put(id, new Inbox(lagMs, new ArrayDeque<>()));
+    lagging.merge(
+        id, new Inbox(lagMs, new ArrayDeque<>()), (before, _) -> new Inbox(lagMs, before.events()));
   }
 
   /** Starts a killed controller again, with no agent connected to it. */

@@ -40,13 +40,14 @@ public record ClusterHealth(
   /** For the log: what that controller last reported. */
   public String figuresOf(ControllerId id) {
     Heartbeat said = of(id).said();
-    return "stalled %d ms, oldest event %d ms, CPU %d%%, replica %d ms, sync %d ms; usual wait %d ms"
+    return "stalled %d ms, oldest event %d ms, CPU %d%%, replica %d ms, sync %d ms, round %d ms; usual wait %d ms"
         .formatted(
             said.getStalledMs(),
             said.getOldestEventMs(),
             said.getCpuPercent(),
             said.getReplicaLagMs(),
             Math.max(said.getSyncMs(), said.getSyncWaitingMs()),
+            said.getRoundMs(),
             usualDelayMs);
   }
 

@@ -81,12 +81,16 @@ final class FlapDamper {
     return spell == null || spell.seenMs - spell.sinceMs >= symptom.probationMs;
   }
 
-  MemberHealth assess(SymptomDetector.Evidence evidence, boolean keepsUp, long nowMs) {
+  MemberHealth assess(
+      SymptomDetector.Evidence evidence, SymptomDetector symptomDetector, long nowMs) {
     Fitness toOwn = Fitness.FIT;
     Fitness toLead = Fitness.FIT;
     Optional<Symptom> past = Optional.empty();
     for (var each : spells.entrySet()) {
       Symptom symptom = each.getKey();
+      if (symptom == Symptom.SLOW_ROUNDS && !symptomDetector.isSpared(evidence)) {
+        continue;
+      }
       if (present.contains(symptom)) {
         toOwn = toOwn.orWorse(symptom.toOwn);
         toLead = toLead.orWorse(symptom.toLead);
@@ -106,6 +110,6 @@ final class FlapDamper {
         toOwn,
         toLead,
         nowMs - downMs >= SETTLED_MS,
-        toOwn == Fitness.FIT && nowMs - symptomMs >= WARM_MS && keepsUp);
+        toOwn == Fitness.FIT && nowMs - symptomMs >= WARM_MS && symptomDetector.keepsUp(evidence));
   }
 }

@@ -22,7 +22,7 @@ public final class HealthMonitor {
   private static final long MIN_PAUSE_MS = 1_000;
 
   private final SortedMap<ControllerId, MemberHistory> members = new TreeMap<>();
-  private final MemberHistory own = new MemberHistory();
+  private final MemberHistory own;
   private final HeartbeatBuilder heartbeatBuilder = new HeartbeatBuilder();
   private final ControllerId self;
   private final long silenceMs;
@@ -37,6 +37,7 @@ public final class HealthMonitor {
     this.silenceMs = silenceMs;
     stopwatchMs = nowMs;
     beatMs = nowMs;
+    own = new MemberHistory(self);
     members.put(self, own);
   }
 
@@ -68,7 +69,7 @@ public final class HealthMonitor {
     advanceTo(nowMs);
     var ids = readings.progress().members();
     members.keySet().removeIf(id -> !id.equals(self) && !ids.contains(id));
-    ids.forEach(id -> members.computeIfAbsent(id, _ -> new MemberHistory()));
+    ids.forEach(id -> members.computeIfAbsent(id, MemberHistory::new));
     Heartbeat heartbeat = report(readings, nowMs);
     beatMs = nowMs;
     own.hear(heartbeat, awakeMs);
@@ -81,8 +82,7 @@ public final class HealthMonitor {
           member
               .flapDamper()
               .observe(symptomDetector.symptomsOf(evidence, id.equals(self)), awakeMs);
-          assessments.put(
-              id, member.flapDamper().assess(evidence, symptomDetector.keepsUp(evidence), awakeMs));
+          assessments.put(id, member.flapDamper().assess(evidence, symptomDetector, awakeMs));
         });
     return new Beat(
         heartbeat,

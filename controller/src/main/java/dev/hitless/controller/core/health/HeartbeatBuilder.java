@@ -49,6 +49,7 @@ final class HeartbeatBuilder {
         .setWarmingUp(progress.warmingUp())
         .setClockWrong(progress.clockWrong())
         .setSwitches(progress.switches())
+        .setRoundMs(saturated(progress.roundMs()))
         .setApplied(progress.applied())
         .setStalledMs(saturated(nowMs - Math.max(batchEndedMs, workedMs)))
         .setOldestEventMs(saturated(Math.min(readings.oldestEventMs(), sincePauseMs)))

@@ -1,5 +1,6 @@
 package dev.hitless.controller.core.health;
 
+import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.wire.peer.Heartbeat;
 
 /** One controller's last heartbeat, and the longest delays that it has had lately. */
@@ -10,13 +11,19 @@ final class MemberHistory {
   /** Shorter, so that one election or one hiccup doesn't hide the next fault for long. */
   private static final long LOG_WINDOW_MS = 3_000;
 
+  private final ControllerId id;
   private final SlidingMax gaps = new SlidingMax(CPU_WINDOW_MS);
   private final SlidingMax decider = new SlidingMax(CPU_WINDOW_MS);
   private final SlidingMax replica = new SlidingMax(LOG_WINDOW_MS);
   private final SlidingMax disk = new SlidingMax(LOG_WINDOW_MS);
+  private final SlidingMax rounds = new SlidingMax(LOG_WINDOW_MS);
   private final FlapDamper flapDamper = new FlapDamper();
   private Heartbeat said = Heartbeat.getDefaultInstance();
   private long heardMs;
+
+  MemberHistory(ControllerId id) {
+    this.id = id;
+  }
 
   void hear(Heartbeat heartbeat, long nowMs) {
     if (said.getJoined() && heartbeat.getJoined()) {
@@ -30,12 +37,14 @@ final class MemberHistory {
       decider.clear();
       replica.clear();
       disk.clear();
+      rounds.clear();
     }
     said = heartbeat;
     heardMs = nowMs;
     decider.add(Math.max(said.getStalledMs(), said.getOldestEventMs()), nowMs);
     replica.add(said.getReplicaLagMs(), nowMs);
     disk.add(Math.max(said.getSyncMs(), said.getSyncWaitingMs()), nowMs);
+    rounds.add(said.getRoundMs(), nowMs);
   }
 
   Heartbeat said() {
@@ -48,10 +57,16 @@ final class MemberHistory {
 
   SymptomDetector.Evidence evidence(long nowMs) {
     return new SymptomDetector.Evidence(
+        id,
         said,
         nowMs - heardMs,
         said.getJoined()
-            ? new PeakDelays(gaps.at(nowMs), decider.at(nowMs), replica.at(nowMs), disk.at(nowMs))
+            ? new PeakDelays(
+                gaps.at(nowMs),
+                decider.at(nowMs),
+                replica.at(nowMs),
+                disk.at(nowMs),
+                rounds.at(nowMs))
             : PeakDelays.NONE);
   }
 }

@@ -19,6 +19,8 @@ public enum Symptom {
   REPLICA_BEHIND(IMPAIRED, IMPAIRED, 200, 2_000),
   /** A burst is over by then, and moving the shards would have added to it. */
   OVERLOADED(IMPAIRED, IMPAIRED, 25_000, 10_000),
+  /** It does work, so it is relieved, and kept on probation, only while the others can spare it. */
+  SLOW_ROUNDS(IMPAIRED, IMPAIRED, 2_000, 20_000),
   CUT_OFF(IMPAIRED, IMPAIRED, 0, 0),
   /** Its heartbeats come, and say that it hears nobody. So no call could be passed to it. */
   PEER_PORT_UNREACHABLE(IMPAIRED, IMPAIRED, 300, 0),
@@ -66,6 +68,8 @@ public enum Symptom {
       case REPLICA_BEHIND ->
           "is behind with the ledger. Check the network between its ledger port and the leader's";
       case OVERLOADED -> "has long been far busier than the others. Look for a costly tenant";
+      case SLOW_ROUNDS ->
+          "writes to the switches far more slowly than the others. Check its host, and the network to its agent port";
       case CUT_OFF -> "hears few of the other controllers. Check the network to their peer ports";
       case PEER_PORT_UNREACHABLE ->
           "hears no other controller. Check its peer address, and the network to that port";

@@ -1,10 +1,13 @@
 package dev.hitless.controller.core.health;
 
+import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.wire.peer.Heartbeat;
 import java.util.Collection;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Finds a controller's symptoms by comparing it with the others. A delay is a symptom only if it is
@@ -13,7 +16,7 @@ import java.util.function.ToLongFunction;
  */
 final class SymptomDetector {
   /** What is known of one controller. */
-  record Evidence(Heartbeat said, long silentMs, PeakDelays lately) {}
+  record Evidence(ControllerId id, Heartbeat said, long silentMs, PeakDelays lately) {}
 
   static final long MAX_HEARTBEAT_GAP_MS = 3_200;
 
@@ -21,6 +24,7 @@ final class SymptomDetector {
   private static final long MAX_BEHIND_MS = 1_000;
   private static final long MAX_SYNC_MS = 150;
   private static final long MAX_SYNC_WAITING_MS = 500;
+  private static final long MAX_ROUND_MS = 100;
   private static final long MAX_WARM_DELAY_MS = 100;
   private static final int OUTLIER_FACTOR = 4;
 
@@ -31,6 +35,10 @@ final class SymptomDetector {
   private static final int FAR_OVER_FACTOR = 10;
 
   private static final int MIN_WORKING_CPU_PERCENT = 50;
+  private static final int FULL_CPU_PERCENT = 95;
+
+  /** This much of a deciding thread's work comes with its shards. The rest is applying records. */
+  private static final double OWNING_SHARE = 0.5;
 
   // Shares of the switches that the best connected controller reaches.
   private static final double FIT_SHARE = 0.95;
@@ -112,6 +120,9 @@ final class SymptomDetector {
         found.add(eventsWait ? Symptom.STARVED : Symptom.REPLICA_BEHIND);
       }
     }
+    if (said.getRoundMs() > MAX_ROUND_MS && canBeRelieved(member)) {
+      found.add(Symptom.SLOW_ROUNDS);
+    }
     if (isSelf && 2 * all.stream().filter(this::isSilent).count() > all.size()) {
       found.add(Symptom.CUT_OFF);
     }
@@ -135,6 +146,31 @@ final class SymptomDetector {
       found.add(Symptom.MAX_SWITCHES_MISSING);
     }
     return found;
+  }
+
+  /** Whether a majority are far quicker at the switches, and have room for its work. */
+  private boolean canBeRelieved(Evidence slow) {
+    List<Evidence> quicker =
+        workingBeside(slow)
+            .filter(each -> each.said.getRoundMs() > 0)
+            .filter(each -> OUTLIER_FACTOR * each.lately.roundMs() < slow.said.getRoundMs())
+            .toList();
+    return 2 * quicker.size() > all.size()
+        && quicker.stream()
+            .mapToDouble(each -> each.said.getCpuPercent() * (1 + OWNING_SHARE / quicker.size()))
+            .allMatch(cpuPercent -> cpuPercent <= FULL_CPU_PERCENT);
+  }
+
+  /** Whether a majority work and keep up without it. */
+  boolean isSpared(Evidence member) {
+    return 2 * workingBeside(member).count() > all.size();
+  }
+
+  private Stream<Evidence> workingBeside(Evidence member) {
+    return all.stream()
+        .filter(each -> !each.id.equals(member.id) && isHeard(each))
+        .filter(each -> !each.said.getLeaving() && !each.said.getWarmingUp())
+        .filter(each -> behindMs(each.said) <= MAX_BEHIND_MS);
   }
 
   /** Whether it keeps up as well as the others do, so that it could take more work. */

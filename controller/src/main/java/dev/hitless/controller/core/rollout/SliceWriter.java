@@ -330,6 +330,8 @@ final class SliceWriter {
     sliceProgress.onSent(proof);
     writing++;
     round.unanswered++;
+    long sentMs = out.nowMs();
+    boolean isRoutine = !sliceProgress.isSuspect();
     sessions.waitingWrites().onWrite(sliceProgress.id);
     out.count(CoreCounters.Name.WRITES_SENT);
     sessions.send(
@@ -357,7 +359,11 @@ final class SliceWriter {
               sessions.suspectSlices().onWrong(sliceProgress.id, tenant.number());
             }
           }
-          if (--round.unanswered > 0 && answer.filter(Report::hasWritten).isPresent()) {
+          boolean isWritten = answer.filter(Report::hasWritten).isPresent();
+          if (--round.unanswered == 0 && isWritten && isRoutine) {
+            sessions.roundTimes().onRound(tenant.id(), sentMs, out.nowMs());
+          }
+          if (round.unanswered > 0 && isWritten) {
             timer.reached(out.nowMs() + GATHER_MS);
           } else if (!round.waited || !sliceProgress.isSatisfied() || !delay.isUnderWay()) {
             onNews.run();

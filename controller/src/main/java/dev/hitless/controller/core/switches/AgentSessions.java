@@ -68,6 +68,7 @@ public final class AgentSessions {
   private final LinkDrains drains;
   private final LinkDrains restoreDrains;
   private final WaitingWrites waitingWrites = new WaitingWrites();
+  private final RoundTimes roundTimes = new RoundTimes();
   private final SwitchDowntimes switchDowntimes = new SwitchDowntimes();
   private final Map<SwitchId, AgentSession> lines = new LinkedHashMap<>();
   private final Map<StreamId, AgentSession> byStream = new HashMap<>();
@@ -317,6 +318,10 @@ public final class AgentSessions {
 
   public WaitingWrites waitingWrites() {
     return waitingWrites;
+  }
+
+  public RoundTimes roundTimes() {
+    return roundTimes;
   }
 
   public SwitchDowntimes switchDowntimes() {

@@ -37,6 +37,10 @@ public final class HealthMeters {
         "How long it has waited for a record that another has, or for a read",
         seconds(own, Heartbeat::getReplicaLagMs));
     metricsPage.gauge(
+        "round.seconds",
+        "How long the median tenant's round of writes takes; 0 if too few tenants write",
+        seconds(own, Heartbeat::getRoundMs));
+    metricsPage.gauge(
         "disk.sync.seconds",
         "How long its log's syncs take, or the present one has taken, in steps of 20 ms",
         seconds(own, said -> Math.max(said.getSyncMs(), said.getSyncWaitingMs())));

@@ -27,6 +27,7 @@ class HealthMonitorTest {
     long cpuPercent;
     long oldestEventMs;
     long syncMs;
+    long roundMs;
     long syncWaitingMs;
 
     Member(String name) {
@@ -70,7 +71,8 @@ class HealthMonitorTest {
             false,
             member.applied,
             0,
-            5);
+            5,
+            member.roundMs);
     var readings =
         new HealthReadings(
             progress, member.oldestEventMs, member.cpuMs, member.syncMs, member.syncWaitingMs);
@@ -93,6 +95,72 @@ class HealthMonitorTest {
       assertThat(successorsOf(sick, judge)).isNotEmpty().doesNotContain(sick.id);
     }
     assertThat(sick.verdict.shouldTurnCallersAway(sick.id)).isTrue();
+  }
+
+  private void runRounds(long ofA, long ofB, long ofC, long forMs) {
+    a.roundMs = ofA;
+    b.roundMs = ofB;
+    c.roundMs = ofC;
+    run(forMs);
+  }
+
+  @Test
+  void oneWhoseRoundsStaySlowMakesWay() {
+    all.forEach(each -> each.cpuPercent = 65);
+    runRounds(250, 16, 21, 1_500);
+    assertThat(everFound).isEmpty();
+
+    run(1_000);
+    assertMakesWay(a, Symptom.SLOW_ROUNDS);
+  }
+
+  @Test
+  void roundsCountOnlyIfTheyAreLongAndAMajorityAreFarQuicker() {
+    runRounds(90, 2, 2, 10_000);
+    runRounds(900, 300, 20, 10_000);
+    runRounds(900, 0, 20, 10_000);
+    runRounds(900, 0, 0, 10_000);
+
+    assertThat(everFound).isEmpty();
+  }
+
+  @Test
+  void slowRoundsAreBorneIfAnotherHasNoRoomForMore() {
+    b.cpuPercent = 85;
+    run(2_000);
+    runRounds(900, 20, 20, 30_000);
+
+    assertThat(everFound).isEmpty();
+  }
+
+  @Test
+  void oneThatIsAlwaysSlowIsTriedEverMoreRarely() {
+    for (long probationMs = 20_000; probationMs <= 320_000; probationMs *= 2) {
+      runRounds(250, 20, 20, 2_500);
+      assertMakesWay(a, Symptom.SLOW_ROUNDS);
+      runRounds(0, 30, 30, probationMs - 500);
+      assertThat(b.verdict.of(a.id).warm()).isFalse();
+      run(1_000);
+      assertThat(b.verdict.of(a.id).warm()).isTrue();
+    }
+  }
+
+  @Test
+  void oneThatWasSlowHelpsAgainAsSoonAsAnotherFallsBehindOrDies() {
+    runRounds(250, 20, 20, 2_500);
+    runRounds(0, 30, 30, 3_000);
+    assertThat(b.verdict.of(a.id).warm()).isFalse();
+
+    c.oldestEventMs = 1_500;
+    run(200);
+    assertThat(b.verdict.of(a.id).warm()).isTrue();
+
+    c.oldestEventMs = 0;
+    run(200);
+    c.paused = true;
+    b.monitor.onGone(c.id, nowMs);
+    run(STEP_MS);
+    assertThat(successorsOf(c, b)).containsExactly(a.id, b.id);
   }
 
   @Test
