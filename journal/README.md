@@ -53,7 +53,9 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A restore is one record, and asks which links are open (U9)](decisions/restore-in-one-record.md)
 - [A request id belongs to one change](decisions/reused-request-ids.md)
 - [How records get into the log](decisions/shared-log-entries.md)
+- [A controller whose rounds are slow gives up its shards](decisions/slow-rounds.md)
 - [Trimming within an hour](decisions/soak-and-retention.md)
+- [A spare takes the place of a dead voter](decisions/spare-controller.md)
 - [The start gate](decisions/start-gate.md)
 - [A start reads sums, and no policy](decisions/sums-in-the-store.md)
 - [Five controllers on three sites](decisions/three-sites.md)

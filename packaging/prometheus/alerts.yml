@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is unfit ({{ $labels.reason }}). See: hitless cluster status"
           runbook: docs/runbook.md#hitlesscontrollerunfit
+      - alert: HitlessNoSpare
+        expr: max(hitless_spare_missing) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The spare controller is down, or has taken a dead one's place. See: hitless cluster status"
+          runbook: docs/runbook.md#hitlessnospare
       - alert: HitlessNoMajority
         expr: sum(hitless_ready) == 0 or absent(hitless_ready)
         for: 30s

@@ -8,6 +8,10 @@ package dev.hitless.protocol;
 public enum Feature {
   /** The ledger takes the entry that begins a commit, if no controller's audit file does. */
   BEGUN_COMMIT_RECORDS(FormatLevel.EIGHTH_RELEASE),
+
+  /** A listener can be a spare, which the leader makes a voter in place of a dead one. */
+  SPARES(FormatLevel.NINTH_RELEASE),
+
   /** A dark switch, or one that an operator names, is isolated until its tables are right. */
   ISOLATION(FormatLevel.EIGHTH_RELEASE),
 

@@ -27,6 +27,7 @@ import io.grpc.MethodDescriptor;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -182,14 +183,26 @@ public final class ClusterCommand extends AdminCommand {
               description = "If every controller has one, agents are told to dial it.")
           String agents,
       @Option(names = "--listener", description = "It owns shards, but doesn't vote.")
-          boolean listener) {
+          boolean listener,
+      @Option(
+              names = "--spare",
+              description = "It is a listener until it takes the place of a dead voter.")
+          boolean spare,
+      @Option(
+              names = "--replace-after-ms",
+              paramLabel = "MS",
+              description = "For how long that voter must have been down (default: ten minutes).")
+          Optional<Integer> replaceAfterMs) {
     var request =
         AddControllerRequest.newBuilder()
             .setName(name)
             .setLedgerAddress(ledger)
             .setPeerAddress(peer)
             .setAgentAddress(agents)
-            .setListener(listener);
+            // An earlier release, which knows no spares, must not make it a voter.
+            .setListener(listener || spare)
+            .setSpare(spare);
+    replaceAfterMs.map(ms -> Math.max(0, ms)).ifPresent(request::setReplaceAfterMs);
     report(change(OperatorGrpc.getAddControllerMethod(), request.build(), TIME_TO_CATCH_UP));
   }
 
@@ -292,7 +305,7 @@ public final class ClusterCommand extends AdminCommand {
                     .map(each -> "\n" + each.getName() + " " + each.getUnfit() + ".")
                     .collect(Collectors.joining())
                 + cluster.getControllersList().stream()
-                    .map(ClusterCommand::cuts)
+                    .map(each -> cuts(each) + replacement(each))
                     .collect(Collectors.joining())
                 + (cluster.getHubsCount() == 0 ? "" : "\n" + hubs(cluster)));
   }
@@ -323,8 +336,15 @@ public final class ClusterCommand extends AdminCommand {
         + (each.getRelayedSwitches() > 0 ? switches : "");
   }
 
+  private static String replacement(ControllerStatus each) {
+    return each.getReplaced().isEmpty()
+        ? ""
+        : "\n%s was a spare, and has taken the place of %s. Add another with: hitless cluster add NAME --spare"
+            .formatted(each.getName(), each.getReplaced());
+  }
+
   private static List<?> cells(ControllerStatus each, String leader) {
-    String role = each.getVoter() ? "voter" : "listener";
+    String role = each.getVoter() ? "voter" : each.getSpare() ? "spare" : "listener";
     String fitness = each.getUnfit().isEmpty() ? "ready" : "unfit";
     String state = each.getCaughtUp() ? fitness : "catching-up";
     return List.of(

@@ -12,7 +12,7 @@ export function showCluster({ epoch = 0, leader, controllers = [], shardOwners =
     ["Name", "Role", "State", "Shards"],
     controllers.map((each) => [
       [key(colour(each.name)), each.name],
-      each.name === leader ? "leader" : each.voter ? "voter" : "listener",
+      each.name === leader ? "leader" : each.voter ? "voter" : each.spare ? "spare" : "listener",
       state(each),
       each.shardCount ?? 0,
     ])));

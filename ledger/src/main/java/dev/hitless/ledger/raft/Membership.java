@@ -85,6 +85,34 @@ final class Membership {
     ask(new Member(name, "", ""), Role.NONE, false, knownRemoval);
   }
 
+  /** One step, which is passed to no other leader: one that was deposed has stale reasons. */
+  void changeAsLeader(Member member, Role role, long knownRemoval) throws InterruptedException {
+    try {
+      String refusal = onRequest(changeOf(member, role, true, knownRemoval)).get().getRefusal();
+      if (!refusal.isEmpty()) {
+        throw new MembershipRefused(refusal);
+      }
+    } catch (IOException | ExecutionException e) {
+      throw MembershipRefused.unfinished(
+          "the change for %s was not confirmed: %s".formatted(member.name(), e.getMessage()));
+    }
+  }
+
+  /** Whether it answers a roll call as a controller of this cluster, be it a member or not. */
+  CompletableFuture<Boolean> answers(Member member) {
+    transport.learn(member.name(), member.address(), member.addedAt());
+    return memberStatusPoll.ask(member.name()).thenApply(Optional::isPresent);
+  }
+
+  private static RoleChange changeOf(Member member, Role role, boolean checked, long knownRemoval) {
+    return RoleChange.newBuilder()
+        .setMember(member.toWire())
+        .setRole(role)
+        .setChecked(checked)
+        .setKnownRemoval(knownRemoval)
+        .build();
+  }
+
   /** False for a member that is asked for again, as by a retry or to make it a voter. */
   private boolean checkIfNew(Member member) throws InterruptedException {
     if (isMember(member)) {
@@ -117,13 +145,7 @@ final class Membership {
 
   private void ask(Member member, Role role, boolean checked, long knownRemoval)
       throws InterruptedException {
-    var change =
-        RoleChange.newBuilder()
-            .setMember(member.toWire())
-            .setRole(role)
-            .setChecked(checked)
-            .setKnownRemoval(knownRemoval)
-            .build();
+    RoleChange change = changeOf(member, role, checked, knownRemoval);
     long start = System.nanoTime();
     String obstacle = "there is no leader";
     do {

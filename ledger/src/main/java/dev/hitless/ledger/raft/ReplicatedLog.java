@@ -6,6 +6,7 @@ import dev.hitless.ledger.gate.StartPhase;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.trust.PrivateFiles;
 import dev.hitless.trust.SerialNumber;
+import dev.hitless.wire.replication.RoleChange.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -194,6 +195,25 @@ public final class ReplicatedLog implements AutoCloseable {
   /** Fails with {@link MembershipRefused} if the remaining voters would have no majority. */
   public CompletableFuture<Void> remove(String name) {
     return inBackground(() -> raftAssembly.membership.remove(name));
+  }
+
+  /**
+   * Gives that role to a member, or to one whose addresses were checked when it first joined. Fails
+   * with {@link MembershipRefused} unless this member leads, the voters keep their majority, and
+   * nobody has removed the other since {@code knownRemoval}.
+   */
+  public CompletableFuture<Void> changeAsLeader(Member member, Role role, long knownRemoval) {
+    return inBackground(() -> raftAssembly.membership.changeAsLeader(member, role, knownRemoval));
+  }
+
+  /** The index of the log at which that name was last removed, or 0. A promotion doesn't count. */
+  public long lastRemovalOf(String name) {
+    return raftAssembly.raft.removals().indexOf(name);
+  }
+
+  /** Whether it answers a roll call, be it a member or not. */
+  public CompletableFuture<Boolean> answers(Member member) {
+    return raftAssembly.membership.answers(member).thenApplyAsync(answers -> answers);
   }
 
   /**

@@ -18,6 +18,7 @@ import dev.hitless.wire.api.ControllerStatus;
 import dev.hitless.wire.api.GetClusterRequest;
 import dev.hitless.wire.api.OperatorGrpc;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,6 +90,56 @@ class MembersIT {
     assertThat(voters()).containsExactly("c2", "c4");
     step("handover c2 --resume");
     until("c2 has shards again", () -> status().getShardOwnersList().contains("c2"));
+
+    done = true;
+    commits.join();
+    for (String id : SWITCHES) {
+      until(id + " is tidy", () -> lab.prioritiesOn(id).equals(List.of(version.get())));
+    }
+  }
+
+  @Test
+  void aSpareTakesThePlaceOfADeadVoterWhichDoesNoHarmWhenItComesBack() {
+    ControllerSite spare = controllers.getLast();
+    startJoining(spare);
+    String add =
+        "add c4 --spare --ledger-address %s --peer-address %s --agent-address %s"
+            .formatted(at(spare.ledgerPort()), at(spare.peerPort()), spare.agents());
+    step(add);
+    until("c4 is a spare", () -> lab.run("cluster status").out().contains(" spare "));
+    assertThat(lab.run("cluster " + add.replace("c4", "c1")).exitedWith(Exit.REFUSED.code()))
+        .contains("is a voter");
+
+    List<String> oldCommand = lab.site.supervisor().commandOf("c3");
+    lab.site.supervisor().kill("c3");
+    awaitMoreCommits();
+    assertThat(voters()).containsExactly("c1", "c2", "c3");
+
+    until(
+        "the wait is short",
+        () ->
+            lab.run("cluster " + add + " --replace-after-ms 5000").code() == 0
+                || voters().contains("c4"));
+    until(
+        "c4 has replaced c3",
+        () -> status().getControllersList().getLast().getReplaced().equals("c3"));
+    assertThat(voters()).containsExactly("c1", "c2", "c4");
+    until(
+        "the audit trail has it",
+        () -> lab.run("audit --limit 1000").out().contains("in place of c3"));
+    until("a spare is missed", () -> lab.metric(spare, "spare_missing") == 1);
+
+    // The spare's vote is needed now, and that of the old disk must not count.
+    lab.site.supervisor().kill("c1");
+    lab.site.supervisor().start("c3", oldCommand);
+    until(
+        "c3 has asked to be let in",
+        () ->
+            Files.readString(lab.site.supervisor().log("c3"))
+                .contains("at the start gate"));
+    awaitMoreCommits();
+    assertThat(voters()).containsExactly("c1", "c2", "c4");
+    assertThat(status().getShardOwnersList()).doesNotContain("c3");
 
     done = true;
     commits.join();

@@ -61,7 +61,8 @@ public record PeerRoutes(ControllerId self, ClusterHealth verdict) {
     return isCurrent(listener) && !hears(listener, speaker);
   }
 
-  private boolean isRunning(ControllerId id) {
+  /** Whether this controller hears it, or one that this controller hears does. */
+  public boolean isRunning(ControllerId id) {
     return verdict.members().keySet().stream()
         .anyMatch(listener -> isCurrent(listener) && (listener.equals(id) || hears(listener, id)));
   }

@@ -31,6 +31,7 @@ import dev.hitless.controller.server.service.RejectedAgents;
 import dev.hitless.controller.server.service.RestoreHandler;
 import dev.hitless.controller.server.service.RevocationRecovery;
 import dev.hitless.controller.server.service.ServiceContext;
+import dev.hitless.controller.server.service.SpareKeeper;
 import dev.hitless.controller.server.stream.AgentConnection;
 import dev.hitless.controller.server.stream.AgentStreamService;
 import dev.hitless.controller.server.stream.ConnectedAgents;
@@ -86,6 +87,7 @@ public final class ControllerServer implements AutoCloseable {
   private final Thread outdatedPolicyWatch;
   private final Thread lostRevocations;
   private final Thread auditRecovery;
+  private final Thread spares;
   private final ScheduledExecutorService timers =
       Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("timer-", 1).daemon().factory());
   private final AgentStreamService streams;
@@ -195,6 +197,12 @@ public final class ControllerServer implements AutoCloseable {
         Thread.ofVirtual()
             .name("audit-recovery")
             .unstarted(guarded(new AuditRecovery(audit, parts.peers())::run));
+    var spareKeeper = new SpareKeeper(parts, audit);
+    spares = Thread.ofVirtual().name("spares").unstarted(guarded(spareKeeper::run));
+    metricsPage.flag(
+        "spare.missing",
+        "The cluster was given a spare controller, and has none that is ready",
+        spareKeeper::lacksSpare);
     readiness.startingUp(this::waitingFor);
     callExecutor =
         new CallExecutor(
@@ -357,6 +365,7 @@ public final class ControllerServer implements AutoCloseable {
     outdatedPolicyWatch.start();
     lostRevocations.start();
     auditRecovery.start();
+    spares.start();
     readiness.started();
     joined = true;
     logger.info("serving on port {}", settings.listening().api().getPort());
@@ -437,6 +446,7 @@ public final class ControllerServer implements AutoCloseable {
     outdatedPolicyWatch.interrupt();
     lostRevocations.interrupt();
     auditRecovery.interrupt();
+    spares.interrupt();
     healthLoop.close();
     coreLoop.disconnect();
     parts.coreQueries().abandonAll();

@@ -259,11 +259,11 @@ final class AdminCall {
     return CallState.newBuilder().setFingerprint(fingerprint).setSalt(salt);
   }
 
-  private static <A> A parse(Parser<A> parser, ByteString bytes) {
+  static <A> A parse(Parser<A> parser, ByteString bytes) {
     try {
       return parser.parseFrom(bytes);
     } catch (InvalidProtocolBufferException damaged) {
-      throw new IllegalStateException("the ledger holds an outcome that can't be read", damaged);
+      throw new IllegalStateException("the ledger holds a note that can't be read", damaged);
     }
   }
 }

@@ -22,10 +22,12 @@ import dev.hitless.wire.api.Notice;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.RaiseLevelRequest;
 import dev.hitless.wire.api.RemoveControllerRequest;
+import dev.hitless.wire.ledger.Spare;
 import dev.hitless.wire.peer.HandOverOrder;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -42,10 +44,12 @@ final class ClusterHandler {
   private static final Duration MEMBERSHIP_PATIENCE = Duration.ofMinutes(10);
 
   private final ServiceContext parts;
+  private final SpareNotes spareNotes;
   private final PeerQueryClient peerQueryClient;
 
   ClusterHandler(ServiceContext parts) {
     this.parts = parts;
+    spareNotes = new SpareNotes(parts);
     peerQueryClient = new PeerQueryClient(parts.peers());
   }
 
@@ -103,17 +107,25 @@ final class ClusterHandler {
           .ifPresent(status::addAlarms);
     }
     ownership.owners().forEach(owner -> status.addShardOwners(owner.value()));
+    Map<String, Spare> spares =
+        parts.coreQueries().peek(core -> spareNotes.sparesIn(core.ledger()));
     CoreQueries.await(rollCall, ROLL_CALL_PATIENCE).stream()
-        .map(member -> describe(member, ownership))
+        .map(member -> describe(member, ownership, spares))
         .sorted(Comparator.comparing(ControllerStatus::getName))
         .forEach(status::addControllers);
     return status.build();
   }
 
-  private ControllerStatus describe(MemberStatus member, Ownership ownership) {
+  private ControllerStatus describe(
+      MemberStatus member, Ownership ownership, Map<String, Spare> spares) {
     var addresses = ControllerAddresses.of(member.member());
     var id = new ControllerId(addresses.name());
+    Spare spare = spares.getOrDefault(addresses.name(), Spare.getDefaultInstance());
+    boolean isSpare = !member.voter() && spares.containsKey(addresses.name());
     return ControllerStatus.newBuilder()
+        .setSpare(isSpare)
+        .setReplaceAfterMs(isSpare ? (int) spare.getWaitMs() : 0)
+        .setReplaced(spare.getReplaced())
         .setName(addresses.name())
         .setVoter(member.voter())
         .setReachable(member.reachable())
@@ -151,11 +163,17 @@ final class ClusterHandler {
     } catch (IllegalArgumentException e) {
       throw ProblemException.invalid("%.200s".formatted(e.getMessage()));
     }
+    spareNotes.check(request);
     call.alone(
-        _ ->
-            LocalQueries.awaitMembership(
-                parts.log().add(addresses.toMember(), !request.getListener()),
-                MEMBERSHIP_PATIENCE));
+        _ -> {
+          if (request.getSpare()) {
+            spareNotes.requirePossible(request.getName());
+          }
+          boolean votes = !request.getListener() && !request.getSpare();
+          LocalQueries.awaitMembership(
+              parts.log().add(addresses.toMember(), votes), MEMBERSHIP_PATIENCE);
+          spareNotes.onAdded(addresses.toMember(), request);
+        });
     new ReceiptPublisher(parts).noteChangeOfMembers();
     return status();
   }
@@ -170,9 +188,14 @@ final class ClusterHandler {
     }
     call.alone(
         resumed -> {
+          // A spare whose promotion was broken off is no member, and must not be taken back.
+          if (!isListed(name) && spareNotes.forget(name)) {
+            return;
+          }
           if (!resumed || parts.peers().others().contains(new ControllerId(name))) {
             remove(call, name);
           }
+          spareNotes.forget(name);
         });
     new ReceiptPublisher(parts).noteChangeOfMembers();
     return status();
@@ -221,15 +244,19 @@ final class ClusterHandler {
   private ControllerId member(String name) {
     var id = new ControllerId(name);
     if (!id.equals(parts.self()) && !parts.peers().others().contains(id)) {
-      // The refusal is final, so it can't rest on a list that may be behind.
-      parts.coreQueries().catchUp();
-      LogStatus log = parts.log().status();
-      throw Stream.concat(log.voters().stream(), log.listeners().stream())
-              .anyMatch(each -> each.name().equals(name))
+      throw isListed(name)
           ? ProblemException.askLater("this controller has yet to dial " + name)
           : ProblemException.notFound("there is no controller %.80s".formatted(name));
     }
     return id;
+  }
+
+  /** A refusal is final, so it can't rest on a list that may be behind. */
+  private boolean isListed(String name) {
+    parts.coreQueries().catchUp();
+    LogStatus log = parts.log().status();
+    return Stream.concat(log.voters().stream(), log.listeners().stream())
+        .anyMatch(each -> each.name().equals(name));
   }
 
   ClusterStatus raiseLevel(RaiseLevelRequest request) {

@@ -56,6 +56,7 @@ public final class Readiness {
   private volatile List<Boolean> ownsShard = List.of();
   private volatile boolean closed;
   private volatile List<String> restrictions = List.of();
+  private volatile List<String> spareAlarms = List.of();
   private volatile Optional<Hold> unprovenHold = Optional.empty();
   private volatile List<AbandonedRollback> abandonedRollbacks = List.of();
   private volatile OutdatedPolicyWatch.Found outdatedTenants =
@@ -134,6 +135,10 @@ public final class Readiness {
 
   public void setAbandonedRollbacks(List<AbandonedRollback> current) {
     abandonedRollbacks = current;
+  }
+
+  void setSpareAlarms(List<String> current) {
+    spareAlarms = current;
   }
 
   void setOutdatedTenants(OutdatedPolicyWatch.Found found) {
@@ -220,6 +225,7 @@ public final class Readiness {
                     .symptom()
                     .filter(Symptom::isFault)
                     .ifPresent(symptom -> all.add(id + " " + symptom.description())));
+    all.addAll(spareAlarms);
     OutdatedPolicyWatch.alarmOf(outdatedTenants.tenants().stream().filter(reader::sees).toList())
         .ifPresent(all::add);
     Stream.concat(abandonedRollbacks.stream().map(Readiness::alarmOf), alarms.stream())

@@ -30,7 +30,10 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -58,6 +61,7 @@ final class TestCluster implements AutoCloseable {
 
   private final List<ControllerSettings> settings;
   private final List<ControllerServer> nodes = new ArrayList<>();
+  private final Map<Integer, ControllerSettings> joiners = new HashMap<>();
   private final List<Rest> apis = new ArrayList<>();
   private final Queue<ManagedChannel> channels = new ConcurrentLinkedQueue<>();
   private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
@@ -124,24 +128,18 @@ final class TestCluster implements AutoCloseable {
     var members = new ArrayList<>(settings.getFirst().members());
     members.removeIf(member -> member.name().equals(name));
     members.addAll(alone.members());
-    var node =
-        new ControllerServer(
-            new ControllerSettings(
-                alone.name(),
-                folder.resolve(name + "-" + nodes.size()),
-                alone.certificates(),
-                alone.listening(),
-                members,
-                true,
-                alone.electionTimeout(),
-                alone.coreSettings()),
-            failure -> {
-              if (!String.valueOf(failure.getMessage()).contains("removed")) {
-                failures.add(failure);
-              }
-            });
-    nodes.add(node);
-    node.joinWhenCaughtUp();
+    var joiner =
+        new ControllerSettings(
+            alone.name(),
+            folder.resolve(name + "-" + nodes.size()),
+            alone.certificates(),
+            alone.listening(),
+            members,
+            true,
+            alone.electionTimeout(),
+            alone.coreSettings());
+    joiners.put(nodes.size(), joiner);
+    nodes.add(startJoiner(joiner));
     playAgents(alone);
     ControllerAddresses own = members.getLast();
     InetSocketAddress agents = alone.listening().agents();
@@ -150,6 +148,25 @@ final class TestCluster implements AutoCloseable {
         own.ledger(),
         own.peer(),
         Optional.of(agents.getHostString() + ":" + agents.getPort()));
+  }
+
+  private ControllerServer startJoiner(ControllerSettings joiner) throws IOException, LogFailure {
+    var node =
+        new ControllerServer(
+            joiner,
+            failure -> {
+              if (!String.valueOf(failure.getMessage()).contains("removed")) {
+                failures.add(failure);
+              }
+            });
+    node.joinWhenCaughtUp();
+    return node;
+  }
+
+  /** On the disk that it had. It may be no member, so this doesn't wait. */
+  void restartJoiner(int index) throws IOException, LogFailure {
+    nodes.get(index).close();
+    nodes.set(index, startJoiner(Objects.requireNonNull(joiners.get(index))));
   }
 
   /** Starts a founder again, with the settings that it had. */

@@ -1,0 +1,261 @@
+package dev.hitless.controller.server.service;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.hitless.controller.core.cluster.PeerRoutes;
+import dev.hitless.controller.server.access.AuditLog;
+import dev.hitless.controller.server.api.ProblemException;
+import dev.hitless.controller.server.loop.CoreQueries;
+import dev.hitless.ledger.raft.LogStatus;
+import dev.hitless.ledger.raft.Member;
+import dev.hitless.ledger.raft.MemberStatus;
+import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.ledger.state.Ledger;
+import dev.hitless.wire.api.AuditEntry;
+import dev.hitless.wire.ledger.Spare;
+import dev.hitless.wire.ledger.Vacancy;
+import dev.hitless.wire.peer.AuditCopy;
+import dev.hitless.wire.replication.RoleChange.Role;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Times the voters that are down, and on the leader carries out the {@link SparePlan}. Every
+ * controller keeps the times, so an election doesn't begin them again.
+ */
+public final class SpareKeeper implements Runnable {
+  private static final Logger LOG = LoggerFactory.getLogger(SpareKeeper.class);
+  private static final Duration PERIOD = Duration.ofMillis(500);
+  private static final Duration STEP_PATIENCE = Duration.ofMinutes(1);
+
+  /** Longer than a restart takes. */
+  private static final long ALARM_AFTER_MS = 60_000;
+
+  private record Notes(
+      SortedMap<String, Spare> spares, SortedMap<String, Vacancy> vacancies, boolean isHeld) {
+    Optional<Vacancy> vacancy() {
+      return vacancies.values().stream().findFirst();
+    }
+  }
+
+  private final ServiceContext parts;
+  private final AuditLog audit;
+  private final SpareNotes spareNotes;
+  private final Map<String, Long> downMs = new HashMap<>();
+  private String lastObstacle = "";
+  private volatile boolean lacksSpare;
+
+  public SpareKeeper(ServiceContext parts, AuditLog audit) {
+    this.parts = parts;
+    this.audit = audit;
+    spareNotes = new SpareNotes(parts);
+  }
+
+  /** Whether the cluster has been given a spare, and has none that is ready. Any thread. */
+  public boolean lacksSpare() {
+    return lacksSpare;
+  }
+
+  /** Until its thread is interrupted. */
+  @Override
+  public void run() {
+    try {
+      while (true) {
+        Thread.sleep(PERIOD);
+        try {
+          look();
+        } catch (ProblemException e) {
+          onObstacle(String.valueOf(e.getMessage()));
+        }
+      }
+    } catch (InterruptedException _) {
+      // The controller is stopping.
+    }
+  }
+
+  private void onObstacle(String obstacle) {
+    if (!downMs.isEmpty() && !obstacle.equals(lastObstacle)) {
+      LOG.warn("no spare can take the place of {} just now: {}", downMs.keySet(), obstacle);
+    }
+    lastObstacle = obstacle;
+  }
+
+  private void look() {
+    LogStatus log = parts.log().status();
+    countDownTimes(log);
+    Notes notes = parts.coreQueries().peek(core -> notesIn(core.ledger()));
+    var plan =
+        new SparePlan(
+            names(log.voters()), downMs, heardSpares(notes, log), Set.of(), notes.vacancy());
+    lacksSpare = !notes.spares().isEmpty() && plan.readySpares().isEmpty();
+    parts.readiness().setSpareAlarms(alarmsOf(plan));
+    if (log.leader().equals(Optional.of(parts.self().value()))
+        && (plan.vacancy().isPresent() || plan.next().isPresent())) {
+      advance();
+    }
+  }
+
+  /** In looks, and only beside a leader: a pause or a cut here must not count against others. */
+  private void countDownTimes(LogStatus log) {
+    PeerRoutes routes = parts.readiness().routes();
+    Set<String> down =
+        names(log.voters()).stream()
+            .filter(name -> !name.equals(parts.self().value()))
+            .filter(name -> !routes.isRunning(new ControllerId(name)))
+            .collect(toSet());
+    downMs.keySet().retainAll(down);
+    if (log.leader().isPresent()) {
+      down.forEach(name -> downMs.merge(name, PERIOD.toMillis(), Long::sum));
+    }
+  }
+
+  private Notes notesIn(Ledger ledger) {
+    return new Notes(
+        spareNotes.sparesIn(ledger),
+        SpareNotes.vacanciesIn(ledger),
+        ledger.quarantines().hold().isPresent() || ledger.quarantines().isUnproven());
+  }
+
+  private SortedMap<String, Long> heardSpares(Notes notes, LogStatus log) {
+    PeerRoutes routes = parts.readiness().routes();
+    var heard = new TreeMap<String, Long>();
+    notes.spares().forEach((name, spare) -> heard.put(name, spare.getWaitMs()));
+    heard.keySet().retainAll(names(log.listeners()));
+    heard.keySet().removeIf(name -> !routes.isRunning(new ControllerId(name)));
+    return heard;
+  }
+
+  private static List<String> alarmsOf(SparePlan plan) {
+    var alarms = new ArrayList<String>();
+    if (plan.vacancy().filter(open -> !plan.voters().contains(open.getDead())).isPresent()) {
+      alarms.add(
+          "%s was down and has been removed, and no spare has taken its place yet. If that lasts, start the spare or add a voter"
+              .formatted(plan.vacancy().get().getDead()));
+    } else if (!plan.readySpares().isEmpty()) {
+      long waitMs = Collections.min(plan.readySpares().values());
+      new TreeMap<>(plan.downMs())
+          .forEach(
+              (name, ms) -> {
+                if (ms >= Math.min(ALARM_AFTER_MS, waitMs / 2)) {
+                  alarms.add(
+                      "%s is down, and is replaced by a spare once that has lasted for %d s"
+                          .formatted(name, waitMs / 1_000));
+                }
+              });
+    }
+    return alarms;
+  }
+
+  /** Plans again, on a current ledger and a fresh roll call. A held ledger may be the wrong one. */
+  private void advance() {
+    Notes notes = parts.coreQueries().read(this::notesIn);
+    if (notes.isHeld()) {
+      onObstacle("the cluster is held");
+      return;
+    }
+    if (notes.spares().isEmpty() && notes.vacancy().isPresent()) {
+      // An operator has taken the last spare away, and so knows of the vacancy.
+      take(new SparePlan.Close(), notes, parts.log().status());
+      return;
+    }
+    var dead = new HashMap<>(downMs);
+    SortedMap<String, Long> ready = heardSpares(notes, parts.log().status());
+    for (MemberStatus each : await(parts.log().members())) {
+      // One that is starting sends no heartbeats yet.
+      dead.keySet().removeIf(name -> each.reachable() && name.equals(each.member().name()));
+      ready.keySet().removeIf(name -> !each.caughtUp() && name.equals(each.member().name()));
+    }
+    LogStatus log = parts.log().status();
+    Set<String> unlisted =
+        notes.vacancy().map(Vacancy::getSpare).stream()
+            .filter(notes.spares()::containsKey)
+            .filter(name -> !names(log.voters()).contains(name))
+            .filter(name -> !names(log.listeners()).contains(name))
+            .filter(name -> await(parts.log().answers(memberOf(name, notes))))
+            .collect(toSet());
+    new SparePlan(names(log.voters()), dead, ready, unlisted, notes.vacancy())
+        .next()
+        .ifPresent(step -> take(step, notes, log));
+  }
+
+  private void take(SparePlan.Step step, Notes notes, LogStatus log) {
+    String id = notes.vacancies().keySet().stream().findFirst().orElse("term-" + log.term());
+    switch (step) {
+      case SparePlan.Open(Vacancy vacancy) -> spareNotes.open(id, vacancy);
+      case SparePlan.Remove(String dead) -> {
+        change(new Member(dead, "", ""), Role.NONE, parts.log().lastRemovalOf(dead));
+        tell("RemoveController", dead, "it was down for too long, and a spare is ready");
+        new ReceiptPublisher(parts).noteChangeOfMembers();
+      }
+      case SparePlan.Readmit(String spare) -> change(spare, Role.LISTENER, notes);
+      case SparePlan.Promote(String spare) -> change(spare, Role.VOTER, notes);
+      case SparePlan.Close() -> close(id, notes, names(log.voters()));
+    }
+  }
+
+  private void close(String id, Notes notes, Set<String> voters) {
+    Vacancy vacancy = notes.vacancy().orElseThrow();
+    if (!voters.contains(vacancy.getDead())) {
+      new ReceiptPublisher(parts).noteChangeOfMembers();
+      if (voters.contains(vacancy.getSpare())
+          && notes.spares().get(vacancy.getSpare()) instanceof Spare used) {
+        tell(
+            "AddController",
+            vacancy.getSpare(),
+            "the spare votes in place of " + vacancy.getDead());
+        spareNotes.put(vacancy.getSpare(), used.toBuilder().setReplaced(vacancy.getDead()).build());
+      }
+    }
+    spareNotes.close(id);
+  }
+
+  private void change(String spare, Role role, Notes notes) {
+    change(memberOf(spare, notes), role, spareOf(spare, notes).getKnownRemoval());
+  }
+
+  private void change(Member member, Role role, long knownRemoval) {
+    LocalQueries.awaitMembership(
+        parts.log().changeAsLeader(member, role, knownRemoval), STEP_PATIENCE);
+  }
+
+  private void tell(String call, String name, String why) {
+    LOG.warn("{} {}: {}", call, name, why);
+    audit.replicate(
+        AuditCopy.Trail.ADMINISTRATION,
+        AuditEntry.newBuilder()
+            .setActor("the cluster itself")
+            .setCall(call)
+            .setSubject(name)
+            .setOutcome("OK")
+            .setDetail(why));
+  }
+
+  private static Member memberOf(String name, Notes notes) {
+    Spare spare = spareOf(name, notes);
+    return new Member(name, spare.getAddress(), spare.getDetails());
+  }
+
+  private static Spare spareOf(String name, Notes notes) {
+    return Objects.requireNonNull(notes.spares().get(name));
+  }
+
+  private static Set<String> names(List<Member> members) {
+    return members.stream().map(Member::name).collect(toSet());
+  }
+
+  private static <T> T await(CompletableFuture<T> rollCall) {
+    return CoreQueries.await(rollCall, ClusterHandler.ROLL_CALL_PATIENCE);
+  }
+}
