@@ -46,4 +46,4 @@ The leader also calls the roll before each step, since a controller that is star
 | Every change has an audit entry | The leader writes one after each of the two. It is lost if that leader dies just then | `MembersIT` |
 | A new alarm stops an upgrade | The alarm of a voter that is down comes only after a minute | Not tested |
 
-The simulation has no changes of members, so none of this runs in it.
+The simulation has a stand-in for Raft, so of all this it runs only what a change of members does to shards.
