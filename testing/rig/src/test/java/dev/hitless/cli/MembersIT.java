@@ -134,9 +134,7 @@ class MembersIT {
     lab.site.supervisor().start("c3", oldCommand);
     until(
         "c3 has asked to be let in",
-        () ->
-            Files.readString(lab.site.supervisor().log("c3"))
-                .contains("at the start gate"));
+        () -> Files.readString(lab.site.supervisor().log("c3")).contains("at the start gate"));
     awaitMoreCommits();
     assertThat(voters()).containsExactly("c1", "c2", "c4");
     assertThat(status().getShardOwnersList()).doesNotContain("c3");
