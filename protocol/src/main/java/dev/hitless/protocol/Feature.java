@@ -85,6 +85,9 @@ public enum Feature {
   /** A commit goes on without an isolated switch, and without a late edge that may lag. */
   LAGGING_EDGES(FormatLevel.EIGHTH_RELEASE),
 
+  /** The links of an isolated switch that comes back blank open before it is refilled. */
+  BLANK_RETURNS(FormatLevel.NINTH_RELEASE),
+
   /** Agents tell the controllers which tenants have as many connections as a switch tracks. */
   FULL_TRACKER_REPORTS(FormatLevel.SEVENTH_RELEASE),
 

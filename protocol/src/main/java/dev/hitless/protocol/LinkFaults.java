@@ -64,6 +64,7 @@ public final class LinkFaults {
       case BFD_DOWN -> "down: BFD hears nothing";
       case MISWIRED -> "closed: miswired";
       case DISTRUSTED -> "closed: distrusted";
+      case AWAITS_AGENT -> "closed: awaits a silent agent";
       case NO_CARRIER -> "down: no carrier";
       case UNKNOWN, UNRECOGNIZED -> "unknown";
     };

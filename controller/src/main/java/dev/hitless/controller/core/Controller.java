@@ -1,5 +1,6 @@
 package dev.hitless.controller.core;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import dev.hitless.controller.core.cluster.ClusterClock;
 import dev.hitless.controller.core.cluster.LedgerReplica;
@@ -443,7 +444,7 @@ public final class Controller {
   }
 
   public DrainView drainView() {
-    return DrainView.of(ledger(), underlay.deadLinks(), agentSessions.linkStates().down().keySet());
+    return DrainView.of(ledger(), underlay.deadLinks(), Sets.union(links().down().keySet(), links().awaitingAgents().keySet()));
   }
 
   public LinkStates links() {

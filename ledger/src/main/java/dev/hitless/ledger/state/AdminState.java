@@ -1,5 +1,6 @@
 package dev.hitless.ledger.state;
 
+import dev.hitless.wire.ledger.BindingRecord;
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import dev.hitless.ledger.store.Store;
@@ -310,6 +311,20 @@ final class AdminState {
     }
     save();
     return new Applied.Administered(obstacle.map(Blocker::refusal));
+  }
+
+  Applied bind(BindingRecord record, int level) {
+    var before = new TreeMap<SwitchId, Long>();
+    if (Feature.BLANK_RETURNS.isOnAt(level)) {
+      isolatedSwitches.all().forEach(id -> before.put(id, bindings.of(id).instance()));
+    }
+    Applied applied = bindings.apply(record, fabric, fabricRevision);
+    before.entrySet().removeIf(was -> was.getValue() == bindings.of(was.getKey()).instance());
+    if (!before.isEmpty()) {
+      before.keySet().forEach(isolatedSwitches.isolations()::noteUnwritten);
+      save();
+    }
+    return applied;
   }
 
   private void routeTo(Set<SwitchId> targets, Ledger ledger) {
@@ -628,6 +643,7 @@ final class AdminState {
       switches.removeIf(id -> mayHaveMissedCommits(id, tenants));
       switches.removeIf(
           id -> isolatedSwitches.isolations().stageOf(id) == Isolation.Stage.AWAITING_REBOOT);
+      switches.addAll(returnBlank(ready));
       isolatedSwitches.removeAll(switches);
       List.copyOf(tenants.unfinished()).stream()
           .filter(tenant -> tenant.unclosed().stream().anyMatch(switches::contains))
@@ -647,6 +663,22 @@ final class AdminState {
         trust(reconciled, witnesses, level);
       }
     }
+  }
+
+  /** One that holds no slice is as safe as any that reboots, so no commit that it missed counts. */
+  private List<SwitchId> returnBlank(SwitchesReady ready) {
+    Isolations isolations = isolatedSwitches.isolations();
+    isolations.removeAll(
+        isolations.inStage(Isolation.Stage.REFILLING).stream()
+            .filter(id -> ready.getRefilledList().contains(id.value()))
+            .toList());
+    List<SwitchId> blank =
+        isolatedSwitches.all().stream()
+            .filter(id -> isolations.isUnwritten(id) && ready.containsBlank(id.value()))
+            .filter(id -> ready.getBlankOrThrow(id.value()) == bindings.of(id).instance())
+            .toList();
+    blank.forEach(isolatedSwitches::removeBlank);
+    return blank;
   }
 
   boolean mayHaveMissedCommits(SwitchId id, Tenants tenants) {

@@ -158,6 +158,12 @@ public final class IsolatedSwitches {
     closing.removeAll(done);
   }
 
+  /** It has heard which links are closed, and holds no slice. */
+  void removeBlank(SwitchId id) {
+    isolations.beginRefill(id);
+    switches.remove(id);
+  }
+
   void addTo(StoredAdmin.Builder stored) {
     switches.forEach(each -> stored.addCutOff(each.value()));
     closing.forEach(each -> stored.addClosing(each.value()));

@@ -40,6 +40,31 @@ public final class Isolations {
   }
 
   /**
+   * Whether it has come with other tables than it was isolated with, and is sent no slice. If they
+   * are blank they then stay blank, so its links can open whatever commits it has missed.
+   */
+  public boolean isUnwritten(SwitchId id) {
+    return bySwitch.get(id) instanceof Isolation isolation
+        && isolation.getUnwritten()
+        && !isolation.getMayHoldLostHistory();
+  }
+
+  public List<SwitchId> inStage(Stage stage) {
+    return bySwitch.keySet().stream().filter(id -> stageOf(id) == stage).toList();
+  }
+
+  /** Another instance has been bound to a switch whose links are closed. */
+  void noteUnwritten(SwitchId id) {
+    bySwitch.computeIfPresent(id, (_, was) -> was.toBuilder().setUnwritten(true).build());
+  }
+
+  /** Its agent must still be told which attachments were added while it was away. */
+  void beginRefill(SwitchId id) {
+    bySwitch.computeIfPresent(
+        id, (_, was) -> was.toBuilder().setStage(Stage.REFILLING).clearUnwritten().build());
+  }
+
+  /**
    * Takes a switch towards the stage that a record names.
    *
    * @param isCutOff whether its links are closed already
@@ -54,11 +79,15 @@ public final class Isolations {
       return false;
     }
     Isolation.Builder next = bySwitch.getOrDefault(id, wanted).toBuilder().setStage(to);
-    if (wanted.getStage() == Stage.LEAVING) {
-      next.setCause(wanted.getCause()).setInstance(wanted.getInstance());
+    if (from == Stage.REFILLING && to != from) {
+      next = wanted.toBuilder().setStage(to).addAllAddedPlaces(next.getAddedPlacesList());
+    } else if (wanted.getStage() == Stage.LEAVING) {
+      next.setCause(wanted.getCause()).setInstance(wanted.getInstance()).clearUnwritten();
+    } else if (from == Stage.OUT && wanted.getStage() == Stage.OUT) {
+      next.clearUnwritten();
     }
     bySwitch.put(id, next.build());
-    return to != Stage.LEAVING && !isCutOff;
+    return to != Stage.LEAVING && to != Stage.REFILLING && !isCutOff;
   }
 
   private static Stage stageAfter(Stage from, Stage wanted, boolean isCutOff) {
@@ -68,8 +97,8 @@ public final class Isolations {
       case OUT -> Stage.OUT;
       case RETURNING -> from == Stage.OUT ? wanted : from;
       // Only its tables can open its links.
-      case IN -> isCutOff ? Stage.OUT : Stage.IN;
-      case UNRECOGNIZED -> from;
+      case IN -> isCutOff ? Stage.OUT : from == Stage.REFILLING ? from : Stage.IN;
+      case REFILLING, UNRECOGNIZED -> from;
     };
   }
 

@@ -184,7 +184,7 @@ public final class Ledger {
               : administer(record);
       case RESTORE -> restore(record);
       case TICK -> tick(record);
-      case BINDINGS -> bindings().apply(record.getBindings(), fabric(), fabricRevision());
+      case BINDINGS -> administration.bind(record.getBindings(), ownership().level());
       case DOUBTS -> noteDoubts(record);
       case FORCED_START -> holdAfterForcedStart(record);
       case UNPROVEN_START -> holdAfterUnprovenStart(record);

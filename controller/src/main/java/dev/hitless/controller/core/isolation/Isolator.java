@@ -48,6 +48,9 @@ public final class Isolator {
 
   private static final long BETWEEN_RETURNS_MS = 10_000;
 
+  /** One that has not returned blank by then is refilled behind its closed links. */
+  private static final long MAX_UNWRITTEN_MS = 3_000;
+
   /** To find that a switch is a last way takes a search of the whole fabric. */
   private static final long BETWEEN_WAY_LOOKS_MS = 1_000;
 
@@ -119,7 +122,7 @@ public final class Isolator {
   /** A silent switch is a way too, for as long as one of its links works. */
   private Optional<String> objectionToLeaving(SwitchId id, Set<SwitchId> along) {
     Ledger ledger = replica.ledger();
-    if (ledger.fabric().find(id).isEmpty() || ledger.isolations().stageOf(id) != Stage.IN) {
+    if (ledger.fabric().find(id).isEmpty() || !isInUse(id)) {
       return Optional.empty();
     }
     Set<Port> down = sessions.linkStates().down().keySet();
@@ -133,6 +136,11 @@ public final class Isolator {
                 ("%s is the last way that works between the hosts on %s and those on %s. Wait until"
                         + " another is back. See: hitless switch list --isolated, and hitless link list --down")
                     .formatted(id, edges.getFirst(), edges.getLast()));
+  }
+
+  private boolean isInUse(SwitchId id) {
+    Stage stage = replica.ledger().isolations().stageOf(id);
+    return stage == Stage.IN || stage == Stage.REFILLING;
   }
 
   /** The hold of an unproven start may be waiting for just the switch that is to be isolated. */
@@ -252,8 +260,8 @@ public final class Isolator {
           .setCause(Isolation.Cause.DARK);
     }
     for (SwitchId id : ledger.isolatedSwitches().all()) {
-      // An eviction has cut it off.
-      if (ledger.isolations().stageOf(id) == Stage.IN) {
+      boolean isCutOffByAnEviction = isInUse(id);
+      if (isCutOffByAnEviction || isUnwrittenInVain(id)) {
         steps.addStepsBuilder().setSwitch(id.value()).setStage(Stage.OUT);
       }
     }
@@ -269,6 +277,12 @@ public final class Isolator {
               }
             });
     return steps.build();
+  }
+
+  /** It is not blank, or flaps, or no link answers it. Its own hosts need their rules even so. */
+  private boolean isUnwrittenInVain(SwitchId id) {
+    return replica.ledger().isolations().isUnwritten(id)
+        && evidence().heardForMs(id) >= MAX_UNWRITTEN_MS + PASSES_TO_RETURN * replica.lagMs();
   }
 
   private Stage next(SwitchId id, Isolation isolation, Visit visit) {
@@ -297,7 +311,7 @@ public final class Isolator {
                   || nowMs >= visit.sinceMs + MAX_RETURNING_MS + PASSES_TO_RETURN * replica.lagMs()
               ? Stage.OUT
               : Stage.RETURNING;
-      case IN, UNRECOGNIZED -> visit.stage;
+      case IN, REFILLING, UNRECOGNIZED -> visit.stage;
     };
   }
 

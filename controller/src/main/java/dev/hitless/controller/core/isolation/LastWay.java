@@ -47,8 +47,8 @@ record LastWay(SwitchId leaving, Set<SwitchId> along, Ledger ledger) {
   }
 
   private boolean isIn(Port end) {
-    return !ledger.isolations().all().containsKey(end.switchId())
-        && !along.contains(end.switchId());
+    SwitchId id = end.switchId();
+    return id.equals(leaving) || (!ledger.isolations().all().containsKey(id) && !along.contains(id));
   }
 
   /**

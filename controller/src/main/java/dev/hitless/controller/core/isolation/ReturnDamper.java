@@ -39,7 +39,8 @@ final class ReturnDamper {
 
   private static boolean isDark(SwitchId id, Map<SwitchId, Isolation> isolations) {
     return isolations.get(id) instanceof Isolation isolation
-        && isolation.getCause() == Isolation.Cause.DARK;
+        && isolation.getCause() == Isolation.Cause.DARK
+        && isolation.getStage() != Isolation.Stage.REFILLING;
   }
 
   /** For how long its agent must have been heard without a break. */

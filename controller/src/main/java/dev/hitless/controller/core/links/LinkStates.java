@@ -29,6 +29,10 @@ public final class LinkStates {
   private static final long LOG_EVERY_MS = 10_000;
   private static final int MAX_ALARMS = 10;
 
+  /** An agent that is only being started again is back by then. */
+  private static final long AGENT_RESTART_MS = 3_000;
+
+
   private static final Set<State> DEAD = Set.of(State.NO_CARRIER, State.BFD_DOWN);
 
   /** More switches than this have faults only while much of the fabric is starting. */
@@ -150,7 +154,7 @@ public final class LinkStates {
   /** Tells the compiler of a call's file which links are down. */
   public Call noteIn(Call call) {
     if (!(call.hasCompile() || NetworkCompiler.mayClaimFile(call))
-        || (faults.isEmpty() && replica.ledger().isolations().all().isEmpty())) {
+        || (faults.isEmpty() && replica.ledger().isolations().all().isEmpty() && replica.ledger().unready().isEmpty())) {
       return call;
     }
     var dead = new TreeSet<Port>();
@@ -158,6 +162,7 @@ public final class LinkStates {
       dead.addAll(down().keySet());
     }
     replica.ledger().isolations().all().keySet().forEach(id -> dead.addAll(linksOf(id)));
+    dead.addAll(awaitingAgents().keySet());
     Call.Builder noted = call.toBuilder();
     dead.forEach(
         end -> noted.addDeadLinksBuilder().setSwitch(end.switchId().value()).setPort(end.number()));
@@ -184,7 +189,36 @@ public final class LinkStates {
           .forEach(
               (port, link) -> down.putIfAbsent(nameOf(new Port(id, port), link), State.DISTRUSTED));
     }
+    awaitingAgents().keySet().forEach(link -> down.putIfAbsent(link, State.AWAITS_AGENT));
     return new LinkSnapshot(fabric, Set.copyOf(heard), down);
+  }
+
+  /**
+   * By {@linkplain #nameOf name}, the links that only a silent agent can open, each with its switch.
+   * They answer, so the far agent takes them for up. One that has yet to confirm a closing may have
+   * left its link open all along.
+   */
+  public SortedMap<Port, SwitchId> awaitingAgents() {
+    Ledger ledger = replica.ledger();
+    var links = new TreeMap<Port, SwitchId>();
+    for (SwitchId id : ledger.unready()) {
+      if (!heard.contains(id)
+          && !ledger.distrusts(id)
+          && !ledger.isolatedSwitches().closing().contains(id)) {
+        ledger
+            .fabric()
+            .require(id)
+            .links()
+            .forEach(
+                (port, link) -> {
+                  var end = new Port(id, port);
+                  if (ledger.isUnready(id, port) && !ledger.closes(end, link)) {
+                    links.put(nameOf(end, link), id);
+                  }
+                });
+      }
+    }
+    return links;
   }
 
   /** As its hello shows them, or a survey that it has taken. */
@@ -218,6 +252,15 @@ public final class LinkStates {
           "%d more links are down. See: hitless link list --down"
               .formatted(dead.size() - MAX_ALARMS));
     }
+    awaitingAgents().values().stream()
+        .distinct()
+        .filter(id -> evidence.silentForMs(id) >= AGENT_RESTART_MS)
+        .limit(MAX_ALARMS)
+        .map(
+            ("%1$s keeps a link closed that it could open, since its agent is silent. Tenants whose"
+                    + " own rules cross that link lose their packets. Start the agent. See: hitless link list --down --switch %1$s")
+                ::formatted)
+        .forEach(alarms::add);
     return alarms;
   }
 

@@ -56,6 +56,9 @@ public final class Reconciler {
 
     /** A survey's findings have been passed over, so it is surveyed again afterwards. */
     boolean owesSurvey;
+
+    /** Its writes are held back until its links open, and the survey that says so goes first. */
+    boolean isUnwritten;
   }
 
   private final LedgerReplica replica;
@@ -104,6 +107,7 @@ public final class Reconciler {
     var differing = new ArrayList<>(ofAnyOwner.stream().filter(replica::owns).toList());
     if (visits.get(id) instanceof Visit visit) {
       visit.owesSurvey |= differing.removeAll(visit.shards);
+      visit.isUnwritten = replica.ledger().isolations().isUnwritten(id);
     }
     if (differing.isEmpty()) {
       toList.remove(id);
@@ -152,11 +156,12 @@ public final class Reconciler {
   private Visit visit(SwitchId id, List<Integer> shards) {
     Visit visit = visits.computeIfAbsent(id, _ -> new Visit());
     visit.shards.addAll(shards);
+    visit.isUnwritten = replica.ledger().isolations().isUnwritten(id);
     return visit;
   }
 
   private boolean endIfOver(SwitchId id, Visit visit) {
-    boolean isOver = visit.listings == 0 && refills.sizeOf(id) == 0;
+    boolean isOver = visit.listings == 0 && refills.sizeOf(id) == 0 && !(visit.isUnwritten && sessions.reaches(id));
     if (isOver && visit.owesSurvey) {
       sessions.surveyAgain(id);
     }

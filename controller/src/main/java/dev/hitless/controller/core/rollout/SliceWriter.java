@@ -184,6 +184,7 @@ final class SliceWriter {
   private boolean isDue(SliceProgress sliceProgress) {
     return isOwed(sliceProgress)
         && !isPinnedShut(sliceProgress.id)
+        && !replica.ledger().isolations().isUnwritten(sliceProgress.id)
         && timer.reached(sliceProgress.retryAtMs())
         && !mayWait(sliceProgress)
         && !awaitsRestart(sliceProgress);

@@ -1,5 +1,6 @@
 package dev.hitless.controller.core.routing;
 
+import dev.hitless.wire.ledger.Isolation;
 import static dev.hitless.controller.core.switches.SwitchState.Consequence.AWAITS_SURVEY;
 import static dev.hitless.controller.core.switches.SwitchState.Consequence.CONFIRMS_NOTHING;
 
@@ -72,6 +73,7 @@ public final class AdminProposer {
   private final SortedMap<SwitchId, Long> heard = new TreeMap<>();
 
   private final RecentDigests recent;
+  private final BlankReturns blankReturns;
   private final FabricEditDelay editDelay;
   private LedgerReplica.@Nullable Proposal proposal;
   private long nextSurveyMs;
@@ -90,6 +92,7 @@ public final class AdminProposer {
     this.out = out;
     this.coreSettings = coreSettings;
     recent = new RecentDigests(replica, out);
+    blankReturns = new BlankReturns(replica, sessions, isolator);
     editDelay = new FabricEditDelay(replica, peerMessenger, out);
   }
 
@@ -121,6 +124,10 @@ public final class AdminProposer {
   public void onFindings(SurveyScheduler.Findings findings) {
     Ledger ledger = replica.ledger();
     SwitchId id = findings.switchId();
+    blankReturns.onFindings(findings);
+    if (isRefilling(id) && recent.include(findings)) {
+      blankReturns.onRefilled(id);
+    }
     if (!ledger.surveyRevisions().isCurrent(id, findings.revision()) || !isAwaited(id)) {
       return;
     }
@@ -152,6 +159,10 @@ public final class AdminProposer {
   private boolean isAwaited(SwitchId id) {
     SwitchState state = sessions.stateOf(id);
     return state.has(AWAITS_SURVEY) && !state.has(CONFIRMS_NOTHING);
+  }
+
+  private boolean isRefilling(SwitchId id) {
+    return replica.ledger().isolations().stageOf(id) == Isolation.Stage.REFILLING;
   }
 
   public void onAdvanced(TenantId tenant) {
@@ -205,18 +216,19 @@ public final class AdminProposer {
         makeToken(first);
       } else if (first != null && !awaitsCollection(first)) {
         propose(first);
-      } else if (!heard.isEmpty()) {
+      } else if (!heard.isEmpty() || blankReturns.hasNews()) {
         proposeReady();
       }
     }
     if (out.nowMs() >= nextSurveyMs) {
       nextSurveyMs = out.nowMs() + RESURVEY_MS;
-      recent.keepOnly(id -> isAwaited(id) && sessions.reaches(id));
+      recent.keepOnly(id -> (isAwaited(id) || isRefilling(id)) && sessions.reaches(id));
       Ledger ledger = replica.ledger();
       Stream.of(ledger.unready(), ledger.evicted(), ledger.isolatedSwitches().closing())
           .flatMap(Set::stream)
           .filter(id -> sessions.isOpen(id) && isAwaited(id))
           .forEach(sessions::surveyAgain);
+      ledger.isolations().inStage(Isolation.Stage.REFILLING).forEach(sessions::surveyAgain);
     }
   }
 
@@ -232,7 +244,7 @@ public final class AdminProposer {
         });
     Map<SwitchId, Long> proposed = Map.copyOf(heard);
     heard.clear();
-    if (ready.getSwitchesCount() > 0) {
+    if (blankReturns.addTo(ready) || ready.getSwitchesCount() > 0) {
       propose(
           AdminRecord.newBuilder().setSwitchesReady(ready),
           applied -> {

@@ -274,6 +274,11 @@ public final class CablingReports {
     return awaitingProof.contains(id);
   }
 
+  /** Its agent has had an answer over a link, so it has the machine that is cabled there. */
+  public boolean isPlaced(SwitchId id) {
+    return answered.contains(id) && !awaitsProof(id) && !isMisplaced(id);
+  }
+
   boolean isUnplaced(SwitchId id) {
     return unplaced.contains(id);
   }

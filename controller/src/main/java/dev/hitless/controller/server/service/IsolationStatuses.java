@@ -32,6 +32,7 @@ final class IsolationStatuses {
     return switch (isolation.getStage()) {
       case LEAVING -> IsolationStatus.State.LEAVING;
       case AWAITING_REBOOT -> IsolationStatus.State.AWAITING_REBOOT;
+      case REFILLING -> IsolationStatus.State.REFILLING;
       case OUT, RETURNING, IN, UNRECOGNIZED -> IsolationStatus.State.OUT;
     };
   }
@@ -53,6 +54,7 @@ final class IsolationStatuses {
           id
               + " is about to be isolated. The routes are going around it, which takes the agent of each"
               + " neighbour that sends through it. Bring back any that is away, or isolate its switch too";
+      case REFILLING -> id + " has come back blank. Its links are open, and it is getting its rules";
       case AWAITING_REBOOT ->
           ("%s is isolated, and can be rebooted or switched off. It returns by itself afterwards."
                   + " To take it back without that: hitless switch return %s")

@@ -1,5 +1,8 @@
 package dev.hitless.simulation.run;
 
+import dev.hitless.simulation.check.RouteWalks;
+import dev.hitless.policy.SwitchLabels;
+import dev.hitless.policy.Fabric;
 import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 import static dev.hitless.simulation.engine.Engine.SECOND;
 
@@ -118,6 +121,10 @@ final class IsolationTrial {
       returnBesideACommit(target);
       settling.await("after " + target + " returned beside a commit");
     }
+    returnBlankBesideACommit(target);
+    settling.await("after " + target + " returned blank beside a commit");
+    returnBesideAMuteNeighbour(target);
+    settling.await("after " + target + " returned beside a mute neighbour");
     switch ((int) (turn % 4)) {
       case 0 -> pauseAMuteSwitch(target);
       case 1 -> rebootAsPlanned(target);
@@ -185,6 +192,54 @@ final class IsolationTrial {
     owner.proposalsStray().lastFor(SECOND / 5);
     administrator.isolate(target.id(), Isolation.Stage.IN);
     engine.runFor(2 * SECOND);
+  }
+
+  /** The record that says that it is blank comes late, and a commit goes on without it meanwhile. */
+  private void returnBlankBesideACommit(SwitchNode target) {
+    administrator.isolate(target.id(), Isolation.Stage.LEAVING);
+    requireShutOut(target, 2 * SECOND);
+    darken(target, false, SECOND, Return.BLANK);
+    engine.runUntil(() -> referee.ledger().isolations().isUnwritten(target.id()), 5 * SECOND);
+    cluster.controllers().forEach(node -> node.proposalsStray().lastFor(SECOND / 20));
+    engine.runFor(SECOND / 20);
+    target.host().slow().lastFor(2 * SECOND);
+    tenantsAt(target).forEach(tenant -> change(tenant, target));
+    engine.runFor(3 * SECOND);
+  }
+
+  /** That neighbour has closed its link, and can't open it. The underlay must not count on it. */
+  private void returnBesideAMuteNeighbour(SwitchNode target) {
+    administrator.isolate(target.id(), Isolation.Stage.LEAVING);
+    requireShutOut(target, 2 * SECOND);
+    Fabric cabling = cluster.scenario().cabling();
+    SwitchNode mute =
+        cluster.site(
+            dice.oneOf(List.copyOf(cabling.require(target.id()).links().values())).peer().switchId());
+    cluster.markTroubled(mute);
+    mute.unattended().lastFor(3 * RETURN_MICROS);
+    mute.killAgents();
+    if (dice.percent(50)) {
+      darken(target, false, SECOND, Return.BLANK);
+    } else {
+      administrator.isolate(target.id(), Isolation.Stage.IN);
+    }
+    engine.runFor(2 * RETURN_MICROS);
+    Check.SETTLES.require(!isIsolated(target), () -> mute + " is mute, and keeps " + target + " out");
+    SwitchLabels labels = referee.ledger().fabric().labels();
+    var walks = new RouteWalks(cluster, labels);
+    Fabric rest = cabling.toBuilder().remove(mute.id()).build();
+    for (Fabric.Switch from : rest.switches()) {
+      for (Fabric.Switch to : rest.switches()) {
+        Check.UNDERLAY_CARRIES.require(
+            from.id().equals(to.id())
+                || !labels.isTarget(to.id())
+                || !rest.joins(from.id(), to.id())
+                || !rest.joins(from.id(), target.id())
+                || walks.walk(from.id(), to.id()).isPresent(),
+            () -> "%s has no way to %s, though only %s is mute".formatted(from.id(), to.id(), mute));
+      }
+    }
+    engine.runUntil(() -> !mute.unattended().isOn(), 3 * RETURN_MICROS);
   }
 
   private void change(TenantHistory tenant, SwitchNode target) {
