@@ -121,6 +121,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Why agents' upgrades refused commits](decisions/agent-upgrade-refusals.md)
 - [ARP and DHCP end at the edge, in the tenant's own entries](decisions/arp-and-dhcp.md)
 - [ARP is answered while Open vSwitch restarts](decisions/arp-through-a-restart.md)
+- [A switch that returns blank has its links opened before its refill](decisions/blank-returns.md)
 - [A link that comes back is avoided until the far agent says that it has routes](decisions/blank-spine-drew-traffic.md)
 - [Commits wait while Open vSwitch restarts under them](decisions/commits-wait-for-a-restart.md)
 - [Replies are tracked, and the tracker is not trusted with fragments](decisions/connection-tracking.md)
@@ -502,6 +503,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A restore put another tenant's machine into a network (3-T23)](bugs/restore-served-a-stranger.md)
 - [After a restore a guard ended early or late (3-T10)](bugs/restore-shifted-a-guards-end.md)
 - [`cluster upgrade --all --resume` left out an agent whose switch had restarted (3-T57)](bugs/resume-skipped-an-agent.md)
+- [A mute neighbour kept its link to a returned switch closed, and nobody knew (9-T8)](bugs/return-beside-a-mute-neighbour.md)
 - [A revoked certificate was let in at every start (A1)](bugs/revoked-certificate-at-a-start.md)
 - [A revoked controller took a switch over (K12)](bugs/revoked-controller-took-a-switch.md)
 - [A revoked controller that still ran could not be removed](bugs/revoked-member-unremovable.md)

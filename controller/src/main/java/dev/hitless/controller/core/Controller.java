@@ -444,7 +444,10 @@ public final class Controller {
   }
 
   public DrainView drainView() {
-    return DrainView.of(ledger(), underlay.deadLinks(), Sets.union(links().down().keySet(), links().awaitingAgents().keySet()));
+    return DrainView.of(
+        ledger(),
+        underlay.deadLinks(),
+        Sets.union(links().down().keySet(), links().awaitingAgents().keySet()));
   }
 
   public LinkStates links() {

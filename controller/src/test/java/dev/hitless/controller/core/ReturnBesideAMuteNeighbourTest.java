@@ -61,7 +61,9 @@ class ReturnBesideAMuteNeighbourTest extends IsolatingEast {
   @Test
   void rulesThatCrossThatLinkCarryPacketsAgain() {
     KnownBug.shows(
-        "9-T8", "open links", () -> assertThat(bench.agent(SPINE).openLinks).as("open links").contains(2));
+        "9-T8",
+        "open links",
+        () -> assertThat(bench.agent(SPINE).openLinks).as("open links").contains(2));
   }
 
   private LinkStatus.State stateOfTheLink() {

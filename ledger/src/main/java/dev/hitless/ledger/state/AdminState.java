@@ -1,6 +1,5 @@
 package dev.hitless.ledger.state;
 
-import dev.hitless.wire.ledger.BindingRecord;
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import dev.hitless.ledger.store.Store;
@@ -18,6 +17,7 @@ import dev.hitless.wire.agent.Guard;
 import dev.hitless.wire.agent.GuardSet;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
+import dev.hitless.wire.ledger.BindingRecord;
 import dev.hitless.wire.ledger.ClosedPort;
 import dev.hitless.wire.ledger.FabricPatch;
 import dev.hitless.wire.ledger.Hold;

@@ -54,18 +54,47 @@ class IsolationMeetsOthersIT {
   @Test
   void aDarkSwitchDoesNotKeepTheHoldOfAnUnprovenStart() throws IOException {
     darken("leaf-1");
-    List<String> names = killControllers();
-    for (String name : names) {
-      Path disk = lab.parts().site().dir().controllerDisk(name);
-      Folders.copy(Files.move(disk, scratch.resolve("left-" + name)), disk);
-    }
-    names.forEach(supervisor()::restart);
+    killControllersAndTheirProofs().forEach(supervisor()::restart);
     awaitShown("cluster status", "leaf-1");
 
     awaitShown("switch list --isolated", "leaf-1");
     apply(FIRST_PLACE, 81);
 
     returnsOnlyWithItsAgent("leaf-1", 80, 81);
+  }
+
+  @Test
+  void norDoesOneThatStaysOffAfterTheWholeSiteHasLostItsPower() throws IOException {
+    List<String> others = List.of("leaf-1", "leaf-2", "spine-1");
+    List<String> controllers = killControllersAndTheirProofs();
+    powerOff(List.of("spine-2"));
+    powerOff(others);
+
+    powerOn(others);
+    controllers.forEach(supervisor()::restart);
+
+    awaitShown("switch list --isolated", "spine-2");
+    awaitDelivery(80);
+    apply(FIRST_PLACE, 81);
+    probe(81).succeeded();
+  }
+
+  @Test
+  void aLeafThatReturnsBlankBesideAMuteSpineTakesTheOtherAndServesItsNewPort() throws IOException {
+    eventually().untilAsserted(() -> lab.run("switch isolate leaf-1").succeeded());
+    powerOff(List.of("leaf-1"));
+    apply("leaf-1, port: 2", 81);
+    lab.silence("spine-1");
+
+    powerOn(List.of("leaf-1"));
+
+    eventually().until(() -> !lab.run("switch list --isolated").succeeded().contains("leaf-1"));
+    awaitDelivery(81);
+    probe(80).exitedWith(DROPPED);
+    awaitShown("link list --down", "awaits a silent agent");
+    awaitShown("cluster status", "spine-1 keeps a link closed");
+    lab.revive("spine-1");
+    eventually().until(() -> !lab.run("link list --down").out().contains("awaits a silent agent"));
   }
 
   @Test
@@ -137,6 +166,26 @@ class IsolationMeetsOthersIT {
   private void darken(String id) {
     lab.silence(id);
     lab.parts().switches().pause(List.of(id));
+  }
+
+  private void powerOff(List<String> ids) {
+    lab.parts().agents().kill(ids);
+    lab.parts().switches().powerOff(ids);
+  }
+
+  private void powerOn(List<String> ids) {
+    lab.parts().switches().powerOn(ids);
+    lab.parts().agents().revive(ids);
+  }
+
+  /** A copy of a disk is no proof that it holds all that its controller acknowledged. */
+  private List<String> killControllersAndTheirProofs() throws IOException {
+    List<String> names = killControllers();
+    for (String name : names) {
+      Path disk = lab.parts().site().dir().controllerDisk(name);
+      Folders.copy(Files.move(disk, scratch.resolve("left-" + name)), disk);
+    }
+    return names;
   }
 
   private List<String> killControllers() {

@@ -48,7 +48,8 @@ record LastWay(SwitchId leaving, Set<SwitchId> along, Ledger ledger) {
 
   private boolean isIn(Port end) {
     SwitchId id = end.switchId();
-    return id.equals(leaving) || (!ledger.isolations().all().containsKey(id) && !along.contains(id));
+    return id.equals(leaving)
+        || (!ledger.isolations().all().containsKey(id) && !along.contains(id));
   }
 
   /**

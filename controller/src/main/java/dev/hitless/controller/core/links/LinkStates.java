@@ -32,7 +32,6 @@ public final class LinkStates {
   /** An agent that is only being started again is back by then. */
   private static final long AGENT_RESTART_MS = 3_000;
 
-
   private static final Set<State> DEAD = Set.of(State.NO_CARRIER, State.BFD_DOWN);
 
   /** More switches than this have faults only while much of the fabric is starting. */
@@ -154,7 +153,9 @@ public final class LinkStates {
   /** Tells the compiler of a call's file which links are down. */
   public Call noteIn(Call call) {
     if (!(call.hasCompile() || NetworkCompiler.mayClaimFile(call))
-        || (faults.isEmpty() && replica.ledger().isolations().all().isEmpty() && replica.ledger().unready().isEmpty())) {
+        || (faults.isEmpty()
+            && replica.ledger().isolations().all().isEmpty()
+            && replica.ledger().unready().isEmpty())) {
       return call;
     }
     var dead = new TreeSet<Port>();
@@ -194,9 +195,9 @@ public final class LinkStates {
   }
 
   /**
-   * By {@linkplain #nameOf name}, the links that only a silent agent can open, each with its switch.
-   * They answer, so the far agent takes them for up. One that has yet to confirm a closing may have
-   * left its link open all along.
+   * By {@linkplain #nameOf name}, the links that only a silent agent can open, each with its
+   * switch. They answer, so the far agent takes them for up. One that has yet to confirm a closing
+   * may have left its link open all along.
    */
   public SortedMap<Port, SwitchId> awaitingAgents() {
     Ledger ledger = replica.ledger();

@@ -161,7 +161,10 @@ public final class Reconciler {
   }
 
   private boolean endIfOver(SwitchId id, Visit visit) {
-    boolean isOver = visit.listings == 0 && refills.sizeOf(id) == 0 && !(visit.isUnwritten && sessions.reaches(id));
+    boolean isOver =
+        visit.listings == 0
+            && refills.sizeOf(id) == 0
+            && !(visit.isUnwritten && sessions.reaches(id));
     if (isOver && visit.owesSurvey) {
       sessions.surveyAgain(id);
     }

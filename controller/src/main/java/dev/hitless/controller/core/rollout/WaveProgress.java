@@ -256,7 +256,11 @@ final class WaveProgress {
     NeededSwitches needs = needs(wave);
     if (needs.isPassable(id)) {
       // Its links stay closed while it is a leftover, so one that has come back gets its chance.
-      boolean isLate = !sessions.isUp(id) || replica.ledger().isolations().isUnwritten(id) || !wave.touched().contains(id) || isOutOfPatience();
+      boolean isLate =
+          !sessions.isUp(id)
+              || replica.ledger().isolations().isUnwritten(id)
+              || !wave.touched().contains(id)
+              || isOutOfPatience();
       if (isLate && needs.of(id) == Need.SHUT_OUT) {
         return Optional.of(Need.SHUT_OUT);
       }

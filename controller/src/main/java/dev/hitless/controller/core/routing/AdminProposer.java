@@ -1,6 +1,5 @@
 package dev.hitless.controller.core.routing;
 
-import dev.hitless.wire.ledger.Isolation;
 import static dev.hitless.controller.core.switches.SwitchState.Consequence.AWAITS_SURVEY;
 import static dev.hitless.controller.core.switches.SwitchState.Consequence.CONFIRMS_NOTHING;
 
@@ -29,6 +28,7 @@ import dev.hitless.wire.api.LinkStatus;
 import dev.hitless.wire.ledger.AcceptLedger;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Hold;
+import dev.hitless.wire.ledger.Isolation;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.SwitchesReady;

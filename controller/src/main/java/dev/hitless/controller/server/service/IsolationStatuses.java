@@ -38,6 +38,9 @@ final class IsolationStatuses {
   }
 
   private static List<String> openAt(SwitchId id, Ledger ledger) {
+    if (ledger.isolations().stageOf(id) == Isolation.Stage.REFILLING) {
+      return List.of();
+    }
     return ledger.fabric().require(id).links().values().stream()
         .map(link -> link.peer().switchId())
         .filter(ledger.isolatedSwitches().closing()::contains)
@@ -54,7 +57,8 @@ final class IsolationStatuses {
           id
               + " is about to be isolated. The routes are going around it, which takes the agent of each"
               + " neighbour that sends through it. Bring back any that is away, or isolate its switch too";
-      case REFILLING -> id + " has come back blank. Its links are open, and it is getting its rules";
+      case REFILLING ->
+          id + " has come back blank. Its links are open, and it is getting its rules";
       case AWAITING_REBOOT ->
           ("%s is isolated, and can be rebooted or switched off. It returns by itself afterwards."
                   + " To take it back without that: hitless switch return %s")

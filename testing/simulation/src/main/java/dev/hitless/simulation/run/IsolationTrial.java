@@ -1,15 +1,15 @@
 package dev.hitless.simulation.run;
 
-import dev.hitless.simulation.check.RouteWalks;
-import dev.hitless.policy.SwitchLabels;
-import dev.hitless.policy.Fabric;
 import static dev.hitless.simulation.engine.Engine.MILLISECOND;
 import static dev.hitless.simulation.engine.Engine.SECOND;
 
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.openflow.flow.Flow;
+import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.SwitchLabels;
 import dev.hitless.simulation.check.Referee;
+import dev.hitless.simulation.check.RouteWalks;
 import dev.hitless.simulation.check.TenantHistory;
 import dev.hitless.simulation.cluster.Cluster;
 import dev.hitless.simulation.cluster.ControllerNode;
@@ -183,9 +183,7 @@ final class IsolationTrial {
     requireShutOut(target, 2 * SECOND);
     engine.runFor(SECOND / 2);
     TenantHistory tenant = dice.oneOf(referee.histories());
-    Ownership ownership = referee.ledger().ownership();
-    ControllerNode owner =
-        cluster.controller(ownership.owners().get(ownership.shardOf(tenant.id())));
+    ControllerNode owner = ownerOf(tenant);
     cluster.network().cut(owner.host(), target.host()).lastFor(2 * SECOND);
     change(tenant, target);
     engine.runFor(SECOND / 50);
@@ -194,16 +192,17 @@ final class IsolationTrial {
     engine.runFor(2 * SECOND);
   }
 
-  /** The record that says that it is blank comes late, and a commit goes on without it meanwhile. */
+  /** A commit goes on without it after it was found blank, and before a link has answered it. */
   private void returnBlankBesideACommit(SwitchNode target) {
     administrator.isolate(target.id(), Isolation.Stage.LEAVING);
     requireShutOut(target, 2 * SECOND);
     darken(target, false, SECOND, Return.BLANK);
     engine.runUntil(() -> referee.ledger().isolations().isUnwritten(target.id()), 5 * SECOND);
-    cluster.controllers().forEach(node -> node.proposalsStray().lastFor(SECOND / 20));
+    target.unplugAllCables(dice.between(100, 200) * MILLISECOND);
     engine.runFor(SECOND / 20);
-    target.host().slow().lastFor(2 * SECOND);
-    tenantsAt(target).forEach(tenant -> change(tenant, target));
+    TenantHistory tenant = tenantsAt(target).stream().findFirst().orElse(referee.histories().getFirst());
+    cluster.network().cut(ownerOf(tenant).host(), target.host()).lastFor(2 * SECOND);
+    change(tenant, target);
     engine.runFor(3 * SECOND);
   }
 
@@ -214,7 +213,9 @@ final class IsolationTrial {
     Fabric cabling = cluster.scenario().cabling();
     SwitchNode mute =
         cluster.site(
-            dice.oneOf(List.copyOf(cabling.require(target.id()).links().values())).peer().switchId());
+            dice.oneOf(List.copyOf(cabling.require(target.id()).links().values()))
+                .peer()
+                .switchId());
     cluster.markTroubled(mute);
     mute.unattended().lastFor(3 * RETURN_MICROS);
     mute.killAgents();
@@ -224,7 +225,8 @@ final class IsolationTrial {
       administrator.isolate(target.id(), Isolation.Stage.IN);
     }
     engine.runFor(2 * RETURN_MICROS);
-    Check.SETTLES.require(!isIsolated(target), () -> mute + " is mute, and keeps " + target + " out");
+    Check.SETTLES.require(
+        !isIsolated(target), () -> mute + " is mute, and keeps " + target + " out");
     SwitchLabels labels = referee.ledger().fabric().labels();
     var walks = new RouteWalks(cluster, labels);
     Fabric rest = cabling.toBuilder().remove(mute.id()).build();
@@ -236,10 +238,16 @@ final class IsolationTrial {
                 || !rest.joins(from.id(), to.id())
                 || !rest.joins(from.id(), target.id())
                 || walks.walk(from.id(), to.id()).isPresent(),
-            () -> "%s has no way to %s, though only %s is mute".formatted(from.id(), to.id(), mute));
+            () ->
+                "%s has no way to %s, though only %s is mute".formatted(from.id(), to.id(), mute));
       }
     }
     engine.runUntil(() -> !mute.unattended().isOn(), 3 * RETURN_MICROS);
+  }
+
+  private ControllerNode ownerOf(TenantHistory tenant) {
+    Ownership ownership = referee.ledger().ownership();
+    return cluster.controller(ownership.owners().get(ownership.shardOf(tenant.id())));
   }
 
   private void change(TenantHistory tenant, SwitchNode target) {
