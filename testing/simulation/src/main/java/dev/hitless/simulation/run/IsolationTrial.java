@@ -183,7 +183,9 @@ final class IsolationTrial {
     requireShutOut(target, 2 * SECOND);
     engine.runFor(SECOND / 2);
     TenantHistory tenant = dice.oneOf(referee.histories());
-    ControllerNode owner = ownerOf(tenant);
+    Ownership ownership = referee.ledger().ownership();
+    ControllerNode owner =
+        cluster.controller(ownership.owners().get(ownership.shardOf(tenant.id())));
     cluster.network().cut(owner.host(), target.host()).lastFor(2 * SECOND);
     change(tenant, target);
     engine.runFor(SECOND / 50);
@@ -197,12 +199,12 @@ final class IsolationTrial {
     administrator.isolate(target.id(), Isolation.Stage.LEAVING);
     requireShutOut(target, 2 * SECOND);
     darken(target, false, SECOND, Return.BLANK);
-    engine.runUntil(() -> referee.ledger().isolations().isUnwritten(target.id()), 5 * SECOND);
-    target.unplugAllCables(dice.between(100, 200) * MILLISECOND);
-    engine.runFor(SECOND / 20);
-    TenantHistory tenant = tenantsAt(target).stream().findFirst().orElse(referee.histories().getFirst());
-    cluster.network().cut(ownerOf(tenant).host(), target.host()).lastFor(2 * SECOND);
-    change(tenant, target);
+    target.unplugAllCables(SECOND + dice.between(80, 120) * MILLISECOND);
+    engine.runFor(SECOND + SECOND / 20);
+    cluster
+        .controllers()
+        .forEach(node -> cluster.network().cut(node.host(), target.host()).lastFor(SECOND));
+    tenantsAt(target).forEach(tenant -> change(tenant, target));
     engine.runFor(3 * SECOND);
   }
 
@@ -243,11 +245,6 @@ final class IsolationTrial {
       }
     }
     engine.runUntil(() -> !mute.unattended().isOn(), 3 * RETURN_MICROS);
-  }
-
-  private ControllerNode ownerOf(TenantHistory tenant) {
-    Ownership ownership = referee.ledger().ownership();
-    return cluster.controller(ownership.owners().get(ownership.shardOf(tenant.id())));
   }
 
   private void change(TenantHistory tenant, SwitchNode target) {
