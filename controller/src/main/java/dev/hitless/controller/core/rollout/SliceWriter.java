@@ -410,6 +410,10 @@ final class SliceWriter {
     return lastConfirmed;
   }
 
+  boolean isOwnerBusy() {
+    return delay.isOwnerBusy();
+  }
+
   boolean isWriting() {
     return writing > 0;
   }
