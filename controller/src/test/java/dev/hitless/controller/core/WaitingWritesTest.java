@@ -17,9 +17,7 @@ import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.wire.peer.Stage;
-import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** One owner, which commits on another switch keep busy while an old version is collected. */
@@ -27,10 +25,11 @@ class WaitingWritesTest {
   private static final SwitchId BUSY = new SwitchId("busy");
   private static final TenantId TENANT = new TenantId("acme");
 
-  private static final List<SwitchId> MANY =
-      IntStream.range(0, 20).mapToObj(number -> new SwitchId("wide-" + number)).toList();
-
-  private final Bench bench = new Bench(fabric(), CoreSettings.DEFAULT, 0);
+  private final Bench bench =
+      new Bench(
+          new Fabric.Builder().add(LEAF, 100, false).add(BUSY, 10_000, false).build(),
+          CoreSettings.DEFAULT,
+          0);
   private int requests;
 
   @Test
@@ -71,55 +70,6 @@ class WaitingWritesTest {
     runBusily(10);
 
     assertThat(holdsOldVersion()).isFalse();
-  }
-
-  @Test
-  void aWideTenantsOldVersionsGoWithTheWritesOfItsNextWideCommit() {
-    commitWidely(4);
-    runBusily(14_500);
-    assertThat(tenant().live()).hasSize(4);
-    int before = bench.agent(MANY.getFirst()).writes.size();
-
-    commitWidely(1);
-    runBusily(1_000);
-
-    assertThat(tenant().live()).hasSize(2);
-    assertThat(bench.agent(MANY.getFirst()).writes).hasSize(before + 1);
-  }
-
-  @Test
-  void theyGoAloneIfNoneComesWithinFiveSeconds() {
-    commitWidely(4);
-
-    runBusily(17_100);
-
-    assertThat(tenant().live()).hasSize(1);
-  }
-
-  @Test
-  void anIdleOwnerDoesNotWaitForOne() {
-    commitWidely(4);
-
-    bench.run(12_500);
-
-    assertThat(tenant().live()).hasSize(1);
-  }
-
-  private void commitWidely(int times) {
-    for (int made = 0; made < times; made++) {
-      var change = new Change.Builder();
-      MANY.forEach(on -> change.put(on, rule(1 + tenant().version().value())));
-      bench.await(
-          bench.call(
-              bench.controllers.firstKey(),
-              Bench.commitOf(TENANT, "r" + ++requests, change.build(true), Stage.IN_FORCE)));
-    }
-  }
-
-  private static Fabric fabric() {
-    var fabric = new Fabric.Builder().add(LEAF, 100, false).add(BUSY, 10_000, false);
-    MANY.forEach(id -> fabric.add(id, 100, false));
-    return fabric.build();
   }
 
   private void replaceAndCollect(Entry old, Stage wait) {

@@ -410,10 +410,6 @@ final class SliceWriter {
     return lastConfirmed;
   }
 
-  boolean isOwnerBusy() {
-    return delay.isOwnerBusy();
-  }
-
   boolean isWriting() {
     return writing > 0;
   }

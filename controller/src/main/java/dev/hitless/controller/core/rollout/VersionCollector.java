@@ -59,12 +59,6 @@ final class VersionCollector {
   /** Each collection costs writes, so those that nobody waits for are made several at a time. */
   private static final long RESTING_GAP_MS = 1_600;
 
-  /** A busy owner's wide collection waits this long for a commit whose writes can carry it. */
-  private static final long MAX_WAIT_FOR_A_WAVE_MS = 5_000;
-
-  /** A tenant with fewer old versions commits too seldom for that. */
-  private static final int MIN_VERSIONS_TO_WAIT = 3;
-
   private final LedgerReplica replica;
   private final AgentSessions sessions;
   private final Outbox out;
@@ -223,7 +217,7 @@ final class VersionCollector {
     var progress = Progress.newBuilder();
     movePins(tenant, progress, step);
     if (riding || !preparing) {
-      collect(progress, tenant, step);
+      collect(progress);
     }
     boolean urgent =
         riding
@@ -249,31 +243,17 @@ final class VersionCollector {
     return isCollecting() && !(ledgerLags && timer.reached(unstampedMs + coreSettings.graceMs()));
   }
 
-  private void collect(Progress.Builder progress, Tenant tenant, Optional<WaveStep> step) {
-    if (isCollecting() && timer.reached(nextCollectionMs(tenant, step))) {
+  private void collect(Progress.Builder progress) {
+    if (isCollecting()
+        && timer.reached(
+            isUnhurried()
+                ? gracePeriods.lastEndWithinMs(RESTING_GAP_MS)
+                : collectedMs + coreSettings.graceMs() / 4)) {
       for (Version version : gracePeriods.over()) {
         progress.addCollect(version.value());
         collectedMs = out.nowMs();
       }
     }
-  }
-
-  /** See journal/decisions/collecting-with-the-next-wave.md. */
-  private long nextCollectionMs(Tenant tenant, Optional<WaveStep> step) {
-    if (!isUnhurried()) {
-      return collectedMs + coreSettings.graceMs() / 4;
-    } else if (!sliceWriter.isOwnerBusy()
-        || tenant.untidy().size() <= coreSettings.fewEdges()
-        || gracePeriods.size() < MIN_VERSIONS_TO_WAIT
-        || gracePeriods.size() >= MAX_UNDRAINED - 1) {
-      return gracePeriods.lastEndWithinMs(RESTING_GAP_MS);
-    }
-    boolean isCarried =
-        step.orElse(null) instanceof WaveStep.Begin(var wave)
-            && wave.getStepsList().stream()
-                .anyMatch(
-                    each -> 2 * each.getDifference().getEditsCount() > tenant.untidy().size());
-    return gracePeriods.firstEndMs() + (isCarried ? 0 : MAX_WAIT_FOR_A_WAVE_MS);
   }
 
   /** Whether some old version is only waiting for its packets. */

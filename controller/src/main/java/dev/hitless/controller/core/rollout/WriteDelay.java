@@ -43,11 +43,7 @@ final class WriteDelay {
   void begin(boolean hurried) {
     boolean ending = hurried || (untilMs != 0 && !isUnderWay());
     untilMs = ending ? 0 : untilMs;
-    allowed = !ending && isOwnerBusy();
-  }
-
-  boolean isOwnerBusy() {
-    return waiting.roundsPerSecond(out.nowMs()) >= busyRounds;
+    allowed = !ending && waiting.roundsPerSecond(out.nowMs()) >= busyRounds;
   }
 
   /** For a write that no version's coming into force depends on. Returns whether it is to wait. */
