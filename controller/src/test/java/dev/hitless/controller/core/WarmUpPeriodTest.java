@@ -54,6 +54,43 @@ class WarmUpPeriodTest {
   }
 
   @Test
+  void itArrivesOnlyOnceItHasKeptUpWithItsShareForASecond() {
+    Controller cold = withItsShare();
+
+    lag(cold, 3_000);
+    bench.run(900);
+    assertThat(cold.hasArrived()).isFalse();
+
+    bench.run(300);
+    assertThat(cold.hasArrived()).isTrue();
+  }
+
+  @Test
+  void oneThatStaysBehindArrivesAfterSixSeconds() {
+    Controller cold = withItsShare();
+
+    lag(cold, 5_800);
+    assertThat(cold.hasArrived()).isFalse();
+
+    lag(cold, 400);
+    assertThat(cold.hasArrived()).isTrue();
+  }
+
+  private Controller withItsShare() {
+    Controller cold = restartCold(COLD).getFirst();
+    cold.on(new Event.WarmedUp(), bench.nowMs());
+    bench.runUntil(() -> shardsOf(COLD) == 20);
+    return cold;
+  }
+
+  private void lag(Controller controller, long forMs) {
+    for (long ms = 0; ms < forMs; ms += 100) {
+      controller.on(new Event.Lagged(30), bench.nowMs());
+      bench.run(100);
+    }
+  }
+
+  @Test
   void aWarmUpThatHangsHoldsItUpOnlyForAWhile() {
     bench.runUntil(restartCold(COLD).getFirst()::hasArrived);
 

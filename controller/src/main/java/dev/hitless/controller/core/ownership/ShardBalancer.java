@@ -143,7 +143,7 @@ public final class ShardBalancer {
       seenEpoch = replica.ledger().ownership().epoch();
       nextStepMs = nowMs + STEP_PERIOD_MS;
     }
-    joinedMs.ifPresent(sinceMs -> warmUpPeriod.observe(nowMs - sinceMs));
+    joinedMs.ifPresent(sinceMs -> warmUpPeriod.observe(nowMs - sinceMs, hasItsShare()));
     if (!proposing && replica.isInTouch()) {
       decide(replica.ledger().ownership());
     }
@@ -173,13 +173,10 @@ public final class ShardBalancer {
 
   private boolean countsAsThere(long nowMs) {
     return joinedMs.isPresent()
-        && (hasItsShare()
+        && (warmUpPeriod.hasSettled(nowMs - joinedMs.getAsLong())
             || nowMs - joinedMs.getAsLong() > warmUpPeriod.lastedMs() + LONGEST_ARRIVAL_MS);
   }
 
-  /**
-   * If another stopped earlier, this one would go from a few shards to half of them in one step.
-   */
   private boolean hasItsShare() {
     return replica.ownedShards().size()
         >= replica.ledger().ownership().shardCount() / Math.max(1, members.size());

@@ -26,9 +26,17 @@ public final class WarmUpPeriod {
   /** In a smaller fabric no commit is wide enough for cold code to delay it much. */
   private static final int FEWEST_SWITCHES = 100;
 
+  private static final long CALM_MS = 1_000;
+
+  /** Under a heavy load no second is calm. */
+  private static final long LONGEST_SETTLING_MS = 6_000;
+
   private final LedgerReplica replica;
   private Stage stage = Stage.OVER;
   private long lastedMs;
+  private boolean wasSpared;
+  private long lackedShareMs = -1;
+  private long behindMs;
 
   WarmUpPeriod(LedgerReplica replica) {
     this.replica = replica;
@@ -51,7 +59,20 @@ public final class WarmUpPeriod {
     return lastedMs;
   }
 
-  void observe(long sinceJoiningMs) {
+  /**
+   * Whether it has its share, and after a rehearsal has also worked off the tenants that came with
+   * that. If another stopped earlier, it would have to take up half of all tenants at once.
+   */
+  boolean hasSettled(long sinceJoiningMs) {
+    return lackedShareMs < sinceJoiningMs
+        && (!wasSpared
+            || sinceJoiningMs - Math.max(lackedShareMs, behindMs) >= CALM_MS
+            || sinceJoiningMs - lackedShareMs >= LONGEST_SETTLING_MS);
+  }
+
+  void observe(long sinceJoiningMs, boolean hasItsShare) {
+    lackedShareMs = hasItsShare ? lackedShareMs : sinceJoiningMs;
+    behindMs = replica.isBehind() ? sinceJoiningMs : behindMs;
     if (stage == Stage.OVER) {
       return;
     }
@@ -62,6 +83,7 @@ public final class WarmUpPeriod {
       end();
     } else if (othersAreEnough(replica.verdict())) {
       stage = Stage.SPARED;
+      wasSpared = true;
     } else if (stage == Stage.SPARED || sinceJoiningMs > LISTENING_MS) {
       end();
     }
