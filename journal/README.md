@@ -74,6 +74,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [What taking nothing on trust costs](decisions/cost-of-checking.md)
 - [What limits `peak`, and what was taken off the deciding thread](decisions/deciding-thread.md)
 - [Which flips a commit waits for](decisions/fewer-flips.md)
+- [Controllers use G1 and large pages](decisions/g1-for-controllers.md)
 - [One ledger write on a commit's path, against two](decisions/one-ledger-write.md)
 - [Messages cost more than flow entries do](decisions/one-thread-for-an-agent.md)
 - [A wide commit's writes leave first, and its rules arrive packed](decisions/packed-commits.md)
@@ -665,6 +666,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [What release 0.8.0 leaves open](runs/state-of-0.8.0.md)
 - [The promises, checked while 0.8.0 grew](runs/tests-for-0.8.0.md)
 - [The tests of the agent's fixes for 0.6.0, without those fixes](runs/tests-without-their-fixes.md)
+- [The controllers' upgrade at 500 commits a second](runs/the-upgrade-at-500-a-second.md)
 - [A third reading of the changed tests, for 0.6.0](runs/third-reading-for-0.6.0.md)
 - [The promises, one by one](runs/verdicts.md)
 - [Where the time goes at full size](runs/where-the-time-goes.md)

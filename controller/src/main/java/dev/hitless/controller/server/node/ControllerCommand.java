@@ -114,7 +114,8 @@ public final class ControllerCommand implements Callable<Integer> {
     // The agents take seconds to connect. Any earlier, it would hold up this controller's vote.
     node.whenCaughtUp().join();
     Thread.ofPlatform().name("warm-up").daemon().start(() -> warmUp(node, scratch));
-    new HeapTarget().follow();
+    // Only a signal or a failure ends the process.
+    Thread.currentThread().join();
   }
 
   private static void warmUp(ControllerServer node, Path scratch) {
