@@ -30,6 +30,9 @@ final class HeldAnswers {
   /** When a bundle last left the tables as this write asks, and as no other unanswered one does. */
   private final Map<Order, Long> fulfilledMicros = new IdentityHashMap<>();
 
+  /** By tenant, the write that the tables held when a stranger changed them. */
+  private final Map<Integer, Order> toBePutBack = new HashMap<>();
+
   void onOrder(Order order, long nowMicros) {
     if (order.hasWrite()) {
       int tenant = order.getWrite().getTenant();
@@ -74,12 +77,23 @@ final class HeldAnswers {
             .filter(each -> Flows.areAsIn(each.getWrite(), tables.get()))
             .toList();
     for (Order order : fulfilled) {
-      if (fulfilled.stream().filter(other -> tenantOf(other) == tenantOf(order)).count() == 1) {
-        fulfilledMicros.put(order, nowMicros);
-      } else {
+      if (fulfilled.stream().filter(other -> tenantOf(other) == tenantOf(order)).count() > 1) {
         fulfilledMicros.remove(order);
+      } else if (!order.equals(toBePutBack.get(tenantOf(order)))) {
+        toBePutBack.remove(tenantOf(order));
+        fulfilledMicros.put(order, nowMicros);
       }
     }
+  }
+
+  /** To mend the tables is not to take their last write again. */
+  void onForeignWrite() {
+    fulfilledMicros.forEach(
+        (order, micros) -> {
+          if (micros.equals(changedMicrosByTenant.get(tenantOf(order)))) {
+            toBePutBack.put(tenantOf(order), order);
+          }
+        });
   }
 
   private static int tenantOf(Order order) {

@@ -320,6 +320,7 @@ public final class SwitchNode {
       change.removed().forEach(strangersFlows::remove);
       strangersFlows.addAll(change.added());
       cache.clear();
+      heldAnswers.onForeignWrite();
       cluster.observer().corrupted(id(), change.removed(), change.added());
       if (keeper == null) {
         cluster.observer().mendingExcused(id());

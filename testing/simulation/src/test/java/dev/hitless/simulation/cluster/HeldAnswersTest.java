@@ -104,6 +104,17 @@ class HeldAnswersTest {
     assertThat(answers.decidedMicros(prepare, LAST_WAIT)).isEqualTo(50);
   }
 
+  @Test
+  void aWriteThatIsPutBackAfterAForeignWriteKeepsItsDate() {
+    Order prepare = prepare(2);
+    answers.onOrder(prepare, 20);
+    addRow(2, 30);
+    answers.onForeignWrite();
+    addRow(2, 50);
+
+    assertThat(answers.decidedMicros(prepare, LAST_WAIT)).isEqualTo(30);
+  }
+
   private static Order prepare(int version) {
     var order = Order.newBuilder().setEpoch(1);
     order.getWriteBuilder().setTenant(TENANT).addRowsBuilder().setVersion(version);
