@@ -69,6 +69,11 @@ public final class CachedFlows {
     stale.clear();
   }
 
+  /** The switch chooses other links by itself, which the next bundle must not be blamed for. */
+  void onCarrierChanged() {
+    current.replaceAll((key, _) -> switchNode.forward(key.port(), key.frame().array()));
+  }
+
   void onBundle() {
     int before = stale.size();
     current.entrySet().removeIf(this::turnsStale);

@@ -270,6 +270,7 @@ public final class SwitchNode {
     Port far = Objects.requireNonNull(plan.links().get(port)).peer();
     for (Port end : List.of(new Port(id(), port), far)) {
       cluster.setCarrier(end, hasCarrier);
+      cluster.site(end.switchId()).cache.onCarrierChanged();
       cluster
           .site(end.switchId())
           .agents()
