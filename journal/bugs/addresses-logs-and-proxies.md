@@ -21,6 +21,19 @@
 **The tests** are `MutualTlsTest`, `LogQueueTest`, `ControllerListTest`, `PeerConnectionTest` and `RepeatedCallTest`. They were not run against the code without its fixes. Y5 has none.
 The scripts that found the six bugs, which failed on 0.6.0, each passed once on real processes.
 
+## An agent gave a controller's name up (Y3's sibling)
+
+**Found by** rotating the addresses of three running controllers beside a running agent. A minute after the names were right, one controller still reached the switch only through another.
+
+**The cause.** Two streams to one controller would replace each other, so an agent or a hub drops the second address, and remembers where it led until the list of members changes. A name that had another's address for a moment was thus never dialled again.
+
+**The fix.** A controller's list has one address for each member. If it names the dropped one too, that is tried again after 10 s. An address that is only another spelling is not, as before.
+The agent may drop the right one of the two, and dials a name's last known address first, so it can take three tries. In namespaces it was back on the direct path after about 20 s.
+
+**The cost.** While a name stays wrong, each try replaces a working stream.
+
+**The test** is `StolenControllerTest.ofTwoListedAddressesThatLedToOneControllerNeitherIsGivenUp`, which failed without the fix.
+
 ## Large packets, stuck threads and clients
 
 **Y2:** a leader that lost only large packets was not replaced, since its heartbeats are small.

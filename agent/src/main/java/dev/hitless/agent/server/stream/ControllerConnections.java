@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +49,10 @@ public final class ControllerConnections implements ControllerStreams {
   private static final Logger log = LoggerFactory.getLogger(ControllerConnections.class);
   private static final long BEAT_MS = 1_000;
   private static final int MAX_CONTROLLERS = 64;
+
+  /** Each try of an address that still leads astray replaces a working stream. */
+  private static final long ASTRAY_S = 10;
+
   private static final AtomicLong STREAM_NUMBERS = new AtomicLong();
 
   /** One very large slice keeps the core busy for a second or two. */
@@ -371,6 +376,10 @@ public final class ControllerConnections implements ControllerStreams {
             .filter(each -> !atOdds || isNamedByAnother(each, from.named()))
             .filter(each -> !reached.containsKey(each) || addressesOf(reached.get(each)).isEmpty())
             .toList();
+    dialAlso(listed);
+  }
+
+  private void dialAlso(List<ControllerAddress> listed) {
     controllers =
         new ControllerList(
             Stream.concat(links.keySet().stream(), listed.stream())
@@ -386,12 +395,26 @@ public final class ControllerConnections implements ControllerStreams {
 
   /** Two streams to one controller would replace each other. The address that it names stays. */
   private void dropSecondAddresses(ControllerConnection from, String controller) {
-    addressesOf(controller).stream()
-        .sorted(
-            Comparator.comparing((ControllerAddress each) -> !from.named().contains(each))
-                .thenComparing(each -> !each.equals(from.address())))
-        .skip(1)
-        .forEach(this::drop);
+    List<ControllerAddress> seconds =
+        addressesOf(controller).stream()
+            .sorted(
+                Comparator.comparing((ControllerAddress each) -> !from.named().contains(each))
+                    .thenComparing(each -> !each.equals(from.address())))
+            .skip(1)
+            .toList();
+    for (ControllerAddress second : seconds) {
+      drop(second);
+      dialer.loop().schedule(() -> retryIfListed(second, controller), ASTRAY_S, TimeUnit.SECONDS);
+    }
+  }
+
+  /** A list has one address for each member. If two led to one, a name had an old address. */
+  private void retryIfListed(ControllerAddress dropped, String controller) {
+    boolean isListed = Objects.requireNonNull(lastLists.get(controller)).named().contains(dropped);
+    if (isListed && !links.containsKey(dropped) && !beat.isCancelled()) {
+      reached.remove(dropped);
+      dialAlso(List.of(dropped));
+    }
   }
 
   private List<ControllerAddress> addressesOf(String controller) {

@@ -485,6 +485,18 @@ class StolenControllerTest {
     assertThat(controllerConnections.controllers().addresses()).hasSize(3);
   }
 
+  /** A list has one address for each member, so one of the two leads astray, as an old name may. */
+  @Test
+  void ofTwoListedAddressesThatLedToOneControllerNeitherIsGivenUp() throws Exception {
+    startAgent();
+    String astray = address("c1").toString().replaceFirst(".*:", "[::ffff:127.0.0.1]:");
+    tell(next("c1"), naming("c1", "c2", "c3").addControllers(astray));
+
+    tell(next("c1"), naming("c1", "c2", "c3").addControllers(astray));
+
+    assertThat(hellosAt("c1").poll(Site.PATIENCE.toSeconds(), TimeUnit.SECONDS)).isNotNull();
+  }
+
   @Test
   void oneThatHasBeenRemovedIsDroppedOnceAnotherAgrees() throws Exception {
     ControllerConnections controllerConnections = startAgent();
