@@ -16,4 +16,8 @@
 **The test.** `LiveWebPageIT` keeps one tab open through Chromium's DevTools protocol while a real lab is healthy, troubled and then loses the page's controller. A driver library would have added a dependency for some fifty lines.
 For W9 it covers an unknown switch, but not the race between two tenants' answers.
 
+**A later look,** by a model that had written none of it, had Chromium beside a lab with hubs, a mute and then a dark edge, no majority and a restore. It held the first tenant's answers back for W9, and the page never showed them.
+It found two more untruths. After a confirmation or a block, the page said that the tenant "has no network file", since it read only the latest version's source. It now asks for the last file, and the test's new step failed without that.
+And an unreachable switch was shown at "epoch 0", which is only what the API leaves out.
+
 **Not reached.** One report of a clock alarm that stayed after the whole machine had stalled was not repeated.

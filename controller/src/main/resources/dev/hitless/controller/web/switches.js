@@ -78,10 +78,10 @@ export async function showSelectedSwitch() {
   }
 }
 
-function showSwitch({ id, used = 0, capacity, epoch = 0, quarantine, isolation, topTenants: tenants = [] }) {
+function showSwitch({ id, used = 0, capacity, reachable, epoch = 0, quarantine, isolation, topTenants: tenants = [] }) {
   const listed = tenants.reduce((sum, each) => sum + (each.ruleCount ?? 0), 0);
   show("switch",
-    element("h3", {}, `${id}: ${used} of ${capacity} rules, epoch ${epoch}`),
+    element("h3", {}, `${id}: ${used} of ${capacity} rules, ${reachable ? `epoch ${epoch}` : "unreachable"}`),
     quarantine ? element("p", { class: "bad" }, quarantine.message) : [],
     isolation ? element("p", { class: "bad" }, isolation.message) : [],
     table(["Tenant", "Rules"], tenants.slice(0, TENANTS_SHOWN).map((each) => [tenantLink(each.tenant), each.ruleCount ?? 0]),

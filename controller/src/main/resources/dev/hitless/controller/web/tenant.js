@@ -54,7 +54,7 @@ export const showSelectedTenant = () => showPart("diff", async (tenant, read, is
 });
 
 export const showSelectedPolicy = () => showPart("policy", async (tenant, read, isCurrent) => {
-  const { version, inForceVersion = 0, confirmBy, deleted, source } = await read("", { pageSize: 1 });
+  const { version, inForceVersion = 0, confirmBy, deleted, network } = await read("", { pageSize: 1, withNetwork: true });
   if (!isCurrent()) return;
   show("tenant-state",
     inForceVersion >= version
@@ -62,7 +62,7 @@ export const showSelectedPolicy = () => showPart("policy", async (tenant, read, 
       : element("span", { class: "warn" }, `Version ${version} is committed, but not in force at every edge.`),
     deleted ? " It deletes the tenant." : [],
     confirmBy ? element("span", { class: "warn" }, ` It will be rolled back at ${clock(confirmBy)} unless it is confirmed.`) : []);
-  show("policy", source ? element("pre", {}, source) : quiet(`It has no network file. For its rules: hitless get ${tenant}`));
+  show("policy", network ? element("pre", {}, network) : quiet(`It has no network file. For its rules: hitless get ${tenant}`));
 });
 
 function showDifference(tenant, { fromVersion = 0, toVersion, put, delete: deleted }) {

@@ -31,6 +31,7 @@ class LiveWebPageIT {
 
       browser.open(page + "#tenant=shop&token=" + file.token());
       aHealthyClusterHasNoBanner(browser);
+      theFileIsShownAfterAVersionThatHadNone(lab, browser);
       theLastSelectionIsShown(browser);
       aTenantShowsItsStateAndThatItHasMoreVersions(lab, browser);
       anOperatorSeesItsOwnTenants(lab, browser, page);
@@ -54,6 +55,16 @@ class LiveWebPageIT {
             browser.evaluate(
                 "performance.getEntriesByType('resource').filter((each) => each.responseStatus >= 400).map((each) => each.name).join()"))
         .isEmpty();
+  }
+
+  private static void theFileIsShownAfterAVersionThatHadNone(ExampleLab lab, Browser browser) {
+    try (HitlessClient client = lab.file().client()) {
+      var empty = CommitRequest.newBuilder().setTenant("shop").setTimeoutMs(120_000);
+      assertThat(client.commit(empty.build()).join()).isInstanceOf(Outcome.Committed.class);
+    }
+
+    awaitText(browser, "tenant-state", "Version 2 is in force.");
+    assertThat(browser.text("policy")).contains("web-1:");
   }
 
   private static void theLastSelectionIsShown(Browser browser) {
