@@ -90,3 +90,7 @@ Four tests of `IcmpErrorsTest` failed without it: for either side, in IPv6, and 
 
 A side of over 256 prefixes keeps the rule of level 10, since its entries would multiply with the rule's ports, and a file that fits today could be refused. To go by the error's source there would lose the errors of honest routers, which hosts need to find a path's MTU.
 `aRuleForHundredsOfOtherPrefixesLetsNoErrorPass` is expected to fail.
+
+**A gateway's attachment admits the machines within its prefix too,** since only the rules leave those out. So a host behind `0.0.0.0/0` still forges an error about a connection between two of the tenant's machines, under a rule that names the gateway.
+A model that had not written the fix found that with Linux hosts, and `aGatewayCannotForgeAnErrorAboutAMachineWithinItsPrefix` is expected to fail. Its other 13 cases held, for `address`, for `addresses` and across a peering: honest errors of hosts and of far routers arrived, and neighbours forged none.
+Only the two edges of a connection know it, so the gateway must be on one of those. A cure would drop, at the gateway's port, the errors whose `connectionEnd` is such a machine's. That is two more entries for each machine on the gateway's switch, so a file that fits today could be refused. It is also a new form of the compiled file, which drains, edits and the alarm must know. It is only reasoned.

@@ -193,6 +193,17 @@ class IcmpErrorsTest {
     KnownBug.shows("3-T24", "the error", () -> assertThat(passed).as("the error").isFalse());
   }
 
+  @Test
+  void aGatewayCannotForgeAnErrorAboutAMachineWithinItsPrefix() throws IOException {
+    String file = fileWithOther(ITS_OWN.replace("server", "[server, other]"));
+    edge.apply(file.replace("[10.0.0.3]", "[0.0.0.0/0]"));
+    assertThat(edge.carried(1, 2, datagram(1, 2))).hasSize(1);
+
+    boolean passed = !edge.carried(3, 1, errorAbout(datagram(1, 2), 77, 1)).isEmpty();
+
+    KnownBug.shows("3-T24", "the error", () -> assertThat(passed).as("the error").isFalse());
+  }
+
   private void applyWithOther(String rules) {
     edge.apply(fileWithOther(rules));
   }
