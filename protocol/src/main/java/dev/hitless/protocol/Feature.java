@@ -82,6 +82,9 @@ public enum Feature {
   /** Every controller reads a commit whose items are packed, so clients may send one. */
   PACKED_COMMITS(FormatLevel.EIGHTH_RELEASE),
 
+  /** A commit that wants another tenant's attachment waits for a removal that is on its way. */
+  AWAITED_REMOVALS(FormatLevel.NINTH_RELEASE),
+
   /** A commit goes on without an isolated switch, and without a late edge that may lag. */
   LAGGING_EDGES(FormatLevel.EIGHTH_RELEASE),
 

@@ -312,6 +312,10 @@ public final class Controller {
       case RELAYED -> peerMessenger.onRelayed(message.getRelayed(), this::onMessage);
       case HOLDER_QUERY, HOLDER_STATE -> agentIdentityCheck.onMessage(from, message);
       case ROOM_WANTED -> rollouts.onRoomWanted(message.getRoomWanted());
+      case REMOVAL_QUERY ->
+          rollouts.onRemovalQuery(
+              new ReplyAddress(from, message.getIncarnation(), id), message.getRemovalQuery());
+      case REMOVAL_EXPECTED -> rollouts.onRemovalExpected(message);
       case DRAIN_UNDERLAY ->
           underlay.drain(
               new ReplyAddress(from, message.getIncarnation(), id), message.getDrainUnderlay());

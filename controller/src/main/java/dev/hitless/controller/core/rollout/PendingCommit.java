@@ -46,6 +46,9 @@ final class PendingCommit {
   /** It came while the agents were still finding this controller, which is no fault of theirs. */
   final boolean early;
 
+  /** Present once it has been found to want an attachment that another tenant keeps. */
+  Optional<RemovalInquiries.Inquiry> inquiry = Optional.empty();
+
   final WaitTimes times;
   final LivenessCheck.Round echoRound;
   private final LongSupplier nowMs;
@@ -149,6 +152,11 @@ final class PendingCommit {
 
   void await(Wait next) {
     times.enter(next);
+  }
+
+  /** By another tenant's commit. Two that want each other's attachments must not both wait. */
+  boolean mayBeWaitedFor() {
+    return inquiry.isEmpty() && !(waitsFor() instanceof Wait.Earlier);
   }
 
   boolean isBlocked() {

@@ -58,6 +58,7 @@ final class PendingCommits {
   private final Map<String, PendingCommit> requests = new LinkedHashMap<>();
   private final Map<String, Binding> unbound = new LinkedHashMap<>();
   private final Endings endings;
+  private final ExpectedRemovals removals;
 
   /** The time that a request needs to have left, after waves that ran out of it. */
   private long marginMs;
@@ -73,7 +74,9 @@ final class PendingCommits {
       CallMemoryPools budgets,
       WavePlanner planner,
       Endings endings,
+      ExpectedRemovals removals,
       Runnable onNews) {
+    this.removals = removals;
     this.endings = endings;
     late = new LateCommits(replica, sessions);
     this.place = place;
@@ -362,7 +365,12 @@ final class PendingCommits {
   /** Drops the requests that end with no outcome, and gives what to answer them. */
   Map<String, Answer> dropDismissed() {
     Map<String, Answer> taken = endings.takeDismissed();
-    taken.keySet().forEach(this::remove);
+    for (String requestId : taken.keySet()) {
+      find(requestId)
+          .filter(PendingCommit::mayBeWaitedFor)
+          .ifPresent(each -> removals.onTurnedAway(each.call()));
+      remove(requestId);
+    }
     return taken;
   }
 

@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +94,8 @@ final class Rollout {
       FairQueue queue,
       CallMemoryPools budgets,
       CapacityHolds holds,
+      RemovalInquiries inquiries,
+      ExpectedRemovals removals,
       Runnable onNews) {
     this.replica = replica;
     this.sessions = sessions;
@@ -128,6 +131,7 @@ final class Rollout {
             sliceWriter,
             endings,
             holds,
+            inquiries,
             confirmTimer,
             onNews);
     pendingCommits =
@@ -142,6 +146,7 @@ final class Rollout {
             budgets,
             planner,
             endings,
+            removals,
             onNews);
     inForceAnnouncer = new InForceAnnouncer(sliceWriter, tenant);
     waiters =
@@ -181,6 +186,10 @@ final class Rollout {
   List<QueuedCommit> queued() {
     return new QueueListing(replica, out, tenant, pendingCommits, this::phaseOf)
         .list(tenant.open().map(progress::unprepared).orElse(List.of()));
+  }
+
+  Stream<PendingCommit> undecided() {
+    return pendingCommits.requests().stream();
   }
 
   void onOutcomes(Map<String, Outcome> outcomes) {

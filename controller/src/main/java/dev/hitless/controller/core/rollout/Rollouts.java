@@ -20,6 +20,8 @@ import dev.hitless.policy.TenantId;
 import dev.hitless.wire.api.QueuedCommit;
 import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.PeerMessage;
+import dev.hitless.wire.peer.RemovalQuery;
 import dev.hitless.wire.peer.RoomWanted;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -34,6 +36,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The rollouts of the tenants that this controller owns and that have something under way. */
 public final class Rollouts {
@@ -62,6 +65,8 @@ public final class Rollouts {
   private final DryRuns dryRuns;
   private final CapacityDemand capacityDemand;
   private final CapacityHolds holds;
+  private final RemovalInquiries inquiries;
+  private final ExpectedRemovals removals;
   private final Map<TenantId, Rollout> active = new LinkedHashMap<>();
 
   /** The active ones but those that rest, which may be thousands. */
@@ -97,6 +102,8 @@ public final class Rollouts {
     dryRuns = new DryRuns(replica, sessions, peerMessenger, jobScheduler, out, coreSettings);
     capacityDemand = new CapacityDemand(out);
     holds = new CapacityHolds(out, coreSettings);
+    inquiries = new RemovalInquiries(replica, peerMessenger, out);
+    removals = new ExpectedRemovals(out);
     silentSwitchWaits = new SilentSwitchWaits(replica, sessions);
   }
 
@@ -157,6 +164,28 @@ public final class Rollouts {
         stirred.add(holder);
       }
     }
+  }
+
+  /** One that comes to the wrong controller is asked again. */
+  public void onRemovalQuery(ReplyAddress asker, RemovalQuery query) {
+    var held = HeldAttachment.of(query);
+    if (replica.owns(held.holder())) {
+      Stream<PendingCommit> waiting =
+          Stream.ofNullable(active.get(held.holder())).flatMap(Rollout::undecided);
+      boolean isExpected =
+          !held.isKeptBy(replica.ledger().tenantOrUnborn(held.holder()))
+              || removals.include(held, waiting);
+      peerMessenger.send(
+          asker.controller(),
+          PeerMessage.newBuilder()
+              .setIncarnation(asker.incarnation())
+              .setCallId(asker.id().value())
+              .setRemovalExpected(isExpected));
+    }
+  }
+
+  public void onRemovalExpected(PeerMessage answer) {
+    inquiries.onAnswer(answer);
   }
 
   /** Whether the switch has yet to confirm a write that a commit of the tenant has called for. */
@@ -245,6 +274,7 @@ public final class Rollouts {
     } else if (nowMs >= nextScanMs) {
       nextScanMs = nowMs + SCAN_EVERY_MS;
       dryRuns.expire();
+      removals.forgetOld();
       stirWhere(awake, Rollout::isDue);
     }
     if (nowMs >= nextRestingScanMs) {
@@ -330,6 +360,8 @@ public final class Rollouts {
         queue,
         budgets,
         holds,
+        inquiries,
+        removals,
         () -> stirred.add(id));
   }
 

@@ -49,6 +49,7 @@ final class WavePlanner {
   private final LivenessCheck liveness;
   private final CapacityRequester capacityRequester;
   private final CapacityHolds holds;
+  private final RemovalInquiries inquiries;
   private final ConfirmTimer confirmTimer;
   private final Runnable onNews;
 
@@ -62,6 +63,7 @@ final class WavePlanner {
       SliceWriter sliceWriter,
       Endings endings,
       CapacityHolds holds,
+      RemovalInquiries inquiries,
       ConfirmTimer confirmTimer,
       Runnable onNews) {
     this.replica = replica;
@@ -73,6 +75,7 @@ final class WavePlanner {
     this.endings = endings;
     this.onNews = onNews;
     this.holds = holds;
+    this.inquiries = inquiries;
     this.confirmTimer = confirmTimer;
     admission = new Admission(replica, sessions, coreSettings);
     liveness = new LivenessCheck(replica, sessions, out, timer, onNews);
@@ -263,7 +266,7 @@ final class WavePlanner {
             || (tenant.open().isPresent() && timer.reached(pendingCommit.halfTimeMs())))) {
       admission
           .obstacleToCall(call, tenant, tenant.committed())
-          .ifPresent(obstacle -> refuse(pendingCommit, obstacle, List.of(), tenant));
+          .ifPresent(obstacle -> refuse(pendingCommit, obstacle, new ArrayList<>(), tenant));
     }
   }
 
@@ -434,7 +437,14 @@ final class WavePlanner {
       // What is missing may be just what an earlier request is waiting to bring.
       pendingCommit.await(new Wait.Earlier(obstacle.refusal()));
       waiting.add(pendingCommit);
-    } else if (isCertain) {
+      return;
+    }
+    RemovalInquiries.Word word =
+        inquiries.inquire(pendingCommit, tenant, obstacle.refusal(), timer, onNews);
+    if (word == RemovalInquiries.Word.REMOVAL_EXPECTED) {
+      pendingCommit.await(Wait.TURN);
+      waiting.add(pendingCommit);
+    } else if (isCertain && word == RemovalInquiries.Word.KEPT) {
       endings.refuse(
           tenant,
           pendingCommit.id(),

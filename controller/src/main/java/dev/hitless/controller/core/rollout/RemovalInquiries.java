@@ -1,0 +1,106 @@
+package dev.hitless.controller.core.rollout;
+
+import dev.hitless.controller.core.cluster.LedgerReplica;
+import dev.hitless.controller.core.cluster.PeerMessenger;
+import dev.hitless.controller.core.event.Outbox;
+import dev.hitless.ledger.state.Ownership;
+import dev.hitless.ledger.state.Tenant;
+import dev.hitless.protocol.Feature;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.peer.PeerMessage;
+import java.util.LinkedHashMap;
+import java.util.Optional;
+import java.util.SequencedMap;
+
+/**
+ * Before a commit is refused because another tenant has its attachment, asks that tenant's owner
+ * whether a commit that gives it up is on its way. Tenants take turns, so the later commit may well
+ * be judged first. See journal/bugs/overtaken-removals.md.
+ */
+final class RemovalInquiries {
+  private static final long ASK_AGAIN_MS = 100;
+  private static final long UNANSWERED_MS = 500;
+  private static final long FORGET_MS = 10_000;
+
+  /** What the holder's owner has said last. */
+  enum Word {
+    NONE,
+    REMOVAL_EXPECTED,
+    KEPT
+  }
+
+  /** Of one commit. */
+  static final class Inquiry {
+    private final HeldAttachment about;
+    private final Runnable onNews;
+    private Word word = Word.NONE;
+    private long askMs;
+
+    private Inquiry(HeldAttachment about, Runnable onNews) {
+      this.about = about;
+      this.onNews = onNews;
+    }
+  }
+
+  private record Question(Inquiry inquiry, long askedMs) {}
+
+  private final LedgerReplica replica;
+  private final PeerMessenger peerMessenger;
+  private final Outbox out;
+  private final SequencedMap<Long, Question> unanswered = new LinkedHashMap<>();
+  private long questions;
+
+  RemovalInquiries(LedgerReplica replica, PeerMessenger peerMessenger, Outbox out) {
+    this.replica = replica;
+    this.peerMessenger = peerMessenger;
+    this.out = out;
+  }
+
+  /** Asks if that is due. The word is {@code KEPT}, too, if there is nothing to ask about. */
+  Word inquire(
+      PendingCommit taker, Tenant tenant, Refusal why, WakeUpTimer timer, Runnable onNews) {
+    Optional<HeldAttachment> held =
+        replica.ledger().has(Feature.AWAITED_REMOVALS) && !taker.isAutomatic()
+            ? HeldAttachment.firstOf(taker, taker.holdersBehind(why, tenant))
+            : Optional.empty();
+    if (held.isEmpty()) {
+      return Word.KEPT;
+    }
+    Inquiry inquiry =
+        taker
+            .inquiry
+            .filter(earlier -> earlier.about.equals(held.get()))
+            .orElseGet(() -> new Inquiry(held.get(), onNews));
+    taker.inquiry = Optional.of(inquiry);
+    if (inquiry.word != Word.KEPT && timer.reached(inquiry.askMs)) {
+      ask(inquiry);
+      timer.reached(inquiry.askMs);
+    }
+    return inquiry.word;
+  }
+
+  private void ask(Inquiry inquiry) {
+    while (!unanswered.isEmpty()
+        && out.nowMs() - unanswered.firstEntry().getValue().askedMs() > FORGET_MS) {
+      unanswered.pollFirstEntry();
+    }
+    unanswered.put(++questions, new Question(inquiry, out.nowMs()));
+    inquiry.askMs = out.nowMs() + UNANSWERED_MS;
+    Ownership ownership = replica.ledger().ownership();
+    peerMessenger.send(
+        ownership.owners().get(ownership.shardOf(inquiry.about.holder())),
+        PeerMessage.newBuilder()
+            .setIncarnation(replica.incarnation())
+            .setCallId(questions)
+            .setRemovalQuery(inquiry.about.asQuery()));
+  }
+
+  void onAnswer(PeerMessage answer) {
+    if (answer.getIncarnation() == replica.incarnation()
+        && unanswered.remove(answer.getCallId()) instanceof Question(Inquiry inquiry, long _)) {
+      inquiry.word = answer.getRemovalExpected() ? Word.REMOVAL_EXPECTED : Word.KEPT;
+      inquiry.askMs = out.nowMs() + ASK_AGAIN_MS;
+      inquiry.onNews.run();
+    }
+  }
+}

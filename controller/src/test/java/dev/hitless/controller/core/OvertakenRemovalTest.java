@@ -1,0 +1,111 @@
+package dev.hitless.controller.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hitless.controller.core.event.CallId;
+import dev.hitless.ledger.state.Ownership;
+import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Change;
+import dev.hitless.policy.TenantId;
+import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.peer.Answer;
+import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.Stage;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A tenant of another owner wants acme's attachment on west, while acme's commits are slow. */
+class OvertakenRemovalTest extends ThreeSwitches {
+  private static final Attachment OTHER_HOST = new Attachment(3, 30, Attachment.NO_MAC);
+
+  private TenantId taker = ACME;
+
+  @BeforeEach
+  void chooseTaker() {
+    Ownership ownership = bench.ledger().ownership();
+    taker =
+        IntStream.range(0, 100)
+            .mapToObj(number -> new TenantId("t" + number))
+            .filter(id -> !ownership.owners().get(ownership.shardOf(id)).equals(owner()))
+            .findFirst()
+            .orElseThrow();
+  }
+
+  @Test
+  void aCommitWaitsForTheRemovalThatItHasOvertaken() {
+    holdUpAcme();
+    CallId removal = submit(removal());
+    bench.run(50);
+
+    Answer taken = bench.await(take(new Change.Builder().put(WEST, HOST)));
+
+    assertThat(taken.hasCommitted()).as("%s", taken).isTrue();
+    assertThat(bench.await(removal).hasCommitted()).isTrue();
+  }
+
+  @Test
+  void itWaitsForARemovalThatWasToldToComeAgain() {
+    holdUpAcme();
+    Call.Builder removal = removal();
+    assertThat(bench.await(submit(removal.setTimeoutMs(400))).hasUndecided()).isTrue();
+
+    CallId taken = take(new Change.Builder().put(WEST, HOST));
+    bench.run(1_000);
+    submit(removal.setTimeoutMs(10_000));
+
+    assertThat(bench.await(taken).hasCommitted()).isTrue();
+  }
+
+  @Test
+  void itIsRefusedIfThatRemovalNeverReturns() {
+    holdUpAcme();
+    assertThat(bench.await(submit(removal().setTimeoutMs(400))).hasUndecided()).isTrue();
+
+    assertConflict(take(new Change.Builder().put(WEST, HOST)), 3_500);
+  }
+
+  @Test
+  void aTrueConflictIsRefusedAtOnceBesideTheHoldersOtherLateCommits() {
+    holdUpAcme();
+    Call.Builder late = call(new Change.Builder().delete(EAST, HOST), Stage.IN_FORCE);
+    assertThat(bench.await(submit(late.setTimeoutMs(400))).hasUndecided()).isTrue();
+    submit(late.setTimeoutMs(10_000));
+
+    assertConflict(take(new Change.Builder().put(WEST, HOST)), 100);
+  }
+
+  @Test
+  void twoTenantsThatWantEachOthersAttachmentsAreBothRefused() {
+    assertThat(bench.await(take(new Change.Builder().put(WEST, OTHER_HOST))).hasCommitted())
+        .isTrue();
+
+    CallId one =
+        submit(call(new Change.Builder().delete(WEST, HOST).put(WEST, OTHER_HOST), Stage.IN_FORCE));
+    CallId other = take(new Change.Builder().delete(WEST, OTHER_HOST).put(WEST, HOST));
+
+    assertConflict(one, 500);
+    assertConflict(other, 500);
+  }
+
+  private void holdUpAcme() {
+    bench.slowDownWrites(CORE, 1_500);
+    submit(call(new Change.Builder().put(CORE, rule(2)), Stage.IN_FORCE));
+    bench.run(50);
+  }
+
+  private Call.Builder removal() {
+    return call(new Change.Builder().delete(WEST, HOST), Stage.IN_FORCE);
+  }
+
+  private CallId take(Change.Builder change) {
+    return submit(Bench.commitOf(taker, "at" + bench.nowMs(), change.build(false), Stage.IN_FORCE));
+  }
+
+  private void assertConflict(CallId call, long withinMs) {
+    long sentMs = bench.nowMs();
+    Answer answer = bench.await(call);
+    assertThat(answer.getRefused().getReason()).as("%s", answer).isEqualTo(Refusal.Reason.CONFLICT);
+    assertThat(bench.nowMs() - sentMs).isLessThan(withinMs);
+  }
+}
