@@ -3,6 +3,10 @@ package dev.hitless.agent.server.stream;
 import dev.hitless.agent.server.disk.RevokedFolder;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -30,6 +34,17 @@ public record ConnectionContext(
   private static final int MAX_MESSAGE_BYTES = 64 << 20;
   private static final int WINDOW_BYTES = 4 << 20;
   private static final int CONNECT_TIMEOUT_MS = 1_000;
+
+  /** Whether anything listens there, for a fraction of what a channel costs. */
+  ChannelFuture knock(InetSocketAddress address) {
+    return new Bootstrap()
+        .group(loop)
+        .channelFactory(NioSocketChannel::new)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+        .handler(new ChannelInboundHandlerAdapter())
+        .connect(address)
+        .addListener(ChannelFutureListener.CLOSE);
+  }
 
   /** A fresh channel for each attempt, because gRPC's own back-off starts at a second. */
   ManagedChannel open(InetSocketAddress address) {

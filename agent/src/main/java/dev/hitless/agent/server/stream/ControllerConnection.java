@@ -143,7 +143,33 @@ final class ControllerConnection implements ControllerStream.Listener {
 
   void dial() {
     queued = true;
-    dialer.hostResolver().find(address.host()).whenCompleteAsync(this::dialInTurn, dialer.loop());
+    dialer.hostResolver().find(address.host()).whenCompleteAsync(this::knockOrDial, dialer.loop());
+  }
+
+  /** All agents ask for a dead controller just when the others need their prompt answers. */
+  private void knockOrDial(List<InetAddress> hosts, @Nullable Throwable notFound) {
+    if (closed || notFound != null || !dialer.reconnectPacer().isRefusing(address)) {
+      dialInTurn(hosts, notFound);
+      return;
+    }
+    dialer
+        .knock(nextOf(hosts))
+        .addListener(
+            knock -> {
+              if (knock.isSuccess()) {
+                dialer.reconnectPacer().setRefusing(address, false);
+                dialInTurn(hosts, null);
+              } else {
+                queued = false;
+                failedDials++;
+                missed(Status.UNAVAILABLE.withDescription("io exception").withCause(knock.cause()));
+              }
+            });
+  }
+
+  private InetSocketAddress nextOf(List<InetAddress> hosts) {
+    return new InetSocketAddress(
+        hosts.get(Math.floorMod(failedDials, hosts.size())), address.port());
   }
 
   private void dialInTurn(List<InetAddress> hosts, @Nullable Throwable notFound) {
@@ -170,9 +196,8 @@ final class ControllerConnection implements ControllerStream.Listener {
     ManagedChannel channel = spare;
     if (channel == null || channel.getState(false) != ConnectivityState.READY) {
       dropSpare();
-      InetAddress host = hosts.get(Math.floorMod(failedDials, hosts.size()));
       try {
-        channel = dialer.open(new InetSocketAddress(host, address.port()));
+        channel = dialer.open(nextOf(hosts));
       } catch (RuntimeException e) {
         missed(Status.INVALID_ARGUMENT.withDescription("it can't be dialled").withCause(e));
         return;
@@ -370,6 +395,7 @@ final class ControllerConnection implements ControllerStream.Listener {
     refused =
         status.getCause() instanceof ConnectException
             && !(status.getCause() instanceof ConnectTimeoutException);
+    dialer.reconnectPacer().setRefusing(address, refused);
     redialIfNeeded();
   }
 

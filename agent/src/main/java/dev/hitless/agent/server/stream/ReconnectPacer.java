@@ -5,6 +5,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
@@ -27,6 +29,7 @@ public final class ReconnectPacer {
   private static final int PATIENCE_PERIODS = 20;
 
   private final Map<ControllerAddress, Line> lines = new HashMap<>();
+  private final Set<ControllerAddress> refusing = ConcurrentHashMap.newKeySet();
   private final EventLoopGroup timer;
   private final long longestPeriodMs;
 
@@ -50,6 +53,15 @@ public final class ReconnectPacer {
       scheduleNext(address, line);
     }
     line.waiting.add(dial);
+  }
+
+  /** Whether the last attempt of any of these agents found that port closed. */
+  boolean isRefusing(ControllerAddress address) {
+    return refusing.contains(address);
+  }
+
+  void setRefusing(ControllerAddress address, boolean isRefusing) {
+    var _ = isRefusing ? refusing.add(address) : refusing.remove(address);
   }
 
   synchronized void reached(ControllerAddress address) {

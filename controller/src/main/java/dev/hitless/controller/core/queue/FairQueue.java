@@ -92,6 +92,10 @@ public final class FairQueue {
       }
     }
 
+    public boolean isWaiting() {
+      return state == State.WAITING;
+    }
+
     /** While it waits: when its turn should come, by the queue that it found. */
     public long expectedTurnMs() {
       return expectedTurnMs;

@@ -41,7 +41,9 @@ final class ExpectedRemovals {
     }
   }
 
-  /** Whether one of the holder's commits may give that up: one of these, or one that will return. */
+  /**
+   * Whether one of the holder's commits may give that up: one of these, or one that will return.
+   */
   boolean include(HeldAttachment held, Stream<PendingCommit> waiting) {
     return waiting.filter(PendingCommit::mayBeWaitedFor).anyMatch(each -> mayGiveUp(each, held))
         || turnedAway.stream()

@@ -223,6 +223,11 @@ final class PendingCommits {
     List.copyOf(requests.keySet()).forEach(this::remove);
   }
 
+  boolean awaitOnlyTheirTurn() {
+    return requests.values().stream()
+        .allMatch(each -> each.waitsFor() instanceof Wait.Turn && !endings.isEnding(each));
+  }
+
   boolean hasMoreThan(Wave wave) {
     return requests.keySet().stream().anyMatch(id -> !wave.includes(id));
   }

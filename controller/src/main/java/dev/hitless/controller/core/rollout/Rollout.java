@@ -2,6 +2,7 @@ package dev.hitless.controller.core.rollout;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.cluster.PeerMessenger;
+import dev.hitless.controller.core.cluster.ReplyAddress;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Effect;
@@ -518,6 +519,21 @@ final class Rollout {
         && tenant.awaitsOnlyPackets()
         && collector.isResting(tenant)
         && sliceWriter.targets().stream().allMatch(SliceProgress::isSatisfied);
+  }
+
+  /** Then no news of the switches matters to it. Under overload, thousands are like that. */
+  boolean awaitsOnlyItsTurn() {
+    return place.isWaiting()
+        && proposal == null
+        && !sessions.quarantines().isHeld()
+        && tenant.rollback().isEmpty()
+        && pendingCommits.awaitOnlyTheirTurn()
+        && collector.isUnhurried()
+        && sliceWriter.targets().stream().allMatch(SliceProgress::isSatisfied);
+  }
+
+  boolean isAwaitedBy(ReplyAddress caller) {
+    return waiters.includes(caller);
   }
 
   /** The silent switches whose return is all that it waits for, apart from time; or else none. */

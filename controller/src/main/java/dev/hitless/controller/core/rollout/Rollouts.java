@@ -116,7 +116,9 @@ public final class Rollouts {
     if (!replica.owns(id)) {
       parked.add(new Parked(caller, call, out.nowMs() + PARKED_MS));
     } else if (call.getKind() == Call.Kind.COMMIT) {
-      change(id, rollout -> rollout.calls().commit(caller, withTimeLeft(caller, call)));
+      if (!(active.get(id) instanceof Rollout known && known.isAwaitedBy(caller))) {
+        change(id, rollout -> rollout.calls().commit(caller, withTimeLeft(caller, call)));
+      }
     } else if (call.getKind() == Call.Kind.CANCEL) {
       change(id, rollout -> rollout.calls().cancel(caller, call));
     } else if (call.getKind() == Call.Kind.AWAIT
@@ -260,7 +262,7 @@ public final class Rollouts {
   }
 
   public void stirAll() {
-    stirred.addAll(awake.keySet());
+    stirWhere(awake, rollout -> !rollout.awaitsOnlyItsTurn());
     silentSwitchWaits.takeEnded(stirred::add);
   }
 

@@ -37,6 +37,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,6 +74,7 @@ public final class CallExecutor {
   private final KeyedSemaphore dryRuns = new KeyedSemaphore(MAX_DRY_RUNS_AT_WORK_PER_TOKEN);
   private final LargeResponseLimit largeAnswers = new LargeResponseLimit();
   private final Supplier<Optional<String>> whyNotServing;
+  private final Predicate<Principal> hasTooManyWaiting;
   private final TokenCheck tokens;
   private final AuditLog audit;
   private final AgreedTime agreedTime;
@@ -81,6 +83,7 @@ public final class CallExecutor {
   /** {@code catchUp} blocks until the tokens are up to date, or throws a ProblemException. */
   public CallExecutor(
       Supplier<Optional<String>> whyNotServing,
+      Predicate<Principal> hasTooManyWaiting,
       Tokens tokens,
       Runnable catchUp,
       AuditLog audit,
@@ -88,6 +91,7 @@ public final class CallExecutor {
       MeterRegistry meters) {
     this.agreedTime = agreedTime;
     this.whyNotServing = whyNotServing;
+    this.hasTooManyWaiting = hasTooManyWaiting;
     this.tokens = new TokenCheck(tokens, catchUp, ClockSample::now);
     this.audit = audit;
     this.meters = meters;
@@ -121,6 +125,9 @@ public final class CallExecutor {
     Optional<String> closed = endpoint.needsCluster() ? whyNotServing.get() : Optional.empty();
     if (closed.isPresent()) {
       call.end(ProblemException.askElsewhere(closed.get()));
+      return;
+    } else if (endpoint.isCommit() && hasTooManyWaiting.test(caller.principal())) {
+      call.end(ProblemException.tooManyWaiting());
       return;
     }
     // The body is let go once it is parsed.

@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.api;
 
+import dev.hitless.controller.core.event.CallAnswers;
 import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.Problem.Reason;
 
@@ -48,6 +49,17 @@ public final class ProblemException extends RuntimeException {
   public static ProblemException unfinished(String why) {
     return new ProblemException(
         Problem.newBuilder().setReason(Reason.UNKNOWN).setMessage(why).setUnfinished(true).build());
+  }
+
+  public static ProblemException tooManyWaiting() {
+    return new ProblemException(
+        Problem.newBuilder()
+            .setReason(Reason.UNKNOWN)
+            .setMessage(
+                "this controller is seconds behind with this token's requests. Send it again under"
+                    + " the same requestId, and send fewer at a time")
+            .setRetryAfterMs(CallAnswers.MAX_RETRY_AFTER_MS)
+            .build());
   }
 
   public Problem problem() {

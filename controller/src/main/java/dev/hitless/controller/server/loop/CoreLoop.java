@@ -5,7 +5,9 @@ import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Event;
 import dev.hitless.controller.core.health.ClusterHealth;
 import dev.hitless.controller.core.health.CoreProgress;
+import dev.hitless.controller.core.queue.CallMemoryPool;
 import dev.hitless.controller.server.api.AgreedTime;
+import dev.hitless.wire.peer.Call;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * The one thread that runs the core: it takes what has arrived, flushes, and hands on the effects.
  *
  * <p>The inbox never refuses, because the log's records can't be dropped. It is bounded at each
- * source instead: streams by their windows, calls by the gateway, records by the log.
+ * source instead: streams by their windows, and records by the log. New calls wait apart from it,
+ * in {@link CallLines}, and a few are taken after each batch.
  */
 public final class CoreLoop implements Executor, AutoCloseable {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -31,6 +34,15 @@ public final class CoreLoop implements Executor, AutoCloseable {
 
   /** The further it is behind, the more events share a flush, and the more orders a message. */
   private static final long MAX_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+  /** Of new calls, after one batch. What they cost is spent in the flush, so time can't tell. */
+  private static final int MAX_TURNS = 32;
+
+  /** While it is behind: enough to let in a token that sends little. */
+  private static final int MIN_TURNS = 4;
+
+  /** A commit makes some two dozen tasks, so this still lets in more than can be carried out. */
+  private static final int TASKS_PER_TURN = 8;
 
   private static final long LONG_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -46,6 +58,7 @@ public final class CoreLoop implements Executor, AutoCloseable {
   }
 
   private final Inbox inbox = new Inbox();
+  private final CallLines newCalls = new CallLines(System::nanoTime);
   private final long startNanos = System.nanoTime();
   final AgreedTime agreedTime = new AgreedTime();
   private final Controller core;
@@ -77,6 +90,33 @@ public final class CoreLoop implements Executor, AutoCloseable {
   @Override
   public void execute(Runnable task) {
     inbox.add(task);
+  }
+
+  /**
+   * Has a call delivered in its token's turn. Returns false, and does nothing, if it would wait too
+   * long. A cancellation never waits, since it is most needed when there are too many calls.
+   *
+   * @param identity the same for a call that is sent again
+   */
+  public boolean offer(Call call, Object identity, Runnable delivery) {
+    if (call.getKind() == Call.Kind.CANCEL) {
+      execute(delivery);
+      return true;
+    }
+    boolean isLookup = call.getKind() != Call.Kind.COMMIT && call.getKind() != Call.Kind.VALIDATE;
+    var line = new CallLines.Name(CallMemoryPool.tokenOf(call), isLookup);
+    boolean isTaken = newCalls.offer(line, call.getTenant(), identity, delivery);
+    inbox.wakeUp();
+    return isTaken;
+  }
+
+  /** Whether a commit of that token would wait too long, whichever its tenant is. */
+  boolean isCrowdedBy(String token) {
+    return newCalls.isTooLong(token);
+  }
+
+  public int waitingCalls() {
+    return newCalls.size();
   }
 
   /** These tasks keep their order among themselves, and may pass any other. */
@@ -147,7 +187,7 @@ public final class CoreLoop implements Executor, AutoCloseable {
   private void run() {
     try {
       while (!closed) {
-        runBatch(inbox.await(TICK_NANOS));
+        runBatch(inbox.await(newCalls.size() == 0 ? TICK_NANOS : 0));
       }
     } catch (InterruptedException e) {
       throw new IllegalStateException("nobody may interrupt the deciding thread", e);
@@ -164,12 +204,20 @@ public final class CoreLoop implements Executor, AutoCloseable {
     unflushedSinceNanos = began;
     long longest =
         Math.max(Math.clamp(waitedNanos / 2, MIN_BATCH_NANOS, MAX_BATCH_NANOS), lastFlushNanos);
-    for (Inbox.Task task = first; task != null; ) {
+    int tasks = 0;
+    for (Inbox.Task task = first; task != null; tasks++) {
       task.run();
       long spentNanos = System.nanoTime() - began;
       task = spentNanos < longest ? inbox.poll(spentNanos < longest / 2) : null;
     }
+    takeNewCalls(behind ? Math.min(MIN_TURNS + tasks / TASKS_PER_TURN, MAX_TURNS) : MAX_TURNS);
     flush();
+  }
+
+  private void takeNewCalls(int turns) {
+    for (int turn = 0; turn < turns && newCalls.size() > 0; turn++) {
+      newCalls.takeTurn().forEach(Runnable::run);
+    }
   }
 
   /**

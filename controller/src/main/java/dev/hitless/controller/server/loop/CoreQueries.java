@@ -5,6 +5,7 @@ import dev.hitless.controller.core.event.CallAnswers;
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.controller.core.event.Effect;
 import dev.hitless.controller.core.event.Event;
+import dev.hitless.controller.server.access.Principal;
 import dev.hitless.controller.server.api.AgreedTime;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.ledger.raft.ReplicatedLog;
@@ -48,6 +49,11 @@ public final class CoreQueries {
     }
   }
 
+  /** Whether that token's commits wait so long that the next is not worth reading. */
+  public boolean isCrowdedBy(Principal caller) {
+    return coreLoop.isCrowdedBy(caller.isInLedger() ? caller.tokenKey() : caller.name());
+  }
+
   /** That reading of {@link System#nanoTime} on the core's stopwatch. */
   public long stopwatchMs(long nanoTime) {
     return coreLoop.stopwatchMs(nanoTime);
@@ -88,10 +94,21 @@ public final class CoreQueries {
     var answer = new CompletableFuture<Answer>();
     waiting.put(id, answer);
     try {
-      coreLoop.post(question.apply(id));
+      Event event = question.apply(id);
+      if (!(event instanceof Event.Called called)) {
+        coreLoop.post(event);
+      } else if (!coreLoop.offer(called.call(), id, () -> deliverIfAwaited(called))) {
+        throw ProblemException.tooManyWaiting();
+      }
       return wait.apply(answer);
     } finally {
       waiting.remove(id);
+    }
+  }
+
+  private void deliverIfAwaited(Event.Called called) {
+    if (waiting.containsKey(called.id())) {
+      coreLoop.deliver(called);
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ final class Inbox {
 
   private final BlockingQueue<Task> all = new LinkedBlockingQueue<>();
   private final Queue<Task> ahead = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isWoken = new AtomicBoolean();
 
   void add(Runnable work) {
     all.add(new Task(work));
@@ -46,6 +48,13 @@ final class Inbox {
     var task = new Task(work);
     ahead.add(task);
     all.add(task);
+  }
+
+  /** Ends the present or the next {@link #await}. */
+  void wakeUp() {
+    if (isWoken.compareAndSet(false, true)) {
+      add(() -> isWoken.set(false));
+    }
   }
 
   /** The oldest task, or null if none comes in that time. */

@@ -207,6 +207,7 @@ public final class ControllerServer implements AutoCloseable {
     callExecutor =
         new CallExecutor(
             readiness::whyNotServing,
+            coreQueries::isCrowdedBy,
             tokens,
             () -> catchUp(tokens),
             audit,

@@ -328,12 +328,20 @@ public final class PeerStreams implements AutoCloseable {
         batch.getMessagesList().stream()
             .filter(PeerStreams::holdsUpARefill)
             .forEach(each -> coreLoop.executeAhead(() -> deliver(each)));
+        batch.getMessagesList().stream().filter(PeerMessage::hasCall).forEach(this::offer);
         inboundWindow.handOn(
             () ->
                 batch.getMessagesList().stream()
-                    .filter(each -> !holdsUpARefill(each))
+                    .filter(each -> !holdsUpARefill(each) && !each.hasCall())
                     .forEach(this::deliver));
       }
+    }
+
+    /** One that finds no room is dropped, since its sender repeats it until it is answered. */
+    private void offer(PeerMessage message) {
+      var identity =
+          List.of(from, message.getIncarnation(), message.getCallId(), message.getCall().getById());
+      var _ = coreLoop.offer(message.getCall(), identity, () -> deliver(message));
     }
 
     private void deliver(PeerMessage message) {

@@ -95,7 +95,13 @@ public final class ApiWarmUp {
     Runnable catchUp = () -> tokens.follow(settings);
     var callExecutor =
         new CallExecutor(
-            Optional::empty, tokens, catchUp, audit, new AgreedTime(), new SimpleMeterRegistry());
+            Optional::empty,
+            _ -> false,
+            tokens,
+            catchUp,
+            audit,
+            new AgreedTime(),
+            new SimpleMeterRegistry());
     var commit =
         new ApiMethod<>(
             OperatorGrpc.getCommitMethod(),

@@ -90,6 +90,7 @@ class FrontDeadlineTest {
     var callExecutor =
         new CallExecutor(
             Optional::empty,
+            _ -> false,
             tokens,
             () -> tokens.follow(settings),
             audit,

@@ -79,7 +79,13 @@ class UnknownTokenTest {
     audit = new AuditLog(folder.resolve("audit"), "c1");
     var callExecutor =
         new CallExecutor(
-            Optional::empty, tokens, catchUp, audit, new AgreedTime(), new SimpleMeterRegistry());
+            Optional::empty,
+            _ -> false,
+            tokens,
+            catchUp,
+            audit,
+            new AgreedTime(),
+            new SimpleMeterRegistry());
     var commit =
         new ApiMethod<>(
             OperatorGrpc.getCommitMethod(),
