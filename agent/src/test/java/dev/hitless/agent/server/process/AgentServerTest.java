@@ -45,6 +45,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.UnixDomainSocketAddress;
 import java.net.UnknownHostException;
@@ -347,6 +348,30 @@ class AgentServerTest {
     returned.send(Orders.newBuilder().addControllers(other.address().toString()).build());
     site.nextHello();
     returned.ended.join();
+  }
+
+  @Test
+  void itOnlyKnocksAtAControllerWhosePortWasClosed() throws Exception {
+    site.startAgent(openflow);
+    site.nextHello();
+    int port = site.controller.address().port();
+    site.controller.close();
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .pollInterval(Duration.ofSeconds(1))
+        .ignoreExceptions()
+        .until(() -> isNextConnectionEmpty(port));
+
+    site.newController(port);
+    site.nextHello();
+  }
+
+  private static boolean isNextConnectionEmpty(int port) throws IOException {
+    try (var listener = new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+        Socket connection = listener.accept()) {
+      return connection.getInputStream().read() < 0;
+    }
   }
 
   @Test

@@ -19,7 +19,8 @@ import dev.hitless.wire.ledger.Retention;
  * @param window the cost of the waves that a busy owner has under way, in writes to a switch
  * @param restoreMargin by how much a restore skips past the versions, tenant numbers and revisions
  *     that it knows of, for those that only a silent switch or a client has seen
- * @param inlineSteps that checking one wave may take on the deciding thread; workers do the rest
+ * @param inlineSteps that checking one wave, or each 16 commits of a longer one, may take on the
+ *     deciding thread; workers do the rest
  */
 public record CoreSettings(
     int shardCount,

@@ -34,6 +34,10 @@ import java.util.stream.Collectors;
  */
 final class WavePlanner {
   private static final int MAX_STEPS = 256;
+
+  /** A tenant with many commits has few waves a second, so each must take more than one budget. */
+  private static final int STEPS_PER_BUDGET = 16;
+
   private static final int MAX_SHARED_BYTES = 4 << 20;
   private static final long MIN_ROOM_POLL_MS = 10;
   private static final long MAX_ROOM_POLL_MS = 100;
@@ -195,6 +199,9 @@ final class WavePlanner {
           int skipped = go.edits().result().version().value() - policy.version().value() - 1;
           Step step = stepOf(pendingCommit, tenant, go.edits()).setSkipped(skipped).build();
           begin.addSteps(step);
+          if (begin.getStepsCount() % STEPS_PER_BUDGET == 0) {
+            budget = new WorkBudget(coreSettings.inlineSteps());
+          }
           bytes += step.getSerializedSize();
           policy = go.edits().result();
           shared = pendingCommit.setback().isEmpty() && !Rollback.isReserved(pendingCommit.id());

@@ -190,8 +190,11 @@ public final class LinkDrains {
   private void askFor(PacketDrain drain) {
     List<Watermark> marks = List.copyOf(drain.awaited);
     drain.awaited.clear();
+    boolean isReview = drain.beginsReview(out.nowMs());
     for (Watermark mark : marks) {
       switch (mark) {
+        case Watermark.OfLink link when !isReview && !link.mayAsk(out.nowMs()) ->
+            drain.awaited.add(link);
         case Watermark.OfUnderlay carried -> {
           drain.awaited.add(carried);
           underlay.ask(carried, drain.excused);

@@ -17,6 +17,8 @@ public final class PacketDrain {
   /** Many times a round trip over a busy link. */
   public static final long LATE_MS = 250;
 
+  private static final long REVIEW_EVERY_MS = 100;
+
   final Predicate<SwitchId> excused;
 
   /** What the present hop waits for. */
@@ -30,6 +32,7 @@ public final class PacketDrain {
   /** No question was due before this. A drain may begin many seconds after its packets left. */
   private long postponedMs;
 
+  private long reviewMs;
   private boolean late;
   private long lateMs = Long.MIN_VALUE / 2;
 
@@ -61,12 +64,23 @@ public final class PacketDrain {
     late = waitedMs >= LATE_MS && awaited.stream().anyMatch(mark -> waitedMs >= mark.lateAfterMs());
     if (awaited.isEmpty()) {
       sinceMs = nowMs;
+      reviewMs = nowMs;
       if (--hopsLeft > 0) {
         awaited.addAll(hops.get(hops.size() - hopsLeft));
       } else {
         onNews.run();
       }
     }
+  }
+
+  /**
+   * Whether to look again at the links that have been asked, in case they no longer matter. At
+   * every beat, that would cost most when answers are late because the machine is busy.
+   */
+  boolean beginsReview(long nowMs) {
+    boolean isDue = nowMs >= reviewMs;
+    reviewMs = isDue ? nowMs + REVIEW_EVERY_MS : reviewMs;
+    return isDue;
   }
 
   /** Some of its questions must wait for a later beat, which says nothing of its packets. */

@@ -115,10 +115,6 @@ public final class CoreLoop implements Executor, AutoCloseable {
     return newCalls.isTooLong(token);
   }
 
-  public int waitingCalls() {
-    return newCalls.size();
-  }
-
   /** These tasks keep their order among themselves, and may pass any other. */
   public void executeAhead(Runnable task) {
     inbox.addAhead(task);
@@ -162,7 +158,7 @@ public final class CoreLoop implements Executor, AutoCloseable {
   }
 
   public int backlog() {
-    return inbox.size();
+    return inbox.size() + newCalls.size();
   }
 
   /** As of the last batch. Any thread. */

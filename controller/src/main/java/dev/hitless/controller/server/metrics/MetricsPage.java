@@ -37,7 +37,6 @@ public final class MetricsPage implements AutoCloseable {
     new JvmMemoryMetrics().bindTo(meters);
     new UptimeMetrics().bindTo(meters);
     gauge("decider.backlog", "Tasks that wait for the deciding thread", coreLoop::backlog);
-    gauge("calls.in.line", "New calls that it has yet to take", coreLoop::waitingCalls);
   }
 
   public MeterRegistry meters() {

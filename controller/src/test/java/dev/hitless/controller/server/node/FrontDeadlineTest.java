@@ -73,6 +73,7 @@ class FrontDeadlineTest {
   private volatile Runnable whileCommitting = () -> {};
   private volatile Runnable whilePinged = () -> {};
   private final SortedMap<String, ByteString> settings = new ConcurrentSkipListMap<>();
+  private volatile boolean isCrowded;
   private InetSocketAddress address;
   private AuditLog audit;
   private ApiServer server;
@@ -90,7 +91,7 @@ class FrontDeadlineTest {
     var callExecutor =
         new CallExecutor(
             Optional::empty,
-            _ -> false,
+            _ -> isCrowded,
             tokens,
             () -> tokens.follow(settings),
             audit,
@@ -177,6 +178,16 @@ class FrontDeadlineTest {
     assertThatThrownBy(() -> grpc.withCompression("gzip").commit(commit))
         .hasMessageContaining("ahead of this one");
     assertThat(since(began)).isLessThan(TURN);
+  }
+
+  @Test
+  void aCommitIsNotEvenReadWhileItsTokensLineIsTooLong() {
+    isCrowded = true;
+    assertThat(http.sendOnce("POST", COMMITS, "no JSON").problem(503, "UNKNOWN"))
+        .contains("this token's requests");
+
+    isCrowded = false;
+    assertThat(http.sendOnce("POST", COMMITS, "no JSON").problem(400, "INVALID")).isNotEmpty();
   }
 
   @Test
