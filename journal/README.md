@@ -75,6 +75,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [What limits `peak`, and what was taken off the deciding thread](decisions/deciding-thread.md)
 - [Which flips a commit waits for](decisions/fewer-flips.md)
 - [Controllers use G1 and large pages](decisions/g1-for-controllers.md)
+- [New calls wait apart from the work under way](decisions/new-calls-wait-apart.md)
 - [One ledger write on a commit's path, against two](decisions/one-ledger-write.md)
 - [Messages cost more than flow entries do](decisions/one-thread-for-an-agent.md)
 - [A wide commit's writes leave first, and its rules arrive packed](decisions/packed-commits.md)
@@ -439,6 +440,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A controller that outlived a forced start gave out versions twice (K3)](bugs/outliving-a-forced-start.md)
 - [A command exited with 0 though its output was cut off](bugs/output-that-was-lost.md)
 - [A large write could no longer free an overfull table](bugs/overfull-table.md)
+- [A commit was refused over an attachment whose removal it had overtaken](bugs/overtaken-removals.md)
 - [Plain use left fragments in the tracker, and got their tenant banned (3-T26)](bugs/own-leftovers-banned-a-tenant.md)
 - [A partial backup was restored as an earlier state (K18)](bugs/partial-backup.md)
 - [Why `paths` failed with 2,400 switches](bugs/paths-at-full-size.md)
