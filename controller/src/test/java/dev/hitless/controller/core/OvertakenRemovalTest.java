@@ -45,6 +45,21 @@ class OvertakenRemovalTest extends ThreeSwitches {
   }
 
   @Test
+  void ifItsTimeRunsOutItIsToldWhatItWaitsFor() {
+    holdUpAcme();
+    submit(removal());
+    bench.run(50);
+    Change change = new Change.Builder().put(WEST, HOST).build(false);
+    long sentMs = bench.nowMs();
+
+    Answer answer =
+        bench.await(submit(Bench.commitOf(taker, "r", change, Stage.IN_FORCE).setTimeoutMs(1_000)));
+
+    assertThat(answer.getUndecided().getMessage()).contains("tenant acme, whose commit that gives");
+    assertThat(bench.nowMs() - sentMs).isGreaterThanOrEqualTo(1_000);
+  }
+
+  @Test
   void itWaitsForARemovalThatWasToldToComeAgain() {
     holdUpAcme();
     Call.Builder removal = removal();

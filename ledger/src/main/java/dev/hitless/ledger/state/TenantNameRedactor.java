@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
  * many tokens, and the first release recorded only its text, so the name is taken out for each.
  */
 public final class TenantNameRedactor {
-  static final String OWNED = " belongs to tenant ";
+  public static final String OWNED = " belongs to tenant ";
   static final String LIVE = " is still used by a live version of tenant ";
   static final String RESERVED = " is kept for a rollback of tenant ";
 

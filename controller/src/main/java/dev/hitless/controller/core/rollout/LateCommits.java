@@ -63,7 +63,12 @@ record LateCommits(LedgerReplica replica, AgentSessions sessions) {
           case Wait.Rollback(Refusal why) ->
               Optional.of(why).filter(_ -> !pendingCommit.hasLostTime());
           case Wait.Earlier(Refusal why) -> Optional.of(why);
-          case Wait.Turn _, Wait.Order _, Wait.Begin _, Wait.Prepare _, Wait.Held _ ->
+          case Wait.Turn _,
+              Wait.Order _,
+              Wait.Begin _,
+              Wait.Prepare _,
+              Wait.Held _,
+              Wait.Removal _ ->
               Optional.empty();
         });
   }

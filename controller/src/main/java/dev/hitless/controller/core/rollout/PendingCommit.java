@@ -217,7 +217,7 @@ final class PendingCommit {
           case Wait.Room _ -> times.forRoomMs();
           case Wait.Rollback _ -> times.forRollbackMs();
           // It could have been refused at once.
-          case Wait.Earlier _ -> deadlineMs() - arrivedMs + call.getTimeoutUsedMs();
+          case Wait.Earlier _, Wait.Removal _ -> deadlineMs() - arrivedMs + call.getTimeoutUsedMs();
           default -> times.awaited().stream().mapToLong(times::forSwitchMs).max().orElse(0);
         });
   }

@@ -3,8 +3,11 @@ package dev.hitless.controller.core.rollout;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.cluster.PeerMessenger;
 import dev.hitless.controller.core.event.Outbox;
+import dev.hitless.ledger.state.Blocker;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.ledger.state.TenantNameRedactor;
+import dev.hitless.policy.Attachment;
 import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.PeerMessage;
@@ -39,6 +42,17 @@ final class RemovalInquiries {
     private Inquiry(HeldAttachment about, Runnable onNews) {
       this.about = about;
       this.onNews = onNews;
+    }
+
+    Wait asWait() {
+      String why =
+          "%s on %s%s%s, whose commit that gives it up has yet to be made"
+              .formatted(
+                  new Attachment(about.port(), about.vlan(), Attachment.NO_MAC),
+                  about.switchId(),
+                  TenantNameRedactor.OWNED,
+                  about.holder());
+      return new Wait.Removal(Blocker.passing(Refusal.Reason.CONFLICT, why).refusal());
     }
   }
 

@@ -49,6 +49,9 @@ sealed interface Wait {
   /** The room that it would take is held for a commit that is starved of it. */
   record Held(long sinceMs, Refusal why) implements Blocked {}
 
+  /** Another tenant has its attachment, and a commit on its way that gives that up. */
+  record Removal(Refusal why) implements Blocked {}
+
   /** It is invalid as things stand, but an earlier commit may bring what is missing. */
   record Earlier(Refusal why) implements Blocked {}
 

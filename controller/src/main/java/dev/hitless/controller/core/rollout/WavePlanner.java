@@ -449,7 +449,7 @@ final class WavePlanner {
     RemovalInquiries.Word word =
         inquiries.inquire(pendingCommit, tenant, obstacle.refusal(), timer, onNews);
     if (word == RemovalInquiries.Word.REMOVAL_EXPECTED) {
-      pendingCommit.await(Wait.TURN);
+      pendingCommit.await(pendingCommit.inquiry.orElseThrow().asWait());
       waiting.add(pendingCommit);
     } else if (isCertain && word == RemovalInquiries.Word.KEPT) {
       endings.refuse(
