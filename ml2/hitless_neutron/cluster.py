@@ -27,7 +27,7 @@ class Refused(Exception):
 
 
 class Overtaken(Exception):
-    """Another commit came first."""
+    """Another commit, or another change in Neutron, came first."""
 
 
 @dataclass(frozen=True)
@@ -85,10 +85,15 @@ class Cluster:
             interfaces,
         )
 
+    def create(self, tenant: Tenant) -> Tenant:
+        return replace(self._commit(tenant, network=f"tenant: {tenant.name}\nendpoints: {{}}\n"), has_file=True)
+
+    def fence(self, tenant: Tenant) -> Tenant:
+        """Makes a version that changes nothing. As an edit of endpoints, it confirms no operator's commit."""
+        return self.edit(tenant, {("endpoints", "hitless-neutron-fence"): None})
+
     def edit(self, tenant: Tenant, edit: Items) -> Tenant:
         """Returns the tenant as it is afterwards."""
-        if not tenant.has_file:
-            tenant = replace(self._commit(tenant, network=f"tenant: {tenant.name}\nendpoints: {{}}\n"), has_file=True)
         if tenant.awaits_confirmation and any(section != "endpoints" for section, _ in edit):
             # By naming its base, the edit would confirm an operator's commit.
             raise Refused("TIMED_OUT", f"version {tenant.version} awaits confirmation")

@@ -3,8 +3,12 @@
 Nothing is queued or remembered. Each pass reads the tenant, then Neutron's database, and sends the difference
 on top of the version that it read. So any number of Neutron's processes may do it at once, an older state never
 replaces a newer one, and the next pass repairs whatever a crash or a restore has left.
+
+Every commit sends only what Neutron had after the commit's base was made. So once a tenant has left the version that
+a call first read, nothing from before that call can still arrive.
 """
 
+import contextlib
 import logging
 import time
 from collections.abc import Callable
@@ -35,8 +39,11 @@ class Pass:
         self._name = tenant
         self._read_network = read_network
         self._deadline = time.monotonic() + cluster.timeout_s
-        # The items that it has yet to see right. Later changes of others are left to the passes of those changes.
-        self._owed: set[Key] | None = None
+        # The first version that it read, and what Neutron had then. Later changes of others are left to the passes of those changes.
+        self._first_version: int | None = None
+        self._first_wanted: Items = {}
+        # The version after which Neutron was last read, and what it had.
+        self._last_read: tuple[int, Items] = 0, {}
         # Set once an outdated rule or profile has had to stay. Other machines or rules could get too much beside it.
         self._only_removes = False
         self._wanted: Items = {}
@@ -47,21 +54,32 @@ class Pass:
     def run(self) -> Tenant:
         """Returns the tenant as it has left it."""
         while True:
-            try:
+            with contextlib.suppress(Overtaken):
                 return self._run_on(self._cluster.read(self._name))
-            except Overtaken:
-                continue
+
+    def run_for_caller(self) -> Tenant:
+        """Also stops the commits that are on their way, since one may bring what the caller has just taken back."""
+        while True:
+            tenant = self.run()
+            if not tenant.has_file or tenant.version != self._first_version:
+                return tenant
+            with contextlib.suppress(Overtaken):
+                return self._cluster.fence(tenant)
 
     def _run_on(self, tenant: Tenant) -> Tenant:
         while network := self._read_network():
             self._wanted = items_of(network)
+            self._last_read = tenant.version, self._wanted
+            if self._first_version is None:
+                self._first_version, self._first_wanted = tenant.version, self._wanted
             edit = self._still_tried(difference(tenant.items, self._wanted))
-            self._owed = set(edit) if self._owed is None else self._owed & edit.keys()
-            if not self._owed or not (tenant.has_file or any(section == "endpoints" for section, _ in edit)):
+            if all(tenant.items.get(key) == self._first_wanted.get(key) for key in edit):
                 return tenant
-            tenant = self._send_in_parts(tenant, edit) if self._only_removes else self._send(tenant, edit)
-            # Neutron is read once more: if it has taken any of this back, that change's pass may have found nothing to send.
-            self._owed = set(edit)
+            if tenant.has_file:
+                return self._send_in_parts(tenant, edit) if self._only_removes else self._send(tenant, edit)
+            if not any(section == "endpoints" for section, _ in edit):
+                return tenant
+            tenant = self._cluster.create(tenant)
         if tenant.has_file:
             self._require_time()
             self._cluster.delete(tenant)
@@ -114,6 +132,10 @@ class Pass:
         self._require_time()
         if sum(section == "endpoints" and value is not None for (section, _), value in edit.items()) > MOST_MACHINES:
             return Refused("TIMED_OUT", "the edit is too large")
+        if self._last_read[0] != tenant.version:
+            self._last_read = tenant.version, items_of(self._read_network())
+        if any(self._last_read[1].get(key) != self._wanted.get(key) for key in edit):
+            raise Overtaken
         if self._last_refused and self._last_refused[:2] == (tenant.version, edit):
             return self._last_refused[2]
         try:

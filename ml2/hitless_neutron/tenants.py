@@ -66,7 +66,7 @@ class Tenants:
     def _sync(self, network_id: str, insists_on: set[Key] | None = None) -> Tenant:
         attempt = Pass(self._cluster, self._prefix + network_id, lambda: database.read(network_id), insists_on)
         try:
-            return attempt.run()
+            return attempt.run() if insists_on is None else attempt.run_for_caller()
         finally:
             (self._troubled.add if attempt.given_up else self._troubled.discard)(network_id)
 

@@ -1,9 +1,11 @@
 """A lab of three controllers and three leaves on Open vSwitch."""
 
+import contextlib
 import json
 import os
 import shutil
 import signal
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -60,6 +62,17 @@ class Fabric:
     def kill(self, *controllers: str) -> None:
         for pid in [self._noted(name)["pid"] for name in controllers]:
             os.kill(pid, signal.SIGKILL)
+
+    @contextlib.contextmanager
+    def agent_away(self, switch: str) -> Iterator[None]:
+        pid = self.lab.switches[switch]["agentPid"]
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            until(f"{switch} was unreachable", lambda: not self.read(f"switches/{switch}").get("reachable"))
+            yield
+        finally:
+            os.kill(pid, signal.SIGCONT)
+        until(f"{switch} was reachable", lambda: self.read(f"switches/{switch}").get("reachable"))
 
     def restart(self, *controllers: str) -> None:
         for name in controllers:

@@ -85,8 +85,8 @@ def tenant_of(network, query=""):
     return fabric.read(f"tenants/neutron-{network}{query}")
 
 
-def places_in(network):
-    return {(each["switch"], each["interface"]) for each in tenant_of(network).get("attachments", [])}
+def places_in(network, query=""):
+    return {(each["switch"], each["interface"]) for each in tenant_of(network, query).get("attachments", [])}
 
 
 def has_tenant(network):
@@ -343,6 +343,19 @@ class Faults(Case):
             self.assertExact([web, db], [(web, db, 22), (db, web, 22)])
             fabric.restart(name)
             until(f"{name} was ready", lambda name=name: fabric.lab.is_ready(name))
+
+    def test_a_port_that_is_deleted_while_its_commit_waits_never_comes_into_force(self):
+        network, group = new_network(), new_group()
+        for switch in LEAVES:
+            new_port(network, switch, [group])
+        places, late = places_in(network), neutron.create("port", network_id=network, security_groups=[group])["id"]
+        with ThreadPoolExecutor() as threads, fabric.agent_away("leaf-3"):
+            threads.submit(neutron.call, "PUT", f"ports/{late}", {"port": {"binding:host_id": "leaf-3"}})
+            until("its commit waited", lambda: fabric.read(f"queue?tenant=neutron-{network}").get("commits"))
+            neutron.ask("DELETE", f"ports/{late}")
+            returned_at = tenant_of(network)["version"]
+        for version in range(returned_at, tenant_of(network)["version"] + 1):
+            self.assertEqual(places_in(network, f"?version={version}"), places)
 
     def test_the_sweep_repairs_a_restore_and_a_call_that_neutron_did_not_outlive(self):
         network, gone, web_group, db_group = new_network(), new_network(), new_group(), new_group()

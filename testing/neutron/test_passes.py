@@ -35,21 +35,34 @@ class World:
 
     def sync(self, changed, insists_on=None):
         self.network = changed
-        Pass(self, "t", lambda: self.network, insists_on).run()
+        Pass(self, "t", lambda: self.network, insists_on).run_for_caller()
 
     def read(self, _):
         return self.tenant
 
     def edit(self, base, edit):
+        self._arrive(base)
+        for reason in filter(None, (self.refusal_of(*each) for each in edit.items())):
+            raise Refused(reason, "no")
+        return self.store({key: value for key, value in (base.items | edit).items() if value is not None})
+
+    def create(self, base):
+        return self.edit(base, {})
+
+    def fence(self, base):
+        self._arrive(base)
+        self.tenant = replace(base, version=base.version + 1)
+        return self.tenant
+
+    def _arrive(self, base):
         self.attempts += 1
         if self.meanwhile:
             self.meanwhile.pop(0)()
         if base.version != self.tenant.version:
             raise Overtaken
-        for reason in filter(None, (self.refusal_of(*each) for each in edit.items())):
-            raise Refused(reason, "no")
-        items = {key: value for key, value in (base.items | edit).items() if value is not None}
-        self.tenant = replace(base, version=base.version + 1, items=items)
+
+    def store(self, items):
+        self.tenant = Tenant("t", self.tenant.version + 1, has_file=True, items=items)
         self.history.append(items)
         return self.tenant
 
@@ -86,12 +99,45 @@ class Passes(unittest.TestCase):
         self.world.sync(network({1: "a"}, 22, 80))
         self.assertEqual(self.world.tenant.items, items_of(network({1: "a"}, 22)))
 
-    @unittest.expectedFailure
     def test_such_a_change_never_comes_into_force(self):
-        """This is the known issue 9-N4."""
         self.world.meanwhile = [lambda: self.world.sync(network({1: "a"}, 22))]
         self.world.sync(network({1: "a"}, 22, 80))
         self.assertNotIn(items_of(network({1: "a"}, 22, 80)), self.world.history)
+
+    def test_nor_does_it_as_a_later_part_of_a_refused_edit(self):
+        self.world.refusal_of = is_on_the_bad_switch
+        taken_back = network({1: "a", 2: "bad"}, 22, 80)
+
+        def port_goes_and_its_call_sees_the_first_part():
+            self.world.network = taken_back
+
+        self.world.meanwhile = [lambda: None, port_goes_and_its_call_sees_the_first_part]
+        self.world.sync(network({1: "a", 2: "bad", 3: "a"}, 22, 80))
+        self.assertEqual(self.world.history, [items_of(network({1: "a"}, 22, 80))])
+
+    def test_nor_does_it_follow_the_first_file_of_a_tenant(self):
+        self.world.tenant = Tenant("t")
+        self.world.meanwhile = [lambda: self.world.sync(network({}, 22))]
+        self.world.sync(network({1: "a"}, 22))
+        self.assertEqual([each for each in self.world.history if ("endpoints", "port-1") in each], [])
+
+    def test_a_call_undoes_what_an_older_commit_brings_just_before_its_own(self):
+        for now in network({1: "a"}, 22), network({1: "a", 2: "a"}, 22):
+            with self.subTest(ports=len(now.ports)):
+                world = World(network({1: "a"}, 22))
+                stale = items_of(replace(network({}, 22, 80), ports=now.ports))
+                world.meanwhile = [lambda world=world, stale=stale: world.store(stale)]
+                world.sync(now)
+                self.assertEqual(world.tenant.items, items_of(now))
+
+    def test_a_call_whose_edits_are_all_refused_stops_older_commits_too(self):
+        self.world.refusal_of = is_on_the_bad_switch
+        self.world.sync(network({1: "a", 2: "bad"}, 22))
+        self.assertEqual(self.world.tenant.version, 2)
+
+    def test_an_idle_sweep_commits_nothing(self):
+        Pass(self.world, "t", lambda: self.world.network).run()
+        self.assertEqual(self.world.attempts, 0)
 
     def test_a_pass_ends_once_another_has_sent_its_change(self):
         def others_go_on():
