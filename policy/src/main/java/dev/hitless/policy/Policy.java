@@ -26,7 +26,20 @@ public final class Policy {
   /** For a wide policy, a hash table of indexes plus one. Absent until it is searched. */
   private volatile int @Nullable [] slots;
 
+  /** The one of which {@link #followedBy} has made it, if any. */
+  private final @Nullable Policy draft;
+
   private Policy(Version version, SwitchId[] switches, Slice[] slices, int[] changedAt) {
+    this(version, switches, slices, changedAt, null);
+  }
+
+  private Policy(
+      Version version,
+      SwitchId[] switches,
+      Slice[] slices,
+      int[] changedAt,
+      @Nullable Policy draft) {
+    this.draft = draft;
     this.version = version;
     this.switches = switches;
     this.slices = slices;
@@ -217,6 +230,33 @@ public final class Policy {
     var sharing = new Policy(next.version, switches, next.slices, next.changedAt);
     sharing.slots = slots();
     return sharing;
+  }
+
+  /** That later policy as it is if one step leads to it, with no versions between. */
+  public Policy followedBy(Policy later) {
+    int[] since = new int[later.switches.length];
+    int mine = 0;
+    for (int theirs = 0; theirs < since.length; theirs++) {
+      while (mine < switches.length && switches[mine].compareTo(later.switches[theirs]) < 0) {
+        mine++;
+      }
+      boolean stays =
+          mine < switches.length
+              && switches[mine].equals(later.switches[theirs])
+              && slices[mine].equals(later.slices[theirs]);
+      since[theirs] = stays ? changedAt[mine] : later.version.value();
+    }
+    if (Arrays.equals(since, later.changedAt)) {
+      return later;
+    }
+    var result = new Policy(later.version, later.switches, later.slices, since, later);
+    result.slots = later.slots;
+    return result;
+  }
+
+  /** Whether it is that very object, or {@link #followedBy} has made it of that. */
+  public boolean standsFor(Policy other) {
+    return this == other || draft == other;
   }
 
   /** The same slices under a later version, which is then the floor of each. */

@@ -103,7 +103,7 @@ public record EditableFile(NetworkText text, Machines machines) {
   private static Set<String> withBothPlaces(List<String> names) {
     var all = new HashSet<String>();
     for (String name : names) {
-      String first = name.replaceFirst("(" + Network.SECOND_PLACE + ")+$", "");
+      String first = Network.firstPlaceOf(name);
       Stream.iterate(first, each -> each + Network.SECOND_PLACE)
           .takeWhile(each -> each.length() <= name.length() + 2 * Network.SECOND_PLACE.length())
           .forEach(all::add);

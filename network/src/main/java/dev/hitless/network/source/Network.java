@@ -277,6 +277,15 @@ public record Network(
   /** Ends the name under which a file gives a moving machine its second place. */
   public static final String SECOND_PLACE = "-next";
 
+  /** The name of the machine of which that may be a further place. */
+  public static String firstPlaceOf(String item) {
+    int end = item.length();
+    while (item.startsWith(SECOND_PLACE, end - SECOND_PLACE.length())) {
+      end -= SECOND_PLACE.length();
+    }
+    return item.substring(0, end);
+  }
+
   public static List<Endpoint> secondPlacesIn(List<Endpoint> endpoints) {
     var seen = new HashSet<Prefix>();
     return endpoints.stream().filter(each -> !seen.add(each.address())).toList();

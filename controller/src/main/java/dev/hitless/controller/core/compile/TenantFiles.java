@@ -68,6 +68,23 @@ public final class TenantFiles {
     awaitsConfirmation = window.isPresent();
   }
 
+  /** An edit of machines that has yet to be committed, with its file unless that is stored whole. */
+  public record Start(Policy result, Provenance provenance, Optional<EditableFile> file) {}
+
+  /** Empty if the edit's file is not at hand. */
+  public static Optional<Start> after(
+      TenantId tenant, Policy result, Provenance edit, ParsedFiles parsedFiles) {
+    return Optional.of(new Start(result, edit, parsedFiles.find(tenant, edit.getFile().getDigest())))
+        .filter(start -> start.file().isPresent() || !edit.getSource().isEmpty());
+  }
+
+  /** What follows goes on top of that edit, and no confirm window is open. */
+  public void goOnFrom(Start start) {
+    policy = start.result();
+    drafted = new Noted(policy.version(), start.provenance());
+    parsed = start.file().orElse(null);
+  }
+
   /** What follows goes on top of the file that the call has just been compiled to. */
   public void onDrafted(Call call, Policy result, Provenance provenance) {
     policy = result;

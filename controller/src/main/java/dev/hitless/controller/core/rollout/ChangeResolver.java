@@ -12,6 +12,8 @@ import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.network.source.Effort;
 import dev.hitless.policy.Policy;
+import dev.hitless.controller.core.compile.TenantFiles;
+import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.policy.WorkBudget;
 import dev.hitless.wire.api.PortSpec;
 import dev.hitless.wire.peer.Call;
@@ -76,38 +78,64 @@ final class ChangeResolver {
     if (working) {
       return Optional.empty();
     }
-    var basis =
-        new ResolvedChange.Basis(
-            base,
-            replica.ledger().versionAfter(base.version()),
-            replica.ledger().fabric(),
-            replica.ledger().ownership().level());
-    Archive archive = replica.ledger().archive();
-    ParsedFiles parsedFiles = replica.parsedFiles();
+    ResolvedChange.Basis basis = basisOn(base);
     if (draft != null && draft.holdsFor(basis)) {
       draft = draft instanceof ResolvedChange.Edits edits ? edits.on(basis) : draft;
     } else if (!wide && ResolvedChange.isAffordable(call, base, budget)) {
-      draft = ResolvedChange.of(call, basis, tenant, archive, parsedFiles);
+      draft =
+          ResolvedChange.of(
+              call, basis, tenant, replica.ledger().archive(), replica.parsedFiles());
     } else {
       out.count(CoreCounters.Name.DRAFTS_OUTDATED, draft == null ? 0 : 1);
-      List<ChangeResolver> others = wide ? followers.get() : List.of();
-      Call first = call;
-      List<Call> later = others.stream().map(other -> other.call).toList();
-      Function<List<Call>, List<ResolvedChange>> drafts =
-          then ->
-              wide
-                  ? ResolvedChange.inTurn(first, then, basis, tenant, archive, parsedFiles)
-                  : List.of(ResolvedChange.of(first, basis, tenant, archive, parsedFiles));
-      // All but the compiling of a file takes only as long as the change is large.
-      submit(
-          tenant,
-          basis,
-          others,
-          () -> drafts.apply(later),
-          () -> Effort.within(BRIEF_STEPS, () -> drafts.apply(List.of())));
+      if (isWorthAJob(basis, tenant)) {
+        draftOnWorker(tenant, basis, Optional.empty());
+      }
       return Optional.empty();
     }
     return Optional.of(draft);
+  }
+
+  /** Its draft, if that holds against that policy. */
+  Optional<ResolvedChange> heldFor(Policy base) {
+    return latest().filter(known -> known.holdsFor(basisOn(base)));
+  }
+
+  /** Begins to draft it on top of an edit that is not committed yet, if its file is at hand. */
+  void draftAfter(Tenant tenant, Policy base, Provenance edit) {
+    TenantFiles.after(tenant.id(), base, edit, replica.parsedFiles())
+        .ifPresent(start -> draftOnWorker(tenant, basisOn(base), Optional.of(start)));
+  }
+
+  private ResolvedChange.Basis basisOn(Policy base) {
+    return new ResolvedChange.Basis(
+        base,
+        replica.ledger().versionAfter(base.version()),
+        replica.ledger().fabric(),
+        replica.ledger().ownership().level());
+  }
+
+  private void draftOnWorker(
+      Tenant tenant, ResolvedChange.Basis basis, Optional<TenantFiles.Start> start) {
+    Archive archive = replica.ledger().archive();
+    ParsedFiles parsedFiles = replica.parsedFiles();
+    List<ChangeResolver> others = wide ? followers.get() : List.of();
+    Call first = call;
+    List<Call> later = others.stream().map(other -> other.call).toList();
+    Function<List<Call>, List<ResolvedChange>> drafts =
+        then -> {
+          if (!wide) {
+            return List.of(ResolvedChange.of(first, basis, tenant, archive, parsedFiles));
+          }
+          var files = new TenantFiles(tenant, archive, basis.fabric(), parsedFiles);
+          start.ifPresent(files::goOnFrom);
+          return ResolvedChange.inTurn(first, then, basis, tenant, archive, files);
+        };
+    // All but the compiling of a file takes only as long as the change is large.
+    submit(
+        tenant,
+        others,
+        () -> drafts.apply(later),
+        () -> Effort.within(BRIEF_STEPS, () -> drafts.apply(List.of())));
   }
 
   /**
@@ -151,9 +179,11 @@ final class ChangeResolver {
   }
 
   void examineOnWorker(Tenant tenant, ResolvedChange.Edits edits) {
+    if (!isWorthAJob(edits.basis(), tenant)) {
+      return;
+    }
     submit(
         tenant,
-        edits.basis(),
         List.of(),
         () -> List.of(edits.examined() ? edits : edits.examine()),
         () -> examinedWithin(edits, new WorkBudget(BRIEF_STEPS)).map(List::of));
@@ -177,16 +207,16 @@ final class ChangeResolver {
     return Optional.ofNullable(draft);
   }
 
-  /** A wave's policy so far is not worth a job, since the wave will have left by its end. */
+  /** A wave's policy so far is not, since the wave will have left by the job's end. */
+  private static boolean isWorthAJob(ResolvedChange.Basis basis, Tenant tenant) {
+    return basis.policy() == tenant.committed();
+  }
+
   private void submit(
       Tenant tenant,
-      ResolvedChange.Basis basis,
       List<ChangeResolver> others,
       Supplier<List<ResolvedChange>> work,
       Supplier<Optional<List<ResolvedChange>>> briefly) {
-    if (basis.policy() != tenant.committed()) {
-      return;
-    }
     working = true;
     Archive archive = replica.ledger().archive();
     jobScheduler.submit(

@@ -7,6 +7,7 @@ import dev.hitless.controller.core.switches.SwitchDowntimes;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.network.source.Network;
 import dev.hitless.policy.Edit;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
@@ -107,6 +108,14 @@ final class PendingCommit {
 
   boolean keepsWindow() {
     return NetworkCompiler.keepsWindow(call);
+  }
+
+  /** One that names its base is refused if the commit before it goes through. */
+  boolean mayBeDraftedAhead() {
+    return keepsWindow()
+        && !call.hasBaseVersion()
+        && call.getMalformed().isEmpty()
+        && (waitsFor() instanceof Wait.Turn || waitsFor() instanceof Wait.Begin);
   }
 
   boolean mayConfirm(Version unconfirmed) {
@@ -287,8 +296,20 @@ final class PendingCommit {
    * switch.
    */
   boolean interferesWith(PendingCommit other) {
-    return !(changeResolver.latest().orElse(null) instanceof ResolvedChange.Edits mine
-            && other.changeResolver.latest().orElse(null) instanceof ResolvedChange.Edits theirs)
-        || mine.asked().mayInterfereWith(theirs.asked());
+    if (!(changeResolver.latest().orElse(null) instanceof ResolvedChange.Edits mine
+        && other.changeResolver.latest().orElse(null) instanceof ResolvedChange.Edits theirs)) {
+      return true;
+    } else if (!keepsWindow() || !other.keepsWindow()) {
+      return mine.asked().mayInterfereWith(theirs.asked());
+    }
+    // An edit that is compiled whole asks for the whole policy, and means only its own machines.
+    return mine.difference().mayInterfereWith(theirs.difference())
+        || !Collections.disjoint(machinesOf(mine), machinesOf(theirs));
+  }
+
+  private static List<String> machinesOf(ResolvedChange.Edits edits) {
+    return edits.provenance().getFile().getEndpointsList().stream()
+        .map(Network::firstPlaceOf)
+        .toList();
   }
 }

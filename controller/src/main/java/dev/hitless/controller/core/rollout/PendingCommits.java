@@ -22,6 +22,8 @@ import dev.hitless.wire.ledger.Begin;
 import dev.hitless.wire.ledger.Binding;
 import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.ledger.Refusal;
+import dev.hitless.wire.ledger.Provenance;
+import dev.hitless.policy.Policy;
 import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.peer.Answer;
 import dev.hitless.wire.peer.Call;
@@ -181,6 +183,41 @@ final class PendingCommits {
         .limit(MAX_FOLLOWERS)
         .map(PendingCommit::changeResolver)
         .toList();
+  }
+
+  /**
+   * Has the next edits of machines compiled while the wave before them is on its way. If that is
+   * aborted, their drafts don't hold and are made again.
+   */
+  void draftAhead(Tenant tenant) {
+    Wave wave = tenant.open().orElse(null);
+    if (requests.size() < 2
+        || tenant.rollback().isPresent()
+        || (wave != null && !wave.keepsWindow())) {
+      return;
+    }
+    Policy base = wave == null ? tenant.committed() : wave.result();
+    Provenance last = wave == null ? null : wave.steps().getLast().getProvenance();
+    int drafted = 0;
+    for (PendingCommit pendingCommit : requests.values()) {
+      ChangeResolver changeResolver = pendingCommit.changeResolver();
+      if (wave != null && wave.includes(pendingCommit.id())) {
+        continue;
+      } else if (!pendingCommit.mayBeDraftedAhead()
+          || changeResolver.isWorking()
+          || drafted++ == MAX_FOLLOWERS) {
+        return;
+      }
+      ResolvedChange draft = changeResolver.heldFor(base).orElse(null);
+      if (draft == null && last != null) {
+        changeResolver.draftAfter(tenant, base, last);
+      }
+      if (!(draft instanceof ResolvedChange.Edits edits && edits.examined())) {
+        return;
+      }
+      base = edits.result();
+      last = edits.provenance();
+    }
   }
 
   Optional<ByteString> fingerprintOf(String requestId) {

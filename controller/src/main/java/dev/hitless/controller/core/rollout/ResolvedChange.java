@@ -62,7 +62,7 @@ sealed interface ResolvedChange {
 
   /** Whether working it out again would give the same. */
   default boolean holdsFor(Basis now) {
-    return basis().policy() == now.policy()
+    return now.policy().standsFor(basis().policy())
         && basis().next().equals(now.next())
         && basis().level() == now.level()
         && (basis().fabric() == now.fabric()
@@ -185,8 +185,7 @@ sealed interface ResolvedChange {
       Basis basis,
       Tenant tenant,
       Archive archive,
-      ParsedFiles parsedFiles) {
-    var files = new TenantFiles(tenant, archive, basis.fabric(), parsedFiles);
+      TenantFiles files) {
     var budget = new WorkBudget(first.hasCompile() ? STEPS_WITH_A_FILE : STEPS_WITH_THE_DRAFT);
     Call previous = first;
     var drafts =
@@ -194,6 +193,7 @@ sealed interface ResolvedChange {
     for (Call call : later) {
       if (!(drafts.getLast() instanceof Edits last
           && last.examined()
+          && (!call.hasBaseVersion() || call.getBaseVersion() == last.result().version().value())
           && (previous.hasCompile() && call.hasCompile()
               ? budget.trySpend(stepsToCompile(call, last, files))
               : isAffordable(call, last.result(), budget)))) {

@@ -250,6 +250,7 @@ final class Rollout {
     } else if (mayPropose && sessions.quarantines().isOnlyPaused()) {
       onlyCancel();
     }
+    pendingCommits.draftAhead(tenant);
     waiters.isolateSilent(this::switchesAwaitedBy);
     waiters.setAside(pendingCommits::isBlocked);
     waiters.time(this::time);
@@ -392,8 +393,10 @@ final class Rollout {
                   each -> times.onLanded(each, replica.ledger().tenantOrUnborn(tenant.id())));
               onNews.run();
             });
-    if (record.getBegin().getStepsCount() == 1) {
-      resultOf(record.getBegin().getSteps(0)).ifPresent(proposal::willLeadTo);
+    if (record.hasBegin()) {
+      resultOf(record.getBegin().getStepsList().getLast())
+          .map(tenant.committed()::followedBy)
+          .ifPresent(proposal::willLeadTo);
     }
   }
 
