@@ -80,6 +80,12 @@ public record Attachment(int port, int vlan, long mac, Addressing addressing) im
     return place & 0xfff;
   }
 
+  /** The addresses are left out, since they take long to hash and the place nearly always tells. */
+  @Override
+  public int hashCode() {
+    return place();
+  }
+
   @Override
   public String toString() {
     return "attachment [port "

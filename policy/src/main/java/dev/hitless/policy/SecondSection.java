@@ -37,8 +37,9 @@ final class SecondSection {
     return words;
   }
 
-  static long[] appendTo(long[] heads, Extension[] extensions) {
-    long[] all = Arrays.copyOf(heads, Math.toIntExact(heads.length + wordsOf(extensions)));
+  /** {@code length} is that of the heads plus {@link #wordsOf} the extensions. */
+  static long[] appendTo(long[] heads, Extension[] extensions, int length) {
+    long[] all = Arrays.copyOf(heads, length);
     int at = heads.length;
     all[at++] = BEGINNING;
     for (int index = 0; index < extensions.length; index++) {

@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -40,6 +41,8 @@ public final class Slice implements Iterable<Entry> {
   /** So many attachments are worth the memory that it takes not to read them again. */
   private static final int MANY_ATTACHMENTS = 8;
 
+  private static final int DIGESTED_PER_PIECE = 1_000;
+
   private record Origin(WeakReference<Slice> earlier, Edit edit) {}
 
   private record Packed(long[] head, Extension extension) implements Comparable<Packed> {
@@ -64,7 +67,7 @@ public final class Slice implements Iterable<Entry> {
     /** Of the second section; 0 until they are counted. */
     volatile long words;
 
-    /** Only a large slice keeps it. */
+    /** Only a large slice keeps it, and an edit of one. */
     volatile @Nullable WideCounts counts;
 
     Wide(Extension[] extensions) {
@@ -159,7 +162,9 @@ public final class Slice implements Iterable<Entry> {
   }
 
   private long[] packed() {
-    return wide == null ? words : SecondSection.appendTo(words, wide.extensions);
+    return wide == null
+        ? words
+        : SecondSection.appendTo(words, wide.extensions, Math.toIntExact(byteCount() / Long.BYTES));
   }
 
   /** Refuses bits that no entry packs to. */
@@ -218,6 +223,11 @@ public final class Slice implements Iterable<Entry> {
     return known;
   }
 
+  /** The same few entries are often put on many switches. */
+  private WideCounts counts() {
+    return wide != null ? counts(wide) : isEmpty() ? WideCounts.NONE : count();
+  }
+
   private WideCounts count() {
     return new WideCounts(
         countWideFlows(),
@@ -242,9 +252,7 @@ public final class Slice implements Iterable<Entry> {
     }
     Slice gone = withIdentities(delete.with(put));
     WideCounts before = counts(wide);
-    WideCounts less = gone.count();
-    WideCounts more = put.count();
-    WideCounts after = before.replacing(less, more);
+    WideCounts after = before.replacing(gone.counts(), put.counts());
     result.wide.counts = after;
     if (wide.words != 0) {
       result.wide.words = wide.words - gone.secondSectionWords() + put.secondSectionWords();
@@ -261,12 +269,13 @@ public final class Slice implements Iterable<Entry> {
   }
 
   private long secondSectionWords() {
-    return wide == null ? 0 : SecondSection.wordsOf(wide.extensions) - 1;
+    return wide == null ? 0 : (byteCount() - (long) size * ENTRY_BYTES) / Long.BYTES - 1;
   }
 
   private boolean hasRuleAt(Set<Integer> priorities) {
-    return IntStream.range(attachmentCount, size)
-        .anyMatch(at -> priorities.contains(priorityAt(at)));
+    return !priorities.isEmpty()
+        && IntStream.range(attachmentCount, size)
+            .anyMatch(at -> priorities.contains(priorityAt(at)));
   }
 
   private Stream<Rule> rulesWithRanges() {
@@ -392,6 +401,35 @@ public final class Slice implements Iterable<Entry> {
       }
     }
     return computed;
+  }
+
+  /** Works out the digests of the large ones side by side, since they are about to be asked for. */
+  public static <T> void digestAhead(
+      List<T> items, Function<T, Slice> sliceOf, Function<T, DigestKey> keyOf) {
+    var large = new ArrayList<Map.Entry<Slice, DigestKey>>();
+    int entries = 0;
+    for (T item : items) {
+      Slice slice = sliceOf.apply(item);
+      if (slice.size >= LARGE && slice.digestedUnder == null) {
+        large.add(Map.entry(slice, keyOf.apply(item)));
+        entries += slice.size;
+      }
+    }
+    if (entries >= 2 * DIGESTED_PER_PIECE) {
+      int piece = (int) Math.max(1, (long) large.size() * DIGESTED_PER_PIECE / entries);
+      Parallel.map(large, piece, each -> each.getKey().digest(each.getValue()));
+    }
+  }
+
+  /** Those of its attachments whose {@link Attachment#place}s pass the test. */
+  public List<Attachment> attachmentsAt(IntPredicate place) {
+    var found = new ArrayList<Attachment>();
+    for (int index = 0; index < attachmentCount; index++) {
+      if (place.test(((Attachment) EntryEncoding.unpack(words, index * WORDS)).place())) {
+        found.add((Attachment) get(index));
+      }
+    }
+    return found;
   }
 
   public Entry get(int index) {
@@ -651,6 +689,8 @@ public final class Slice implements Iterable<Entry> {
   private int equalRun(int mine, Slice other, int theirs) {
     if (!EntryEncoding.same(words, mine * WORDS, other.words, theirs * WORDS)) {
       return 0;
+    } else if (wide != null && other.wide != null) {
+      return equalWideRun(mine, wide.extensions, other, theirs, other.wide.extensions);
     } else if (isWide() || other.isWide()) {
       int run = 0;
       while (mine + run < size
@@ -667,6 +707,31 @@ public final class Slice implements Iterable<Entry> {
     return alike < 0 ? size() - mine : alike / WORDS;
   }
 
+  /** It goes in stretches, since either array may stay equal long after the other has differed. */
+  private int equalWideRun(int mine, Extension[] own, Slice other, int theirs, Extension[] others) {
+    int most = Math.min(size - mine, other.size - theirs);
+    int run = 0;
+    while (run < most) {
+      int end = Math.min(most, 2 * run + 8);
+      int alike =
+          Arrays.mismatch(
+              words,
+              (mine + run) * WORDS,
+              (mine + end) * WORDS,
+              other.words,
+              (theirs + run) * WORDS,
+              (theirs + end) * WORDS);
+      int until = alike < 0 ? end : run + alike / WORDS;
+      while (run < until && own[mine + run].equals(others[theirs + run])) {
+        run++;
+      }
+      if (run < end) {
+        break;
+      }
+    }
+    return run;
+  }
+
   /**
    * The exact edit that makes this slice of that one. A small one is remembered, so a version of a
    * large slice is compared with the one before it only once, however long both are live.
@@ -677,7 +742,8 @@ public final class Slice implements Iterable<Entry> {
       return known.edit();
     }
     Edit edit = Edit.between(earlier, this);
-    if (!edit.isEmpty() && edit.delete().size() + edit.put().size() < size() / MUCH_LARGER) {
+    int most = size < LARGE ? size / MUCH_LARGER : Math.max(LARGE / 2, size / MUCH_LARGER);
+    if (!edit.isEmpty() && edit.delete().size() + edit.put().size() < most) {
       origin = new Origin(new WeakReference<>(earlier), edit);
     }
     return edit;

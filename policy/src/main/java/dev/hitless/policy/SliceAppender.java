@@ -13,6 +13,9 @@ final class SliceAppender {
   private Extension @Nullable [] extensions;
   private int size;
 
+  /** The extensions from this index on are not filled in. */
+  private int extended;
+
   SliceAppender(int expectedEntries) {
     words = new long[expectedEntries * WORDS];
   }
@@ -34,6 +37,7 @@ final class SliceAppender {
     System.arraycopy(theirWords, from * WORDS, words, size * WORDS, count * WORDS);
     if (theirExtensions != null) {
       System.arraycopy(theirExtensions, from, extensionsFor(words.length / WORDS), size, count);
+      extended = size + count;
     }
     size += count;
   }
@@ -42,13 +46,14 @@ final class SliceAppender {
     add(head, extension.isNone() ? null : new Extension[] {extension}, 0, 1);
   }
 
+  /** An array of that length, which has an extension for each entry so far. */
   private Extension[] extensionsFor(int entries) {
-    Extension[] before = extensions == null ? new Extension[0] : extensions;
-    if (before.length == entries) {
-      return before;
+    if (extensions == null) {
+      extensions = new Extension[entries];
+    } else if (extensions.length != entries) {
+      extensions = Arrays.copyOf(extensions, entries);
     }
-    extensions = Arrays.copyOf(before, entries);
-    Arrays.fill(extensions, Math.min(before.length, entries), entries, Extension.NONE);
+    Arrays.fill(extensions, extended, size, Extension.NONE);
     return extensions;
   }
 
@@ -56,7 +61,10 @@ final class SliceAppender {
     if (size == 0) {
       return Slice.EMPTY;
     }
-    boolean isWide = extensions != null && !Arrays.stream(extensions).allMatch(Extension::isNone);
+    boolean isWide = false;
+    for (int index = 0; extensions != null && index < extended && !isWide; index++) {
+      isWide = !extensions[index].isNone();
+    }
     return new Slice(
         size * WORDS == words.length ? words : Arrays.copyOf(words, size * WORDS),
         isWide ? extensionsFor(size) : null);

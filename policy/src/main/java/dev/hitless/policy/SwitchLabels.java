@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -129,17 +130,17 @@ public final class SwitchLabels {
       return change;
     }
     var edits = new TreeMap<>(change.edits());
+    // Many switches may get the very same rules, and then share all that is worked out about them.
+    var labelled = new IdentityHashMap<Slice, Slice>();
     edits.replaceAll(
-        (_, edit) ->
-            new Edit(
-                edit.delete(),
-                edit.put()
-                    .replacingTowards(
-                        to ->
-                            new Action.Towards(
-                                to.target(),
-                                isTarget(to.target()) ? of(to.target()) : UNLABELLED,
-                                to.setDscp()))));
+        (_, edit) -> new Edit(edit.delete(), labelled.computeIfAbsent(edit.put(), this::applyTo)));
     return new Change(edits, change.replace());
+  }
+
+  private Slice applyTo(Slice rules) {
+    return rules.replacingTowards(
+        to ->
+            new Action.Towards(
+                to.target(), isTarget(to.target()) ? of(to.target()) : UNLABELLED, to.setDscp()));
   }
 }

@@ -14,6 +14,7 @@ record WideCounts(
     long ipv6Rules,
     long connectionRules,
     Set<Integer> rangedPriorities) {
+  static final WideCounts NONE = new WideCounts(0, 0, 0, 0, Set.of());
 
   WideCounts replacing(WideCounts less, WideCounts more) {
     Set<Integer> priorities = rangedPriorities;

@@ -410,7 +410,8 @@ public final class Ledger {
     var obstacles = new ArrayList<Blocker>();
     for (SwitchId each : switches) {
       SwitchTotals switchTotals = tenants.on(each);
-      for (Attachment attachment : result.sliceOn(each).attachments()) {
+      for (Attachment attachment :
+          result.sliceOn(each).attachmentsAt(place -> !switchTotals.isClaimedBy(tenant, place))) {
         switchTotals
             .claimant(attachment)
             .filter(number -> !number.equals(tenant.number()))
@@ -843,6 +844,7 @@ public final class Ledger {
     if (!has(EarlierRules.VERSION_TAGS) || policy.version().equals(Version.NONE)) {
       return "";
     }
+    Slice.digestAhead(policy.switches(), policy::sliceOn, this::digestKey);
     long sum = 0;
     for (SwitchId id : policy.switches()) {
       sum += policy.sliceOn(id).digest(digestKey(id));

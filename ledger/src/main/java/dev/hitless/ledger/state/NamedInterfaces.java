@@ -9,7 +9,6 @@ import dev.hitless.policy.TenantNumber;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -38,16 +37,7 @@ record NamedInterfaces(SwitchId on, Tenant tenant, Tenants tenants) {
 
   /** Whether anybody has its port, or may get it back, for anything but that interface. */
   boolean isPortTaken(Attachment named) {
-    SwitchTotals totals = tenants.on(on);
-    boolean hasOthersVlan =
-        IntStream.rangeClosed(1, Attachment.HIGHEST_VLAN)
-            .anyMatch(
-                vlan ->
-                    totals
-                        .claimant(new Attachment(named.port(), vlan, Attachment.NO_MAC))
-                        .filter(holder -> !holder.equals(tenant.number()))
-                        .isPresent());
-    return hasOthersVlan
+    return tenants.on(on).hasOthersVlanAt(tenant, named.port())
         || untaggedAt(named.port())
             .anyMatch(held -> !held.getValue().interfaceId().equals(named.interfaceId()));
   }

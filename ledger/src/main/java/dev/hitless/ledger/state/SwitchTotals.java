@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What one switch should hold, summed over its tenants and kept up to date record by record. */
@@ -176,6 +177,26 @@ final class SwitchTotals {
   /** Their numbers, by the places of their attachments in live or open versions. */
   Int2LongMap tenantsByPlace() {
     return tenantByPlace.all();
+  }
+
+  boolean isClaimedBy(Tenant tenant, int place) {
+    long number = tenantByPlace.get(place);
+    return number != 0 && number == tenant.number().value();
+  }
+
+  /** Whether another tenant has a VLAN of that port in a live or open version. */
+  boolean hasOthersVlanAt(Tenant tenant, int port) {
+    Int2LongMap all = tenantByPlace.all();
+    IntStream places =
+        all.size() < Attachment.HIGHEST_VLAN
+            ? all.keySet().intStream().filter(place -> Attachment.portOf(place) == port)
+            : IntStream.rangeClosed(1, Attachment.HIGHEST_VLAN)
+                .map(vlan -> new Attachment(port, vlan, Attachment.NO_MAC).place());
+    return places.anyMatch(
+        place ->
+            Attachment.vlanOf(place) != Attachment.UNTAGGED
+                && all.get(place) != 0
+                && !isClaimedBy(tenant, place));
   }
 
   /** The tenant that has this port and VLAN in a live or open version. */

@@ -3,6 +3,7 @@ package dev.hitless.ledger.state;
 import com.google.protobuf.ByteString;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.Feature;
@@ -137,6 +138,7 @@ final class TenantTransition {
     }
     Tenant begun =
         tenant.beginning(wave, id -> getsEmptyRow(tenant, id), ledger.has(Feature.LAGGING_EDGES));
+    Slice.digestAhead(wave.touched(), id -> wave.result().sliceOn(id).asFlows(), tenants::keyOf);
     tenants.putOff(wave.touched().size(), () -> tenants.recount(tenant, begun, wave.touched()));
     return begun;
   }

@@ -3,6 +3,7 @@ package dev.hitless.agent.core.pipeline;
 import dev.hitless.openflow.flow.Flow;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.DigestKey;
+import dev.hitless.policy.Edit;
 import dev.hitless.policy.Generations;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
@@ -128,13 +129,20 @@ public record PlacedSlice(
    * It stays as it is if its entries would, so that it is read back alike, or if little is gained.
    */
   public PlacedSlice hidingOldEntries(boolean wanted) {
-    boolean hides =
-        wanted
-            && generations.size() > 2
-            && bits() != -1
-            && generations.stream()
-                .anyMatch(each -> !each.slice().minus(generations.getLast().slice()).isEmpty());
+    boolean hides = wanted && generations.size() > 2 && bits() != -1 && hasOldEntries();
     return new PlacedSlice(live, generations, zone, dropsFragments, hides, form);
+  }
+
+  /** Whether the newest generation lacks an entry of another. Some step has then deleted it. */
+  private boolean hasOldEntries() {
+    Slice newest = generations.getLast().slice();
+    for (int at = 1; at < generations.size(); at++) {
+      Edit step = generations.get(at).slice().editFrom(generations.get(at - 1).slice());
+      if (!step.delete().minus(newest).isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public boolean hasIpv6Rules() {

@@ -18,7 +18,9 @@ import dev.hitless.policy.Stamp;
 import dev.hitless.policy.TenantNumber;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -40,7 +42,7 @@ public final class SliceFlows {
 
   static void forEach(TenantNumber tenant, PlacedSlice placement, Consumer<Flow> sink) {
     Consumer<Flow> flows = finishing(placement, sink);
-    addEntries(flows, Generation::slice, tenant, placement);
+    addEntries(flows, tenant, byLacking(Generation::slice, placement), Map.of());
     addRows(flows, tenant, placement);
     addEdge(flows, tenant, placement, Slice.EMPTY);
   }
@@ -82,8 +84,10 @@ public final class SliceFlows {
       if (before.hidesOldEntries() && after.hidesOldEntries()) {
         varying = withoutLastingOldEntries(varying, before.generations(), after.generations());
       }
-      addEntries(toOld, varying, tenant, before);
-      addEntries(toFresh, varying, tenant, after);
+      Map<Integer, Slice> had = byLacking(varying, before);
+      Map<Integer, Slice> has = byLacking(varying, after);
+      addEntries(toOld, tenant, had, has);
+      addEntries(toFresh, tenant, has, had);
     }
     Slice admittedAlike = admittedAlikeBy(stampedIn(before), stampedIn(after));
     addRows(toOld, tenant, before);
@@ -163,36 +167,57 @@ public final class SliceFlows {
     return all.subList(0, all.size() - 1).contains(generation);
   }
 
-  /** Each entry comes once, with the oldest generation that has it. */
-  private static void addEntries(
-      Consumer<Flow> flows,
-      Function<Generation, Slice> entriesOf,
-      TenantNumber tenant,
-      PlacedSlice placement) {
+  /** The entries, each once and the oldest first, by the bits that their flows must not match. */
+  private static Map<Integer, Slice> byLacking(
+      Function<Generation, Slice> entriesOf, PlacedSlice placement) {
     List<Generation> generations = placement.generations();
     int unused = placement.hidesOldEntries() ? ~placement.bits() : 0;
     List<Slice> varying = generations.stream().map(entriesOf).toList();
+    var all = new LinkedHashMap<Integer, Slice>();
     int earlierBits = 0;
     for (int i = 0; i < generations.size(); i++) {
       Slice born = varying.get(i);
       for (int earlier = i - 1; earlier >= 0; earlier--) {
         born = born.minus(varying.get(earlier));
       }
-      var gone = new ArrayList<Slice>();
+      Map<Integer, Slice> parts = born.isEmpty() ? Map.of() : Map.of(earlierBits, born);
       for (int later = i + 1; later < generations.size(); later++) {
-        gone.add(born.minus(varying.get(later)));
+        int bits = generations.get(later).bit() | (later == generations.size() - 1 ? unused : 0);
+        parts = split(parts, varying.get(later), bits);
       }
-      for (Entry entry : born) {
-        int lacking = earlierBits;
-        for (int later = i + 1; later < generations.size(); later++) {
-          Slice lacked = gone.get(later - i - 1);
-          lacking |= !lacked.isEmpty() && lacked.contains(entry) ? generations.get(later).bit() : 0;
-        }
-        boolean isOld = (lacking & generations.getLast().bit()) != 0;
-        flows.accept(flowOf(tenant, entry, isOld ? lacking | unused : lacking));
-      }
+      all.putAll(parts);
       earlierBits |= generations.get(i).bit();
     }
+    return all;
+  }
+
+  /** The entries that a generation lacks get those bits too. */
+  private static Map<Integer, Slice> split(Map<Integer, Slice> parts, Slice generation, int bits) {
+    var split = new LinkedHashMap<Integer, Slice>();
+    parts.forEach(
+        (lacking, part) -> {
+          Slice gone = part.minus(generation);
+          if (gone.size() < part.size()) {
+            split.put(lacking, part.minus(gone));
+          }
+          if (!gone.isEmpty()) {
+            split.put(lacking | bits, gone);
+          }
+        });
+    return split;
+  }
+
+  private static void addEntries(
+      Consumer<Flow> flows,
+      TenantNumber tenant,
+      Map<Integer, Slice> byLacking,
+      Map<Integer, Slice> leftOut) {
+    byLacking.forEach(
+        (lacking, entries) -> {
+          for (Entry entry : entries.minus(leftOut.getOrDefault(lacking, Slice.EMPTY))) {
+            flows.accept(flowOf(tenant, entry, lacking));
+          }
+        });
   }
 
   private static Flow flowOf(TenantNumber tenant, Entry entry, int lacking) {

@@ -68,13 +68,16 @@ public final class TenantFiles {
     awaitsConfirmation = window.isPresent();
   }
 
-  /** An edit of machines that has yet to be committed, with its file unless that is stored whole. */
+  /**
+   * An edit of machines that has yet to be committed, with its file unless that is stored whole.
+   */
   public record Start(Policy result, Provenance provenance, Optional<EditableFile> file) {}
 
   /** Empty if the edit's file is not at hand. */
   public static Optional<Start> after(
       TenantId tenant, Policy result, Provenance edit, ParsedFiles parsedFiles) {
-    return Optional.of(new Start(result, edit, parsedFiles.find(tenant, edit.getFile().getDigest())))
+    return Optional.of(
+            new Start(result, edit, parsedFiles.find(tenant, edit.getFile().getDigest())))
         .filter(start -> start.file().isPresent() || !edit.getSource().isEmpty());
   }
 

@@ -2,6 +2,7 @@ package dev.hitless.controller.core.rollout;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.compile.ParsedFiles;
+import dev.hitless.controller.core.compile.TenantFiles;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Outbox;
@@ -12,10 +13,9 @@ import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.network.source.Effort;
 import dev.hitless.policy.Policy;
-import dev.hitless.controller.core.compile.TenantFiles;
-import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.policy.WorkBudget;
 import dev.hitless.wire.api.PortSpec;
+import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.peer.Call;
 import java.util.List;
 import java.util.Optional;
@@ -83,8 +83,7 @@ final class ChangeResolver {
       draft = draft instanceof ResolvedChange.Edits edits ? edits.on(basis) : draft;
     } else if (!wide && ResolvedChange.isAffordable(call, base, budget)) {
       draft =
-          ResolvedChange.of(
-              call, basis, tenant, replica.ledger().archive(), replica.parsedFiles());
+          ResolvedChange.of(call, basis, tenant, replica.ledger().archive(), replica.parsedFiles());
     } else {
       out.count(CoreCounters.Name.DRAFTS_OUTDATED, draft == null ? 0 : 1);
       if (isWorthAJob(basis, tenant)) {

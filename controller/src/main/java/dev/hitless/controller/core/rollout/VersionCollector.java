@@ -136,7 +136,11 @@ final class VersionCollector {
         for (SwitchId edge : old.edges()) {
           Slice was = old.sliceOn(edge);
           Slice is = committed.sliceOn(edge);
-          if (!was.hasAttachmentsOf(is) && was.withoutIdentities(is).attachmentCount() > 0) {
+          if (!was.hasAttachmentsOf(is)
+              && !was.attachmentsAlone()
+                  .minus(is)
+                  .withoutIdentities(is.attachmentsAlone())
+                  .isEmpty()) {
             return true;
           }
         }
