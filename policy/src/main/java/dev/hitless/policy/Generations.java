@@ -12,21 +12,28 @@ public final class Generations {
 
   /** Counts once each entry that any of them has. */
   static LiveSlice.Size sizeOf(List<Slice> generations) {
-    var counted = new ArrayList<Slice>(generations.size());
+    var deleted = new ArrayList<Slice>(generations.size());
     int rules = 0;
     int attachments = 0;
     Slice previous = Slice.EMPTY;
     for (Slice generation : generations) {
-      Slice fresh = generation.editFrom(previous).put();
-      for (Slice earlier : counted) {
-        fresh = fresh.minus(earlier);
-      }
-      counted.add(fresh);
+      Edit step = generation.editFrom(previous);
+      Slice fresh = without(step.put(), deleted);
+      deleted.add(step.delete());
       rules += fresh.ruleCount();
       attachments += fresh.attachmentFlowCount();
       previous = generation;
     }
     return new LiveSlice.Size(rules, attachments);
+  }
+
+  /** The entries that none of the others holds exactly. */
+  public static Slice without(Slice entries, List<Slice> others) {
+    Slice rest = entries;
+    for (int at = 0; at < others.size() && !rest.isEmpty(); at++) {
+      rest = rest.minus(others.get(at));
+    }
+    return rest;
   }
 
   /**
@@ -48,9 +55,8 @@ public final class Generations {
     var attachments = new ArrayList<Attachment>();
     Slice previous = Slice.EMPTY;
     for (Slice generation : generations) {
-      Slice own = generation.attachmentsAlone();
-      attachments.addAll(own.minus(previous).attachments());
-      previous = own;
+      attachments.addAll(generation.attachmentsSince(previous));
+      previous = generation;
     }
     return attachments;
   }
@@ -66,7 +72,7 @@ public final class Generations {
       varying = varying.with(deleted.minus(deleted.minus(first)));
     }
     var parts = new ArrayList<>(List.of(varying));
-    edits.forEach(edit -> parts.add(edit.applyTo(parts.getLast())));
+    edits.forEach(edit -> parts.add(parts.getLast().edited(edit.delete(), edit.put())));
     return parts;
   }
 }

@@ -35,6 +35,9 @@ public final class Slice implements Iterable<Entry> {
   /** A slice counts as small beside one of so many times its size. */
   private static final int MUCH_LARGER = 32;
 
+  /** In one of so many times its size, a slice's entries are searched for rather than met in turn. */
+  private static final int WORTH_SEARCHING = 8;
+
   /** From so many entries on, a slice takes what is known of it from the one it is edited from. */
   private static final int LARGE = 128;
 
@@ -310,9 +313,12 @@ public final class Slice implements Iterable<Entry> {
   }
 
   public boolean hasIpv6Addresses() {
-    return wide != null
-        && Arrays.stream(wide.extensions, 0, attachmentCount)
-            .anyMatch(each -> AddressingWords.hasIpv6(each.words()));
+    for (int index = 0; wide != null && index < attachmentCount; index++) {
+      if (AddressingWords.hasIpv6(wide.extensions[index].words())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean isWideAt(int index) {
@@ -349,7 +355,9 @@ public final class Slice implements Iterable<Entry> {
   public int attachmentFlowCount() {
     return wide == null
         ? attachmentCount
-        : size < LARGE ? countAttachmentFlows() : counts(wide).attachmentFlows();
+        : size < LARGE && wide.counts == null
+            ? countAttachmentFlows()
+            : counts(wide).attachmentFlows();
   }
 
   private int countAttachmentFlows() {
@@ -659,7 +667,7 @@ public final class Slice implements Iterable<Entry> {
       return this == other ? EMPTY : this;
     }
     var kept = new SliceAppender(0);
-    boolean searches = size() <= other.size() / MUCH_LARGER;
+    boolean searches = size() <= other.size() / WORTH_SEARCHING;
     int mine = 0;
     int theirs = 0;
     int keptFrom = 0;
@@ -744,9 +752,28 @@ public final class Slice implements Iterable<Entry> {
     Edit edit = Edit.between(earlier, this);
     int most = size < LARGE ? size / MUCH_LARGER : Math.max(LARGE / 2, size / MUCH_LARGER);
     if (!edit.isEmpty() && edit.delete().size() + edit.put().size() < most) {
+      if (attachmentCount >= MANY_ATTACHMENTS) {
+        edit.put().keepAttachmentsRead();
+      }
       origin = new Origin(new WeakReference<>(earlier), edit);
     }
     return edit;
+  }
+
+  private void keepAttachmentsRead() {
+    for (int index = 0; index < attachmentCount; index++) {
+      if (isWideAt(index)) {
+        extensionAt(index).keptAddressing();
+      }
+    }
+    counts();
+  }
+
+  /** Its attachments that the other doesn't hold exactly. */
+  List<Attachment> attachmentsSince(Slice earlier) {
+    return origin instanceof Origin known && known.earlier().refersTo(earlier)
+        ? known.edit().put().attachments()
+        : attachmentsAlone().minus(earlier.attachmentsAlone()).attachments();
   }
 
   /** The entries here whose identity the other slice doesn't have. */

@@ -316,6 +316,12 @@ final class OrderBatch {
         .map(detail -> ReportBuilder.declined(Declined.Cause.FULL, detail));
   }
 
+  private static boolean claimAlike(InstalledSlice held, InstalledSlice next) {
+    List<Attachment> before = held.claims();
+    List<Attachment> after = next.claims();
+    return before.equals(after) || new HashSet<>(before).equals(new HashSet<>(after));
+  }
+
   private void replace(
       TenantNumber tenant,
       InstalledSlice held,
@@ -326,9 +332,7 @@ final class OrderBatch {
     written.add(tenant.value());
     Set<Integer> disputed = driftRepair.ports().onAttaching(held, next, write);
     boolean mayShare = tables.hasSuccessions() || Succession.mayBeIn(next.live());
-    if (disputed.isEmpty()
-        && !mayShare
-        && Set.copyOf(held.claims()).equals(Set.copyOf(next.claims()))) {
+    if (disputed.isEmpty() && !mayShare && claimAlike(held, next)) {
       tables.put(tenant, next);
       return;
     }

@@ -160,7 +160,7 @@ public final class SliceFlows {
             .filter(each -> !isOlderOne(each, before) || !isOlderOne(each, after))
             .map(parts)
             .toList();
-    return parts.andThen(part -> part.minus(moving.stream().reduce(part, Slice::minus)));
+    return parts.andThen(part -> part.minus(Generations.without(part, moving)));
   }
 
   private static boolean isOlderOne(Generation generation, List<Generation> all) {
@@ -173,19 +173,24 @@ public final class SliceFlows {
     List<Generation> generations = placement.generations();
     int unused = placement.hidesOldEntries() ? ~placement.bits() : 0;
     List<Slice> varying = generations.stream().map(entriesOf).toList();
+    // Only an entry that some step deletes can come back, or be lacked by a later generation.
+    var deleted = new ArrayList<Slice>();
+    for (int i = 1; i < generations.size(); i++) {
+      deleted.add(varying.get(i - 1).minus(varying.get(i)));
+    }
     var all = new LinkedHashMap<Integer, Slice>();
     int earlierBits = 0;
     for (int i = 0; i < generations.size(); i++) {
-      Slice born = varying.get(i);
-      for (int earlier = i - 1; earlier >= 0; earlier--) {
-        born = born.minus(varying.get(earlier));
-      }
-      Map<Integer, Slice> parts = born.isEmpty() ? Map.of() : Map.of(earlierBits, born);
-      for (int later = i + 1; later < generations.size(); later++) {
+      Slice put = i == 0 ? varying.getFirst() : varying.get(i).minus(varying.get(i - 1));
+      Slice born = Generations.without(put, deleted.subList(0, i));
+      Slice lasting = Generations.without(born, deleted.subList(i, deleted.size()));
+      all.put(earlierBits, lasting);
+      Map<Integer, Slice> parts = Map.of(earlierBits, born.minus(lasting));
+      for (int later = i + 1; later < generations.size() && lasting.size() < born.size(); later++) {
         int bits = generations.get(later).bit() | (later == generations.size() - 1 ? unused : 0);
         parts = split(parts, varying.get(later), bits);
       }
-      all.putAll(parts);
+      parts.forEach(all::putIfAbsent);
       earlierBits |= generations.get(i).bit();
     }
     return all;
@@ -271,21 +276,22 @@ public final class SliceFlows {
     }
     var places = new HashSet<Integer>();
     boolean hasIpv6 = stamped.hasIpv6Rules();
-    stamped.attachments().forEach(attachment -> places.add(attachment.place()));
     for (Attachment attachment : stamped.attachmentsAlone().minus(leftOut).attachments()) {
       AttachmentFlows.admitting(tenant, attachment).forEach(flows);
       if (hasIpv6 && attachment.addressing().isNone()) {
         flows.accept(new Ipv6HostFlows(tenant, attachment).admittingAll());
       }
     }
-    for (Attachment attachment : placement.attachments()) {
+    List<Attachment> all = placement.attachments();
+    stamped.attachments().forEach(attachment -> places.add(attachment.place()));
+    for (Attachment attachment : all) {
       if (places.add(attachment.place())) {
         flows.accept(AttachmentFlows.ingress(tenant, attachment, false));
       }
     }
     if (placement.form() != EntryForm.EARLIER) {
-      placement
-          .learning()
+      all.stream()
+          .filter(each -> each.addressing().learnsMac())
           .flatMap(at -> MacLearningFlows.takingDelivered(tenant, at).stream())
           .distinct()
           .forEach(flows);
