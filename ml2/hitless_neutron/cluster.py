@@ -9,7 +9,7 @@ from urllib.parse import quote
 
 import requests
 
-from .items import items_in
+from .items import items_in, ports_in, sample_of
 from .model import Items
 
 _PAUSE_S = 0.2
@@ -41,6 +41,9 @@ class Tenant:
     awaits_confirmation: bool = False
     # By switch and id: whether the interface is up. Those whose agents are not heard are left out.
     interfaces: dict[tuple[str, str], bool] = field(default_factory=dict)
+    # The only ports that the items tell of, or None for all; and the profiles of the others.
+    sample: set[str] | None = None
+    unread_profiles: set[str] = field(default_factory=set)
 
 
 class Cluster:
@@ -65,7 +68,8 @@ class Cluster:
             names += [each["tenant"] for each in page.get("tenants", [])]
         return names
 
-    def read(self, name: str) -> Tenant:
+    def read(self, name: str, port_ids: set[str] | None = None) -> Tenant:
+        """Given some ports, its items are a sample that has those."""
         answer = self._get(f"tenants/{name}", pageSize=1, withNetwork="true")
         if answer is None:
             return Tenant(name)
@@ -74,15 +78,19 @@ class Cluster:
             for each in answer.get("troubledPorts", [])
         }
         interfaces |= {tuple(each.split("/")): True for each in answer.get("upInterfaces", [])}
+        text, unread_profiles = (answer["network"], set()) if port_ids is None else sample_of(answer["network"], port_ids)
+        items = items_in(text)
         return Tenant(
             name,
             answer["version"],
             answer.get("versionTag", ""),
             bool(answer["network"]),
-            items_in(answer["network"]),
+            items,
             answer["inForceVersion"] >= answer["version"],
             "confirmBy" in answer,
             interfaces,
+            None if port_ids is None else port_ids | ports_in(items),
+            unread_profiles,
         )
 
     def create(self, tenant: Tenant) -> Tenant:

@@ -68,9 +68,10 @@ def networks_of_address_group(group_id: str) -> list[str]:
     return _networks_of_ports(_MEMBER.port_id == _PORT.id, _RULE.security_group_id == _MEMBER.security_group_id, naming)
 
 
-def networks_with_starting_ports(changed_within: datetime.timedelta) -> list[str]:
+def starting_ports(changed_within: datetime.timedelta) -> dict[str, list[str]]:
+    """By network."""
     stamps = standard_attr.StandardAttribute
-    return _networks_of_ports(
+    conditions = (
         _PORT.status != constants.PORT_STATUS_ACTIVE,
         _PORT.admin_state_up,
         _BINDING.port_id == _PORT.id,
@@ -78,6 +79,8 @@ def networks_with_starting_ports(changed_within: datetime.timedelta) -> list[str
         stamps.id == _PORT.standard_attr_id,
         stamps.updated_at >= timeutils.utcnow() - changed_within,
     )
+    with _reading() as session:
+        return _grouped(session.query(_PORT.network_id, _PORT.id).filter(*conditions))
 
 
 def _networks_of_ports(*conditions: Any) -> list[str]:
@@ -85,13 +88,13 @@ def _networks_of_ports(*conditions: Any) -> list[str]:
         return [row.network_id for row in session.query(_PORT.network_id).filter(*conditions).distinct()]
 
 
-def read(network_id: str) -> Network | None:
-    """All in one transaction. None if it has been deleted."""
+def read(network_id: str, port_ids: set[str] | None = None) -> Network | None:
+    """All in one transaction, with only those ports if any are given. None if it has been deleted."""
     with _reading() as session:
         network = session.query(models_v2.Network.mtu, models_v2.Network.admin_state_up).filter_by(id=network_id).first()
         if network is None:
             return None
-        ports = _ports(session, network_id, network.admin_state_up)
+        ports = _ports(session, network_id, port_ids, network.admin_state_up)
         groups = {group for port in ports if port.switches for group in port.groups}
         return Network(network.mtu, _subnets(session, network_id), ports, _permissions(session, groups))
 
@@ -106,9 +109,11 @@ def _subnets(session: Any, network_id: str) -> list[Subnet]:
     ]
 
 
-def _ports(session: Any, network_id: str, is_enabled: bool) -> list[Port]:
+def _ports(session: Any, network_id: str, port_ids: set[str] | None, is_enabled: bool) -> list[Port]:
+    chosen = [_PORT.network_id == network_id, *([] if port_ids is None else [_PORT.id.in_(port_ids)])]
+
     def by_port(table: Any, *columns: Any) -> Any:
-        return session.query(table.port_id, *columns).filter(table.port_id == _PORT.id, _PORT.network_id == network_id)
+        return session.query(table.port_id, *columns).filter(table.port_id == _PORT.id, *chosen)
 
     addresses = _grouped(by_port(models_v2.IPAllocation, models_v2.IPAllocation.ip_address))
     groups = _grouped(by_port(_MEMBER, _MEMBER.security_group_id))
@@ -123,7 +128,7 @@ def _ports(session: Any, network_id: str, is_enabled: bool) -> list[Port]:
             _switches(bindings[row.id]) if is_enabled and row.admin_state_up else [],
             row.status == constants.PORT_STATUS_ACTIVE,
         )
-        for row in session.query(_PORT.id, _PORT.mac_address, _PORT.admin_state_up, _PORT.status).filter_by(network_id=network_id)
+        for row in session.query(_PORT.id, _PORT.mac_address, _PORT.admin_state_up, _PORT.status).filter(*chosen)
         if row.id in bindings
     ]
 

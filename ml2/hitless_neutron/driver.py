@@ -84,7 +84,9 @@ class Driver(api.MechanismDriver):
         self._tenants.update([context.current["network_id"]])
 
     create_subnet_postcommit = update_subnet_postcommit = delete_subnet_postcommit = _update_its_network
-    delete_port_postcommit = _update_its_network
+
+    def delete_port_postcommit(self, context: Any) -> None:
+        self._tenants.update([context.current["network_id"]], {context.current["id"]})
 
     def create_port_precommit(self, context: Any) -> None:
         _refuse(unsupported.in_port(context.current))
@@ -98,7 +100,7 @@ class Driver(api.MechanismDriver):
         changed = {key for key in now if now[key] != before.get(key)}
         awaits_binding = context.host and context.vif_type == portbindings.VIF_TYPE_UNBOUND
         if not awaits_binding and not (changed and changed <= _NOT_IN_THE_FILE):
-            self._tenants.update([now["network_id"]], now["id"])
+            self._tenants.update([now["network_id"]], {now["id"]})
 
     def bind_port(self, context: Any) -> None:
         segment = next((each for each in context.segments_to_bind if not each[api.PHYSICAL_NETWORK]), None)
@@ -131,14 +133,14 @@ class Driver(api.MechanismDriver):
         _refuse(unsupported.in_rule(payload.latest_state))
 
     def _on_rule_created(self, *_: Any, payload: Any) -> None:
-        self._tenants.update(database.networks_of_group(payload.latest_state["security_group_id"]))
+        self._tenants.update(database.networks_of_group(payload.latest_state["security_group_id"]), set())
 
     def _on_rule_deleted(self, *_: Any, payload: Any) -> None:
-        self._tenants.update(database.networks_of_group(payload.metadata["security_group_id"]))
+        self._tenants.update(database.networks_of_group(payload.metadata["security_group_id"]), set())
 
     def _on_address_group(self, *_: Any, payload: Any) -> None:
-        self._tenants.update(database.networks_of_address_group(payload.resource_id))
+        self._tenants.update(database.networks_of_address_group(payload.resource_id), set())
 
     def _on_binding(self, *_: Any, payload: Any) -> None:
         if port_id := self._bindings.last_port():
-            self._tenants.update(database.networks_of_port(port_id), port_id)
+            self._tenants.update(database.networks_of_port(port_id), {port_id})

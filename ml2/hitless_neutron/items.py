@@ -3,6 +3,8 @@
 import functools
 import random
 import re
+from collections import defaultdict
+from collections.abc import Iterable
 from typing import Any
 
 import yaml
@@ -15,10 +17,17 @@ SECOND_PLACE = "-next"
 _SECTIONS = ("subnets", "groups", "endpoints", "rules")
 _LOWEST_IPV6_MTU = 1280
 _LINE_OF_A_PORT = re.compile(r"^ +(port-[\w-]+): (\{.*\binterface: .*\})  # added by an edit$", re.MULTILINE)
+_PROFILE = re.compile(r"groups: \[([\w-]+)\]")
+# Only if Neutron has just taken all of them out of their profile must the whole network be read.
+_PORTS_FOR_A_PROFILE = 3
 
 
 def places_of(port_id: str) -> list[Key]:
     return [("endpoints", f"port-{port_id}{suffix}") for suffix in ("", SECOND_PLACE)]
+
+
+def ports_in(keys: Iterable[Key]) -> set[str]:
+    return {name.removeprefix("port-").removesuffix(SECOND_PLACE) for section, name in keys if section == "endpoints"}
 
 
 def items_of(network: Network | None) -> Items:
@@ -44,6 +53,26 @@ def _subnet(subnet: Subnet, mtu: int) -> dict[str, Any]:
     if subnet.has_dhcp:
         keys["dhcp"] = {"dns": subnet.dns} | ({} if is_ipv6 and mtu < _LOWEST_IPV6_MTU else {"mtu": str(mtu)})
     return keys
+
+
+def sample_of(text: str, port_ids: set[str]) -> tuple[str, set[str]]:
+    """That file with only those ports and a few of each profile, which is all that its rules depend on.
+
+    It also returns the profiles of the ports that are left out.
+    """
+    rest, lines, members = [], defaultdict(list), defaultdict(set)
+    for line in text.splitlines():
+        if (port := _LINE_OF_A_PORT.match(line)) and (profile := _PROFILE.search(line)):
+            port_id = port[1].removeprefix("port-").removesuffix(SECOND_PLACE)
+            lines[port_id].append(line)
+            members[profile[1]].add(port_id)
+        else:
+            rest.append(line)
+    chosen = port_ids | ports_in(items_in("\n".join(rest)))
+    for others in [list(each - chosen) for each in members.values()]:
+        chosen |= set(random.sample(others, min(len(others), _PORTS_FOR_A_PROFILE)))
+    kept = [line for port_id in chosen for line in lines[port_id]]
+    return "\n".join(rest + kept), {profile for profile, each in members.items() if each - chosen}
 
 
 def items_in(text: str) -> Items:

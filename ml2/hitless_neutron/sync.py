@@ -15,7 +15,7 @@ from collections.abc import Callable
 
 from . import rules
 from .cluster import Cluster, Overtaken, Refused, Tenant, Unavailable
-from .items import SECOND_PLACE, difference, items_of
+from .items import SECOND_PLACE, difference, items_of, ports_in
 from .model import Items, Key, Network
 
 LOG = logging.getLogger(__name__)
@@ -29,11 +29,20 @@ def _profiles_in_use(tenant: Tenant) -> set[str]:
 
 
 class Pass:
-    """`insists_on` names the machines that it still tries after a refusal, or is None for all. A caller waits only for its own."""
+    """`insists_on` names the machines that it still tries after a refusal, or is None for all. A caller waits only for its own.
+
+    Given `port_ids`, it compares only those ports, the rules and the subnets. `read_network` takes the ports to read, or None for all.
+    """
 
     def __init__(
-        self, cluster: Cluster, tenant: str, read_network: Callable[[], Network | None], insists_on: set[Key] | None = None
+        self,
+        cluster: Cluster,
+        tenant: str,
+        read_network: Callable[[set[str] | None], Network | None],
+        insists_on: set[Key] | None = None,
+        port_ids: set[str] | None = None,
     ) -> None:
+        self._port_ids = port_ids
         self._insists_on = insists_on
         self._cluster = cluster
         self._name = tenant
@@ -55,7 +64,7 @@ class Pass:
         """Returns the tenant as it has left it."""
         while True:
             with contextlib.suppress(Overtaken):
-                return self._run_on(self._cluster.read(self._name))
+                return self._run_on(self._cluster.read(self._name, self._port_ids))
 
     def run_for_caller(self) -> Tenant:
         """Also stops the commits that are on their way, since one may bring what the caller has just taken back."""
@@ -63,18 +72,26 @@ class Pass:
             tenant = self.run()
             if not tenant.has_file or tenant.version != self._first_version:
                 return tenant
+            self._require_time()
             with contextlib.suppress(Overtaken):
                 return self._cluster.fence(tenant)
 
     def _run_on(self, tenant: Tenant) -> Tenant:
-        while network := self._read_network():
+        while network := self._read_network(tenant.sample):
             self._wanted = items_of(network)
+            if any(("groups", each) not in self._wanted for each in tenant.unread_profiles):
+                # Only all of that profile's ports can tell whether it is still in use.
+                self._port_ids = None
+                raise Overtaken
             self._last_read = tenant.version, self._wanted
             if self._first_version is None:
                 self._first_version, self._first_wanted = tenant.version, self._wanted
             edit = self._still_tried(difference(tenant.items, self._wanted))
             if all(tenant.items.get(key) == self._first_wanted.get(key) for key in edit):
                 return tenant
+            if tenant.sample is None and tenant.version != self._first_version and len(edit) <= MOST_MACHINES:
+                # If it is overtaken again it needn't read everything, and so can keep up with the calls that don't.
+                self._port_ids = ports_in(edit)
             if tenant.has_file:
                 return self._send_in_parts(tenant, edit) if self._only_removes else self._send(tenant, edit)
             if not any(section == "endpoints" for section, _ in edit):
@@ -133,7 +150,7 @@ class Pass:
         if sum(section == "endpoints" and value is not None for (section, _), value in edit.items()) > MOST_MACHINES:
             return Refused("TIMED_OUT", "the edit is too large")
         if self._last_read[0] != tenant.version:
-            self._last_read = tenant.version, items_of(self._read_network())
+            self._last_read = tenant.version, items_of(self._read_network(tenant.sample))
         if any(self._last_read[1].get(key) != self._wanted.get(key) for key in edit):
             raise Overtaken
         if self._last_refused and self._last_refused[:2] == (tenant.version, edit):

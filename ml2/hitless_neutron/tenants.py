@@ -2,6 +2,7 @@
 
 import contextlib
 import datetime
+import functools
 import logging
 from collections.abc import Iterable, Iterator
 
@@ -40,12 +41,12 @@ class Tenants:
         # Networks with items that were refused, which only the sweep and their own changes try again.
         self._troubled: set[str] = set()
 
-    def update(self, network_ids: Iterable[str], port_id: str | None = None) -> None:
-        """Returns once the caller's change is in force, or has been given up. It names the port that it concerns, if any."""
-        own = set(places_of(port_id) if port_id else [])
+    def update(self, network_ids: Iterable[str], port_ids: set[str] | None = None) -> None:
+        """Returns once the caller's change is in force, or has been given up. It names the ports that it changes, unless any may be."""
+        own = {place for port_id in port_ids or () for place in places_of(port_id)}
         for network_id in network_ids:
             with _failing_alone(f"network {network_id}"):
-                if self._cluster.pending_switches(self._sync(network_id, own)) is None:
+                if self._cluster.pending_switches(self._sync(network_id, port_ids, own)) is None:
                     LOG.warning("hitless has committed network %s, and has yet to bring it into force", network_id)
 
     def sweep(self) -> None:
@@ -53,18 +54,19 @@ class Tenants:
             named = (name.removeprefix(self._prefix) for name in self._cluster.tenant_names(self._prefix))
             for network_id in {*filter(uuidutils.is_uuid_like, named), *database.network_ids()}:
                 with _failing_alone(f"network {network_id}"):
-                    self._report(network_id, self._sync(network_id))
+                    self._report(network_id, self._sync(network_id, None))
 
     def watch_starting_ports(self) -> None:
         with _failing_alone("new ports"):
-            for network_id in database.networks_with_starting_ports(_STARTING):
+            for network_id, starting in database.starting_ports(_STARTING).items():
                 with _failing_alone(f"network {network_id}"):
+                    port_ids = set(starting)
                     is_troubled = network_id in self._troubled
-                    tenant = self._cluster.read(self._prefix + network_id) if is_troubled else self._sync(network_id)
+                    tenant = self._cluster.read(self._prefix + network_id, port_ids) if is_troubled else self._sync(network_id, port_ids)
                     self._report(network_id, tenant)
 
-    def _sync(self, network_id: str, insists_on: set[Key] | None = None) -> Tenant:
-        attempt = Pass(self._cluster, self._prefix + network_id, lambda: database.read(network_id), insists_on)
+    def _sync(self, network_id: str, port_ids: set[str] | None, insists_on: set[Key] | None = None) -> Tenant:
+        attempt = Pass(self._cluster, self._prefix + network_id, functools.partial(database.read, network_id), insists_on, port_ids)
         try:
             return attempt.run() if insists_on is None else attempt.run_for_caller()
         finally:
@@ -73,7 +75,7 @@ class Tenants:
     def _report(self, network_id: str, tenant: Tenant) -> None:
         """A port is active once its endpoint is in force and its interface is up. While its agent is away it stays as it is."""
         pending = self._cluster.pending_switches(tenant)
-        network = database.read(network_id)
+        network = database.read(network_id, tenant.sample)
         for port in network.ports if network else []:
             switch = tenant.items.get(places_of(port.id)[0], {}).get("switch")
             is_up = tenant.interfaces.get((switch, port.id)) if port.switches[:1] == [switch] else False

@@ -1,13 +1,16 @@
 """Races and refusals that real processes can't be made to show at will."""
 
 import logging
+import random
 import unittest
 from dataclasses import replace
 from ipaddress import ip_network
 from itertools import pairwise
 
+import yaml
+
 from ml2.hitless_neutron.cluster import Overtaken, Refused, Tenant
-from ml2.hitless_neutron.items import items_in, items_of, places_of
+from ml2.hitless_neutron.items import items_in, items_of, places_of, ports_in, sample_of
 from ml2.hitless_neutron.model import TCP, Network, Permission, Port, Service, Subnet
 from ml2.hitless_neutron.sync import Pass
 
@@ -29,30 +32,46 @@ class World:
         self.tenant = Tenant("t", 1, has_file=True, items=items_of(start))
         self.history = []
         self.attempts = 0
+        self.ports_read = []
         # Each runs once, just before an edit arrives.
         self.meanwhile = []
         self.refusal_of = lambda key, value: None
 
-    def sync(self, changed, insists_on=None):
+    def sync(self, changed, insists_on=None, port_ids=None):
         self.network = changed
-        Pass(self, "t", lambda: self.network, insists_on).run_for_caller()
+        Pass(self, "t", self.read_network, insists_on, port_ids).run_for_caller()
 
-    def read(self, _):
-        return self.tenant
+    def read_network(self, port_ids):
+        ports = [port for port in self.network.ports if port_ids is None or port.id in port_ids]
+        self.ports_read.append(len(ports))
+        return replace(self.network, ports=ports)
+
+    def read(self, _, port_ids):
+        if port_ids is None:
+            return self.tenant
+        lines = [
+            f"  {name}: {yaml.safe_dump(value, default_flow_style=True, width=999).strip()}  # added by an edit"
+            for (section, name), value in self.tenant.items.items()
+            if section == "endpoints"
+        ]
+        text, unread_profiles = sample_of("\n".join(["endpoints:", *lines]), port_ids)
+        items = {key: value for key, value in self.tenant.items.items() if key[0] != "endpoints"} | items_in(text)
+        return replace(self.tenant, items=items, sample=port_ids | ports_in(items), unread_profiles=unread_profiles)
 
     def edit(self, base, edit):
         self._arrive(base)
         for reason in filter(None, (self.refusal_of(*each) for each in edit.items())):
             raise Refused(reason, "no")
-        return self.store({key: value for key, value in (base.items | edit).items() if value is not None})
+        self.store(applied(edit, self.tenant.items))
+        return replace(base, version=self.tenant.version, has_file=True, items=applied(edit, base.items))
 
     def create(self, base):
         return self.edit(base, {})
 
     def fence(self, base):
         self._arrive(base)
-        self.tenant = replace(base, version=base.version + 1)
-        return self.tenant
+        self.tenant = replace(self.tenant, version=base.version + 1)
+        return replace(base, version=self.tenant.version)
 
     def _arrive(self, base):
         self.attempts += 1
@@ -64,7 +83,10 @@ class World:
     def store(self, items):
         self.tenant = Tenant("t", self.tenant.version + 1, has_file=True, items=items)
         self.history.append(items)
-        return self.tenant
+
+
+def applied(edit, items):
+    return {key: value for key, value in (items | edit).items() if value is not None}
 
 
 def is_on_the_bad_switch(_, value):
@@ -136,8 +158,42 @@ class Passes(unittest.TestCase):
         self.assertEqual(self.world.tenant.version, 2)
 
     def test_an_idle_sweep_commits_nothing(self):
-        Pass(self.world, "t", lambda: self.world.network).run()
+        Pass(self.world, "t", self.world.read_network).run()
         self.assertEqual(self.world.attempts, 0)
+
+    def test_calls_that_read_a_few_ports_leave_what_the_whole_network_gives(self):
+        draw = random.Random(1)
+        self.world = World(network(dict.fromkeys(range(1, 60), "a"), 22))
+        for _ in range(300):
+            now, number = self.world.network, draw.randrange(1, 70)
+            port_ids = {str(number)}
+            if draw.random() < 0.2:
+                rules = network({}, *draw.sample([22, 80, 443], 2)).permissions["g"]
+                now, port_ids = replace(now, permissions=now.permissions | {draw.choice("ghk"): rules}), set()
+            else:
+                now = with_port(now, number, draw.choice(["", "a", "b", "a b"]), draw.choice(["g"] * 9 + ["gh", "k"]))
+            self.world.sync(now, set(), port_ids)
+            self.assertEqual(self.world.tenant.items, items_of(now))
+        self.assertLessEqual(max(self.world.ports_read), 10)
+
+    def test_a_profile_stays_though_the_ports_that_were_read_of_it_have_just_gone(self):
+        self.world = World(network(dict.fromkeys(range(1, 99), "a"), 22))
+        self.world.sync(network({50: "a"}, 22), set(), {"1"})
+        self.assertIn(("groups", "sg-g"), self.world.tenant.items)
+        self.assertNotIn(("endpoints", "port-1"), self.world.tenant.items)
+        self.assertEqual(open_ports(self.world.tenant.items, 50, 50), {22})
+
+    def test_a_sweep_that_calls_keep_overtaking_goes_on_with_the_ports_that_differ(self):
+        self.world = World(network(dict.fromkeys(range(1, 99), "a"), 22))
+        self.world.edit = lambda base, edit, edit_now=self.world.edit: self.overtaken_while_slow(edit_now, base, edit)
+        self.world.network = network(dict.fromkeys(range(2, 99), "a"), 22)
+        Pass(self.world, "t", self.world.read_network).run()
+        self.assertEqual(self.world.tenant.items, items_of(self.world.network))
+
+    def overtaken_while_slow(self, edit_now, base, edit):
+        self.assertLess(self.world.attempts, 20)
+        self.world.meanwhile = [lambda: self.world.store(self.world.tenant.items)] if base.sample is None else []
+        return edit_now(base, edit)
 
     def test_a_pass_ends_once_another_has_sent_its_change(self):
         def others_go_on():
