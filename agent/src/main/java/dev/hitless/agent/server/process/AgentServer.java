@@ -36,7 +36,7 @@ final class AgentServer implements AutoCloseable {
    */
   static final Duration LINGER = Duration.ofSeconds(1);
 
-  private static final int AGENTS_PER_THREAD = 8;
+  private static final int AGENTS_PER_THREAD = 4;
   private static final int MAX_THREADS = 6;
 
   /** A new epoch reaches all agents at once, and a file system syncs many files in one go. */
