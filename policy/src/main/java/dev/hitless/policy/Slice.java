@@ -35,7 +35,9 @@ public final class Slice implements Iterable<Entry> {
   /** A slice counts as small beside one of so many times its size. */
   private static final int MUCH_LARGER = 32;
 
-  /** In one of so many times its size, a slice's entries are searched for rather than met in turn. */
+  /**
+   * In one of so many times its size, a slice's entries are searched for rather than met in turn.
+   */
   private static final int WORTH_SEARCHING = 8;
 
   /** From so many entries on, a slice takes what is known of it from the one it is edited from. */

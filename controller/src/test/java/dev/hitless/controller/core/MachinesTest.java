@@ -191,6 +191,65 @@ class MachinesTest {
         .anyMatch(step -> step.getProvenance().getSource().isEmpty());
   }
 
+  /** Five boots, of which the last three come while the wave of the first is open. */
+  private List<CallId> bootsBehindAnOpenWave() {
+    commit(file(FILE));
+    bench.slowDownWrites(Bench.LEAF, 200);
+    var calls = new ArrayList<>(List.of(submit(boot(1)), submit(boot(2))));
+    bench.runUntil(() -> shop().open().isPresent());
+    calls.addAll(List.of(submit(boot(3)), submit(boot(4))));
+    bench.run(20);
+    calls.add(submit(boot(5)));
+    bench.run(20);
+    return calls;
+  }
+
+  @Test
+  void editsAreCompiledWhileTheWaveBeforeThemIsOpen() {
+    List<CallId> calls = bootsBehindAnOpenWave();
+    assertThat(shop().version().value()).isEqualTo(1);
+
+    bench.holdsJobs = true;
+
+    calls.forEach(call -> assertThat(bench.await(call).hasCommitted()).isTrue());
+    assertThat(ports()).containsExactly(1, 2, 3, 4, 5, 999);
+    IntStream.rangeClosed(2, 6).forEach(this::assertHasTheRulesOfItsFile);
+  }
+
+  @Test
+  void whatWasCompiledOnTopOfAnAbortedWaveIsCompiledAgain() {
+    List<CallId> calls = bootsBehindAnOpenWave();
+
+    send(
+        Call.newBuilder()
+            .setKind(Call.Kind.CANCEL)
+            .setTenant("shop")
+            .setRequestId("r2")
+            .setTimeoutMs(5_000));
+
+    calls.stream().skip(1).forEach(call -> assertThat(bench.await(call).hasCommitted()).isTrue());
+    assertThat(ports()).containsExactly(2, 3, 4, 5, 999);
+    assertThat(source()).doesNotContain("vm-1");
+    assertHasTheRulesOfItsFile(shop().version().value());
+  }
+
+  @Test
+  void anEditWaitsBehindAHeldOneOnlyIfTheirOrderMatters() {
+    commit(file(FILE));
+    bench.disconnect(Bench.LEAF);
+    CallId held = submit(boot(1).setTimeoutMs(60_000));
+    bench.run(2_000);
+
+    CallId other = submit(edit("vm-2", "null").setTimeoutMs(60_000).setWait(Stage.COMMITTED));
+    CallId same = submit(edit("vm-1", "null").setTimeoutMs(60_000).setWait(Stage.COMMITTED));
+    bench.run(2_000);
+
+    assertThat(List.of(held, other, same)).filteredOn(bench::isAnswered).containsExactly(other);
+    bench.connect(Bench.LEAF);
+    bench.await(same);
+    assertThat(ports()).containsExactly(999);
+  }
+
   @Test
   void anInvalidEditFailsAloneAndSoDoesOneAtAnotherTenantsPort() {
     commit(file(FILE));
