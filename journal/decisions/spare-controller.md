@@ -41,9 +41,12 @@ The leader also calls the roll before each step, since a controller that is star
 |---|---|---|
 | Members change only when an operator is present to stop the old one | It may come back with its old disk and list. It waits at its gate, and has no vote | `MembersIT`, with another voter dead, so that the spare's vote is needed |
 | Whoever began a change of members asks again if it is broken off | The next leader finishes it | `SpareTest`, with every controller restarted while the spare is no member |
-| A change of members leaves a mark on the switches, against old disks | The leader leaves it after the removal, and again before it closes the vacancy | The same code as an operator's call. Not tested for a spare |
-| A held ledger is left as it is | No step is taken while the cluster is held or unproven | Not tested |
+| A change of members leaves a mark on the switches, against old disks | The leader leaves it after the removal, and again before it closes the vacancy | `SpareTest` |
+| A held ledger is left as it is | No step is taken while the cluster is held or unproven | `SpareTest`, with an operator's hold |
 | Every change has an audit entry | The leader writes one after each of the two. It is lost if that leader dies just then | `MembersIT` |
 | A new alarm stops an upgrade | The alarm of a voter that is down comes only after a minute | Not tested |
+
+In a lab with hubs and a wait of 8 s, all three founders and the first spare were replaced in turn, beside 582 commits of which none was refused, lost or made twice. The first to go was the leader, which was paused, and which stopped by itself when it woke.
+In the next two replacements the leader was killed just after the removal, and in the last one the spare. Each was finished once that controller was back.
 
 The simulation has a stand-in for Raft, so of all this it runs only what a change of members does to shards.
