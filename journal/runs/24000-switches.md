@@ -118,3 +118,8 @@ Hubs are not among these. Each serves one hall at any size, and a controller wou
 - Either run twice, 400 million rules, or any of this with Open vSwitch or on real hardware.
 - `cloud` at this size, since its faults of switches can't be injected on several hosts.
 - Entering a hall beside real agents and commits. [Without agents](../decisions/fabric-patches.md) it held commits up for 0.8 to 1.2 s.
+
+## The question for the next run
+
+**With slow controllers relieved, and with G1, does the same day meet the must?** Beside it: what are the idle CPU and the return at 2,400 switches on the very same machines, and what does entering a hall cost beside real agents?
+It needs the same 54 machines, since fewer hosts of switches were overloaded.
