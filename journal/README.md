@@ -394,6 +394,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A controller that lagged refused a commit for a level that had been raised](bugs/level-on-a-lagging-controller.md)
 - [The format level was raised while a controller was on its way back](bugs/level-raised-without-a-controller.md)
 - [A link that was closed at the raise opened later with no proof (3-T106)](bugs/link-closed-at-the-raise.md)
+- [A link in use could be removed after a reboot of the controllers](bugs/link-removed-during-an-unproven-start.md)
 - [Link reports froze the controllers, and a true switch was taken for a clone](bugs/link-reports-and-false-clones.md)
 - [A link that was only expected at the raise opened unproven](bugs/links-expected-at-the-raise.md)
 - [A rebooted switch's links were opened with no proof (3-E1)](bugs/links-reopened-from-memory.md)

@@ -5,13 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.ledger.state.Quarantines;
 import dev.hitless.ledger.store.MemoryStore;
+import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Match;
+import dev.hitless.policy.Port;
+import dev.hitless.policy.Rule;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.FabricPatches;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Witnessed;
 import dev.hitless.wire.ledger.AdminRecord;
 import dev.hitless.wire.ledger.Hold;
+import dev.hitless.wire.ledger.PutFabric;
 import dev.hitless.wire.ledger.Resume;
 import dev.hitless.wire.ledger.Setting;
 import dev.hitless.wire.peer.Answer;
@@ -38,6 +45,20 @@ class UnprovenStartTest extends ThreeSwitches {
     assertThat(quarantines().isHeld()).isFalse();
     assertThat(commitOn(WEST).getCommitted().getVersion()).isEqualTo(2);
     assertSettles();
+  }
+
+  /** Only a restore needs that, and this hold may end by itself. */
+  @Test
+  void aLinkThatATenantUsesCannotBeRemovedMeanwhile() {
+    Fabric apart = bench.ledger().fabric();
+    editTo(apart.toBuilder().link(new Port(WEST, 49), new Port(CORE, 1), false).build());
+    bench.run(1_000);
+    var overTheLink = new Rule(5, Match.ALL, new Action.Output(49, 0, Action.Output.KEEP_DSCP));
+    assertThat(commit(new Change.Builder().put(WEST, overTheLink), Stage.COLLECTED).hasCommitted())
+        .isTrue();
+    startFrom(bench.copyLedger(), WEST, CORE);
+
+    assertThat(editTo(apart).getRefused().getMessage()).contains("used by tenants acme");
   }
 
   @Test
@@ -233,6 +254,14 @@ class UnprovenStartTest extends ThreeSwitches {
 
   private Answer commitOn(SwitchId id) {
     return commit(new Change.Builder().put(id, rule(++priority)), Stage.COMMITTED);
+  }
+
+  private Answer editTo(Fabric wanted) {
+    var put =
+        PutFabric.newBuilder()
+            .setBaseRevision(bench.ledger().fabricRevision())
+            .setPatch(FabricPatches.between(bench.ledger().fabric(), wanted));
+    return administer(AdminRecord.newBuilder().setPutFabric(put));
   }
 
   private Answer evict(SwitchId id) {

@@ -890,7 +890,7 @@ public final class Ledger {
     return !edit.hasPatch()
             || edit.getBaseRevision() != fabricRevision()
             || fabric().labels().isEmpty()
-            || quarantines().mayHaveLostRecords()
+            || (quarantines().mayHaveLostRecords() && !quarantines().mayProveCurrent())
         ? Optional.empty()
         : changeBy(edit)
             .flatMap(
@@ -899,6 +899,19 @@ public final class Ledger {
                         .obstacleOfLastPaths()
                         .or(() -> change.obstacleOfWorkingPaths(unusable))
                         .map(last -> change.obstacle(false).orElse(last)));
+  }
+
+  /**
+   * Present if that edit takes a link that is in use, while an unproven start may still end by
+   * itself. The record would be let through, as for a restore.
+   */
+  public Optional<Blocker> usedLinkTakenBy(PutFabric edit) {
+    return edit.hasPatch()
+            && edit.getBaseRevision() == fabricRevision()
+            && quarantines().mayProveCurrent()
+        ? changeBy(edit)
+            .flatMap(change -> change.obstacle(false).or(() -> change.obstacleOfRollbacks(false)))
+        : Optional.empty();
   }
 
   /**

@@ -134,9 +134,15 @@ public final class Quarantines {
   }
 
   boolean showsLossOnRecord() {
-    if (isUnprovenOnRecord()) {
-      return true;
-    }
+    return isUnprovenOnRecord() || isHeldForALoss();
+  }
+
+  /** Whether the doubt may end by itself, with no restore. */
+  boolean mayProveCurrent() {
+    return awaitsSwitches() && !isHeldForALoss();
+  }
+
+  private boolean isHeldForALoss() {
     return state.hasHold()
         && !isRestoring()
         && (state.getHold().getCause() != Hold.Cause.OPERATOR

@@ -344,6 +344,7 @@ public final class AdminProposer {
     replica
         .ledger()
         .lastPathTakenBy(change.getPutFabric(), this::unusableLinks)
+        .or(() -> replica.ledger().usedLinkTakenBy(change.getPutFabric()))
         .ifPresentOrElse(
             obstacle -> refuseFirst(obstacle.refusal().getMessage()),
             () -> proposeFor(queued, change));
