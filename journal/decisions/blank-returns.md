@@ -52,4 +52,6 @@ If it isn't blank, or flaps, or no link answers it, the mark is taken off after 
 ## What is left
 
 Eight passes remain, and a ninth for an agent's claim: the hello, the question about the former instance and its answer, the binding, a read of the ledger, the survey, the return, and the widening of pins.
-So the 5 s are missed when one pass takes over half a second. A switch that returns with its tables, which no reboot does, still takes the old way: 5.7 s at a lag of 300 ms.
+So the 5 s are missed when one pass takes over half a second.
+Routes of the underlay take six passes more, since they are planned only once the neighbours have confirmed their links. At a lag of 300 ms the edge had them after 4.2 s, against 9.0 s.
+A switch that returns with its tables, which no reboot does, still takes the old way: 5.7 s at a lag of 300 ms.

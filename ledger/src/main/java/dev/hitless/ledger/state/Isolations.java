@@ -49,6 +49,11 @@ public final class Isolations {
         && !isolation.getMayHoldLostHistory();
   }
 
+  /** Whether no isolation keeps packets away from it, or is about to. */
+  public boolean isInUse(SwitchId id) {
+    return stageOf(id) == Stage.IN || stageOf(id) == Stage.REFILLING;
+  }
+
   public List<SwitchId> inStage(Stage stage) {
     return bySwitch.keySet().stream().filter(id -> stageOf(id) == stage).toList();
   }

@@ -122,7 +122,7 @@ public final class Isolator {
   /** A silent switch is a way too, for as long as one of its links works. */
   private Optional<String> objectionToLeaving(SwitchId id, Set<SwitchId> along) {
     Ledger ledger = replica.ledger();
-    if (ledger.fabric().find(id).isEmpty() || !isInUse(id)) {
+    if (ledger.fabric().find(id).isEmpty() || !ledger.isolations().isInUse(id)) {
       return Optional.empty();
     }
     Set<Port> down = sessions.linkStates().down().keySet();
@@ -136,11 +136,6 @@ public final class Isolator {
                 ("%s is the last way that works between the hosts on %s and those on %s. Wait until"
                         + " another is back. See: hitless switch list --isolated, and hitless link list --down")
                     .formatted(id, edges.getFirst(), edges.getLast()));
-  }
-
-  private boolean isInUse(SwitchId id) {
-    Stage stage = replica.ledger().isolations().stageOf(id);
-    return stage == Stage.IN || stage == Stage.REFILLING;
   }
 
   /** The hold of an unproven start may be waiting for just the switch that is to be isolated. */
@@ -260,7 +255,7 @@ public final class Isolator {
           .setCause(Isolation.Cause.DARK);
     }
     for (SwitchId id : ledger.isolatedSwitches().all()) {
-      boolean isCutOffByAnEviction = isInUse(id);
+      boolean isCutOffByAnEviction = ledger.isolations().isInUse(id);
       if (isCutOffByAnEviction || isUnwrittenInVain(id)) {
         steps.addStepsBuilder().setSwitch(id.value()).setStage(Stage.OUT);
       }

@@ -285,7 +285,7 @@ public final class Underlay {
             .filter(link -> !down.includes(new Port(leaving, link.getKey())))
             .map(link -> link.getValue().peer())
             .filter(peer -> !down.includes(peer))
-            .filter(peer -> ledger.isolations().stageOf(peer.switchId()) == Isolation.Stage.IN)
+            .filter(peer -> ledger.isolations().isInUse(peer.switchId()))
             .anyMatch(peer -> current.isStuckSending(peer, fabric.require(leaving), isEdge));
   }
 
