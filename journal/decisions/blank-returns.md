@@ -38,6 +38,9 @@ If it isn't blank, or flaps, or no link answers it, the mark is taken off after 
 
 **The cost.** A commit that changes the switch during its refill waits for its write there, as it does after any unplanned reboot. Before, it did so only in the stage `RETURNING`.
 
+**On real processes it was not measured well.** One run of `cloud` had 48 switches, 70 commits a second and six planned reboots, with the controllers on two of four cores that other work shared.
+Commits took 33 s at the median, and 1,930 probes were dropped. From reaching its switch to serving, which this change doesn't touch, one agent took 5.2 s. A run of the build before, on starved cores too, had a leaf still out 48 s after its claim. The two runs differ too much to be compared.
+
 ## Where it meets other features
 
 | assumption that it makes false | what holds now | test |
@@ -46,7 +49,7 @@ If it isn't blank, or flaps, or no link answers it, the mark is taken off after 
 | A survey that finds slices missing comes after the writes that were asked for | The survey that opens the links goes first, so the refill passes over its findings | `BlankReturnTest` |
 | A switch that the ledger lists as isolated has closed links | Not in `REFILLING`. It can go dark again or be taken out, and a flap counts | `BlankReturnTest` |
 | A spine whose links are open is a way | `switch isolate` of the other spine is refused until the refill has ended | `BlankReturnTest` |
-| Attachments that were added meanwhile are told with the refill | They still are, also after `switch return` | `BlankReturnTest`, `IsolationMeetsOthersIT` |
+| Attachments that were added meanwhile are told with the refill | They still are | `BlankReturnTest`, `IsolationMeetsOthersIT` |
 | A switch that a restore has left out is compared before its links open | It still is, since one that may hold a lost history is never unwritten | By reading |
 
 ## What is left

@@ -76,6 +76,17 @@ That phase begins 4 s after the leaves die, and they keep their carriers, so the
 A mute neighbour can't close its link, so commits whose packets could go that way wait. For a tenant on the underlay that includes a mute leaf, a dark spine and a dark leaf in a row, since a detour may bounce off the mute leaf.
 To end that, every sender would have to stop using the isolated switch's label, and confirm it.
 
+## The first 15 s
+
+A commit that changes a dead switch for other switches' packets waits for the isolation. With 1% of the leaves dead for only 4 s, and their carriers up, that is still up to 11 s. We looked for a safe way to be sooner, by reasoning, and found none.
+
+| option | why not |
+|---|---|
+| Isolate after a few seconds, but only if a commit waits | Until 10 s have passed, a mute switch that pauses looks just the same, and would lose the packets that it holds |
+| Commit, and flip only once it is isolated | The caller waits for the flip |
+| Have it drop the packets of a version that it lacks | That loses them in a pause too, and every commit would need a write to each switch that it doesn't change |
+| Have the built-in switch lose its carriers when it is killed, as hardware does | Then it is isolated after a second. But so is each leaf of `cloud` that is off for 5 s in every 10, and it is then held out for longer than the checker excuses |
+
 ## After a site's loss of power (8-T3)
 
 If one switch stayed off, the hold of the unproven start needed a person. The other switches came blank and got no survey during the hold, so they knew no links and couldn't say that it was dark.
@@ -85,3 +96,5 @@ If one switch stayed off, the hold of the unproven start needed a person. The ot
 | Take a switch for dark if all its neighbours are blank | Its paths are cut either way. But a mute switch that kept its power may be the only one that knows of a lost commit |
 | Survey the blank neighbours as usual | That gives them an epoch, a mark and a revision from a ledger that may be old |
 | A survey with the cables alone, under the agent's own epoch and revision 0 | **Chosen** (`BlankWitnesses`). It opens no link, and any later survey replaces it |
+
+On Open vSwitch, `IsolationMeetsOthersIT` powers off every switch and controller, and leaves a spine off. The hold ends with no operator.
