@@ -133,6 +133,26 @@ class BlankReturnTest extends IsolatingEast {
   }
 
   @Test
+  void itsRefillTakesNoPlaceUnderTheLimitOfIsolations() {
+    missACommit();
+    bench.agent(EAST).declinesWrites = true;
+    rebootEast();
+    say(EAST, Cabling.newBuilder());
+    bench.runUntil(() -> isolated().isEmpty());
+    bench.run(200);
+    bench.disconnect(SPINE);
+    say(WEST, Cabling.newBuilder().addNoCarrier(TO_SPINE));
+    say(EAST, Cabling.newBuilder().addNoCarrier(TO_SPINE));
+    bench.runUntil(() -> isolated().contains(SPINE));
+
+    bench.disconnect(EAST);
+    say(CORE, Cabling.newBuilder().addNoCarrier(2));
+    bench.run(1_500);
+
+    assertThat(isolated()).containsExactly(EAST, SPINE);
+  }
+
+  @Test
   void aSpineThatIsBeingRefilledIsNotYetAnotherWay() {
     assertCommitted(commit(new Change.Builder().put(SPINE, rule(2)), Stage.IN_FORCE));
     administer(SPINE, Isolation.Stage.LEAVING);

@@ -138,8 +138,9 @@ record DarkSwitches(List<SwitchId> toIsolate, List<SwitchId> beyondLimit) {
         .all()
         .forEach(
             (id, isolation) -> {
-              if (isolation.getCause() == Isolation.Cause.DARK
-                  || isolation.getCause() == Isolation.Cause.COMMIT) {
+              if (!ledger.isolations().isInUse(id)
+                  && (isolation.getCause() == Isolation.Cause.DARK
+                      || isolation.getCause() == Isolation.Cause.COMMIT)) {
                 room.merge(ledger.fabric().require(id).hall(), -1, Integer::sum);
               }
             });
