@@ -141,7 +141,12 @@ final class InstalledRoutes {
     Set<Integer> turned = cablingChecks.bfd().turnedAmong(ports);
     boolean direct = cablingChecks.bfd().isOff();
     boolean readdresses = cablingChecks.bfd().readdresses();
-    if (!watched.equals(new Effect.RunBfd(ports, !table.isNone(), turned, direct, readdresses))) {
+    // This runs after every event, and a record's own equals is slow with an agent's compiler.
+    if (!watched.links().equals(ports)
+        || watched.hasRoutes() == table.isNone()
+        || !watched.turned().equals(turned)
+        || watched.direct() != direct
+        || watched.readdresses() != readdresses) {
       watched =
           new Effect.RunBfd(ports, !table.isNone(), new TreeSet<>(turned), direct, readdresses);
       outbox.emit(watched);

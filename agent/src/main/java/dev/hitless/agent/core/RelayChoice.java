@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,28 +59,32 @@ public final class RelayChoice {
 
   /** Which of those that a controller offers it should be asked to relay to. */
   public List<String> onOffer(List<String> offered, long nowMs) {
-    List<String> bounded = offered.stream().limit(MAX_CONTROLLERS).toList();
+    List<String> bounded = offered.subList(0, Math.min(offered.size(), MAX_CONTROLLERS));
+    var overdue = new ArrayList<String>(0);
     for (String controller : bounded) {
       Times times = of(controller);
       if (nowMs - times.offeredMs > MAX_OFFER_GAP_MS && isOverdue(controller, nowMs)) {
         times.dueMs = nowMs + RETURN_TIMEOUT_MS;
       }
       times.offeredMs = nowMs;
+      if (nowMs > times.dueMs) {
+        overdue.add(controller);
+      }
     }
     if (controllers.size() > MAX_CONTROLLERS) {
       controllers.keySet().retainAll(bounded);
     }
-    return bounded.stream().filter(controller -> isOverdue(controller, nowMs)).toList();
+    return overdue;
   }
 
   private Times of(String controller) {
-    return controllers.computeIfAbsent(
-        controller,
-        _ -> {
-          var times = new Times();
-          times.dueMs = startMs + MAX_SILENCE_MS;
-          times.offeredMs = startMs;
-          return times;
-        });
+    Times times = controllers.get(controller);
+    if (times == null) {
+      times = new Times();
+      times.dueMs = startMs + MAX_SILENCE_MS;
+      times.offeredMs = startMs;
+      controllers.put(controller, times);
+    }
+    return times;
   }
 }
