@@ -25,8 +25,10 @@ The taker then waits, and asks again every 100 ms. If its time runs out it gets 
 - A true conflict costs one more round trip between controllers, beside the read of the ledger that it needed already. Other late commits of the holder or of the token don't change that, which was 9-T7.
 - A commit that wants a held attachment itself is not waited for. Otherwise two tenants that swap attachments would wait for each other for ever.
 - While the holder's owner is dead, the conflict is reported only once its successor answers.
+- **Our first version still refused one commit of 61,000.** A controller that was behind had turned the removal away, and then lost its shards, and with them what it remembered. So for 3 s a new owner answers that it doesn't know.
+  The taker waits for that for a quarter of its time at most, so that a true conflict is still refused.
 
-`OvertakenRemovalTest` has a case for each of the first two, and for the waits.
+The waits and the refusals are tested in `OvertakenRemovalTest`.
 
 ## What it doesn't cover
 

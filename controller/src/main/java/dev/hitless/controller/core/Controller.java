@@ -315,7 +315,7 @@ public final class Controller {
       case REMOVAL_QUERY ->
           rollouts.onRemovalQuery(
               new ReplyAddress(from, message.getIncarnation(), id), message.getRemovalQuery());
-      case REMOVAL_EXPECTED -> rollouts.onRemovalExpected(message);
+      case REMOVAL_STATE -> rollouts.onRemovalState(message);
       case DRAIN_UNDERLAY ->
           underlay.drain(
               new ReplyAddress(from, message.getIncarnation(), id), message.getDrainUnderlay());

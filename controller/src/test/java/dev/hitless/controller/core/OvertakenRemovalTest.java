@@ -3,6 +3,7 @@ package dev.hitless.controller.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
+import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
@@ -23,6 +24,8 @@ class OvertakenRemovalTest extends ThreeSwitches {
 
   @BeforeEach
   void chooseTaker() {
+    // Until then the owners are new.
+    bench.run(3_000);
     Ownership ownership = bench.ledger().ownership();
     taker =
         IntStream.range(0, 100)
@@ -73,6 +76,29 @@ class OvertakenRemovalTest extends ThreeSwitches {
   }
 
   @Test
+  void soItDoesIfTheOwnerThatTurnedTheRemovalAwayHasBeenReplaced() {
+    holdUpAcme();
+    Call.Builder removal = removal();
+    assertThat(bench.await(submit(removal.setTimeoutMs(400))).hasUndecided()).isTrue();
+    replaceOwner();
+
+    CallId taken = take(new Change.Builder().put(WEST, HOST));
+    bench.run(1_000);
+    submit(removal.setTimeoutMs(10_000));
+
+    assertThat(bench.await(taken).hasCommitted()).isTrue();
+  }
+
+  @Test
+  void aTrueConflictWaitsForANewOwnerForAQuarterOfItsTimeAtMost() {
+    replaceOwner();
+    Change change = new Change.Builder().put(WEST, HOST).build(false);
+
+    assertConflict(
+        submit(Bench.commitOf(taker, "r", change, Stage.IN_FORCE).setTimeoutMs(1_000)), 350);
+  }
+
+  @Test
   void itIsRefusedIfThatRemovalNeverReturns() {
     holdUpAcme();
     assertThat(bench.await(submit(removal().setTimeoutMs(400))).hasUndecided()).isTrue();
@@ -101,6 +127,12 @@ class OvertakenRemovalTest extends ThreeSwitches {
 
     assertConflict(one, 500);
     assertConflict(other, 500);
+  }
+
+  private void replaceOwner() {
+    ControllerId old = owner();
+    bench.handOver(old);
+    bench.runUntil(() -> !owner().equals(old));
   }
 
   private void holdUpAcme() {

@@ -5,8 +5,11 @@ import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.PackedEdit;
 import dev.hitless.wire.peer.Call;
+import dev.hitless.wire.peer.RemovalState;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -22,6 +25,7 @@ final class ExpectedRemovals {
 
   private final Outbox out;
   private final Deque<TurnedAway> turnedAway = new ArrayDeque<>();
+  private final Map<Integer, Long> unknownUntilMs = new HashMap<>();
   private long bytes;
 
   ExpectedRemovals(Outbox out) {
@@ -34,6 +38,10 @@ final class ExpectedRemovals {
     forgetOld();
   }
 
+  void onShardGained(int shard) {
+    unknownUntilMs.put(shard, out.nowMs() + REMEMBER_MS);
+  }
+
   void forgetOld() {
     while (!turnedAway.isEmpty()
         && (bytes > MAX_REMEMBERED_BYTES || turnedAway.getFirst().untilMs() < out.nowMs())) {
@@ -41,10 +49,19 @@ final class ExpectedRemovals {
     }
   }
 
+  RemovalState stateOf(HeldAttachment held, int shard, Stream<PendingCommit> waiting) {
+    if (include(held, waiting)) {
+      return RemovalState.REMOVAL_EXPECTED;
+    }
+    return out.nowMs() < unknownUntilMs.getOrDefault(shard, 0L)
+        ? RemovalState.REMOVAL_UNKNOWN
+        : RemovalState.NO_REMOVAL;
+  }
+
   /**
    * Whether one of the holder's commits may give that up: one of these, or one that will return.
    */
-  boolean include(HeldAttachment held, Stream<PendingCommit> waiting) {
+  private boolean include(HeldAttachment held, Stream<PendingCommit> waiting) {
     return waiting.filter(PendingCommit::mayBeWaitedFor).anyMatch(each -> mayGiveUp(each, held))
         || turnedAway.stream()
             .map(TurnedAway::call)

@@ -28,6 +28,7 @@ final class RemovalInquiries {
   /** What the holder's owner has said last. */
   enum Word {
     NONE,
+    UNKNOWN,
     REMOVAL_EXPECTED,
     KEPT
   }
@@ -86,6 +87,10 @@ final class RemovalInquiries {
             .filter(earlier -> earlier.about.equals(held.get()))
             .orElseGet(() -> new Inquiry(held.get(), onNews));
     taker.inquiry = Optional.of(inquiry);
+    // Any longer, and a true conflict could end in a 503.
+    if (inquiry.word == Word.UNKNOWN && timer.reached(taker.arrivedMs() + taker.quarterMs())) {
+      inquiry.word = Word.KEPT;
+    }
     if (inquiry.word != Word.KEPT && timer.reached(inquiry.askMs)) {
       ask(inquiry);
       timer.reached(inquiry.askMs);
@@ -112,7 +117,12 @@ final class RemovalInquiries {
   void onAnswer(PeerMessage answer) {
     if (answer.getIncarnation() == replica.incarnation()
         && unanswered.remove(answer.getCallId()) instanceof Question(Inquiry inquiry, long _)) {
-      inquiry.word = answer.getRemovalExpected() ? Word.REMOVAL_EXPECTED : Word.KEPT;
+      inquiry.word =
+          switch (answer.getRemovalState()) {
+            case REMOVAL_EXPECTED -> Word.REMOVAL_EXPECTED;
+            case NO_REMOVAL -> Word.KEPT;
+            case REMOVAL_UNKNOWN, UNRECOGNIZED -> Word.UNKNOWN;
+          };
       inquiry.askMs = out.nowMs() + ASK_AGAIN_MS;
       inquiry.onNews.run();
     }

@@ -22,6 +22,7 @@ import dev.hitless.wire.ledger.Outcome;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.PeerMessage;
 import dev.hitless.wire.peer.RemovalQuery;
+import dev.hitless.wire.peer.RemovalState;
 import dev.hitless.wire.peer.RoomWanted;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -174,19 +175,20 @@ public final class Rollouts {
     if (replica.owns(held.holder())) {
       Stream<PendingCommit> waiting =
           Stream.ofNullable(active.get(held.holder())).flatMap(Rollout::undecided);
-      boolean isExpected =
-          !held.isKeptBy(replica.ledger().tenantOrUnborn(held.holder()))
-              || removals.include(held, waiting);
+      RemovalState state =
+          held.isKeptBy(replica.ledger().tenantOrUnborn(held.holder()))
+              ? removals.stateOf(held, replica.ledger().ownership().shardOf(held.holder()), waiting)
+              : RemovalState.REMOVAL_EXPECTED;
       peerMessenger.send(
           asker.controller(),
           PeerMessage.newBuilder()
               .setIncarnation(asker.incarnation())
               .setCallId(asker.id().value())
-              .setRemovalExpected(isExpected));
+              .setRemovalState(state));
     }
   }
 
-  public void onRemovalExpected(PeerMessage answer) {
+  public void onRemovalState(PeerMessage answer) {
     inquiries.onAnswer(answer);
   }
 
@@ -222,6 +224,7 @@ public final class Rollouts {
     out.count(
         CoreCounters.Name.SHARDS_GAINED,
         ownedSince.keySet().stream().filter(kept.negate()).count());
+    ownedSince.keySet().stream().filter(kept.negate()).forEach(removals::onShardGained);
     drop(id -> !kept.test(ownership.shardOf(id)));
     long delayMs = 0;
     for (Tenant tenant : replica.ledger().unfinishedTenants()) {
