@@ -35,6 +35,7 @@ class DebianPackagesIT {
             hitless=root/usr/bin/hitless
             upgrade
             cut -d: -f1 root/etc/passwd
+            test -d root/etc/hitless/pki
             PYTHONPATH=root/usr/lib/python3/dist-packages python3 -c 'import hitless_neutron.rules, importlib.metadata as m
             print(*(each.value for each in m.distribution("hitless-neutron").entry_points))'
             sed -i 's/^name = c1/name = c2/' root/etc/hitless/controller.conf
