@@ -29,7 +29,7 @@ from .intruders import Intruders
 
 # Later faults have lanes of their own, so that a seed still gives the first two lanes the schedule that it always did.
 LANES = [*LANES, compound.FAULTS, commands.FAULTS, members.FAULTS, compound.OF_COMMITS, compound.OF_THE_UNDERLAY, compound.OF_ROUTES,
-         absences.FAULTS, absences.OF_HUBS, absences.OF_PAIRS]
+         absences.FAULTS, absences.OF_HUBS, absences.OF_PAIRS, members.OF_SPARES]
 
 
 async def drive(options, folder, note):
@@ -95,7 +95,7 @@ async def break_things(options, faults, intruders, sending, run):
     await asyncio.gather(lane(0, faults.of_controllers, 10), lane(1, faults.of_switches, 5), lane(2, compound.Compound(faults).act, 25),
                          lane(3, operator.act, 20), lane(4, members.Members(faults).act, 50), lane(5, compound.Compound(faults).act, 30),
                          lane(6, compound.Compound(faults).act, 40), lane(7, compound.Compound(faults).act, 50),
-                         lane(8, away.act, 40), lane(9, away.of_hubs, 20), lane(10, away.act, 60),
+                         lane(8, away.act, 40), lane(9, away.of_hubs, 20), lane(10, away.act, 60), lane(11, members.Members(faults).act, 70),
                          *([upgrade.there_and_back(faults, options.upgrade_from)] if options.upgrade_from else []))
     await asyncio.sleep(8)
     clients.running = False
@@ -192,7 +192,7 @@ def main():
         parser.error(f"no such drill: {unknown}")
     options.network_files |= options.ipv6
     for is_met, need, names in ((options.network_files, "--network-files", {*compound.OF_THE_UNDERLAY, *compound.OF_ROUTES}),
-                                (options.hubs, "--hubs", {*absences.OF_HUBS}), (not options.upgrade_from, "a run without --upgrade-from", {*absences.FAULTS, *absences.OF_PAIRS})):
+                                (options.hubs, "--hubs", {*absences.OF_HUBS}), (not options.upgrade_from, "a run without --upgrade-from", {*absences.FAULTS, *absences.OF_PAIRS, *members.OF_SPARES})):
         if not is_met:
             if named := set(words) & names:
                 parser.error(f"{named} needs {need}")

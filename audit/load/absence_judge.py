@@ -66,6 +66,17 @@ class AbsenceJudge:
         """Whether the links of one of those may rightly have been closed."""
         return any(stay.after <= t1 and t0 <= stay.over + REOPENED for switch in switches for stay in self.rightful[switch])
 
+    def awaits_agent(self, link: str, t0: float, t1: float) -> bool:
+        """Whether one end had returned from an isolation, and the other had been mute ever since."""
+        for near, far in itertools.permutations(link.split()):
+            for stay in (stay for stay in self.rightful[near] if stay.last_seen <= t1):
+                heard = stay.over
+                while later := [span["t1"] for span in self.j.during("mute", heard, heard, [far]) if span["t1"] > heard]:
+                    heard = max(later)
+                if stay.over < heard and t0 <= heard + REOPENED:
+                    return True
+        return False
+
     def neighbours(self, switch: str) -> list[str]:
         return model.leaves(self.j.run["leaves"]) if switch in model.SPINES else list(model.SPINES)
 

@@ -80,6 +80,8 @@ class ConnectionJudge:
         takes_underlay = all(self.meaning(sent["tenant"], version).takes_underlay() for version in versions)
         if self.is_excused(sent["entry"].switch, edges, takes_underlay, t, end):
             j.counts["packets of hosts excused"] += 1
+        elif not takes_underlay and any(j.absences.awaits_agent(f"{leaf} {spine}", t, end) for leaf in edges for spine in model.SPINES):
+            j.find("link-awaits-agent", t, f"{self.describe(sent)} between {sorted(edges)}")
         else:
             j.find("dropped-connection", t, f"{self.describe(sent)} under versions {versions.start} to {versions.stop - 1}, between {sorted(edges)}"
                    + " on the underlay" * takes_underlay)

@@ -205,6 +205,8 @@ FORGERIES = {
     "undone": lambda j: (r := next(r for r in j.of["race"] if r["reversed"] and r["after"] != r["value"])).update(after=r["value"]),
     "exit-code": lambda j: next(a for a in j.of["apply"] if a["exit"] == 0).update(exit=3),
     "members": lambda j: calls(j, "cluster", lambda c: c.get("final"))["body"]["controllers"].pop(),
+    "members: replaced early": lambda j: (r := j.of["replacement"][0]).update(t1=r["t0"] + 1),
+    "members: another is replaced": lambda j: (r := j.of["replacement"][0]).update(voters=sorted([r["name"], *r["voters"][1:]])),
     "certificate": lambda j: next(k for k in j.of["knock"] if k["revoked"] and not k["answered"] and k["holder"] == "c9").update(answered=["RollCall"]),
     "member-certificate": lambda j: next(k for k in j.of["knock"] if k["revoked"] and not k["answered"] and k["holder"] == "c2").update(answered=["Propose"]),
     "protocol-zero": lambda j: j.of["zero"][0]["arrivals"].append((j.of["zero"][0]["t0"], ("leaf-1", 1, 100, model.mac("hot", 0), 0))),

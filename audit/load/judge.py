@@ -25,7 +25,7 @@ FINDINGS = {  # name: the promises of docs/promises.md that it breaks
     "needless-503": "P28 P33", "no-outcome": "P28 P29", "dropped-connection": "P8 P70",
     "wrong-read": "P18 P25 P36", "watch": "P37", "shared-attachment": "P39", "token": "P63 P64 P150", "odd-answer": "P11",
     "crash": "P56", "alarm": "P56", "no-exit": "P48 P54", "never-ready": "P53", "never-serves": "P50", "never-settles": "P3 P46",
-    "undone": "P69 P13", "exit-code": "P68 P165", "members": "P60", "certificate": "P65 P150", "member-certificate": "P65 P150", "protocol-zero": "P71",
+    "undone": "P69 P13", "exit-code": "P68 P165", "members": "P60 P290", "certificate": "P65 P150", "member-certificate": "P65 P150", "protocol-zero": "P71",
     "agent-came-back": "P48 P9", "upgrade": "P62 P140", "reused-number": "P59 P132", "backup": "P13 P143", "restore": "P58 P59 P132",
     "outage": "P56 P66 P72", "full-disk": "P57 P143", "taken-back": "P14 P33 P35", "in-force-on-drift": "P22", "in-force-after-removal": "P22 P24",
     "cancel-missed": "P26", "stolen-switch": "P65", "held-by-agents": "P56", "same-as": "P31", "forged-frame": "P41", "fabric-edit": "P112",
@@ -33,6 +33,7 @@ FINDINGS = {  # name: the promises of docs/promises.md that it breaks
     "retention": "P32", "network-file": "P70", "other-tables": "P73", "wrong-member": "P134", "renewal": "P151", "entered-switch": "P147", "unfair": "P154",
     "trace": "P79", "stale-plan": "P161", "agent-exit": "P48 P130", "new-hardware": "P50",
     "needless-isolation": "P8 P180", "stayed-isolated": "P45 P181", "waited-for-absent": "P176 P177 P179", "not-isolated": "P184",
+    "link-awaits-agent": "P8, as the known issue 9-T8 says",
     "lab": "none: the lab failed", "unjudged": "none: a check could not finish"}
 REFUSALS = {"INVALID", "CONFLICT", "TABLE_FULL", "SWITCH_UNREACHABLE", "TIMED_OUT", "CANCELLED", "QUOTA"}
 STATES = {"COMMITTED": 1, "IN_FORCE": 2, "COLLECTED": 3}
@@ -532,6 +533,8 @@ class Judge:
             self.counts["probes excused by an isolation"] += 1
         elif any(self.unanswered(link, t, end) for link in links):
             self.counts["probes excused by a link that could not answer"] += 1
+        elif any(self.absences.awaits_agent(link, t, end) for link in links):
+            self.find("link-awaits-agent", t, f"{tenant}'s probe into {entry}, by way of {sorted(switches)}")
         elif stalls and (not reboots or self.served(reboots, t)):
             what = "; ".join(f"{s['who'][0]} ({s['do']}) from {self.rel(s['t0'])} for {s['t1'] - s['t0']:.1f} s" for s in stalls)
             self.find("dropped-after-stall", t, f"{tenant}'s probe into {entry}, whose way was held up by {what}")
@@ -665,6 +668,12 @@ class Judge:
             voters = sorted(member["name"] for member in c["body"]["controllers"] if member["voter"])
             if c.get("final") and voters != self.run["founders"]:
                 self.find("members", c["t1"], f"at the end {c['at']} has the voters {voters}")
+        for r in self.of["replacement"]:
+            self.counts["voters replaced by a spare"] += 1
+            # Another fault may have had it down already.
+            began = min([r["t0"]] + [s["t0"] for s in self.during("controller", r["t0"] - 1, r["t0"], [r["name"]]) if s["do"] != "spare-replaces"])
+            if r["voters"] != sorted({*self.run["founders"], "c4"} - {r["name"]}) or r["t1"] < began + r["after"] - .5:
+                self.find("members", r["t1"], f"{r['name']} went down at {self.rel(began)}, was to be replaced after {r['after']} s, and the voters became {r['voters']}")
 
     def intruders(self):
         for knock in self.of["knock"]:

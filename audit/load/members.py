@@ -1,15 +1,19 @@
 """Changes of members, as docs/ledger.md has them. Each counts as the one lost disk that may be away at a time."""
 
 import contextlib
+import random
 import re
 import shutil
 import signal
 import socket
+import time
 from asyncio import sleep
 
 from .faults import alive, send, until
 
 FAULTS = {"name-returns": 2, "fourth-voter": 2}
+OF_SPARES = {"spare-replaces": 1}
+REPLACE_AFTER = 15  # Seconds. No other fault keeps a controller down for so long.
 PORTS = ("ledger", "peer", "agent")
 
 
@@ -47,8 +51,8 @@ class Members:
     def address(self, name):
         return [f"127.0.0.1:{self.faults.port(name, kind)}" for kind in PORTS]
 
-    async def add(self, name):
-        return await self.change(name, True, "POST", "/v1/cluster/controllers", {"name": name} | {f"{kind}Address": address for kind, address in zip(PORTS, self.address(name))})
+    async def add(self, name, **role):
+        return await self.change(name, not role, "POST", "/v1/cluster/controllers", {"name": name} | role | {f"{kind}Address": address for kind, address in zip(PORTS, self.address(name))})
 
     async def remove(self, name):
         return await self.change(name, None, "DELETE", f"/v1/cluster/controllers/{name}")
@@ -71,9 +75,43 @@ class Members:
         send(process, signal.SIGKILL)
         await until(lambda: not alive(process), 60)
 
+    async def rejoin(self, name: str) -> None:
+        """One that is no member any more comes back on an empty disk."""
+        faults = self.faults
+        await self.dismiss(name)
+        faults.empty_disk(name)
+        faults.start(name, faults.process(name)["command"] + ["--join"])
+        await self.add(name)
+        faults.remember(name, [word for word in faults.process(name)["command"] if word != "--join"])
+
+    async def await_replacement(self, name: str) -> None:
+        """It is noted when that controller, which has just gone down, was first seen to be no member."""
+        began, seen = time.time(), {}
+
+        async def is_over() -> bool:
+            voters = await self.voters(self.clients.rng.choice(sorted(set(self.faults.controllers) - {name}))) or {name: True}
+            if name not in voters:
+                seen.setdefault("t1", time.time())
+            seen["voters"] = sorted(each for each, votes in voters.items() if votes)
+            return bool(voters.get("c4") or await sleep(.2))
+        await until(is_over, 120)
+        self.faults.note({"k": "replacement", "name": name, "after": REPLACE_AFTER, "t0": began, "t1": time.time()} | seen)
+
+    async def have_replaced(self, name: str, rng: random.Random) -> None:
+        """It is killed or paused until the spare has its place. Then it runs again with all that it knew, and clients go on calling it."""
+        faults = self.faults
+        if rng.random() < .5:
+            await faults.end(name)
+            await self.await_replacement(name)
+            faults.start(name)
+        else:
+            await faults.freeze([name], lambda: self.await_replacement(name))
+        await sleep(10)
+        await self.rejoin(name)
+
     async def act(self, do, rng):
         faults = self.faults
-        name = (await faults.victims(rng))[0] if do == "name-returns" else "c4"
+        name = "c4" if do == "fourth-voter" else (await faults.victims(rng))[0]
         await until(lambda: not faults.lost_disk, 30)
         if faults.lost_disk:
             return
@@ -82,18 +120,19 @@ class Members:
             if do == "name-returns":
                 async with faults.locks[name]:
                     if await self.remove(name):
-                        await self.dismiss(name)
-                        faults.empty_disk(name)
-                        faults.start(name, faults.process(name)["command"] + ["--join"])
-                        await self.add(name)
-                        faults.remember(name, [word for word in faults.process(name)["command"] if word != "--join"])
+                        await self.rejoin(name)
                     await faults.ready(name)
             else:
-                await faults.command("certs", "--dir", faults.dir / "certificates", "--controller", name, must=True)
-                faults.more_members = [self.newcomer(name, rng)]
-                if await self.add(name):
-                    await sleep(rng.uniform(0, 5))
-                await self.remove(name)
+                await faults.command("certs", "--dir", faults.dir / "certificates", "--controller", "c4", must=True)
+                faults.more_members = [self.newcomer("c4", rng)]
+                if do == "fourth-voter":
+                    if await self.add("c4"):
+                        await sleep(rng.uniform(0, 5))
+                elif await self.add("c4", spare=True, replaceAfterMs=REPLACE_AFTER * 1000):
+                    async with faults.locks[name]:
+                        await self.have_replaced(name, rng)
+                        await faults.ready(name)
+                await self.remove("c4")
                 faults.more_members = []
-                await self.dismiss(name)
+                await self.dismiss("c4")
         del faults.lost_disk[name]
