@@ -1,5 +1,6 @@
 package dev.hitless.controller.server.loop;
 
+import com.google.common.collect.Comparators;
 import dev.hitless.controller.core.Controller;
 import dev.hitless.controller.core.event.CallAnswers;
 import dev.hitless.controller.core.event.CallId;
@@ -114,7 +115,13 @@ public final class CoreQueries {
 
   /** Sees everything that was committed before the call. */
   public <T> T read(Function<Ledger, T> query) {
-    return query(log::read, core -> query.apply(core.ledger()));
+    return readWithin(READ_PATIENCE, query);
+  }
+
+  /** The same, for a caller that may have less time left. */
+  public <T> T readWithin(Duration timeLeft, Function<Ledger, T> query) {
+    Duration patience = Comparators.min(timeLeft, READ_PATIENCE);
+    return query(log::read, core -> query.apply(core.ledger()), patience);
   }
 
   /** Returns once this replica has all that was committed before the call. */
@@ -124,12 +131,11 @@ public final class CoreQueries {
 
   /** Sees this replica as it is, which may be behind. */
   public <T> T peek(Function<Controller, T> query) {
-    return query(coreLoop, query);
+    return query(coreLoop, query, READ_PATIENCE);
   }
 
-  private <T> T query(Executor when, Function<Controller, T> query) {
-    return await(
-        CompletableFuture.supplyAsync(() -> query.apply(coreLoop.core()), when), READ_PATIENCE);
+  private <T> T query(Executor when, Function<Controller, T> query, Duration patience) {
+    return await(CompletableFuture.supplyAsync(() -> query.apply(coreLoop.core()), when), patience);
   }
 
   public void deliver(Effect.Reply reply) {

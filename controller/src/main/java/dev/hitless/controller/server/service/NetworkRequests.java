@@ -4,6 +4,8 @@ import static dev.hitless.controller.server.service.CommitRequests.require;
 
 import com.google.protobuf.Struct;
 import com.google.protobuf.Value;
+import dev.hitless.controller.core.event.CallAnswers;
+import dev.hitless.controller.server.api.CallArrivalTime;
 import dev.hitless.controller.server.api.ProblemException;
 import dev.hitless.controller.server.loop.CoreQueries;
 import dev.hitless.ledger.state.Archive;
@@ -17,6 +19,7 @@ import dev.hitless.protocol.Feature;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.peer.Call;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -123,7 +126,8 @@ final class NetworkRequests {
   }
 
   /**
-   * Those of the version that a call made. They are left out rather than put its outcome in doubt.
+   * Those of the version that a call made. They are left out rather than put its outcome in doubt,
+   * or hold it past its deadline.
    */
   static List<String> warnings(CoreQueries coreQueries, Call call, int version) {
     record Seen(Tenant tenant, Archive archive) {}
@@ -133,7 +137,8 @@ final class NetworkRequests {
       // A version's warnings never change, so any replica that has it will do.
       Seen seen = coreQueries.peek(core -> look.apply(core.ledger()));
       if (seen.tenant().version().value() < version) {
-        seen = coreQueries.read(look);
+        Duration left = CallArrivalTime.leftOf(Duration.ofMillis(call.getTimeoutMs()));
+        seen = coreQueries.readWithin(left.plusMillis(CallAnswers.MARGIN_MS), look);
       }
       return seen.archive()
           .storedProvenance(seen.tenant(), new Version(version))
