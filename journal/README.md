@@ -607,6 +607,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [An agent never noticed that its switch's host had lost power](bugs/vanished-switch.md)
 - [The gate took its voters from a lone backup](bugs/voters-of-a-lone-backup.md)
 - [Small commits that waited for a dead switch killed their owner (A5)](bugs/waiting-drafts-fill-the-heap.md)
+- [A commit's warnings held its answer for five seconds](bugs/warnings-held-an-answer.md)
 - [A watch skipped new commits after lost ones were given up](bugs/watch-after-a-release.md)
 - [`watch -o json` printed no JSON for a wrong token](bugs/watch-error-not-json.md)
 - [A watch passed over commits and said that it had missed none (C5)](bugs/watch-skips.md)
