@@ -83,6 +83,7 @@ final class CollectionWatch {
         switches.addAll(routes.onTheWay(item.on(), to.label(), micros));
       }
     }
+    switches.removeIf(on -> !routes.hadRoutes(on, micros));
     return switches;
   }
 }

@@ -43,6 +43,12 @@ final class RouteHistory {
     bundleApplied(on, List.copyOf(entries.getOrDefault(on, Set.of())), List.of());
   }
 
+  /** One that had none, as after a reboot, could only drop what it was sent. */
+  boolean hadRoutes(SwitchId on, long micros) {
+    var then = since.getOrDefault(on, new TreeMap<>()).floorEntry(micros);
+    return then != null && !then.getValue().isNone();
+  }
+
   /** All that a frame could then have reached from there, whatever its hash. */
   Set<SwitchId> onTheWay(SwitchId from, int label, long micros) {
     var reached = new HashSet<>(Set.of(from));
