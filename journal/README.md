@@ -666,6 +666,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A second reading of the changed tests, and of the arguments that no fix is possible](runs/second-reading-for-0.5.0.md)
 - [A second reading of the changed tests and the arguments, for 0.6.0](runs/second-reading-for-0.6.0.md)
 - [Testing 0.6.0 again](runs/second-tests-for-0.6.0.md)
+- [Fresh seeds and second readings for 0.9.0](runs/seeds-for-0.9.0.md)
 - [What release 0.7.0 leaves open](runs/state-of-0.7.0.md)
 - [What release 0.8.0 leaves open](runs/state-of-0.8.0.md)
 - [The promises, checked while 0.8.0 grew](runs/tests-for-0.8.0.md)
