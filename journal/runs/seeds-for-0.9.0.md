@@ -73,7 +73,7 @@ The names of all tests at `6bacc579` were compared with today's. These had becom
 
 The tests that went with the fixes for connections, bound ports and stolen controllers were not read one by one.
 
-Of this release's changes, these were read and are as strict: the counts in `OpenVswitchTest` and the capacity in `Edge`, `IsolationMeetsOthersIT`, the audit's `absences.py`, and its kernel scenario, which now also commits while old agents are upgraded. `HeapTargetTest` went with its class.
+Of this release's changes, these were read and are as strict: the counts in `OpenVswitchTest` and the capacity in `Edge`, `IsolationMeetsOthersIT`, the audit's `absences.py`, and its kernel scenario, which now also commits while old agents are upgraded. So are the audit's `members.py` and its finding `link-awaits-agent`, which only renames a drop and still fails the run. `HeapTargetTest` went with its class.
 
 ## New capabilities, on real processes
 
@@ -85,4 +85,4 @@ Each was a lab of three leaves, two spines and three controllers on a merge.
 | A spare, under commits: the leader is paused until it is replaced, and woken. A second voter is killed, a switch reboots with an empty disk, and all controllers restart with their old lists of members | Held. The woken leader gave a 503 and stopped, and none of 177 commits was lost or refused. A first try failed by a mistake in its script |
 | 376 racing edits of 30 machines, with 62 cancellations, a mute leaf and each controller paused in turn | Held. The versions had no gap, the file and the attachments were those of the committed edits in order, and no cancellation's answer was false |
 
-The lines for new calls, blank returns and slow rounds were only read. No packet was sent in these labs.
+The lines for new calls, blank returns and slow rounds were only read. `hitless queue` doesn't list the calls in those lines, which P78 now says. No packet was sent in these labs.
