@@ -76,8 +76,8 @@ public final class SpareKeeper implements Runnable {
         Thread.sleep(PERIOD);
         try {
           look();
-        } catch (ProblemException e) {
-          onObstacle(String.valueOf(e.getMessage()));
+        } catch (ProblemException _) {
+          // The deciding thread is busy.
         }
       }
     } catch (InterruptedException _) {
@@ -86,8 +86,8 @@ public final class SpareKeeper implements Runnable {
   }
 
   private void onObstacle(String obstacle) {
-    if (!downMs.isEmpty() && !obstacle.equals(lastObstacle)) {
-      LOG.warn("no spare can take the place of {} just now: {}", downMs.keySet(), obstacle);
+    if (!obstacle.equals(lastObstacle)) {
+      LOG.warn("no spare can take a dead voter's place just now: {}", obstacle);
     }
     lastObstacle = obstacle;
   }
@@ -103,7 +103,11 @@ public final class SpareKeeper implements Runnable {
     parts.readiness().setSpareAlarms(alarmsOf(plan));
     if (log.leader().equals(Optional.of(parts.self().value()))
         && (plan.vacancy().isPresent() || plan.next().isPresent())) {
-      advance();
+      try {
+        advance();
+      } catch (ProblemException e) {
+        onObstacle(String.valueOf(e.getMessage()));
+      }
     }
   }
 
