@@ -675,3 +675,4 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A third reading of the changed tests, for 0.6.0](runs/third-reading-for-0.6.0.md)
 - [The promises, one by one](runs/verdicts.md)
 - [Where the time goes at full size](runs/where-the-time-goes.md)
+- [Where the time went at full size on 0.8.0](runs/where-the-time-went-on-0.8.0.md)

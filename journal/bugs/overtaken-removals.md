@@ -1,7 +1,7 @@
 # A commit was refused over an attachment whose removal it had overtaken
 <!-- topic: Bugs -->
 
-**Found by** [the full-size runs of `cloud`](../runs/where-the-time-goes.md), of which the last had 46 such refusals. There an attachment goes to another tenant 5 s after its removal was sent, whether or not that has been answered.
+**Found by** [the full-size runs of `cloud`](../runs/where-the-time-went-on-0.8.0.md), of which the last had 46 such refusals. There an attachment goes to another tenant 5 s after its removal was sent, whether or not that has been answered.
 
 ## What is right
 

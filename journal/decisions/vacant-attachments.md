@@ -23,7 +23,7 @@ We took the second for the cause. With only that mended, the commit still took 5
 | A tenant on at most 128 switches that gives up an attachment is drained at once | The attachment is free 0.6 s after the flip, and a later commit doesn't wait | One drain, even if nobody wants the attachment: five questions for each link of the tenant, shared with the owner's other drains |
 
 A wider tenant is left to the demand, since it may lose machines several times a second, and each of its drains takes thousands of frames.
-`CollectionOnDemandTest` has a case for each. [At full size](../runs/where-the-time-goes.md#what-the-changes-gained), they took three quarters of the frames out of `cloud`.
+`CollectionOnDemandTest` has a case for each. [At full size](../runs/where-the-time-went-on-0.8.0.md#what-the-changes-gained), they took three quarters of the frames out of `cloud`.
 
 Seed 37 of the simulation failed at `648474fc`, with `RIGHT_VERDICT`. In a calm run, a commit waited behind two confirm windows of its own tenant, of about 4 s each, and was refused at its 10 s.
 It waited for no attachment or room, so we think that these changes only moved the timing. The manual allows that refusal from level 11, and the check doesn't. Neither was changed, and why the commit didn't go between the windows was not traced.

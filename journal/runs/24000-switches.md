@@ -26,7 +26,7 @@ The hub's death is not part of `release`, and is counted all the same. The agent
 | Rules | 100 million | 100 million, of 450,000 tenants. A controller had 3.7 GiB of memory and 2 GB of disk | Met |
 | A controller's open files | 2,000 | About 315, and 642 while it rehearsed. A hub had up to 3,025 | Met |
 | Its idle CPU, over that at 2,400 switches | 2 | 0.17 to 0.23 cores, against [0.16](../decisions/hubs.md#what-a-controller-pays) | Met, between different machines |
-| Its return, likewise | 2 | 26 to 30 s from its stop until it had its share, against [22 to 24 s](where-the-time-goes.md) | Met, between different machines |
+| Its return, likewise | 2 | 26 to 30 s from its stop until it had its share, against [22 to 24 s](where-the-time-went-on-0.8.0.md) | Met, between different machines |
 | The slowest commit in the 10 s after a hub's death | 2 s | 1.2 s. The hub carried 1,440 switches' channels to each controller | Met |
 
 ## Where the time went

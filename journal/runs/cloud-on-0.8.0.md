@@ -29,7 +29,7 @@ One run of `fcfeef0d`, on 32 AMD EPYC cores that ran nothing else. The host took
 **The refusals beside dead switches are nearly gone, but the cluster no longer keeps up.** The p50 was 0.4 s during the controllers' upgrade (13 to 117 s), 4 s during the agents' (108 to 346 s), 9 s at the leader's kill and 28 s at its pause.
 The client made 674,163 attempts, and was told of overload 70,028 times. The slowest refill of a rebooted leaf took 9.5 s.
 
-**The report was not kept.** The drops [were traced later](../bugs/late-returns.md). These were our leads. [Later runs](where-the-time-goes.md) traced the cause, and showed the second and third to be wrong:
+**The report was not kept.** The drops [were traced later](../bugs/late-returns.md). These were our leads. [Later runs](where-the-time-went-on-0.8.0.md) traced the cause, and showed the second and third to be wrong:
 
 - The wide commits that 0.6.0 refused or held back are now carried out, and so is the work of isolating and returning leaves.
 - New agents now compile sooner, which costs more at once. Their upgrade took 238 s, and they held 16 GiB.

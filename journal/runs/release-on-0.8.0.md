@@ -26,7 +26,7 @@
 **The p99 is 0.75 of the first version's, and the must is 0.5.** 0.6.0 had 1.24 at this size. Loading is a quarter slower, and the controllers' upgrade a third longer.
 
 The agents' upgrade of 0.8.0 was over at about the time of the kill, while the first version's lasted through the kill and the pause. That favours 0.8.0, at this size only.
-The two were not compared at full size, where [0.7.0 was three times slower](release-on-0.7.0.md). [One full-size run of 0.8.0](where-the-time-goes.md), on another host, had a p99 of 287 ms, which is within the first version's 193 to 326 ms of that comparison.
+The two were not compared at full size, where [0.7.0 was three times slower](release-on-0.7.0.md). [One full-size run of 0.8.0](where-the-time-went-on-0.8.0.md), on another host, had a p99 of 287 ms, which is within the first version's 193 to 326 ms of that comparison.
 
 ## What stands in the way
 

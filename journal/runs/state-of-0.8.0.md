@@ -1,11 +1,11 @@
 # What release 0.8.0 leaves open
 
 The work on it mended most of the wrong answers that 0.7.0 had left. It added isolation, hubs, edits of machines, a driver for Neutron and peering. **The main targets of speed are not met.**
-[The known issues](../../docs/known-issues.md) have each open bug's symptom, and [one table](where-the-time-goes.md) shows where the time goes.
+[The known issues](../../docs/known-issues.md) have each open bug's symptom, and [one table](where-the-time-went-on-0.8.0.md) shows where the time goes.
 
 ## What comes first
 
-1. **`cloud` at full size fails on one machine,** with dropped probes, wrong refusals and a p99 of 84 s. It keeps up until its leader is killed, and then overload feeds itself. [A queue of its own for new calls](where-the-time-goes.md#what-stands-in-the-way) is the next thing to build. The drops that were traced are [rebooted leaves that return late](../bugs/late-returns.md).
+1. **`cloud` at full size fails on one machine,** with dropped probes, wrong refusals and a p99 of 84 s. It keeps up until its leader is killed, and then overload feeds itself. [A queue of its own for new calls](where-the-time-went-on-0.8.0.md#what-stands-in-the-way) is the next thing to build. The drops that were traced are [rebooted leaves that return late](../bugs/late-returns.md).
 2. **At 500 commits a second, the controllers' upgrade has [a p99 of 10 s](../decisions/surveys-after-a-handover.md#at-500-commits-a-second-the-must-is-far-off),** against a must of 400 ms. It is not traced, and the rehearsal may be the cause.
 3. **`audit.load` passed only two of its last eleven runs.** One cause, [the leases' echoes](../bugs/echoes-lost-a-bit.md), is mended at level 11, but that seed still loses packets. [The others](second-look-at-0.8.0.md#the-load) are open (9-T8). Its run with `--upgrade-from` has yet to pass.
 4. **The wrong answers below that have a fix left to try:** 3-T24, 9-N4 and K12.
