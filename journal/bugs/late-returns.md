@@ -34,6 +34,8 @@ The simulation has at most six tenants, which leave gaps between their waves. So
 
 ## What is left
 
+From level 12, a switch that comes back blank [skips most of these passes](../decisions/blank-returns.md). The rest of this section is about level 11.
+
 A return still takes a dozen passes, so a controller whose *batches* take half a second makes it miss the 5 s. Only keeping up prevents that.
 
 **The next full-size run still failed,** with 11,107 probes dropped and 46 wrong refusals. Until the leader's kill at 213 s, the count of isolated switches stayed at the 13 to 15 that the faults explain, but for two samples of 19.

@@ -41,6 +41,9 @@ If it isn't blank, or flaps, or no link answers it, the mark is taken off after 
 **On real processes it was not measured well.** One run of `cloud` had 48 switches, 70 commits a second and six planned reboots, with the controllers on two of four cores that other work shared.
 Commits took 33 s at the median, and 1,930 probes were dropped. From reaching its switch to serving, which this change doesn't touch, one agent took 5.2 s. A run of the build before, on starved cores too, had a leaf still out 48 s after its claim. The two runs differ too much to be compared.
 
+A later full-size `cloud` day dropped no probe. It also had [the lines for new calls](new-calls-wait-apart.md) and another garbage collector, so it doesn't show what this change gains by itself.
+On Open vSwitch, seed 91021 of `audit.load` passed with two dark switches and six handovers.
+
 ## Where it meets other features
 
 | assumption that it makes false | what holds now | test |
