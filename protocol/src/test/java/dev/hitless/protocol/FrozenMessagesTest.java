@@ -23,7 +23,7 @@ class FrozenMessagesTest {
           entry(9, 1194982551L),
           entry(10, 2530929626L),
           entry(11, 2851501784L),
-          entry(12, 2851501784L));
+          entry(12, 940307342L));
 
   @Test
   void aChangeOfFeaturesOrOfWhatNodesStoreAndExchangeTakesANewLevel() {

@@ -44,7 +44,9 @@ class FrozenFlowsTest {
     "10, ADVERTISING, 2274435864",
     "10, SOLICITING, 2021729356",
     "11, ADVERTISING, 2274435864",
-    "11, SOLICITING, 2021729356"
+    "11, SOLICITING, 2021729356",
+    "12, ADVERTISING, 2274435864",
+    "12, SOLICITING, 2021729356"
   })
   void aReleasedLevelKeepsItsFlowEntries(int level, Ipv6Fixtures ipv6, long expected)
       throws IOException {
