@@ -4,13 +4,13 @@ import io
 import unittest
 
 from . import case, test_bad_input, test_changes, test_commits, test_forwarding, test_fragments
-from . import test_matches, test_queue, test_reads, test_towards
+from . import test_matches, test_peering, test_queue, test_reads, test_towards
 
 
 def holds(lab):
     case.Case.connect(lab)
     modules = [test_commits, test_changes, test_reads, test_bad_input, test_forwarding]
-    modules += [test_fragments, test_matches, test_queue, test_towards]
+    modules += [test_fragments, test_matches, test_peering, test_queue, test_towards]
     suite = unittest.TestSuite(map(unittest.defaultTestLoader.loadTestsFromModule, modules))
     output = io.StringIO()
     result = unittest.TextTestRunner(output).run(suite)

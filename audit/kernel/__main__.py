@@ -37,7 +37,7 @@ def main() -> int:
         help="commit also while Open vSwitch restarts. That is off by default, since commits are held for only"
         " two minutes, and the emulated restart can take as long on a busy machine",
     )
-    parser.add_argument("--tracking", action="store_true", help="instead, try flips, a move and removed rules of a tracked tenant")
+    parser.add_argument("--tracking", action="store_true", help="instead, try flips, a move, removed rules, named interfaces and a peering of tracked tenants")
     options = parser.parse_args()
     if not options.new:
         run(str(CHECKOUT / "hitless"), "--version")

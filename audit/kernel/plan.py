@@ -46,6 +46,12 @@ TENANTS = (COMMITTER, NEIGHBOUR)
 GROUPED = Tenant("grouped", 3, 30)
 # On the first leaf, only with --tracking.
 TRACKED_PORTS = (4, 5, 6)
+# Likewise, one on each leaf. Their interfaces have the ids that `interface_id` gives, and any number.
+NAMED_HOSTS = (7, 8)
+
+
+def interface_id(host: int) -> str:
+    return f"5f1c8e2a-{host}"
 
 
 def tracked_address(port: int) -> str:

@@ -1,4 +1,4 @@
-"""Tries three cases of tracked connections on the kernel datapath, which the other tests have only in user space."""
+"""Tries tracked connections, named interfaces and a peering on the kernel datapath, which the other tests have only in user space."""
 
 import time
 from contextlib import ExitStack
@@ -26,6 +26,7 @@ class Tracking:
         controllers = self._cluster.agent_addresses(plan.HOST_ADDRESS)
         self._guest.call("start_agents", str(build), str(self._cluster.certificates), controllers)
         self._guest.call("tracked.plug")
+        self._guest.call("named.plug_by_id")
         self._cluster.await_switches()
 
     def faults(self) -> list[str]:
@@ -34,6 +35,8 @@ class Tracking:
             "a machine with two places can be reached from its own switch": self._moving_machine_is_reached,
             "a connection is cut with its rule": lambda: self._is_cut(22, is_guessed=False),
             "so is one that was picked up from its server": lambda: self._is_cut(23, is_guessed=True),
+            "machines that are named and grouped as by the Neutron driver get what their rules allow": self._named_machines_are_served,
+            "a peering passes what both tenants allow, until one ends it": self._peering_holds,
         }
         found = []
         for claim, holds in cases.items():
@@ -76,6 +79,47 @@ class Tracking:
         self._guest.call("tracked.carries", 1, False)
         return worked and not self._guest.call("tracked.carries", 0, False)
 
+    def _named_machines_are_served(self) -> bool:
+        self._cluster.change("shop", {"network": "tenant: shop\nendpoints: {}\n"})
+        rule = {"allow": {"from": ["sg-0"], "to": ["sg-1"], "protocol": "tcp", "ports": "80-81", "replies": "true"}}
+        machines = {f"port-{leaf}": _named(leaf) for leaf in (0, 1)}
+        self._edit("shop", groups={"sg-0": [], "sg-1": []}, endpoints=machines, rules={"web": rule})
+        is_exact = self._passes_only_inwards(80, forbidden=82)
+        self._edit("shop", rules={"web": None})
+        return is_exact and self._is_silent()
+
+    def _peering_holds(self) -> bool:
+        """The peering is on the server's switch, so that switch tracks each connection for both tenants."""
+        self._edit("shop", endpoints={"port-1": None})
+        self._cluster.change("bank", {"network": "tenant: bank\nendpoints: {}\n"})
+
+        def agree(tenant: str, leaf: int, peer: str, ports: str) -> None:
+            address = plan.tracked_address(plan.NAMED_HOSTS[1 - leaf])
+            half = {"switch": plan.LEAVES[1], "peer": peer, "addresses": [address], "groups": [f"sg-{1 - leaf}"]}
+            rule = {"allow": {"from": "sg-0", "to": "sg-1", "protocol": "tcp", "ports": ports, "replies": "true"}}
+            self._edit(tenant, endpoints={f"port-{leaf}": _named(leaf), peer: half}, rules={"web": rule})
+
+        agree("bank", 1, "shop", "90-92")
+        is_early = self._guest.call("named.connects", 90, False)
+        agree("shop", 0, "bank", "90-91")
+        is_exact = self._passes_only_inwards(91, forbidden=92)
+        self._edit("bank", endpoints={"shop": None})
+        return not is_early and is_exact and self._is_silent()
+
+    def _passes_only_inwards(self, port: int, forbidden: int) -> bool:
+        return bool(
+            not self._guest.call("named.connects", forbidden, False)
+            and not self._guest.call("named.connects", port, False, 1)
+            and self._guest.call("named.connects", port)
+            and all(self._guest.call("named.carries", end, True) for end in (0, 1))
+        )
+
+    def _is_silent(self) -> bool:
+        return not any(self._guest.call("named.carries", end, False) for end in (0, 1))
+
+    def _edit(self, tenant: str, **sections: Json) -> None:
+        self._cluster.change(tenant, {"edit": sections})
+
     def _try_known_bug(self) -> None:
         self._apply([TO_NAMED_PORTS])
         self._guest.call("tracked.connects", 24)
@@ -93,6 +137,12 @@ class Tracking:
         ]
         lines = [f"tenant: {TENANT}", "endpoints:", *endpoints, "rules:", *(f"  - allow: {rule}" for rule in rules)]
         self._cluster.change(TENANT, {"network": "\n".join(lines), "overwrite": True})
+
+
+def _named(leaf: int) -> Json:
+    host = plan.NAMED_HOSTS[leaf]
+    place = {"switch": plan.LEAVES[leaf], "interface": plan.interface_id(host)}
+    return place | {"mac": plan.mac(leaf), "addresses": [plan.tracked_address(host)], "groups": [f"sg-{leaf}"]}
 
 
 def _attachment(port: int, host: int) -> Json:

@@ -89,7 +89,7 @@ And a `baseVersion` first counted as knowing of the edits, so a program that sen
 
 ## What is left
 
-- The burst misses its must, as above.
+- The burst misses its must, as above, and [still does with drafts made ahead](edits-ahead.md).
 - `cloud` still sends its machines as rules in JSON. The workload `boots` sends edits, but a tenant's edits there concern one machine, and they are a fifth of the commits.
   The commit `83b8674d` has a `cloud` that sends edits. It is not in the product, since it ran worse in both small runs, each on three saturated cores. At 48 switches it dropped 146 probes against none, and the bystanders' median was 1,846 ms against 161.
   At 24 switches it dropped 180 against 9, and the median was 1,325 ms against 385. The drops were at closed links, a few seconds after the leader's pause, as rebooted leaves returned. They are not traced.

@@ -10,7 +10,7 @@ It had five cores of a crowded machine. "Held" means only that these runs saw no
 | 9-N1 | **A network lost all its rules** (P230). A port got a new address while its host's agent was away, so that change stayed refused. A machine with a new profile then booted elsewhere, which renamed every rule. The driver halved the refused edit and committed only the removals, so hosts on healthy switches were cut off | Mended in `c5ea8e1b1` |
 | 9-N2 | Neutron stores a MAC address as it was typed, such as `FA-16-3E-00-00-0A`. The cluster refused that port | Mended in `c5ea8e1b1` |
 | 9-N3 | After that fix, a deleted port whose removal was refused could gain access, since a changed rule no longer left its profile out. Only the model below showed it | Mended in `0b89eb7bc` |
-| 9-N4 | A change that Neutron takes back while its commit is on its way comes into force after the second call has returned, and is then undone (P231, P232). It was found by reading, and shown only against a stand-in for the cluster | [Open](../../docs/known-issues.md) |
+| 9-N4 | A change that Neutron takes back while its commit is on its way comes into force after the second call has returned, and is then undone (P231, P232). It was found by reading, and shown only against a stand-in for the cluster | [Mended later](../decisions/neutron-fence-and-sample.md) |
 
 The first fix also made P235 weaker than it was. A port whose change waits for a switch keeps its old addresses, and the new rules judge it by those. A rule that had to shrink and couldn't is taken out for all ports.
 

@@ -42,6 +42,7 @@ class Machine:
         self._agents: list[subprocess.Popen[bytes]] = []
         self._using_arp: list[Host] = []
         self.tracked = TrackedHosts()
+        self.named = TrackedHosts()
 
     def describe(self) -> str:
         version = run("ovs-appctl", "version").splitlines()[0]

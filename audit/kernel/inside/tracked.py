@@ -1,4 +1,4 @@
-"""Three untagged hosts of one tenant on the first leaf, for `audit.kernel.tracking`."""
+"""Untagged hosts whose connections are tracked, for `audit.kernel.tracking`."""
 
 import contextlib
 import itertools
@@ -22,27 +22,34 @@ class TrackedHosts:
         self._counted = (0, 0)
 
     def plug(self) -> None:
-        self._hosts = [self._plug(port) for port in plan.TRACKED_PORTS]
+        self._hosts = [self._plug(port, 0, plan.TRACKED_PORTS, f"ofport_request={port}") for port in plan.TRACKED_PORTS]
+
+    def plug_by_id(self) -> None:
+        self._hosts = [
+            self._plug(number, leaf, plan.NAMED_HOSTS, f"external_ids:iface-id={plan.interface_id(number)}")
+            for leaf, number in enumerate(plan.NAMED_HOSTS)
+        ]
 
     @staticmethod
-    def _plug(port: int) -> Host:
-        host = Host(plan.Tenant(f"tracked{port}", port, 0), 0, tags=False)
-        host.address = plan.tracked_address(port)
+    def _plug(number: int, leaf: int, neighbours: tuple[int, ...], setting: str) -> Host:
+        host = Host(plan.Tenant(f"tracked{number}", number, 0), leaf, tags=False)
+        host.address = plan.tracked_address(number)
         run(*host.command("ip", "address", "add", f"{host.address}/24", "dev", "eth0"))
-        for other in map(plan.tracked_address, plan.TRACKED_PORTS):
+        for other in map(plan.tracked_address, neighbours):
             run(*host.command("ip", "neighbour", "add", other, "lladdr", GATEWAY_MAC, "dev", "eth0"))
-        interface = f"{host.cable} -- set interface {host.cable} ofport_request={port}"
-        run("ovs-vsctl", "add-port", plan.LEAVES[0], *interface.split())
+        run("ovs-vsctl", "add-port", plan.LEAVES[leaf], host.cable, "--", "set", "interface", host.cable, setting)
         return host
 
-    def connects(self, port: int) -> bool:
-        """From the first host to the second."""
-        client, listener = (host.open_socket(socket.SOCK_STREAM) for host in self._hosts[:2])
+    def connects(self, port: int, expected: bool = True, sender: int = 0) -> bool:
+        """Between the first two hosts."""
+        source, target = self._hosts[sender], self._hosts[1 - sender]
+        client, listener = (host.open_socket(socket.SOCK_STREAM) for host in (source, target))
         with listener:
             listener.bind(("", port))
             listener.listen()
-            client.settimeout(ALLOWED_S)
-            if client.connect_ex((self._hosts[1].address, port)) != 0:
+            client.settimeout(ALLOWED_S if expected else FORBIDDEN_S)
+            if client.connect_ex((target.address, port)) != 0:
+                client.close()
                 return False
             self._ends = [client, listener.accept()[0]]
         return True
