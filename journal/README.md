@@ -73,6 +73,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Garbage collectors and large pages](decisions/collectors-and-pages.md)
 - [What taking nothing on trust costs](decisions/cost-of-checking.md)
 - [What limits `peak`, and what was taken off the deciding thread](decisions/deciding-thread.md)
+- [Edits are compiled while the wave before them is on its way](decisions/edits-ahead.md)
 - [Which flips a commit waits for](decisions/fewer-flips.md)
 - [Controllers use G1 and large pages](decisions/g1-for-controllers.md)
 - [New calls wait apart from the work under way](decisions/new-calls-wait-apart.md)
@@ -174,6 +175,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [A moving machine gets its packets at both places](decisions/moving-machines.md)
 - [Compiling networks so that a small edit is a small change](decisions/network-compiler.md)
 - [The Neutron driver compares, and remembers nothing](decisions/neutron-driver.md)
+- [A call to Neutron stops older commits, and compares a sample](decisions/neutron-fence-and-sample.md)
 - [A peering is two attachments that name each other](decisions/peering.md)
 - [When a revocation holds](decisions/revoking-tokens.md)
 - [The manual is short, and the runs are in the journal](decisions/short-manual.md)
