@@ -56,4 +56,4 @@ These read whole slices for each wave, with their shares of a profile on a crowd
 
 **The must of 5 s is missed.** A later burst still has 3 to 5 s of compiling on one worker, and the first has 5 to 9 s. That profile is flat: the sample has 38%, reading the edit and its file 35%, and copying and examining slices 18%.
 Reading the next edit beside the compiling of this one would take a third off, by that arithmetic. An agent spends about 5 ms on each wave, and each collection makes it write again every entry that is younger than the collected versions.
-The ledger still digests and stores every slice that a wave changes whole.
+The ledger still digests and stores every slice that a wave changes whole. `cloud` has not been tried with edits again, and the time of `hitless endpoint set`, which the script now prints, has not been measured.

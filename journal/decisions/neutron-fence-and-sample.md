@@ -38,8 +38,19 @@ If Neutron no longer has the profile in any of those ports, and the file has mor
 Quick calls could overtake a whole pass for ever. So after its second whole read, a pass goes on with only the ports that differ.
 A change whose own call failed was sent by the next call for its network. Now only the sweep sends it, unless the port happens to be in a sample.
 
+These are the processor seconds that Neutron and the driver spent on creating and deleting one bound port, four times in a row, on a crowded machine. The other ports were written straight into Neutron's tables.
+
+| ports in Neutron | 0.8.0 | now |
+|---|---|---|
+| 1 | | 0.6 to 1.0 |
+| 3,000 | 3.5 to 6.2 | 0.6 to 0.9, with one port in the tenant |
+| 10,000 | 9.3 to 22.3 | 0.8 to 1.4, with 3,001 ports in the tenant |
+
+The columns are not quite alike. My script expected a call to load the ports, which only a sweep does. So the new driver met a smaller file than the network's, and the old one ran beside or just after its first sweep.
+
 ## What is left
 
+- No call has been timed with 10,000 ports in the tenant, and I did not check that a sweep loads so many.
 - Each call still fetches the whole file, and splits it into lines.
 - A rule's deletion goes to the networks in which Neutron has a port of its group. If another call has just taken the last such port out, the rule holds for that port until that call's commit.
 - Neutron itself has not driven the kernel datapath. `audit.kernel --tracking` sends edits in the driver's form, and passed once, with a peering too.
