@@ -1,17 +1,23 @@
 package dev.hitless.controller.core;
 
+import static dev.hitless.wire.peer.Stage.COMMITTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.controller.core.event.CallId;
+import dev.hitless.policy.Change;
 import dev.hitless.policy.RouteTable;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
 import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.ledger.Isolation.Stage;
+import dev.hitless.wire.ledger.Provenance;
+import dev.hitless.wire.peer.Compile;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The underlay loses nothing to a planned isolation, and little after a return. */
+/** Routes and paths lose nothing to a planned isolation, and little after a return. */
 class RoutesBesideIsolationTest extends IsolatingEast {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -66,6 +72,38 @@ class RoutesBesideIsolationTest extends IsolatingEast {
     bench.run(400);
 
     assertThat(waysToEast(SPINE)).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"core", "spine"})
+  void aFileThatWaitsForAMuteSpineGoesAroundItOnceThatIsIsolated(String name) {
+    var mute = new SwitchId(name);
+    SwitchId other = mute.equals(CORE) ? SPINE : CORE;
+    var shop = new TenantId("shop");
+    String file =
+        """
+        tenant: shop
+        paths: {explicit: true}
+        endpoints:
+          web: {switch: west, port: 7, address: 10.0.1.1, mac: "52:54:00:00:01:01"}
+          db: {switch: east, port: 7, address: 10.0.1.2, mac: "52:54:00:00:01:02"}
+        rules: [{allow: {from: web, to: db}}]
+        """;
+    List.of(CORE, SPINE).forEach(id -> silence(id, false));
+    CallId applied =
+        submit(
+            Bench.commitOf(shop, "file", Change.NOTHING, COMMITTED)
+                .setTimeoutMs(30_000)
+                .setCompile(Compile.newBuilder().setFileName("shop.yaml"))
+                .setProvenance(Provenance.newBuilder().setSource(file)));
+    bench.run(500);
+
+    administer(mute, Stage.LEAVING);
+    bench.connect(other);
+
+    assertCommitted(bench.await(applied));
+    assertThat(bench.ledger().tenantOrUnborn(shop).committed().switches())
+        .containsExactlyInAnyOrder(WEST, other, EAST);
   }
 
   private void silence(SwitchId id, boolean beforeATakeover) {

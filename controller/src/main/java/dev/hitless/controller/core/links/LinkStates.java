@@ -172,8 +172,12 @@ public final class LinkStates {
 
   /** By {@linkplain #nameOf name}. */
   public List<Port> linksOf(SwitchId id) {
-    return replica.ledger().fabric().require(id).links().entrySet().stream()
-        .map(link -> nameOf(new Port(id, link.getKey()), link.getValue()))
+    return linksOf(replica.ledger().fabric().require(id));
+  }
+
+  public static List<Port> linksOf(Fabric.Switch on) {
+    return on.links().entrySet().stream()
+        .map(link -> nameOf(new Port(on.id(), link.getKey()), link.getValue()))
         .toList();
   }
 

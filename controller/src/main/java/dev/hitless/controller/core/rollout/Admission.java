@@ -82,7 +82,8 @@ final class Admission {
       case null -> new Pending();
       case ResolvedChange.Invalid invalid -> new Stop(invalid.obstacle());
       case ResolvedChange.Edits edits
-          when pendingCommit.changeResolver().dropsForTakenPorts(tenant, edits) ->
+          when pendingCommit.changeResolver().dropsForTakenPorts(tenant, edits)
+              || pendingCommit.changeResolver().dropsForIsolations(edits) ->
           judge(pendingCommit, tenant, base, budget);
       case ResolvedChange.Edits edits -> judge(pendingCommit, tenant, edits, budget);
     };

@@ -6,13 +6,16 @@ import dev.hitless.controller.core.compile.TenantFiles;
 import dev.hitless.controller.core.event.CoreCounters;
 import dev.hitless.controller.core.event.CoreSettings;
 import dev.hitless.controller.core.event.Outbox;
+import dev.hitless.controller.core.links.LinkStates;
 import dev.hitless.controller.core.queue.CallMemoryPool;
 import dev.hitless.controller.core.work.JobScheduler;
 import dev.hitless.ledger.state.Archive;
+import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.network.source.Effort;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Port;
 import dev.hitless.policy.WorkBudget;
 import dev.hitless.wire.api.PortSpec;
 import dev.hitless.wire.ledger.Provenance;
@@ -150,12 +153,7 @@ final class ChangeResolver {
             .ledger()
             .portsTakenFrom(tenant, edits.result(), edits.difference().edits().keySet())
             .stream()
-            .map(
-                port ->
-                    PortSpec.newBuilder()
-                        .setSwitch(port.switchId().value())
-                        .setPort(port.number())
-                        .build())
+            .map(ChangeResolver::specOf)
             .filter(port -> !call.getTakenPortsList().contains(port))
             .toList();
     if (!taken.isEmpty()) {
@@ -163,6 +161,33 @@ final class ChangeResolver {
       draft = null;
     }
     return !taken.isEmpty();
+  }
+
+  /**
+   * Whether that draft of a file has rules on a switch that has been isolated since the call came.
+   * It is then dropped, and the next one goes around that switch if it can.
+   */
+  boolean dropsForIsolations(ResolvedChange.Edits edits) {
+    if (!call.hasCompile() || Rollback.isReserved(call.getRequestId())) {
+      return false;
+    }
+    Ledger ledger = replica.ledger();
+    List<PortSpec> dead =
+        ledger.isolations().all().keySet().stream()
+            .filter(id -> edits.result().sliceOn(id).ruleCount() > 0)
+            .flatMap(id -> LinkStates.linksOf(ledger.fabric().require(id)).stream())
+            .map(ChangeResolver::specOf)
+            .filter(link -> !call.getDeadLinksList().contains(link))
+            .toList();
+    if (!dead.isEmpty()) {
+      call = call.toBuilder().addAllDeadLinks(dead).build();
+      draft = null;
+    }
+    return !dead.isEmpty();
+  }
+
+  private static PortSpec specOf(Port port) {
+    return PortSpec.newBuilder().setSwitch(port.switchId().value()).setPort(port.number()).build();
   }
 
   /** Takes what {@link #draft} has just given. Empty if the budget is too small. */
