@@ -10,4 +10,9 @@
 
 **The test.** `IsolationTest.aSwitchThatWokeBrieflyMayPauseForTenSecondsAgain`, which failed first. The seed passes with only this change.
 
-**What is left.** A switch whose agent is down says no hello. If it pauses again and again, and is never awake when a question comes, it can't be told from a dark one.
+## What is left
+
+An agent says hello only after a pause of about 3 s or more. In seed 1017650 at `e4c0e9000` the first pause lasted 2 s, and the switch was isolated 9.6 s into the second, which began half a second later. **That is not mended.**
+The likely cure is to count silent links only once the switch's agent has been silent for over 10 s as well. It was not tried, and it would leave little slack within the 15 s of P179 for a switch that hangs.
+
+A switch whose agent is down says no hello. If it pauses again and again, and is never awake when a question comes, it can't be told from a dark one.

@@ -24,16 +24,21 @@ Each block is `./hitless simulate --first-seed FIRST --seeds 1000 --threads 16 -
 | 1012000 | The same | 1012704 |
 | 1013000 | The same | None |
 | 1014000 | A merge on `7a95847c1` | 1014037 |
+| 1015000 | `e4c0e9000` | None |
+| 1016000 | `e4c0e9000` | None |
+| 1017000 | `e4c0e9000` | 1017650 |
 
+The last two blocks of the 20,000 were not run, since the final build needed the machine. Seeds 1 to 3,000 passed on the cores of `e4c0e9000`, in three blocks. The first of those reached neither `BUSY_DECIDER` nor `SLOW_DISK`.
 On the merge on `28b61d04f`, 1,500 seeds of `--trial ISOLATION` and 1,000 of `--trial QUEUE` passed, each from 3000000 on.
 
 ## The failures
 
-Two were bugs of the product. Each seed passes with its fix, on the build on which it failed or one that differs from that only by these fixes.
+Three were bugs of the product. Each seed but 1017650 passes with its fix, on the build on which it failed or one that differs from that only by these fixes.
 
 | seed | check | the cause | the fix |
 |---|---|---|---|
 | 1001314 | `NO_COMMITTED_FLOW_REMOVED` | **The product** [isolated a switch that paused twice](../bugs/second-pause-isolated-a-switch.md) | See there |
+| 1017650 | `NO_COMMITTED_FLOW_REMOVED` | **The product** isolated a switch likewise, after a first pause that was too short for a hello | **None.** It is a known issue |
 | 1012704 | `RIGHT_VERDICT` | **The product** [let a link in use be removed](../bugs/link-removed-during-an-unproven-start.md) | See there |
 | 1000367, 1002013 | `OLD_EPOCH_REJECTED` | A write that flips nothing reached the tables before the next epoch was accepted. Its answer was held, and the judge dated it by the next owner's write | A write is dated by the last bundle that left the tables with just its rows and stamp, unless another unanswered write asks for the same. A first mend wanted it to be its tenant's only unanswered write, and missed 1002013 |
 | 1008061 | `OLD_EPOCH_REJECTED` | A stranger flushed the tables while such an answer was held, and the judge dated the write by the repair | The repair changes no date, unless another write came in between |
@@ -44,7 +49,9 @@ Two were bugs of the product. Each seed passes with its fix, on the build on whi
 | 1009568 | `CONFIRMED_IS_TRUE_OF_PACKETS` | A cable was pulled, so a cached flow would now take another link. The judge blamed the next bundle, which was a tenant's prepare | The simulated cache follows a change of carrier by itself |
 | 1014037 | `NO_COMMITTED_FLOW_REMOVED` | A returning switch had an old route through a neighbour that was blank and had no agent. The judge wanted the collection to wait for that neighbour | A switch that had no routes is not waited for, since it passes nothing on |
 
-That last seed leaves a lead that was not tried. A sweep doesn't drain a link that awaits a mute neighbour's confirmation, although an old route may still use it. If that neighbour has routes and pauses just then, its packets may outlast their version, as in 3-T68.
+A second model read these changes of the judges, and accepted them.
+
+Seed 1014037 leaves a lead that was not tried. A sweep doesn't drain a link that awaits a mute neighbour's confirmation, although an old route may still use it. If that neighbour has routes and pauses just then, its packets may outlast their version, as in 3-T68.
 
 The planted bugs of the fence, of drift, of removed edges and of paused switches were still caught after the first six fixes, and those of sweeps after the last.
 
@@ -73,7 +80,7 @@ The names of all tests at `6bacc579` were compared with today's. These had becom
 
 The tests that went with the fixes for connections, bound ports and stolen controllers were not read one by one.
 
-Of this release's changes, these were read and are as strict: the counts in `OpenVswitchTest` and the capacity in `Edge`, `IsolationMeetsOthersIT`, the audit's `absences.py`, and its kernel scenario, which now also commits while old agents are upgraded. So are the audit's `members.py` and its finding `link-awaits-agent`, which only renames a drop and still fails the run. `HeapTargetTest` went with its class.
+Of this release's changes, these were read and are as strict: the counts in `OpenVswitchTest` and the capacity in `Edge`, `IsolationMeetsOthersIT`, the audit's `absences.py`, and its kernel scenario, which now also commits while old agents are upgraded. So are the audit's `members.py` and its finding `link-awaits-agent`, which only renames a drop and still fails the run. The stand-in of Neutron's `test_passes.py` still refuses every commit on an old base, and the planted bug `owner-applies-another-draft` is the same bug on a new line. `HeapTargetTest` went with its class.
 
 ## New capabilities, on real processes
 
@@ -85,4 +92,4 @@ Each was a lab of three leaves, two spines and three controllers on a merge.
 | A spare, under commits: the leader is paused until it is replaced, and woken. A second voter is killed, a switch reboots with an empty disk, and all controllers restart with their old lists of members | Held. The woken leader gave a 503 and stopped, and none of 177 commits was lost or refused. A first try failed by a mistake in its script |
 | 376 racing edits of 30 machines, with 62 cancellations, a mute leaf and each controller paused in turn | Held. The versions had no gap, the file and the attachments were those of the committed edits in order, and no cancellation's answer was false |
 
-The lines for new calls, blank returns and slow rounds were only read. `hitless queue` doesn't list the calls in those lines, which P78 now says. No packet was sent in these labs.
+The lines for new calls, the knocks at a closed port, blank returns, slow rounds, the Neutron driver's fence and the new draft after an isolation were only read. `hitless queue` doesn't list the calls in those lines, which P78 now says. No packet was sent in these labs.
