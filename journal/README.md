@@ -628,6 +628,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 
 ## Runs
 
+- [24,000 switches on 0.9.0: every promise kept, and a p99 of 2.4 s on worse machines](runs/24000-switches-on-0.9.0.md)
 - [A release day at 24,000 switches: every promise kept, and a p99 of 1.4 s against a must of 0.5](runs/24000-switches.md)
 - [Against OVN](runs/against-ovn.md)
 - [What the tests take for granted](runs/assumptions.md)

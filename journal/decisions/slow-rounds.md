@@ -34,3 +34,7 @@ They pass over the 2 s in which a controller that had just returned took 112 ms 
 
 A controller with no shards makes no rounds, so it is tried again after 20 s, and then ever more rarely, down to once in 320 s.
 `SlowRoundsTest` has three real cores, of which one gets to every event 200 ms late. The simulation's trials seldom have eight busy tenants at each controller, so they say little about this.
+
+## In a real day
+
+In [the next day at 24,000 switches](../runs/24000-switches-on-0.9.0.md#what-the-comparison-of-rounds-did) it relieved a starved controller three times, and no other. But the two tries of that controller had 266 of the slowest 680 commits, since a try gives it its whole share.

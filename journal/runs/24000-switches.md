@@ -77,7 +77,11 @@ Without those 20 s the p99 is 757 ms and the slowest commit 2.7 s. **So the must
 ## The run before it
 
 That had 20 million rules, and half as many hosts of switches, with the hubs on them. It was of a build shortly before `2517189b`, with seed 10701, and lasted 300 s. No probe of 6.6 million was lost. The p50 was 183 ms, the p99 2.8 s and the slowest commit 40 s.
-**One commit was wrongly refused,** after waiting 10 s for a switch. One of that hall's two hosts had lost half of its cores, and one of its agents' takeovers took 140 s. That refusal is not traced further. The checker gave no verdict on stale writes, since that host's logs could not be fetched.
+**One commit was wrongly refused,** after waiting 10 s for a switch. One of that hall's two hosts had lost half of its cores, and one of its agents' takeovers took 140 s. The checker gave no verdict on stale writes, since that host's logs could not be fetched.
+
+The records trace that refusal as far as its agent. The commit came 33 ms after the old agent of `spine-90` had given way. The new one served it a second later, as the first of its process's 120 switches, and did not confirm the write in the 9 s that were left.
+That process took 71 s from its first spine to its last, where the next two on the host took 11 and 12, and the host was losing 4.2 to 5.0 of its eight cores. Other switches of the same group took up to 7 s for a write meanwhile.
+So we take it for a starved process, whose one thread 120 agents share only in the lab. No log says whether the write waited in that agent, or for its channel, or was delayed by the leader's death 2.6 s into the wait.
 
 | found | cause | now |
 |---|---|---|
@@ -119,7 +123,4 @@ Hubs are not among these. Each serves one hall at any size, and a controller wou
 - `cloud` at this size, since its faults of switches can't be injected on several hosts.
 - Entering a hall beside real agents and commits. [Without agents](../decisions/fabric-patches.md) it held commits up for 0.8 to 1.2 s.
 
-## The question for the next run
-
-**With slow controllers relieved, and with G1, does the same day meet the must?** Beside it: what are the idle CPU and the return at 2,400 switches on the very same machines, and what does entering a hall cost beside real agents?
-It needs the same 54 machines, since fewer hosts of switches were overloaded.
+[The day was run again on 0.9.0.](24000-switches-on-0.9.0.md)
