@@ -55,6 +55,21 @@ Seed 1014037 leaves a lead that was not tried. A sweep doesn't drain a link that
 
 The planted bugs of the fence, of drift, of removed edges and of paused switches were still caught after the first six fixes, and those of sweeps after the last.
 
+## The final build
+
+**20,000 seeds were not run on it.** They slowed the whole check, and would have taken two hours, so the run was ended after two blocks. Each had `--threads 24`.
+
+| first seed | build | failed |
+|---|---|---|
+| 2000000 | `c4e11c5be` | None |
+| 2001000 | `c4e11c5be` | 2001719 |
+
+Seed 2001719 broke `CUT_IS_WORKED_AROUND`, by a bug of the product that **is not mended**. Nobody could reach the leader's peer port. It found itself cut off, but neither other controller was willing to lead.
+After 2 s it took all shards, since it believed the others silent, and a commit through one of them had no answer in the 250 ms that the trial allows. No answer was wrong.
+
+The cause is reasoned from the timeline, and was not shown. Each of the two had found itself stuck more than once, 13 s before, and so was probably still on a doubled probation in its own eyes but not in the other's.
+`ClusterHealth.mayLead` then has each leave the lead to the other, until one's probation ends. A cure would be to let a controller on probation take the lead whenever the present leader is worse.
+
 ## Two gaps of the judges
 
 - A commit that is refused behind a confirm window was excused for 4 s past the window's end, since a window may be extended. Now it is excused for that long only if a commit that could confirm was waiting near the end, and otherwise for 0.1 s. The judge can't see whether that commit was really held back.
