@@ -663,6 +663,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [The release day of 0.3.0, against 0.2.0](runs/release-day-of-0.3.0.md)
 - [`release` at full size: 0.7.0 beside the first version](runs/release-on-0.7.0.md)
 - [`release` at a quarter of the size: 0.8.0 beside the first version](runs/release-on-0.8.0.md)
+- [`release` at a quarter of the size: 0.9.0 beside the first version](runs/release-on-0.9.0.md)
 - [The scripts that showed the bugs of 0.3.0, run again](runs/scripts-of-the-finds.md)
 - [A second look at 0.8.0](runs/second-look-at-0.8.0.md)
 - [A second look at the Neutron driver, and at four fixes](runs/second-look-at-neutron.md)

@@ -71,4 +71,4 @@ The later build is `2760315e`, which has other changes too. The machine was of t
 
 **The must is 400 ms.** These figures are also much worse than the 2.1 s of 0.6.0, which came from a bare driver with no probes, checker or observer. The two were not run alike, so we don't know whether this is a regression.
 Even the median commit spent 80 to 130 ms in each of receiving, beginning, preparing and committing, with 21 of the 32 cores busy. So the deciding threads seem to have been behind throughout, and not only after an epoch.
-The slowest commits spent most of their time in the client, before the attempt that succeeded. One guess is that two controllers now carry all shards for most of the upgrade, since the third [rehearses](rehearsing-while-spared.md). That was not traced.
+The slowest commits spent most of their time in the client, before the attempt that succeeded. One guess is that two controllers now carry all shards for most of the upgrade, since the third [rehearses](rehearsing-while-spared.md). [The trace](../runs/the-upgrade-at-500-a-second.md) came later.
