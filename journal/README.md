@@ -664,6 +664,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [`release` at full size: 0.7.0 beside the first version](runs/release-on-0.7.0.md)
 - [`release` at a quarter of the size: 0.8.0 beside the first version](runs/release-on-0.8.0.md)
 - [`release` at a quarter of the size: 0.9.0 beside the first version](runs/release-on-0.9.0.md)
+- [The bugs' scripts, the packages and the demo, for 0.9.0](runs/scripts-for-0.9.0.md)
 - [The scripts that showed the bugs of 0.3.0, run again](runs/scripts-of-the-finds.md)
 - [A second look at 0.8.0](runs/second-look-at-0.8.0.md)
 - [A second look at the Neutron driver, and at four fixes](runs/second-look-at-neutron.md)
