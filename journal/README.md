@@ -528,7 +528,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [An automatic rollback waited for a route to a dead leaf](bugs/rollback-waited-for-a-route.md)
 - [A deleted tenant whose return was rolled back stayed listed (3-T36)](bugs/rolled-back-return.md)
 - [Sound switches were blamed when room came at the last moment](bugs/room-at-the-last-moment.md)
-- [Routes beside an isolation lost packets in two ways](bugs/routes-beside-isolations.md)
+- [Routes and paths beside an isolation lost packets in three ways](bugs/routes-beside-isolations.md)
 - [A restore left the lost history's routes on the switches (3-O3)](bugs/routes-of-a-lost-history.md)
 - [A deny that named a second place denied nothing (3-T30)](bugs/rule-for-a-second-place.md)
 - [A running agent put nothing back after Open vSwitch's restart (3-T15)](bugs/running-agent-leaves-switch-dark.md)

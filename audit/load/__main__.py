@@ -36,7 +36,7 @@ async def drive(options, folder, note):
     lab = json.loads((folder / "lab/lab.json").read_text())
     clients, spawn = Clients(lab, options.leaves, options.seed, note), multiprocessing.get_context("spawn")
     faults, sending, stop = Faults(folder / "lab", lab, clients, note, options.build, bool(options.upgrade_from)), spawn.Event(), spawn.Event()
-    if options.upgrade_from:
+    if options.upgrade_from and (await clients.insist("cluster", "GET", "/v1/cluster"))[1]["level"] < 11:
         clients.changes.confirming = {}
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
     observers = [spawn.Process(target=observe.probe, args=(lab, options.leaves, options.probe_rate, folder / "probes.txt", sending, stop)),

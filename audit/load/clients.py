@@ -24,7 +24,7 @@ class Changes:
 
     def __init__(self, rng, count):
         self.rng, self.count = rng, count
-        self.confirming = ANY_VERSION  # Earlier releases refuse that field, and confirm without it.
+        self.confirming = ANY_VERSION  # Releases before 0.8.0 refuse that field, and confirm without it.
 
     def first_hop(self, leaf, spine, priority=100):
         return [rule(leaf, dst(leaf), {"setDscp": self.rng.randrange(8), "output": 48 + number(spine)}, priority)]

@@ -1,8 +1,8 @@
-# Routes beside an isolation lost packets in two ways
+# Routes and paths beside an isolation lost packets in three ways
 <!-- topic: Bugs -->
 
-**Found by** [the load audit](../runs/load-audit-of-0.9.0.md), in seeds 81002, 81005 and 81009. Their records had been kept.
-To draw each pair of leaves as a row of delivered and lost packets, with the excused ones too, showed both causes within minutes. The judge's list of findings had not, since it leaves out what another fault excuses.
+**Found by** [the load audit](../runs/load-audit-of-0.9.0.md), in seeds 81002, 81005, 81009 and 91002. Their records had been kept.
+To draw each pair of leaves as a row of delivered and lost packets, with the excused ones too, showed the first two causes within minutes. The judge's list of findings had not, since it leaves out what another fault excuses.
 
 ## A spine left while a mute leaf sent through it
 
@@ -31,4 +31,18 @@ Plans are up to 1.6 s apart after a series of changes, and a reboot is such a se
 **The fix.** A plan is urgent, and waits for 0.1 s at most, if the last one has no routes to a target that has a link again. A refilled switch's plan was already.
 The leaf's hosts are thus reached a few tenths of a second after its return is shown. To write the routes before the links open would close that gap, but no route may lead over a closed link today.
 
-**The tests** are in `RoutesBesideIsolationTest`. The audit has the faults `planned-beside-mute` and `returns-beside-blank`.
+## A waiting file kept its paths across a switch that was isolated meanwhile
+
+Seed 91002 lost one reply of 5,561. The links that are down are noted when a file's call reaches its owner, and explicit paths go around those. This call then waited 5 s for a mute spine.
+Its paths led through leaf-3, around two links that it seems to have found down, and leaf-3 was isolated during the wait. The commit went on without that leaf, and its packets were sent into it until the tenant's next version, 0.4 s later.
+The plain case needs less: a file waits for a mute spine, the operator isolates that spine as the manual advises, and the file is committed across it.
+
+**The fix.** A draft that has rules on a switch which was isolated after its call came is compiled again, around that switch. An automatic rollback is not, since its room was reserved.
+A link that only goes down during the wait is still not gone around, and a tenant that crosses it needs `recompile`, as it would if the link had failed just after the commit.
+
+**Wrong guesses.** The reply was sent in the very millisecond of a bundle, so Open vSwitch's cache and its tracker were suspected first. 59,772 such packets through 317 commits of the same three files lost none.
+The dump of spine-1, which sent that prefix to port 3, had the answer all along.
+
+## The tests
+
+All three are in `RoutesBesideIsolationTest`, and each failed before its fix. The audit has the faults `planned-beside-mute` and `returns-beside-blank` for the first two.
