@@ -25,8 +25,9 @@ Such a run upgrades, goes back, upgrades again and raises the level. Builds and 
 | 91004 | `80fa7641b` | `--dataplane ovs --rate 10 --probe-rate 400`, upgrade from `6ddb2363` | 28, 6,353, 287,053 | **Failed,** by the audit's mistake. It left `confirmsUpTo` out until the raise, as 0.6.0 needs, and 0.8.0 rightly refused one empty commit for that (P185). It now looks at the first level |
 | 91005 | `f6cf7cce7` | `--rate 10 --probe-rate 400`, upgrade from `6bacc579` | 28, 4,535, 190,397 | Passed |
 | 91006 | `f6cf7cce7` | `--forge --hubs --dataplane ovs --rate 8 --probe-rate 300 --seconds 130 --gap 1.3 --faults long-mute,planned-reboot,urgent-deny,planned-beside-mute,returns-beside-blank,hub-kill,hubs-gone,pause,handover,agent-upgrade,cut-control` | 40, 1,033, 54,964 | Passed, with two planned isolations |
+| 91004 | `f6cf7cce7` | As before, with the audit mended | | **No verdict.** It was ended for lack of time after the raise, before its last reads |
 
-No run mixed or leaked a packet, or lost a commit. Seeds 91002 and 91003 have not been run again with their fixes.
+No run that was judged mixed or leaked a packet, or lost a commit. Seeds 91002 and 91003 have not been run again with their fixes.
 These runs had no killed controller apart from the upgrades, no lost disk of a controller, no flood and no eviction, and their rates are a fifth of the default.
 
 **Forgeries.** None of the 49 was missed. Four are new drops beside an isolation: of a probe that avoids the switch, on the underlay as a spine leaves, beside an isolated leaf, and just after a leaf's return.
