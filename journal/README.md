@@ -674,6 +674,7 @@ a commit of this repository. Begin with [two-phase versioned updates](decisions/
 - [Fresh seeds and second readings for 0.9.0](runs/seeds-for-0.9.0.md)
 - [What release 0.7.0 leaves open](runs/state-of-0.7.0.md)
 - [What release 0.8.0 leaves open](runs/state-of-0.8.0.md)
+- [What release 0.9.0 leaves open](runs/state-of-0.9.0.md)
 - [The promises, checked while 0.8.0 grew](runs/tests-for-0.8.0.md)
 - [The tests of the agent's fixes for 0.6.0, without those fixes](runs/tests-without-their-fixes.md)
 - [The controllers' upgrade at 500 commits a second](runs/the-upgrade-at-500-a-second.md)
