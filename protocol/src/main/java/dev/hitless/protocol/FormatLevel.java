@@ -34,6 +34,9 @@ public final class FormatLevel {
   /** The level of release 0.9.0. */
   public static final int NINTH_RELEASE = 12;
 
+  /** The level of release 0.10.0. */
+  public static final int TENTH_RELEASE = 13;
+
   /**
    * The lowest level at which this build commits, and writes to switches. A ledger below it opens,
    * replays, answers reads and can be raised.
@@ -41,7 +44,7 @@ public final class FormatLevel {
   public static final int LOWEST = SIXTH_RELEASE;
 
   /** The highest level that this build understands. */
-  public static final int SUPPORTED = NINTH_RELEASE;
+  public static final int SUPPORTED = TENTH_RELEASE;
 
   /** Why nothing is committed below {@link #LOWEST}. */
   public static final String TOO_OLD_TO_COMMIT =

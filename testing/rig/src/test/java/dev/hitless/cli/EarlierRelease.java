@@ -15,7 +15,8 @@ enum EarlierRelease {
   FIFTH("a963ec6e", FormatLevel.FIFTH_RELEASE),
   SIXTH("6bacc579", FormatLevel.SIXTH_RELEASE),
   SEVENTH("a9b126d8", FormatLevel.SEVENTH_RELEASE),
-  EIGHTH("6ddb2363", FormatLevel.EIGHTH_RELEASE);
+  EIGHTH("6ddb2363", FormatLevel.EIGHTH_RELEASE),
+  NINTH("9596a51bd", FormatLevel.NINTH_RELEASE);
 
   private static final int BUILD_MINUTES = 20;
 
