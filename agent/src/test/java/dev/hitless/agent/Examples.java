@@ -135,6 +135,12 @@ public final class Examples {
                 .setDigestKey(DigestKeys.write(KEY)));
   }
 
+  /** For {@code ovs-ofctl}: a rule that no row sees yet, as a large write begins with. */
+  public static String stagedRuleOf(int tenant) {
+    return "table=5,cookie=%1$d,ip,dl_dst=02:00:00:00:00:%1$02x,metadata=0/0xffffffff,actions=drop"
+        .formatted(tenant);
+  }
+
   public static byte[] frame(int vlan, int host) {
     return new Probe(1, 0, vlan, address(0xffff), address(host), Match.UDP, 1, 2).toFrame();
   }

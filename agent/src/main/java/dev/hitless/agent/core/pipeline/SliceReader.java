@@ -68,6 +68,41 @@ public final class SliceReader {
     return nearestTo(flows).filter(found -> yields(tenant, found, flows));
   }
 
+  /**
+   * The attachments that packets meet among entries which make up no placement, in rows that have
+   * no rules. Without a row, it is one row of all that are delivered to.
+   */
+  public static LiveSlice attachmentsAmong(List<Flow> flows) {
+    var reader = new SliceReader();
+    for (Flow flow : flows) {
+      if (flow.table() != PipelineLayout.RULES) {
+        reader.takeIfReadable(flow);
+      }
+    }
+    var rows = reader.rows;
+    if (rows.isEmpty()) {
+      rows.add(new Row(Version.NONE, Version.NONE, true, 0, 0));
+    }
+    rows.sort(Comparator.comparing(Row::version));
+    return new LiveSlice(
+        rows.stream()
+            .map(
+                row ->
+                    new LiveSlice.Row(
+                        row.version(), reader.generationOf(row).slice(), row.series()))
+            .toList(),
+        rows.getLast().open(),
+        reader.stamp);
+  }
+
+  private void takeIfReadable(Flow flow) {
+    try {
+      take(flow);
+    } catch (InvalidPolicyException unreadable) {
+      // It is another program's, and says nothing of the entries beside it.
+    }
+  }
+
   private static Optional<PlacedSlice> nearestTo(List<Flow> flows) {
     var reader = new SliceReader();
     try {

@@ -38,9 +38,14 @@ public sealed interface InstalledSlice {
   /** What a write may build on, or keep. Absent if it is damaged. */
   LiveSlice live();
 
+  /** Its rows' attachments and its stamp, by which hosts are served even if it is damaged. */
+  default LiveSlice serving() {
+    return live();
+  }
+
   /** Whether packets enter there, or are about to. If not, at most old packets are delivered. */
   default boolean isCurrent(Attachment place) {
-    LiveSlice live = live();
+    LiveSlice live = serving();
     return live.seenBy(live.stamp()).hasAttachment(place.port(), place.vlan())
         || (live.openEnded()
             && live.rows().getLast().slice().hasAttachment(place.port(), place.vlan()));
@@ -177,7 +182,11 @@ public sealed interface InstalledSlice {
    * Entries that make up no placement. They go on forwarding until a controller says what should be
    * there, and then only the wrong ones are touched.
    */
-  record Damaged(List<Flow> flows) implements InstalledSlice {
+  record Damaged(List<Flow> flows, LiveSlice serving) implements InstalledSlice {
+    public Damaged(List<Flow> flows) {
+      this(flows, SliceReader.attachmentsAmong(flows));
+    }
+
     @Override
     public long digest(TenantNumber tenant, DigestKey key) {
       return HashCommon.murmurHash3((long) tenant.value());
@@ -206,7 +215,11 @@ public sealed interface InstalledSlice {
 
     @Override
     public List<Attachment> claims() {
-      return in(PipelineLayout.ATTACHMENTS).map(AttachmentFlows::readIngress).toList();
+      // Only a delivery entry shows which interface or peering its attachment names.
+      return Stream.concat(
+              in(PipelineLayout.ATTACHMENTS).map(AttachmentFlows::readIngress),
+              serving.rows().stream().flatMap(row -> row.slice().attachmentsWithIds()))
+          .toList();
     }
 
     @Override

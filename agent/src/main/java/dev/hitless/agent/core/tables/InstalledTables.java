@@ -163,7 +163,7 @@ public final class InstalledTables {
   /** The attachment at that place, as the version that is stamped there has it. */
   public Optional<Attachment> admittingAt(Attachment place) {
     LiveSlice live =
-        holdings.getOrDefault(tenantByPlace.get(place.place()), InstalledSlice.NOTHING).live();
+        holdings.getOrDefault(tenantByPlace.get(place.place()), InstalledSlice.NOTHING).serving();
     return live.seenBy(live.stamp()).attachmentAt(place.port(), place.vlan());
   }
 
@@ -171,7 +171,7 @@ public final class InstalledTables {
   public Stream<Attachment> liveAt(Attachment place) {
     return holdings
         .getOrDefault(tenantByPlace.get(place.place()), InstalledSlice.NOTHING)
-        .live()
+        .serving()
         .generations()
         .stream()
         .flatMap(slice -> slice.attachmentAt(place.port(), place.vlan()).stream());
@@ -182,7 +182,7 @@ public final class InstalledTables {
     return withIpv6
         .intStream()
         .mapToObj(holdings::get)
-        .map(InstalledSlice::live)
+        .map(InstalledSlice::serving)
         .flatMap(
             live ->
                 live.rows().stream()
@@ -233,11 +233,11 @@ public final class InstalledTables {
     }
     noteInterfaceIds(old, next);
     withSuccessions.remove(tenant.value());
-    if (Succession.mayBeIn(next.live())) {
+    if (Succession.mayBeIn(next.serving())) {
       withSuccessions.add(tenant.value());
     }
     withIpv6.remove(tenant.value());
-    for (LiveSlice.Row row : next.live().rows()) {
+    for (LiveSlice.Row row : next.serving().rows()) {
       if (row.slice().hasIpv6Addresses()) {
         withIpv6.add(tenant.value());
       }
@@ -424,14 +424,14 @@ public final class InstalledTables {
     int tenant =
         tenantByPlace.get(new Attachment(named, Attachment.UNTAGGED, Attachment.NO_MAC).place());
     return withSuccessions.contains(tenant) && Set.of(tenant).containsAll(tenantsAt(numbered))
-        ? Succession.entranceOf(holdings.get(tenant).live(), numbered, named)
+        ? Succession.entranceOf(holdings.get(tenant).serving(), numbered, named)
         : Optional.empty();
   }
 
-  /** Damaged entries go on forwarding, and don't show their ids. */
+  /** Damaged entries go on forwarding, and may have lost those that show their ids. */
   private void noteInterfaceIds(InstalledSlice old, InstalledSlice next) {
     if (interfaceIds.isEmpty()
-        && next.live().rows().stream()
+        && next.serving().rows().stream()
             .allMatch(row -> row.slice().attachmentsWithIds().findAny().isEmpty())) {
       return;
     }

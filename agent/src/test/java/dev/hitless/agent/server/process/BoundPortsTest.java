@@ -134,6 +134,25 @@ class BoundPortsTest {
     assertThat(exits("till", 2)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewAgentKeepsServingANamedInterfaceOfASliceThatIsHalfWritten(boolean followsANumberedPort)
+      throws Exception {
+    plug("vault", "ofport_request=2", "external_ids:iface-id=host-2");
+    Slice first =
+        followsANumberedPort ? untaggedAt(2, InterfaceIds.NONE) : Slice.of(deliver(9, 1, 20));
+    commit(1, first);
+    Slice named = untaggedAt(InterfaceIds.portsOf("host-2").getFirst(), "host-2");
+    peer.ask(write(1, 7, Examples.live(2, first, named))).join();
+    settle();
+    agent.stop(Site.ID);
+    ovs.ofctl("add-flow", Examples.stagedRuleOf(7));
+
+    restartAgent();
+
+    assertTalksUntagged("before any controller has mended the slice");
+  }
+
   private static Slice untaggedAt(int port, String id) {
     var addressing =
         new Addressing(List.of(Prefix.parse("10.0.0.2")), List.of(), List.of(), false, id);

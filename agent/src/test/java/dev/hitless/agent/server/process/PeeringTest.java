@@ -6,6 +6,7 @@ import static dev.hitless.agent.Examples.survey;
 import static dev.hitless.agent.Examples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hitless.agent.Examples;
 import dev.hitless.agent.server.process.FakeController.Peer;
 import dev.hitless.openflow.ovs.PrivateOvs;
 import dev.hitless.policy.Action;
@@ -136,6 +137,20 @@ class PeeringTest {
 
     assertThat(site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
     assertThat(peer.drifted).isNotDone();
+    assertThat(arrivesFrom("till,dl_vlan=20")).isTrue();
+  }
+
+  @Test
+  void aSuccessorKeepsThePeeringOfASliceThatItFindsHalfWritten() throws Exception {
+    commit(SHOP, sending(1));
+    commit(BANK, receiving("bank>shop", 1));
+    agent.stop(Site.ID);
+    ovs.ofctl("add-flow", Examples.stagedRuleOf(BANK));
+
+    agent = site.startAgent(ovs.openflow());
+    peer = site.nextHello();
+    settle();
+
     assertThat(arrivesFrom("till,dl_vlan=20")).isTrue();
   }
 
