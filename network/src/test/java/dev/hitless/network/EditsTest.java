@@ -13,6 +13,7 @@ import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.network.source.NetworkText;
 import dev.hitless.policy.Policy;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -209,5 +210,59 @@ class EditsTest {
       assertThatThrownBy(() -> NetworkReader.readBelowLevel11("network", text))
           .hasMessageContaining("needs format level 11");
     }
+  }
+
+  @Test
+  void aFileMayNotPutARuleBackThatAnEditHasMoved() {
+    String deny = "- {name: shut, deny: {from: any, to: db}}\n";
+    String other = "- allow: {from: db, to: web}\n";
+    String present =
+        edited(FILE + deny, "{rules: {shut: {deny: {from: any, to: db}, first: true}}}");
+    String agreeing = FILE.replace("rules:\n", "rules:\n" + deny);
+
+    assertThat(List.of(FILE + deny, FILE.replace("5432", "5433") + deny))
+        .allSatisfy(
+            stale ->
+                assertThat(KeptEdits.inFile("network", stale, present).undone())
+                    .contains("the placing of the rule shut"));
+    assertThat(
+            List.of(
+                agreeing,
+                agreeing.replace("5432", "5433") + other,
+                agreeing.replace("rules:\n", "rules:\n" + other)))
+        .allSatisfy(
+            file -> assertThat(KeptEdits.inFile("network", file, present).undone()).isEmpty());
+  }
+
+  @Test
+  void noBreakSpacesCountAsIndentation() {
+    String added = edited(FILE.replace("\n    ", "\n \u00a0\u00a0 "), set("vm", VM));
+
+    assertThat(endpointsOf(added)).hasSize(3);
+    assertThat(added).contains("# It holds the orders.");
+  }
+
+  static Stream<String> commented() {
+    return Stream.of(
+        FILE + "---\n# The end.\n",
+        "%YAML 1.1\n---\n" + FILE + "...\n",
+        FILE.replace("- allow", "- # For now.\n  # Really.\n  allow"),
+        FILE.replace("endpoints:", "endpoints:  # All of them."),
+        FILE + "groups: {}  # None yet.\n");
+  }
+
+  @ParameterizedTest
+  @MethodSource("commented")
+  void noEditLosesACommentOutsideItsItem(String file) {
+    String text = edited(file, "{endpoints: {web: null, db: null}}");
+    text = edited(text, "{endpoints: {vm: %s}, groups: {all: [vm]}}".formatted(VM));
+
+    assertThat(endpointsOf(text)).containsExactly("vm on leaf-2");
+    assertThat(text)
+        .contains(
+            file.lines()
+                .filter(line -> line.contains("#") && !line.contains("rack"))
+                .map(line -> line.substring(line.indexOf('#')))
+                .toList());
   }
 }

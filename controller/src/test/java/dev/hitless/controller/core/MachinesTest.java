@@ -1,12 +1,14 @@
 package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Named.named;
 
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.ledger.state.Ownership;
 import dev.hitless.ledger.state.Tenant;
+import dev.hitless.network.apply.CopyMark;
 import dev.hitless.network.compile.Compiler;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.policy.Action;
@@ -32,10 +34,14 @@ import dev.hitless.wire.peer.Compile;
 import dev.hitless.wire.peer.Stage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Edits of machines, where they meet the other commits of their tenant. */
@@ -567,5 +573,105 @@ class MachinesTest {
 
   private void startWith(Retention.Builder retention) {
     bench = new Bench(FABRIC, RetentionTest.settingsWith(retention));
+  }
+
+  private String copy() {
+    return CopyMark.addTo(source(), source(), requests);
+  }
+
+  static Stream<Named<UnaryOperator<String>>> rewritings() {
+    return Stream.of(
+        named("an anchor", copy -> copy.replace("ports: 443", "ports: &https 443")),
+        named("no comments on its items", copy -> copy.replace("  # added by an edit", "")),
+        named("no comments", copy -> copy.replaceAll("#.*", "")),
+        named("both", copy -> copy.replace("443", "&https 443").replaceAll("#.*", "")),
+        named("broken lines", copy -> copy.replace(", address", ",  # Ours.\n    address")));
+  }
+
+  @ParameterizedTest
+  @MethodSource("rewritings")
+  void machinesStayTheEditsHoweverACopyIsRewritten(UnaryOperator<String> rewrite) {
+    commit(file(FILE));
+    commit(boot(1));
+    commit(boot(2));
+
+    commit(file(rewrite.apply(copy())));
+    commit(file(RISKY));
+
+    assertThat(ports()).containsExactly(1, 2, 999);
+  }
+
+  @Test
+  void aRemovalStaysTheEditsThoughAFileHasAgreedWithIt() {
+    commit(file(withMachines(FILE, 1)));
+    commit(edit("old-101", "null"));
+    commit(file(RISKY));
+
+    assertThat(conflict(file(withMachines(FILE, 1)))).contains("removal of the endpoint old-101");
+
+    commit(file(withMachines(copy(), 1)));
+    assertThat(ports()).containsExactly(101, 999);
+  }
+
+  private Call.Builder editOf(String items) {
+    return call(Change.NOTHING).setCompile(Compile.newBuilder().setEdit(items));
+  }
+
+  @Test
+  void noWordsInAFileOfRulesPassForAKnowledgeOfTheMachines() {
+    commit(file(FILE));
+    int base = commit(boot(1));
+
+    commit(file("# Each machine is added by an edit\n" + FILE).setBaseVersion(base));
+    assertThat(ports()).containsExactly(1, 999);
+
+    base = commit(editOf("{rules: {shut: {deny: {from: any, to: db}}}}"));
+    String rule = source().lines().filter(line -> line.contains("shut")).findAny().orElseThrow();
+    commit(file(FILE + rule).setBaseVersion(base));
+    assertThat(ports()).containsExactly(1, 999);
+  }
+
+  @Test
+  void anEarlierVersionsCopyKeepsTheLaterMachines() {
+    commit(file(FILE));
+    commit(boot(1));
+    commit(file(RISKY));
+    commit(boot(2));
+
+    int base = commit(file(CopyMark.addTo(sourceOf(1), source(), 1)));
+    assertThat(ports()).containsExactly(1, 2, 999);
+
+    commit(file(CopyMark.addTo(sourceOf(2), source(), 2)).setBaseVersion(base));
+    assertThat(ports()).containsExactly(1, 2, 999);
+  }
+
+  @Test
+  void aFileMayNameWhatEditsHaveBroughtAndTakenAway() {
+    commit(file(FILE));
+    commit(boot(1));
+    commit(boot(2));
+    commit(editOf("{groups: {office: [vm-1, vm-2]}}"));
+    commit(edit("vm-2", "null"));
+
+    commit(file(FILE));
+    commit(file(FILE.replace("from: web", "from: [office, vm-1]")));
+
+    assertThat(ports()).containsExactly(1, 999);
+    assertThat(send(file(FILE.replace("to: db", "to: bd"))).getRefused().getMessage())
+        .startsWith("shop.yaml:7:");
+  }
+
+  @Test
+  void aRollbackRevivesNoSecondPlace() {
+    commit(file(FILE));
+    commit(boot(1));
+    commit(edit("vm-1-next", machine(1).replace("port: 1", "port: 2")));
+    commit(file(RISKY).setConfirmWithinMs(3_000));
+    commit(edit("vm-1", machine(1).replace("port: 1", "port: 2")));
+    commit(edit("vm-1", machine(1).replace("port: 1", "port: 3")));
+
+    bench.runUntil(() -> bench.rollbacks.size() == 1);
+
+    assertThat(ports()).containsExactly(3, 999);
   }
 }

@@ -13,7 +13,11 @@ import java.util.regex.Pattern;
  */
 public final class CopyMark {
   private static final String FORM =
-      "# hitless: copy %s of file %s. It is refused once another file has been applied.";
+      "# hitless: copy %s of file %s%s. It is refused once another file has been applied.";
+
+  /** Such a copy knows nothing of the edits that came after its version. */
+  private static final String EARLIER = ", at an earlier version";
+
   private static final Pattern LINE =
       Pattern.compile(
           "(?m)^ # hitless: copy ([0-9a-f]{8}) of file ([0-9a-f]{16})\\b.*\\R?"
@@ -28,7 +32,8 @@ public final class CopyMark {
    * @param latest the tenant's present file
    */
   public static String addTo(String text, String latest, int copy) {
-    return without(text) + "\n" + FORM.formatted("%08x".formatted(copy), digest(latest));
+    String age = areAlike(text, latest) ? "" : EARLIER;
+    return without(text) + "\n" + FORM.formatted("%08x".formatted(copy), digest(latest), age);
   }
 
   /** A stored file as others may read it. With its mark, their edits would pass for that copy's. */
@@ -58,7 +63,15 @@ public final class CopyMark {
 
   /** Whether the text is a copy of the tenant's present file, edited or not. */
   public static boolean isCurrent(String text, String latest) {
-    return in(text).filter(mark -> mark.group(2).equals(digest(latest))).isPresent();
+    return !isOfAnEarlierVersion(text)
+        && in(text).filter(mark -> mark.group(2).equals(digest(latest))).isPresent();
+  }
+
+  /** Whether the text is a copy of a file that had been replaced or edited when it was read. */
+  public static boolean isOfAnEarlierVersion(String text) {
+    return in(text)
+        .filter(mark -> mark.group().replace('\u00a0', ' ').contains(EARLIER))
+        .isPresent();
   }
 
   private static Optional<MatchResult> in(String text) {

@@ -28,6 +28,9 @@ public final class NetworkText {
 
   private static final String REMOVAL = "# removed by an edit: ";
 
+  /** So that they never fill a file whose machines keep changing their names. */
+  private static final int MOST_REMOVALS_PASSED_ON = 10_000;
+
   private final List<Part> parts;
 
   /** A comment for each item that a file brought and an edit removed. They end the text. */
@@ -173,6 +176,24 @@ public final class NetworkText {
     return result.notingAbsent(gone).keepingDefaultOf(this);
   }
 
+  /** The endpoints that the edit sets or removes, with the second places that it ends. */
+  public List<String> endpointsChangedBy(FileEdit edit) {
+    return new FileEdit(withSecondPlaces(edit.items())).endpoints();
+  }
+
+  /** With the latest of the removals that the other text notes. */
+  NetworkText withRemovalsOf(NetworkText other) {
+    List<Piece> all = Stream.concat(other.removals.stream(), removals.stream()).distinct().toList();
+    int most = Math.max(MOST_REMOVALS_PASSED_ON, removals.size());
+    return new NetworkText(parts, all.subList(Math.max(0, all.size() - most), all.size()));
+  }
+
+  /** Lists as absent what the other text does, if it is in use and means nothing here. */
+  NetworkText withAbsentOf(NetworkText other) {
+    Set<String> names = other.absent();
+    return absent().containsAll(names) ? this : notingAbsent(names);
+  }
+
   /** A second place ends with its machine, or when the machine is given that place. */
   private List<FileEdit.Item> withSecondPlaces(List<FileEdit.Item> items) {
     Part endpoints = part(Section.ENDPOINTS);
@@ -289,7 +310,7 @@ public final class NetworkText {
     changed.replaceAll(each -> each.key().equals(part.key()) ? part : each);
     if (part(part.key()).isEmpty()
         && (part.items().findAny().isPresent() || part.indentation().isEmpty())) {
-      changed.add(part);
+      changed.add(parts.size() - (part(PartReader.END).isPresent() ? 1 : 0), part);
     }
     return changed;
   }

@@ -2,6 +2,8 @@ package dev.hitless.network.source;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -12,6 +14,7 @@ import java.util.stream.Stream;
  */
 record Part(String key, Piece heading, String indentation, List<Piece> pieces) {
   private static final String USUAL_INDENTATION = "  ";
+  private static final Pattern FIRST_COMMENT = Pattern.compile("(?<![\\h\\n])[\\h\\n]++#");
 
   static Part empty(Section section) {
     return new Part(section.key(), headingOf(section, false), USUAL_INDENTATION, List.of());
@@ -47,12 +50,21 @@ record Part(String key, Piece heading, String indentation, List<Piece> pieces) {
   /** The same section with other contents. */
   Part with(List<Piece> others) {
     boolean hasItems = others.stream().anyMatch(Piece::isItem);
+    if (hasItems == items().findAny().isPresent()) {
+      return new Part(key, heading, indentation, others);
+    }
+    Piece plain = headingOf(Section.withKey(key).orElseThrow(), hasItems);
+    return new Part(key, plain, indentation, others).commented(heading.text());
+  }
+
+  /** Gives its heading of one line the comments of those lines, which held no item. */
+  Part commented(String lines) {
+    Matcher comments = FIRST_COMMENT.matcher(lines);
+    if (!comments.find()) {
+      return this;
+    }
+    String text = heading.text().stripTrailing() + lines.substring(comments.start());
     return new Part(
-        key,
-        hasItems == items().findAny().isPresent()
-            ? heading
-            : headingOf(Section.withKey(key).orElseThrow(), hasItems),
-        indentation,
-        others);
+        key, Piece.between(text.endsWith("\n") ? text : text + "\n"), indentation, pieces);
   }
 }

@@ -3,6 +3,7 @@ package dev.hitless.network.source;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.yaml.snakeyaml.DumperOptions;
 import org.yaml.snakeyaml.nodes.CollectionNode;
@@ -15,12 +16,20 @@ import org.yaml.snakeyaml.nodes.SequenceNode;
  * file's layout doesn't allow that, it is written afresh, and loses its comments.
  */
 final class PartReader {
-  /** Line breaks that only YAML knows, and the marks of documents below the first key. */
-  private static final Pattern ODD_LINES =
-      Pattern.compile("(?m)[\\r\\x85\\u2028\\u2029\\x{feff}]|^(%|\\.\\.\\.|\\?)");
+  /** The key of the part that holds the mark of the document's end, and what follows it. */
+  static final String END = "...";
 
-  private static final Pattern BEFORE_A_KEY = Pattern.compile(" +");
-  private static final Pattern BEFORE_A_RULE = Pattern.compile(" *-[ \\t]+");
+  /** Line breaks that only YAML knows, and keys that are written after a question mark. */
+  private static final Pattern ODD_LINES =
+      Pattern.compile("(?m)[\\r\\x85\\u2028\\u2029\\x{feff}]|^\\?");
+
+  private static final Pattern END_OF_DOCUMENT = Pattern.compile("(---|\\.\\.\\.)(\\h|$)");
+
+  // The parser takes a no-break space for an ordinary one.
+  private static final Pattern INDENTATION = Pattern.compile("[ \\xa0]*+");
+  private static final Pattern BEFORE_A_KEY = Pattern.compile("[ \\xa0]++(?!\\?)");
+  private static final Pattern BEFORE_A_RULE = Pattern.compile("[ \\xa0]*+-(\\h|$)");
+  private static final Pattern BLANK_OR_COMMENT = Pattern.compile("\\h*+(#|$)");
 
   private final List<String> lines;
 
@@ -36,16 +45,29 @@ final class PartReader {
         isBlock(root)
             && root.node().getStartMark().getColumn() == 0
             && !ODD_LINES.matcher(text).find()
-            && text.indexOf("\n---", reader.join(0, lineOf(root)).length()) < 0
             && isSelfContained(root.node());
+    int last = reader.endOfDocument(lineOf(root));
     var parts = new ArrayList<Part>();
     parts.add(
         new Part("", Piece.between(keepsLines ? reader.join(0, lineOf(root)) : ""), "", List.of()));
     for (int index = 0; index < values.size(); index++) {
-      int end = index + 1 < values.size() ? lineOf(values.get(index + 1)) : reader.lines.size();
-      parts.add(keepsLines ? reader.part(values.get(index), end) : afresh(values.get(index)));
+      int end = index + 1 < values.size() ? lineOf(values.get(index + 1)) : last;
+      parts.add(
+          keepsLines ? reader.part(values.get(index), end) : reader.afresh(values.get(index)));
+    }
+    if (keepsLines && last < reader.lines.size()) {
+      parts.add(
+          new Part(END, Piece.between(reader.join(last, reader.lines.size())), "", List.of()));
     }
     return parts;
+  }
+
+  private int endOfDocument(int start) {
+    int end = start + 1;
+    while (end < lines.size() && !END_OF_DOCUMENT.matcher(lines.get(end)).lookingAt()) {
+      end++;
+    }
+    return end;
   }
 
   private static boolean isBlock(YamlValue value) {
@@ -80,35 +102,40 @@ final class PartReader {
       return new Part(value.name(), Piece.between(join(lineOf(value), last)), "", gap(last, end));
     }
     List<YamlValue> items = itemsOf(section.get(), value);
+    List<Integer> starts = items.stream().map(item -> firstLineOf(section.get(), item)).toList();
     if (!isBlock(value)
         || value.isList() != (section.get() == Section.RULES)
-        || !items.stream().allMatch(item -> beginsItsLine(section.get(), item))) {
+        || starts.stream().anyMatch(start -> start <= lineOf(value))) {
       Part written = afresh(value);
       var pieces = new ArrayList<>(written.pieces());
       pieces.addAll(gap(last, end));
-      return written.with(pieces);
+      return written.with(pieces).commented(items.isEmpty() ? lines.get(lineOf(value)) : "");
     }
     var pieces = new ArrayList<Piece>();
     for (int index = 0; index < items.size(); index++) {
-      int from = lineOf(items.get(index));
-      int next = index + 1 < items.size() ? lineOf(items.get(index + 1)) : end;
+      int from = starts.get(index);
+      int next = index + 1 < items.size() ? starts.get(index + 1) : end;
       int until = endOfContents(from, next);
       pieces.add(Piece.of(section.get(), items.get(index), join(from, until)));
       pieces.addAll(gap(until, next));
     }
-    String first = lines.get(lineOf(items.getFirst()));
+    Matcher indentation = INDENTATION.matcher(lines.get(starts.getFirst()));
     return new Part(
         value.name(),
-        Piece.between(join(lineOf(value), lineOf(items.getFirst()))),
-        " ".repeat(first.length() - first.stripLeading().length()),
+        Piece.between(join(lineOf(value), starts.getFirst())),
+        " ".repeat(indentation.lookingAt() ? indentation.end() : 0),
         pieces);
   }
 
-  private boolean beginsItsLine(Section section, YamlValue item) {
-    String line = lines.get(lineOf(item));
-    return section == Section.RULES
-        ? BEFORE_A_RULE.matcher(line.substring(0, item.node().getStartMark().getColumn())).matches()
-        : BEFORE_A_KEY.matcher(line).lookingAt() && !line.stripLeading().startsWith("?");
+  /** That of its key or its dash; -1 if something else begins that line. */
+  private int firstLineOf(Section section, YamlValue item) {
+    int first = lineOf(item);
+    if (section != Section.RULES) {
+      return BEFORE_A_KEY.matcher(lines.get(first)).lookingAt() ? first : -1;
+    } else if (!BEFORE_A_RULE.matcher(lines.get(first)).lookingAt()) {
+      first = endOfContents(-1, first) - 1;
+    }
+    return first >= 0 && BEFORE_A_RULE.matcher(lines.get(first)).lookingAt() ? first : -1;
   }
 
   private static List<YamlValue> itemsOf(Section section, YamlValue value) {
@@ -123,7 +150,7 @@ final class PartReader {
         : List.copyOf(value.entries().values());
   }
 
-  private static Part afresh(YamlValue value) {
+  private Part afresh(YamlValue value) {
     Section section = Section.withKey(value.name()).orElse(null);
     if (section == null) {
       return Part.of(value.name(), FlowStyle.of(value));
@@ -132,11 +159,17 @@ final class PartReader {
     var pieces = new ArrayList<Piece>();
     for (YamlValue item : itemsOf(section, value)) {
       String line =
-          Piece.line(
-              section, empty.indentation(), item.name(), FlowStyle.of(item), Piece.Author.FILE);
+          Piece.line(section, empty.indentation(), item.name(), FlowStyle.of(item), authorOf(item));
       pieces.add(Piece.of(section, item, line));
     }
     return empty.with(pieces);
+  }
+
+  /** An edit writes its item on one line. */
+  private Piece.Author authorOf(YamlValue item) {
+    return lineOf(item) < lines.size()
+        ? Piece.Author.of(lines.get(lineOf(item)))
+        : Piece.Author.FILE;
   }
 
   /** Comments and blank lines at the end belong to what follows. */
@@ -149,7 +182,7 @@ final class PartReader {
   }
 
   private static boolean isBlankOrComment(String line) {
-    return line.isBlank() || line.stripLeading().startsWith("#");
+    return BLANK_OR_COMMENT.matcher(line).lookingAt();
   }
 
   private List<Piece> gap(int from, int until) {

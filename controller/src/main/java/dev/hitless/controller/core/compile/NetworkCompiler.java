@@ -32,7 +32,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** What a call with a network file comes to. It reads only immutable values and the archive. */
 public final class NetworkCompiler {
@@ -108,25 +107,23 @@ public final class NetworkCompiler {
     }
     String name = how.getFileName().isEmpty() ? "network" : how.getFileName();
     String text = how.getAgain() ? state.file() : call.getProvenance().getSource();
-    Network network = read(how, name, text, level, state);
+    Provenance.Builder provenance = call.getProvenance().toBuilder();
+    KeptEdits kept =
+        Feature.FILE_EDITS.isOnAt(level) && !how.getAgain() && !how.getOverwrite()
+            ? keptIn(call, name, state)
+            : KeptEdits.none(text);
+    Network network = kept.read(name, text, (as, it) -> read(how, as, it, level, state));
     if (!network.tenant().equals(files.tenant())) {
       throw network
           .start()
           .error("the file is for tenant %s, and was sent to %s", network.tenant(), files.tenant());
+    } else if (kept.undone().isPresent()) {
+      throw new OverwriteException(
+          "%s would undo %s. Read the file again: hitless get %s --source"
+              .formatted(name, kept.undone().get(), files.tenant()));
     }
-    Provenance.Builder provenance = call.getProvenance().toBuilder();
-    if (Feature.FILE_EDITS.isOnAt(level) && !how.getAgain() && !knowsOfEdits(call, state)) {
-      KeptEdits kept = KeptEdits.inFile(name, text, state.file());
-      if (kept.undone().isPresent()) {
-        throw new OverwriteException(
-            "%s would undo %s. Read the file again: hitless get %s --source"
-                .formatted(name, kept.undone().get(), files.tenant()));
-      } else if (!kept.kept().isEmpty()) {
-        text = kept.text();
-        network = NetworkReader.readStored(name + " with the items of edits", text);
-        kept.warning(files.tenant().value()).ifPresent(provenance::addWarnings);
-      }
-    }
+    text = kept.text();
+    kept.warning(files.tenant().value()).ifPresent(provenance::addWarnings);
     Set<Port> dead = deadLinksOf(call);
     PathLimits limits =
         (how.getAgain() ? PathLimits.strict(dead) : PathLimits.lenient(dead, state.policy()))
@@ -167,12 +164,17 @@ public final class NetworkCompiler {
    * A base alone shows nothing: a program may give one with a file that has only the rules, and
    * during a confirm window the command line gives one by itself.
    */
-  private static boolean knowsOfEdits(Call call, TenantState state) {
-    return call.getCompile().getOverwrite()
-        || (call.hasBaseVersion()
-            && !state.awaitsConfirmation()
-            && KeptEdits.areShownIn(call.getProvenance().getSource()))
-        || CopyMark.isCurrent(call.getProvenance().getSource(), state.file());
+  private static KeptEdits keptIn(Call call, String name, TenantState state) {
+    String text = call.getProvenance().getSource();
+    boolean knowsOfEdits =
+        CopyMark.isCurrent(text, state.file())
+            || (call.hasBaseVersion()
+                && !state.awaitsConfirmation()
+                && !CopyMark.isOfAnEarlierVersion(text)
+                && KeptEdits.areShownIn(name, text, state.file()));
+    return knowsOfEdits
+        ? KeptEdits.inCopy(name, text, state.file())
+        : KeptEdits.inFile(name, text, state.file());
   }
 
   private static Compiled edit(Call call, int level, TenantFiles files) {
@@ -195,15 +197,16 @@ public final class NetworkCompiler {
             files.policy(),
             files.isCompiledAt(level),
             files::state);
+    List<String> endpoints = file.text().endpointsChangedBy(edit);
     if (keepsWindow(call) && files.window().orElse(null) instanceof Rollback window) {
       RollbackCompiler.requireWayBack(
-          window, commit.file().text().text(), edit.endpoints(), call, level, files);
+          window, commit.file().text().text(), endpoints, call, level, files);
     }
     Provenance.Builder provenance = files.storing(commit.file(), call.getProvenance().toBuilder());
     provenance
         .getFileBuilder()
         .setOnlyEndpoints(call.getCompile().getOnlyEndpoints())
-        .addAllEndpoints(edit.endpoints());
+        .addAllEndpoints(endpoints);
     return compiledAt(level, commit.change(), provenance, commit.warnings());
   }
 
@@ -254,9 +257,13 @@ public final class NetworkCompiler {
         return claimed.clearSource().addWarnings(NOT_ITS_SOURCE).build();
       }
       // A saved plan brings the file as it was written, and the rules of what that keeps too.
-      String withEdits =
-          notesFiles ? KeptEdits.inFile("the source", source, state.file()).text() : source;
-      for (String text : Stream.of(withEdits, source).distinct().toList()) {
+      List<String> texts =
+          notesFiles
+              ? List.of(
+                  KeptEdits.inFile("the source", source, state.file()).text(),
+                  KeptEdits.inCopy("the source", source, state.file()).text())
+              : List.of(source);
+      for (String text : texts.stream().distinct().toList()) {
         if (CompiledPolicies.comeFrom(text, result, state, files.fabric(), deadLinksOf(call))) {
           return (notesFiles ? TenantFiles.storing(text, claimed) : claimed).build();
         }

@@ -49,7 +49,7 @@ public final class RollbackCompiler {
                   then.file(),
                   edited.isEmpty() ? "" : files.fileAt(files.policy().version()).text(),
                   edited);
-          if (kept.concernsEdits()) {
+          if (!kept.leavesAsItIs(then.file())) {
             return keeping(kept, then, plain.provenance(), call, level, files);
           }
           return call.hasRollbackTo() ? withItsFile(plain, then, files) : plain;
@@ -125,7 +125,7 @@ public final class RollbackCompiler {
       var since = new HashSet<>(files.endpointsEditedAfter(window.unconfirmed()));
       since.addAll(endpoints);
       KeptEdits kept = KeptEdits.inRollback(then.file(), edited, since);
-      if (kept.concernsEdits()) {
+      if (!kept.leavesAsItIs(then.file())) {
         keeping(kept, then, Provenance.getDefaultInstance(), call, level, files);
       }
     } catch (OverwriteException | NetworkException why) {
