@@ -41,14 +41,15 @@ public final class FormatLevel {
    * The lowest level at which this build commits, and writes to switches. A ledger below it opens,
    * replays, answers reads and can be raised.
    */
-  public static final int LOWEST = SIXTH_RELEASE;
+  public static final int LOWEST = NINTH_RELEASE;
 
   /** The highest level that this build understands. */
   public static final int SUPPORTED = TENTH_RELEASE;
 
   /** Why nothing is committed below {@link #LOWEST}. */
   public static final String TOO_OLD_TO_COMMIT =
-      "this release commits and repairs nothing below format level 9. Upgrade every controller and agent, and run: hitless cluster raise-level";
+      "this release commits and repairs nothing below format level %d. Upgrade every controller and agent, and run: hitless cluster raise-level"
+          .formatted(LOWEST);
 
   private FormatLevel() {}
 

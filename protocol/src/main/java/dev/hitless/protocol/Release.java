@@ -1,6 +1,6 @@
 package dev.hitless.protocol;
 
-import java.util.Map;
+import java.util.List;
 import java.util.Objects;
 
 /** Tells operators how far an upgrade has got. Formats depend on {@link FormatLevel} alone. */
@@ -10,30 +10,19 @@ public final class Release {
       Objects.requireNonNullElse(
           Release.class.getPackage().getImplementationVersion(), "unpackaged");
 
-  private static final Map<String, Integer> LEVELS_OF_EARLIER =
-      Map.of(
-          "0.1.0",
-          FormatLevel.FIRST_RELEASE,
-          "0.2.0",
-          FormatLevel.SECOND_RELEASE,
-          "0.3.0",
-          FormatLevel.THIRD_RELEASE,
-          "0.4.0",
-          FormatLevel.FOURTH_RELEASE,
-          "0.5.0",
-          FormatLevel.FIFTH_RELEASE,
-          "0.6.0",
-          FormatLevel.SIXTH_RELEASE);
+  /** Each release brought one level, and the first of them {@link FormatLevel#FIRST_RELEASE}. */
+  private static final List<String> EARLIER =
+      List.of("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0");
 
   private Release() {}
 
   /** Whether that release, unless it is an earlier one, would commit nothing at that level. */
   public static boolean isTooNewFor(String name, int level) {
-    return FormatLevel.isTooOld(level) && !LEVELS_OF_EARLIER.containsKey(name);
+    return FormatLevel.isTooOld(level) && !EARLIER.contains(name);
   }
 
   /** False for a name that is not an earlier release's. */
   public static boolean isTooOldFor(String name, int level) {
-    return LEVELS_OF_EARLIER.getOrDefault(name, level) < level;
+    return EARLIER.contains(name) && FormatLevel.FIRST_RELEASE + EARLIER.indexOf(name) < level;
   }
 }

@@ -49,14 +49,14 @@ class EarlierTablesTest {
 
   @Test
   void aSurveyBelowTheLowestLevelIsDeclinedAndChangesNothing() throws IOException {
-    Rig old = holding(FormatLevel.LOWEST - 1);
+    Rig old = holding(FormatLevel.FIFTH_RELEASE);
     Set<Flow> before = old.flows();
     Order.Builder survey = Examples.survey(1, Rig.CAPACITY);
     survey.getSurveyBuilder().setLevel(FormatLevel.LOWEST - 1).addLinkPorts(50);
 
     Report answer = starting(old).ask(survey);
 
-    assertThat(answer.getDeclined().getDetail()).contains("needs format level 9");
+    assertThat(answer.getDeclined().getDetail()).contains("needs format level 12");
     assertThat(old.flows()).isEqualTo(before);
   }
 

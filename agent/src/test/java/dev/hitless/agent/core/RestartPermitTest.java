@@ -32,15 +32,6 @@ class RestartPermitTest {
     assertThat(hear("c1", 2, 7)).contains(PERMIT);
   }
 
-  @Test
-  void controllersOfAnEarlierLevelAreNotWaitedFor() {
-    Order.Builder survey = Examples.survey(1, Rig.CAPACITY);
-    survey.getSurveyBuilder().setRevision(2).setLevel(FormatLevel.SEVENTH_RELEASE);
-    agent.ask(survey);
-
-    assertThat(agent.agent.on(new Event.Checked(true))).contains(PERMIT);
-  }
-
   private List<Effect> hear(String controller, long epoch, long restartId) {
     var held =
         CommitsHeld.newBuilder()

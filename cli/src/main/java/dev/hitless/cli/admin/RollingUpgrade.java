@@ -266,7 +266,7 @@ final class RollingUpgrade {
                         + " is the only hub of its hall, whose switches a restart would leave mute. Start the other first"));
     if (Release.isTooNewFor(options.release, cluster.getLevel())) {
       reasons.add(
-          "release %s needs format level %d, and the cluster is at %d. Upgrade to 0.6.0 and raise the level first, as the changelog says"
+          "release %s needs format level %d, and the cluster is at %d. Upgrade to 0.9.0 and raise the level first, as the changelog says"
               .formatted(options.release, FormatLevel.LOWEST, cluster.getLevel()));
     }
     if (Release.isTooOldFor(options.release, cluster.getLevel())) {

@@ -257,7 +257,7 @@ class RollingUpgradeTest implements RollingUpgrade.Outside {
   void aLevelThatIsTooLowForTheReleaseIsRefusedBeforeAnyRestart() {
     cluster.setLevel(FormatLevel.LOWEST - 1);
 
-    assertStops(Exit.REFUSED, "needs format level 9, and the cluster is at 8");
+    assertStops(Exit.REFUSED, "needs format level 12, and the cluster is at 11");
     assertThat(batches).isEmpty();
   }
 

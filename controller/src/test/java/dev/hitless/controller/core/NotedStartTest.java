@@ -1,5 +1,6 @@
 package dev.hitless.controller.core;
 
+import static dev.hitless.controller.core.Bench.LEAF;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.ledger.state.Ledger;
@@ -21,63 +22,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Most controllers start without a proof at format level 9, which has no record for that. */
-class NotedStartTest extends ThreeSwitches {
+/** The replay of a start without proofs at format level 9, which was only noted. */
+class NotedStartTest {
   private static final LedgerRecord START =
       LedgerRecord.newBuilder().setUnprovenStart(UnprovenStart.getDefaultInstance()).build();
 
-  private int priority = 1;
-
-  @Override
-  int level() {
-    return FormatLevel.SIXTH_RELEASE;
-  }
-
-  @Test
-  void theHoldOutlastsARestartAndEndsOnceTheLastSwitchHasBeenHeard() {
-    startFrom(bench.copyLedger(), WEST, EAST);
-    bench.startFrom(bench.copyLedger());
-    connect(WEST, EAST);
-    assertThat(commitOn(WEST).getUndecided().getMessage()).contains("ends by itself");
-    assertThat(resume().getRefused().getMessage()).contains("ends by itself");
-
-    connect(CORE);
-
-    assertThat(commitOn(WEST).getCommitted().getVersion()).isEqualTo(2);
-    assertSettles();
-  }
-
-  @Test
-  void anEvictionEndsIt() {
-    startFrom(bench.copyLedger(), WEST, EAST);
-    assertThat(quarantines().isHeld()).isTrue();
-
-    bench.await(bench.administer(AdminRecord.newBuilder().setEvict(CORE.value())));
-
-    bench.runUntil(() -> !quarantines().isHeld());
-    assertThat(commitOn(WEST).hasCommitted()).isTrue();
-  }
-
-  @Test
-  void oneSealedMarkBringsAHoldThatEarlierReleasesObeyToo() {
-    MemoryStore old = bench.copyLedger();
-    bench.agent(CORE).mark = bench.markOfALostRecord();
-
-    startFrom(old, WEST, CORE, EAST);
-
-    assertThat(quarantines().isHeldOnRecord()).isTrue();
-    assertThat(quarantines().hold().map(Hold::getCause)).contains(Hold.Cause.SWITCHES_AHEAD);
-    assertThat(bench.ledger().distrusts(CORE)).isFalse();
-    assertThat(resume().hasDone()).isTrue();
-    bench.runUntil(() -> !quarantines().isHeld());
-  }
+  private final Bench bench =
+      new Bench(FormatLevel.SIXTH_RELEASE, Bench.oneSwitch(), CoreSettings.DEFAULT, 0, 0, 0);
 
   @Test
   void aReplicaWithoutTheNoteStaysInStep() {
     var noting = new Ledger(bench.copyLedger());
     var earlier = new Ledger(bench.copyLedger());
     var eviction =
-        AdminRecord.newBuilder().setReadRevision(earlier.adminRevision()).setEvict(CORE.value());
+        AdminRecord.newBuilder().setReadRevision(earlier.adminRevision()).setEvict(LEAF.value());
 
     noting.apply(START);
     List.of(noting, earlier)
@@ -87,7 +45,7 @@ class NotedStartTest extends ThreeSwitches {
     assertThat(noting.quarantines().isHeld()).isFalse();
     assertThat(noting.marks().newest()).isEqualTo(earlier.marks().newest());
     assertThat(noting.adminRevision()).isEqualTo(earlier.adminRevision());
-    assertThat(noting.distrusts(CORE)).isEqualTo(earlier.distrusts(CORE));
+    assertThat(noting.distrusts(LEAF)).isEqualTo(earlier.distrusts(LEAF));
   }
 
   @Test
@@ -120,29 +78,5 @@ class NotedStartTest extends ThreeSwitches {
     LedgerRecord.Builder record = LedgerRecord.newBuilder();
     record.getNotedStartVouchBuilder().setRevision(ledger.quarantines().unprovenStartRevision());
     return record.build();
-  }
-
-  private void startFrom(MemoryStore ledger, SwitchId... heard) {
-    bench.startFrom(ledger);
-    bench.recordUnprovenStart();
-    connect(heard);
-  }
-
-  private void connect(SwitchId... switches) {
-    List.of(switches).forEach(bench::connect);
-    bench.run(5_000);
-  }
-
-  private Answer commitOn(SwitchId id) {
-    return commit(new Change.Builder().put(id, rule(++priority)), Stage.COMMITTED);
-  }
-
-  private Answer resume() {
-    return bench.await(
-        bench.administer(AdminRecord.newBuilder().setResume(Resume.getDefaultInstance())));
-  }
-
-  private Quarantines quarantines() {
-    return bench.ledger().quarantines();
   }
 }

@@ -27,8 +27,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * A ledger of format level 9, which records no unproven start, goes back in time, and too few
- * switches show it for a hold. {@link UnprovenStartTest} has the later levels.
+ * A ledger goes back in time with no unproven start on record, and too few switches show it for a
+ * hold. {@link UnprovenStartTest} has the starts that are recorded.
  */
 class OldDisksTest extends ThreeSwitches {
   private static final TenantId BANK = new TenantId("bank");
@@ -37,7 +37,7 @@ class OldDisksTest extends ThreeSwitches {
 
   @Override
   int level() {
-    return FormatLevel.SIXTH_RELEASE;
+    return FormatLevel.LOWEST;
   }
 
   @Test
@@ -108,36 +108,6 @@ class OldDisksTest extends ThreeSwitches {
     assertThat(next.getCommitted().getVersion()).isGreaterThan(lost);
   }
 
-  @Test
-  void noVersionIsUsedAgainWhileAllThatSawItAreSilent() {
-    commitTo(BANK, CORE);
-    MemoryStore old = bench.copyLedger();
-    int lost = commitTo(BANK, CORE).getCommitted().getVersion();
-    startFrom(old, WEST, EAST);
-
-    Answer next = bench.await(submit(callOf(BANK, WEST, Stage.COMMITTED)));
-
-    assertThat(next.getCommitted().getVersion()).isNotEqualTo(lost);
-    assertThat(next.getRefused().getMessage()).contains("core", "since all controllers started");
-  }
-
-  @Test
-  void aTenantWithNoSwitchWaitsForHalfOfTheFabric() {
-    commitNothing();
-    MemoryStore old = bench.copyLedger();
-    int lost = commitNothing().getCommitted().getVersion();
-    commitTo(new TenantId("shop"), CORE);
-
-    startFrom(old, WEST);
-    assertThat(commitNothing().getRefused().getReason())
-        .isEqualTo(Refusal.Reason.SWITCH_UNREACHABLE);
-
-    bench.connect(CORE);
-    bench.connect(EAST);
-    bench.run(1_000);
-    assertThat(commitNothing().getCommitted().getVersion()).isGreaterThan(lost);
-  }
-
   /** Nothing that the controllers can see tells this start from one on current disks. */
   @Test
   void aBaseTagIsRefusedIfItsVersionWasMadeAgainBesideAWitnessThatMissedIt() {
@@ -199,80 +169,6 @@ class OldDisksTest extends ThreeSwitches {
   }
 
   @Test
-  void anAgentWhoseDiskIsNewerThanTheLedgerIsNoWitnessOfRevocations() {
-    var before = Witnessed.newBuilder().setSince(bench.ledger().markForSwitches()).build();
-    MemoryStore old = bench.copyLedger();
-    commitNothing();
-    var after = Witnessed.newBuilder().setSince(bench.ledger().markForSwitches()).build();
-
-    for (Witnessed disk : List.of(Witnessed.getDefaultInstance(), after, before)) {
-      bench.agents.values().forEach(agent -> agent.epoch = 0);
-      bench.agent(CORE).wasDated = false;
-      List.of(CORE, EAST).forEach(id -> bench.agent(id).disk = hello -> hello.setWitnessed(disk));
-      startFrom(old, CORE, EAST);
-
-      assertThat(bench.controllers.values())
-          .allMatch(each -> each.awaitsWitnessesOfRevocations() != disk.equals(before));
-      assertThat(bench.agent(CORE).wasDated)
-          .as("it may count at the next start")
-          .isEqualTo(disk.equals(before));
-    }
-  }
-
-  @Test
-  void tokensWaitForHalfOfTheAgentsSinceTheFirstMayHaveMissedARevocation() {
-    startFrom(bench.copyLedger(), EAST);
-    assertThat(bench.controllers.values()).allMatch(Controller::awaitsWitnessesOfRevocations);
-
-    bench.connect(CORE);
-    bench.run(1_000);
-
-    assertThat(bench.controllers.values()).noneMatch(Controller::awaitsWitnessesOfRevocations);
-  }
-
-  @Test
-  void switchesThatAreAddedMeanwhileAreNoWitnesses() {
-    startFrom(bench.copyLedger(), EAST);
-    var larger = FabricSpecs.write(bench.ledger().fabric()).toBuilder();
-    larger.addSwitchesBuilder().setId("new").setCapacity(10);
-
-    administer(AdminRecord.newBuilder().setPutFabric(PutFabric.newBuilder().setFabric(larger)));
-
-    assertThat(bench.controllers.values()).allMatch(Controller::awaitsWitnessesOfRevocations);
-  }
-
-  @Test
-  void aWitnessThatIsRemovedFromTheFabricStillCounts() {
-    var larger = FabricSpecs.write(bench.ledger().fabric()).toBuilder();
-    FabricSpec smaller = larger.build();
-    var extra = new SwitchId("extra");
-    larger.addSwitchesBuilder().setId(extra.value()).setCapacity(10);
-    administer(AdminRecord.newBuilder().setPutFabric(PutFabric.newBuilder().setFabric(larger)));
-    bench.connect(extra);
-    bench.run(1_000);
-    startFrom(bench.copyLedger(), EAST, extra);
-    assertThat(bench.controllers.values()).noneMatch(Controller::awaitsWitnessesOfRevocations);
-
-    administer(AdminRecord.newBuilder().setPutFabric(PutFabric.newBuilder().setFabric(smaller)));
-
-    assertThat(bench.controllers.values()).noneMatch(Controller::awaitsWitnessesOfRevocations);
-  }
-
-  @Test
-  void aQuarantinedSwitchIsAWitnessOfRevocations() {
-    MemoryStore old = bench.copyLedger();
-    commitTo(BANK, CORE);
-    startFrom(old, EAST);
-    assertThat(bench.controllers.values()).allMatch(Controller::awaitsWitnessesOfRevocations);
-
-    bench.connect(CORE);
-    bench.run(1_000);
-
-    assertThat(bench.ledger().quarantines().current()).containsOnlyKeys(CORE);
-    assertThat(bench.controllers.values()).noneMatch(Controller::awaitsWitnessesOfRevocations);
-  }
-
-  @Test
   void aTagOutlastsAStartFromCurrentDisks() {
     Standing made = commitTo(ACME, WEST).getCommitted();
     startFrom(bench.copyLedger(), WEST, CORE, EAST);
@@ -285,25 +181,6 @@ class OldDisksTest extends ThreeSwitches {
     Call.Builder call = callOf(ACME, EAST, Stage.COMMITTED);
     return bench.await(
         submit(call.setBaseVersion(base.getVersion()).setBaseTag(base.getVersionTag())));
-  }
-
-  private Answer commitNothing() {
-    Change nothing = new Change.Builder().build(false);
-    return bench.await(submit(Bench.commitOf(BANK, "q" + ++requests, nothing, Stage.COMMITTED)));
-  }
-
-  @Test
-  void aSwitchThatHasNotBeenHeardSinceTheStartIsNamedUntilItIs() {
-    startFrom(bench.copyLedger(), WEST, EAST);
-    Controller controller = bench.controllers.values().iterator().next();
-    assertThat(controller.neverHeardSwitches()).as("while agents may be dialling").isEmpty();
-
-    bench.disconnect(WEST);
-    bench.run(60_000);
-    assertThat(controller.neverHeardSwitches()).containsExactly(CORE);
-
-    bench.connect(CORE);
-    bench.runUntil(() -> controller.neverHeardSwitches().isEmpty());
   }
 
   @Test

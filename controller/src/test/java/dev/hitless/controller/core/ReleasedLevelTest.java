@@ -43,19 +43,6 @@ class ReleasedLevelTest extends ThreeSwitches {
   }
 
   @Test
-  void aCommitNeedsEveryEdgeThatItChangesUntilTheLevelIsRaised() {
-    bench.disconnect(EAST);
-    var change = new Change.Builder().put(EAST, rule(2));
-    assertThat(commit(change, Stage.COMMITTED).getRefused().getMessage()).contains("needs east");
-
-    bench.connect(EAST);
-    raiseLevel();
-    bench.run(1_000);
-    bench.disconnect(EAST);
-    assertThat(commit(change, Stage.COMMITTED).hasCommitted()).isTrue();
-  }
-
-  @Test
   void oneSwitchThatHasSeenALostCommitHoldsTheCluster() {
     loseTheRaiseAndACommit();
     bench.recordUnprovenStart();

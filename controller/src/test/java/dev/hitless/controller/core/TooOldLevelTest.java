@@ -10,14 +10,25 @@ import dev.hitless.policy.Fabric;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Stage;
+import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas and agents of earlier releases would misread what this one writes. */
 class TooOldLevelTest {
   @ParameterizedTest
-  @ValueSource(ints = {4, 5, 6, 7, 8})
+  @ValueSource(ints = {4, 5, 6, 7, 8, 9, 10, 11})
   void noCommitBeginsAndNoSwitchIsSurveyedUntilTheLevelIsRaised(int level) {
+    commitAcrossTheRaise(level, _ -> {});
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 9, 10, 11})
+  void aStartWithoutProofsDoesNotOutlastTheRaise(int level) {
+    commitAcrossTheRaise(level, Bench::recordUnprovenStart);
+  }
+
+  private static void commitAcrossTheRaise(int level, Consumer<Bench> first) {
     Bench bench =
         new Bench(
             level,
@@ -26,6 +37,7 @@ class TooOldLevelTest {
             0,
             0,
             0);
+    first.accept(bench);
     Change change = new Change.Builder().put(CORE, ThreeSwitches.rule(1)).build(false);
     Call.Builder commit = Bench.commitOf(ACME, "r", change, Stage.IN_FORCE);
     bench.call(bench.controllers.firstKey(), commit);
@@ -36,6 +48,7 @@ class TooOldLevelTest {
     bench.raiseLevel();
     bench.restartAll(0);
     bench.runUntil(() -> !bench.ledger().isTooOldToCommit());
+    bench.runUntil(() -> !bench.ledger().quarantines().isHeld());
 
     assertThat(
             bench

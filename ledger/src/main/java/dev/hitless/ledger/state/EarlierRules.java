@@ -109,7 +109,10 @@ enum EarlierRules {
   REMOVED_GUARDS(FormatLevel.SIXTH_RELEASE),
 
   /** The ledger remembers the switches that were removed as powered off, to have them emptied. */
-  REMEMBERED_REMOVALS(FormatLevel.SIXTH_RELEASE);
+  REMEMBERED_REMOVALS(FormatLevel.SIXTH_RELEASE),
+
+  /** A start that most voters can't prove is noted, or from the next level on held. */
+  NOTED_STARTS(FormatLevel.SIXTH_RELEASE);
 
   private final int since;
 

@@ -26,7 +26,7 @@ class ClusterUpgradeIT {
   private int commits;
 
   @ParameterizedTest
-  @EnumSource(names = {"SECOND", "FIFTH"})
+  @EnumSource(names = {"SECOND", "EIGHTH"})
   void itRefusesAClusterBelowTheLowestLevelAndRestartsNothing(EarlierRelease release)
       throws Exception {
     try (var stepped = new SteppedLab(scratch, SWITCHES, release.jars(scratch))) {
@@ -35,14 +35,14 @@ class ClusterUpgradeIT {
       Finished refused = upgrade.to(SteppedLab.jvmOf(TestLab.JARS), "true", () -> {});
 
       assertThat(refused.exitedWith(3))
-          .contains("the cluster is at " + release.level, "Upgrade to 0.6.0");
+          .contains("the cluster is at " + release.level, "Upgrade to 0.9.0");
       assertThat(upgrade.restarted).isEmpty();
     }
   }
 
   @Test
   void itWalksAClusterOfTheLastReleaseToThisOneAndGoesOnAfterAStop() throws Exception {
-    try (var stepped = new SteppedLab(scratch, SWITCHES, EarlierRelease.SIXTH.jars(scratch))) {
+    try (var stepped = new SteppedLab(scratch, SWITCHES, EarlierRelease.NINTH.jars(scratch))) {
       Lab lab = stepped.start(Routes.DIRECT);
       var upgrade = new OperatorsUpgrade(lab, scratch);
       stepped.run("cluster wait").succeeded();

@@ -28,7 +28,7 @@ enum EarlierRelease {
     this.level = level;
   }
 
-  /** The folder of its jars. Skips the test in a copy of the sources that has no history. */
+  /** The folder of its jars. Outside CI, it skips the test in a copy that has no history. */
   Path jars(Path scratch) {
     requireHistory(scratch);
     String built = inRepository(scratch, "scripts/build-commit", commit).succeeded().strip();
@@ -37,7 +37,8 @@ enum EarlierRelease {
 
   private void requireHistory(Path scratch) {
     assumeTrue(
-        inRepository(scratch, "git", "cat-file", "-e", commit).code() == 0,
+        "true".equals(System.getenv("CI"))
+            || inRepository(scratch, "git", "cat-file", "-e", commit).code() == 0,
         "this copy of the sources has no history from which to build " + commit);
   }
 

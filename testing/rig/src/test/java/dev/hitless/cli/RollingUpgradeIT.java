@@ -33,7 +33,7 @@ class RollingUpgradeIT {
 
   @Test
   void controllersAndAgentsRollToThisBuildBackAndAgainAndTheLevelIsRaised() throws IOException {
-    Files.createSymbolicLink(scratch.resolve("earlier"), EarlierRelease.SIXTH.jars(scratch));
+    Files.createSymbolicLink(scratch.resolve("earlier"), EarlierRelease.NINTH.jars(scratch));
     Files.createSymbolicLink(scratch.resolve("current"), TestLab.JARS);
     assertThat(scratch.resolve("earlier/hitless-protocol-" + Release.NAME + ".jar"))
         .as("the two releases have one version")

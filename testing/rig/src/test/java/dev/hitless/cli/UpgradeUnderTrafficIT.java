@@ -104,7 +104,7 @@ class UpgradeUnderTrafficIT {
     assumeTrue(
         HostsTour.canRun() || "true".equals(System.getenv("CI")),
         "this user can't make Linux hosts");
-    Path earlier = EarlierRelease.SIXTH.jars(scratch);
+    Path earlier = EarlierRelease.NINTH.jars(scratch);
     writeWorkload();
     try (var stepped = new SteppedLab(scratch, Dataplane.OVS, earlier)) {
       Lab lab = stepped.start(Routes.DIRECT);
@@ -122,7 +122,7 @@ class UpgradeUnderTrafficIT {
       upgrade.to(current, "true", this::requireNoFailure).succeeded();
       awaitCommits();
       if (GOES_BACK) {
-        upgrade.to(stepped.site.jvm(), "true", this::requireNoFailure, "--to=0.6.0").succeeded();
+        upgrade.to(stepped.site.jvm(), "true", this::requireNoFailure, "--to=0.9.0").succeeded();
         awaitCommits();
         upgrade.to(current, "true", this::requireNoFailure).succeeded();
       }

@@ -41,7 +41,9 @@ class KernelTrackerTest {
     String script = "echo 30 > $0 && echo && { read line; cat $0; }";
     Process daemon = new ProcessBuilder("unshare", "--net", "sh", "-c", script, time).start();
     try (var said = daemon.inputReader()) {
-      assumeTrue(said.readLine() != null, "this takes the right to set up a network namespace");
+      assumeTrue(
+          said.readLine() != null || "true".equals(System.getenv("CI")),
+          "this takes the right to set up a network namespace");
       List<String> own = Files.readAllLines(Path.of(time));
       String pid = Long.toString(daemon.pid());
       assertThat(NetworkNamespace.ofOther(pid, "ovs-vswitchd")).isEmpty();

@@ -598,51 +598,15 @@ class BoundPortsTest {
   }
 
   @Test
-  void beforeTheRaiseAnInterfaceIsFollowedByItsName() throws Exception {
-    startBeforeTheRaise();
-    plug("vault");
-    commit(1, SLICE);
-    awaitServing("vault");
-    vsctl("del-port vault");
-    awaitState(State.MISSING);
-    plug("lodger", "ofport_request=2");
-    await().atMost(Site.PATIENCE).until(() -> port().getNumberHeldBy().equals("lodger"));
-    assertShutOut("lodger");
-
-    plug("vault", "ofport_request=9");
-
-    awaitServing("vault");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void beforeTheRaiseALostDatabaseClosesNoSharedPort(boolean isRestore) throws Exception {
-    startBeforeTheRaise();
-    plug("vault", "ofport_request=2");
-
-    if (isRestore) {
-      restore(8, Slice.of(attachment(2, 30)));
-      restoreTenant7();
-    } else {
-      refill(8, Slice.of(attachment(2, 30)));
-      rollBackAutomatically(rollingBack().addUsed(2));
-    }
-
-    assertThat(exits("till", 2)).containsExactly("vault");
-  }
-
-  @Test
   void theRaiseClosesNoPortAndNorDoesAnAutomaticRollbackAcrossIt() throws Exception {
     startBeforeTheRaise();
     shareThePortThatTenant7ThenLeaves();
-    assertThat(vsctl("get Open_vSwitch . external_ids")).doesNotContain("vault/", "tenants");
 
-    level = FormatLevel.SEVENTH_RELEASE;
+    level = FormatLevel.SUPPORTED;
     settle();
     rollBackAutomatically(rollingBack().addUsed(2));
 
     assertThat(exits("till", 2)).containsExactly("vault");
-    assertThat(vsctl("get Open_vSwitch . external_ids")).contains("vault/", "tenants");
   }
 
   @ParameterizedTest

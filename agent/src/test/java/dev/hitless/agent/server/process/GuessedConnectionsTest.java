@@ -198,17 +198,17 @@ class GuessedConnectionsTest {
   }
 
   @Test
-  void connectionsFromLevel9GoOnAfterTheRaise(@TempDir Path folder) throws Exception {
+  void connectionsGoOnAfterTheRaise(@TempDir Path folder) throws Exception {
     edge.close();
     edge = new Edge(folder, FormatLevel.LOWEST);
     apply(INWARDS);
-    assertThat(goesOn()).as("a guess").isTrue();
+    assertThat(clientSends(SYN) && serverSends(SYN | ACK) && goesOn()).isTrue();
 
     edge.raise();
 
     assertThat(goesOn()).isTrue();
     clientPort++;
-    assertThat(goesOn()).as("no more guesses").isFalse();
+    assertThat(goesOn()).as("a guess").isFalse();
   }
 
   private boolean goesOn() throws IOException {

@@ -93,7 +93,7 @@ class LeasedLinksTest {
 
     site.startAgent(ovs.openflow());
     Peer next = site.nextHello();
-    next.ask(surveyAt(FormatLevel.SEVENTH_RELEASE)).join();
+    next.ask(surveyAt(FormatLevel.SUPPORTED)).join();
     assertThat(List.of(carries(49), carries(53))).containsExactly(true, false);
     assertThat(site.witnessed()).noneMatch(line -> line.startsWith("repaired"));
     assertThat(next.drifted).isNotDone();
@@ -125,7 +125,7 @@ class LeasedLinksTest {
 
     ovs.powerOff();
     ovs.powerOn();
-    site.nextHello().ask(surveyAt(FormatLevel.SEVENTH_RELEASE)).join();
+    site.nextHello().ask(surveyAt(FormatLevel.SUPPORTED)).join();
 
     await().atMost(Site.PATIENCE).until(() -> requiresLease(49) && carries(49));
   }
@@ -134,11 +134,9 @@ class LeasedLinksTest {
   @Tag(WITH_THE_BIT)
   void aLinkGetsItsLeaseThoughItsFarAddressHasTheOpenersBit() throws Exception {
     assertThat(new Port(id, 50).address() & OPENER_BIT).isNotZero();
-    peer.ask(surveyAt(FormatLevel.SEVENTH_RELEASE)).join();
     await().atMost(Site.PATIENCE).until(() -> forwardsAnOpenersFrame(49));
-    assertThat(flows()).as("the entries of a released level").contains("priority=8,ip,in_port=49,");
 
-    Order.Builder raised = surveyAt(FormatLevel.EIGHTH_RELEASE);
+    Order.Builder raised = surveyAt(FormatLevel.SUPPORTED);
     raised.getSurveyBuilder().setTurnsBfd(true);
     peer.ask(raised).join();
     await()
@@ -193,8 +191,7 @@ class LeasedLinksTest {
   }
 
   private void raiseTheLevel() throws IOException {
-    assertThat(ovs.vsctl("list-ports", PrivateOvs.BRIDGE)).doesNotContain("ticks");
-    peer.ask(surveyAt(FormatLevel.SEVENTH_RELEASE)).join();
+    peer.ask(surveyAt(FormatLevel.SUPPORTED)).join();
     await()
         .atMost(Site.PATIENCE)
         .until(

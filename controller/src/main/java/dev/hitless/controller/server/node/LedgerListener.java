@@ -196,7 +196,7 @@ final class LedgerListener implements ReplicatedState {
 
   @Override
   public boolean mayRecordPromises() {
-    return level >= FormatLevel.LOWEST;
+    return level >= FormatLevel.SIXTH_RELEASE;
   }
 
   @Override
