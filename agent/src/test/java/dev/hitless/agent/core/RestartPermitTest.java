@@ -2,8 +2,6 @@ package dev.hitless.agent.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hitless.agent.Examples;
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.agent.CommitsHeld;
 import dev.hitless.wire.agent.Order;

@@ -250,7 +250,9 @@ public final class Ledger {
   }
 
   private Applied holdAfterUnprovenStart(LedgerRecord record) {
-    if (!has(EarlierRules.NOTED_STARTS) || fabric().switches().isEmpty() || quarantines().awaitsAcceptance()) {
+    if (!has(EarlierRules.NOTED_STARTS)
+        || fabric().switches().isEmpty()
+        || quarantines().awaitsAcceptance()) {
       return new Applied.Stale();
     } else if (has(Feature.UNPROVEN_STARTS)) {
       administration.holdAfterUnprovenStart(record.getTimeMs());

@@ -44,7 +44,7 @@ class RestoredLevelTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 9", "5, 9", "6, 9", "7, 9", "8, 9", "4, 10", "9, 10"})
+  @CsvSource({"4, 12", "5, 12", "6, 12", "7, 12", "8, 12", "9, 13", "11, 12", "12, 13"})
   void theRestoreWaitsUntilTheLevelIsRaisedAgain(int from, int to) throws Exception {
     backUpRaiseAndGoBack(from, to);
     try (var _ = start()) {
