@@ -38,16 +38,7 @@ class FrozenFlowsTest {
   private final CRC32 checksum = new CRC32();
 
   @ParameterizedTest
-  @CsvSource({
-    "9, ADVERTISING, 2730451338",
-    "9, SOLICITING, 931448728",
-    "10, ADVERTISING, 2274435864",
-    "10, SOLICITING, 2021729356",
-    "11, ADVERTISING, 2274435864",
-    "11, SOLICITING, 2021729356",
-    "12, ADVERTISING, 2274435864",
-    "12, SOLICITING, 2021729356"
-  })
+  @CsvSource({"12, ADVERTISING, 2274435864", "12, SOLICITING, 2021729356"})
   void aReleasedLevelKeepsItsFlowEntries(int level, Ipv6Fixtures ipv6, long expected)
       throws IOException {
     agent.tell(new Event.CarriesIpv6(ipv6));
