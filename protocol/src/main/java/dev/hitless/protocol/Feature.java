@@ -61,6 +61,9 @@ public enum Feature {
   /** A start that most voters can't prove is held until the switches have vouched for it. */
   UNPROVEN_STARTS(FormatLevel.SEVENTH_RELEASE),
 
+  /** That hold may end without silent switches, and then skips the versions that they may hold. */
+  UNHEARD_SWITCHES(FormatLevel.TENTH_RELEASE),
+
   /** Open vSwitch stops sending over a link whose far port no longer echoes, with no agent. */
   LINK_LEASES(FormatLevel.SEVENTH_RELEASE),
 

@@ -30,6 +30,7 @@ import dev.hitless.controller.core.rollout.Rollouts;
 import dev.hitless.controller.core.routing.AdminProposer;
 import dev.hitless.controller.core.routing.RequestRouter;
 import dev.hitless.controller.core.switches.AgentSessions;
+import dev.hitless.controller.core.switches.RecentMark;
 import dev.hitless.controller.core.switches.SurveyScheduler;
 import dev.hitless.controller.core.switches.SuspectSliceRecorder;
 import dev.hitless.controller.core.switches.UnderlayQuestions;
@@ -75,6 +76,7 @@ public final class Controller {
   private final LedgerReplica replica;
   private final PeerMessenger peerMessenger;
   private final AgentSessions agentSessions;
+  private final RecentMark recentMark = new RecentMark();
   private final AgentIdentityCheck agentIdentityCheck;
   private final ShardBalancer shardBalancer;
   private final LedgerClockTicker ticker;
@@ -241,13 +243,13 @@ public final class Controller {
   }
 
   private void onApplied(Applied applied) {
+    recentMark.onApplied(applied);
     if (agentSessions.unprovenStartCheck().noticeStart()) {
       agentIdentityCheck.closeAllStreams();
     }
     switch (applied) {
       case Applied.Advanced advanced -> {
         rollouts.onAdvanced(advanced);
-        agentSessions.witnesses().onAdvanced(advanced, agentSessions::isUp);
         administrator.onAdvanced(advanced.tenant());
       }
       case Applied.Reassigned _ -> {
@@ -396,8 +398,8 @@ public final class Controller {
     return agentSessions.witnesses().awaitsMostAgents();
   }
 
-  public Mark markMissedByAnEdge() {
-    return agentSessions.witnesses().missedByAnEdge();
+  public Mark markForAgents() {
+    return recentMark.in(ledger());
   }
 
   public boolean ownsFirstShard() {

@@ -176,13 +176,6 @@ class OldDisksTest extends ThreeSwitches {
     assertThat(bench.ledger().quarantines().current()).isEmpty();
   }
 
-  @Test
-  void agentsAreToldOfNoCommitThatEveryEdgeHas() {
-    commitTo(ACME, WEST);
-
-    assertThat(marksForAgents()).isEmpty();
-  }
-
   private Standing commitWithoutEastAndTellCore() {
     bench.disconnect(EAST);
     Standing made = bench.await(submit(callOf(ACME, WEST, Stage.COMMITTED))).getCommitted();
@@ -193,7 +186,7 @@ class OldDisksTest extends ThreeSwitches {
 
   private List<Mark> marksForAgents() {
     return bench.controllers.values().stream()
-        .map(Controller::markMissedByAnEdge)
+        .map(Controller::markForAgents)
         .filter(mark -> mark.getPosition() != 0)
         .toList();
   }

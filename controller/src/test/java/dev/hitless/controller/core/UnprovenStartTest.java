@@ -1,8 +1,10 @@
 package dev.hitless.controller.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import dev.hitless.controller.core.event.CoreSettings;
+import dev.hitless.controller.core.switches.QuarantineMessages;
 import dev.hitless.ledger.state.Quarantines;
 import dev.hitless.ledger.store.MemoryStore;
 import dev.hitless.policy.Action;
@@ -108,6 +110,90 @@ class UnprovenStartTest extends ThreeSwitches {
   }
 
   @Test
+  void anyAgentShowsALostCommitWhoseOwnSwitchIsSilent() {
+    MemoryStore old = bench.copyLedger();
+    Mark tables = bench.agent(EAST).mark;
+    commitOn(CORE);
+    var told = Witnessed.newBuilder().setLatest(anyController().markForAgents());
+    bench.agent(EAST).disk = hello -> hello.setWitnessed(told);
+    bench.agent(EAST).mark = tables;
+
+    startFrom(old, EAST);
+
+    assertThat(cause()).isEqualTo(Hold.Cause.SWITCHES_AHEAD);
+    assertThat(anyController().markForAgents().getPosition())
+        .as("the mark that a held ledger would replace it with")
+        .isZero();
+  }
+
+  @Test
+  void anEndWithoutASwitchSkipsItsVersionsAndHasAnAlarmUntilItIsBack() {
+    MemoryStore old = bench.copyLedger();
+    int lost = commitOn(CORE).getCommitted().getVersion();
+    reboot(WEST, CORE, EAST);
+    startFrom(old, WEST, EAST);
+    evict(CORE);
+    bench.runUntil(() -> !quarantines().isHeld());
+
+    assertThat(commitOn(WEST).getCommitted().getVersion()).isGreaterThan(lost);
+    assertThat(QuarantineMessages.alarms(quarantines())).singleElement(STRING).contains("[core]");
+    connect(CORE);
+    assertThat(QuarantineMessages.alarms(quarantines())).isEmpty();
+  }
+
+  @Test
+  void oneMuteSwitchDoesNotKeepTheBlankOnesEmpty() {
+    reboot(WEST, EAST);
+    startFrom(bench.copyLedger(), WEST, EAST);
+
+    bench.run(25_000);
+
+    assertThat(bench.agent(WEST).slices).isNotEmpty();
+    assertThat(bench.ledger().distrusts(CORE)).isTrue();
+    assertThat(quarantines().unheard()).containsExactly(CORE);
+    connect(CORE);
+    assertThat(bench.ledger().distrusts(CORE)).isFalse();
+    assertSettles();
+  }
+
+  @Test
+  void butNoLinkThatWorksIsClosedForFewerBlankSwitches() {
+    Fabric apart = bench.ledger().fabric();
+    editTo(apart.toBuilder().link(new Port(WEST, 49), new Port(CORE, 1), false).build());
+    bench.run(1_000);
+    reboot(EAST);
+    startFrom(bench.copyLedger(), WEST, EAST);
+
+    bench.run(60_000);
+
+    assertThat(awaited()).containsExactly(CORE);
+  }
+
+  @Test
+  void norDoesAMinorityOfTheSwitchesVouchForTheLedger() {
+    reboot(WEST);
+    startFrom(bench.copyLedger(), WEST);
+
+    bench.run(60_000);
+
+    assertThat(awaited()).containsExactly(CORE, EAST);
+  }
+
+  private void reboot(SwitchId... switches) {
+    for (SwitchId id : switches) {
+      FakeAgent agent = bench.agent(id);
+      agent.slices.clear();
+      agent.mark = Mark.getDefaultInstance();
+      agent.openLinks = List.of();
+      agent.saysItIsEmpty = true;
+    }
+  }
+
+  private Controller anyController() {
+    return bench.controllers.lastEntry().getValue();
+  }
+
+  @Test
   void aMarkThatAnAgentHasMadeUpDoesNot() {
     bench.agent(EAST).mark = Mark.newBuilder().setEpoch(1).setPosition(1 << 30).setSeal(1).build();
 
@@ -152,6 +238,7 @@ class UnprovenStartTest extends ThreeSwitches {
     evict(CORE);
     startFrom(bench.copyLedger(), WEST, EAST);
     assertThat(quarantines().isHeld()).isFalse();
+    assertThat(bench.ledger().skippedToVersion().value()).isZero();
     long revision = bench.ledger().surveyRevision();
 
     connect(CORE);
@@ -277,7 +364,7 @@ class UnprovenStartTest extends ThreeSwitches {
   }
 
   private List<SwitchId> awaited() {
-    return bench.controllers.lastEntry().getValue().switchesAwaitedByHold();
+    return anyController().switchesAwaitedByHold();
   }
 
   private Hold.Cause cause() {

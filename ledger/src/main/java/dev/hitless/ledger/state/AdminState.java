@@ -34,6 +34,7 @@ import dev.hitless.wire.ledger.ReplaceHardware;
 import dev.hitless.wire.ledger.Setting;
 import dev.hitless.wire.ledger.StoredAdmin;
 import dev.hitless.wire.ledger.SwitchesReady;
+import dev.hitless.wire.ledger.Vouch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -44,6 +45,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +71,7 @@ final class AdminState {
   private static final int MAX_REINSTATEMENTS = 1_000;
 
   private final Store store;
+  private final IntSupplier currentLevel;
   private final Quarantines quarantines;
   private final SwitchBindings bindings;
   private final PoweredOffSwitches poweredOff = new PoweredOffSwitches();
@@ -95,6 +98,7 @@ final class AdminState {
 
   AdminState(Store store, IntSupplier level) {
     this.store = store;
+    currentLevel = level;
     quarantines = new Quarantines(store);
     bindings = new SwitchBindings(store);
     wrongSwitches = new WrongSwitches(store);
@@ -283,11 +287,7 @@ final class AdminState {
         case RELEASE -> obstacle = release(record.getRelease());
         case HOLD -> quarantines.hold(record.getHold(), timeMs);
         case RESUME -> obstacle = resume();
-        case VOUCH -> {
-          if (quarantines.vouch()) {
-            surveyRevisions.raiseAtAll();
-          }
-        }
+        case VOUCH -> vouch(record.getVouch(), tenants, random, level);
         case ACCEPT_LEDGER -> {
           accept(record.getAcceptLedger(), timeMs, random, level);
           guards.lift(record.getAcceptLedger().getLiftedGuardsList());
@@ -368,7 +368,7 @@ final class AdminState {
       isolatedSwitches.add(target, _ -> true);
       distrust(List.of(target.id()));
     } else if (quarantines.isUnprovenOnRecord()) {
-      // It may hold commits that the ledger has lost, whose numbers will be given out again.
+      // It may hold commits that the ledger has lost, so it is compared before it is trusted.
       distrust(List.of(target.id()));
     }
   }
@@ -412,13 +412,41 @@ final class AdminState {
             .mapToLong(each -> Integer.toUnsignedLong(each.getHighestVersion()))
             .max();
     if (shown.isPresent() && !quarantines.awaitsRestore()) {
-      long known = tenants.highestVersion().max(skippedToVersion).value();
-      long lost = Math.clamp(shown.getAsLong(), known, known + MAX_VERSIONS_BELIEVED);
-      long target = Math.min(lost + VERSION_MARGIN, MAX_VERSION_SKIPPED_TO);
-      skippedToVersion = skippedToVersion.max(new Version((int) target));
-      skipFabricRevisions(random);
+      skipVersions(shown.getAsLong(), tenants, random);
     }
     quarantines.add(found, record.getAgreeing(), fabric, timeMs);
+  }
+
+  /**
+   * Nobody can tell whether a switch that was not heard holds lost commits, so it counts as one.
+   */
+  private void vouch(Vouch vouch, Tenants tenants, long random, int level) {
+    if (!quarantines.awaitsVouch()) {
+      return;
+    }
+    List<Fabric.Switch> unheard =
+        Tenant.idsOf(vouch.getUnheardList()).stream()
+            .filter(quarantines::wasInUseAtStart)
+            .flatMap(id -> fabric.find(id).stream())
+            .toList();
+    for (Fabric.Switch each : unheard) {
+      if (!distrusted.contains(each.id())) {
+        evict(each, tenants, level);
+      }
+    }
+    if (!unheard.isEmpty()) {
+      skipVersions(0, tenants, random);
+    }
+    quarantines.endUnprovenStart(unheard.stream().map(Fabric.Switch::id).toList());
+    surveyRevisions.raiseAtAll();
+  }
+
+  private void skipVersions(long shown, Tenants tenants, long random) {
+    long known = tenants.highestVersion().max(skippedToVersion).value();
+    long lost = Math.clamp(shown, known, known + MAX_VERSIONS_BELIEVED);
+    long target = Math.min(lost + VERSION_MARGIN, MAX_VERSION_SKIPPED_TO);
+    skippedToVersion = skippedToVersion.max(new Version((int) target));
+    skipFabricRevisions(random);
   }
 
   private void skipFabricRevisions(long random) {
@@ -469,7 +497,12 @@ final class AdminState {
   }
 
   void holdAfterUnprovenStart(long timeMs) {
-    quarantines.beginUnprovenStart(++revision, timeMs);
+    var givenUp = new TreeSet<SwitchId>();
+    if (Feature.UNHEARD_SWITCHES.isOnAt(currentLevel.getAsInt())) {
+      givenUp.addAll(evicted);
+      givenUp.addAll(distrusted);
+    }
+    quarantines.beginUnprovenStart(++revision, timeMs, givenUp);
     save();
   }
 
@@ -690,6 +723,7 @@ final class AdminState {
   private void trust(List<SwitchId> reconciled, List<SwitchId> witnesses, int level) {
     for (SwitchId id : reconciled) {
       distrusted.remove(id);
+      quarantines.noLongerAwait(id);
       for (Fabric.LinkEnd link : fabric.require(id).links().values()) {
         unready.addPorts(link.peer().switchId(), List.of(link.peer().number()), level);
       }

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 
 /**
@@ -219,6 +220,7 @@ public final class Quarantines {
     for (Quarantine each : found) {
       if (fabric.find(new SwitchId(each.getSwitch())).isPresent() && isGraver(each)) {
         save(each.toBuilder().setTimeMs(timeMs).build());
+        noLongerAwait(new SwitchId(each.getSwitch()));
         added = true;
         if (isUnproven() && !each.getUnsealed()) {
           setRefuted(true);
@@ -246,8 +248,11 @@ public final class Quarantines {
   }
 
   /** What a switch has shown against the ledger after an earlier such start still stands. */
-  void beginUnprovenStart(long revision, long timeMs) {
+  void beginUnprovenStart(long revision, long timeMs, Collection<SwitchId> givenUp) {
     StoredHold.Builder next = state.toBuilder().clearNotedStart();
+    if (!isUnprovenOnRecord()) {
+      givenUp.forEach(id -> next.getUnprovenStartBuilder().addGivenUpBefore(id.value()));
+    }
     next.getUnprovenStartBuilder().setRevision(revision).setTimeMs(timeMs);
     save(next);
   }
@@ -275,13 +280,42 @@ public final class Quarantines {
     save(state.toBuilder().clearNotedStart());
   }
 
-  /** Returns whether that has ended an unproven start. */
-  boolean vouch() {
-    boolean ends = isUnprovenOnRecord() && awaitsSwitches();
-    if (ends) {
-      save(state.toBuilder().clearUnprovenStart());
+  /** Whether a vouch would end an unproven start. */
+  boolean awaitsVouch() {
+    return isUnprovenOnRecord() && awaitsSwitches();
+  }
+
+  /**
+   * Whether the unproven start found that switch in use. One that was given up before holds no lost
+   * commit alone, since its return leaves a mark on others.
+   */
+  boolean wasInUseAtStart(SwitchId id) {
+    return !start().getGivenUpBeforeList().contains(id.value());
+  }
+
+  void endUnprovenStart(Collection<SwitchId> without) {
+    SortedSet<SwitchId> all = unheard();
+    all.addAll(without);
+    save(withUnheard(all).clearUnprovenStart());
+  }
+
+  /** The switches without which an unproven start has ended, and which are not back yet. */
+  public SortedSet<SwitchId> unheard() {
+    return Tenant.idsOf(state.getUnheardList());
+  }
+
+  /** It has been compared with the ledger, or has left the fabric. */
+  void noLongerAwait(SwitchId id) {
+    SortedSet<SwitchId> rest = unheard();
+    if (rest.remove(id)) {
+      save(withUnheard(rest));
     }
-    return ends;
+  }
+
+  private StoredHold.Builder withUnheard(Collection<SwitchId> switches) {
+    return state.toBuilder()
+        .clearUnheard()
+        .addAllUnheard(switches.stream().map(SwitchId::value).toList());
   }
 
   private void setRefuted(boolean refuted) {
@@ -360,6 +394,7 @@ public final class Quarantines {
             .setHold(restoring)
             .clearUnprovenStart()
             .clearNotedStart()
+            .clearUnheard()
             .setAcceptedEpoch(epoch.value())
             .clearShutOut()
             .addAllShutOut(shutOut));
@@ -389,6 +424,7 @@ public final class Quarantines {
   void forget(SwitchId id) {
     current.remove(id);
     released.remove(id);
+    noLongerAwait(id);
     store.delete(Keys.quarantine(id));
   }
 

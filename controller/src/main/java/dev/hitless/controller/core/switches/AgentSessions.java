@@ -105,7 +105,7 @@ public final class AgentSessions {
     this.out = out;
     quarantines = new QuarantineRecorder(replica);
     witnesses = new LedgerWitnesses(replica);
-    unprovenStartCheck = new UnprovenStartCheck(replica, out);
+    unprovenStartCheck = new UnprovenStartCheck(replica, out, lines);
     blankWitnesses = new BlankWitnesses(replica, out, unprovenStartCheck, lines);
     suspectSlices = new SuspectSlices(replica, this::reaches);
     cablingReports = new CablingReports(replica);

@@ -1,7 +1,6 @@
 package dev.hitless.controller.core.switches;
 
 import dev.hitless.controller.core.cluster.LedgerReplica;
-import dev.hitless.ledger.state.Applied;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Policy;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 
 /**
  * Which switches have shown, since the cluster last started cold, that they saw no commit which the
@@ -55,7 +53,6 @@ public final class LedgerWitnesses {
 
   private boolean knowsFabric;
   private long positionAtStart = Long.MAX_VALUE;
-  private Mark missed = Mark.getDefaultInstance();
 
   LedgerWitnesses(LedgerReplica replica) {
     this.replica = replica;
@@ -74,28 +71,6 @@ public final class LedgerWitnesses {
     }
     heardEarly.clear();
     tidy();
-  }
-
-  /**
-   * An edge that misses a commit would speak for old disks that lack it. So all agents are told of
-   * that commit, and any one that is heard then shows the loss.
-   */
-  public void onAdvanced(Applied.Advanced advanced, Predicate<SwitchId> isUp) {
-    Ledger ledger = replica.ledger();
-    if (replica.owns(advanced.tenant())) {
-      Tenant tenant = ledger.tenantOrUnborn(advanced.tenant());
-      if (tenant.inForce().isBefore(tenant.version())
-          && (!tenant.pins().isEmpty()
-              || (!advanced.outcomes().isEmpty()
-                  && !tenant.committed().edges().stream().allMatch(isUp)))) {
-        missed = ledger.markForSwitches();
-      }
-    }
-  }
-
-  /** The mark that agents are to keep, or one of no record. */
-  public Mark missedByAnEdge() {
-    return missed;
   }
 
   /** An agent of this cluster has shown its receipts, even if its switch is then quarantined. */

@@ -7,6 +7,7 @@ import dev.hitless.wire.ledger.Quarantine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** What alarms and refusals say of a quarantine or a hold: what happened, and what to do. */
 public final class QuarantineMessages {
@@ -49,7 +50,18 @@ public final class QuarantineMessages {
     if (more > 0) {
       alarms.add(more + " more switches are quarantined: hitless switch list --quarantined");
     }
+    if (!quarantines.unheard().isEmpty()) {
+      alarms.add(ofUnheard(quarantines.unheard()));
+    }
     return List.copyOf(alarms);
+  }
+
+  private static String ofUnheard(Set<SwitchId> switches) {
+    return ("the controllers started without a proof that their disks are current, and went on"
+            + " without hearing %d of the switches: %s. If the disks were old, only those may show"
+            + " it, so all versions have skipped ahead. Their links stay closed until they have"
+            + " been compared. Bring their agents back, or take them out of the fabric")
+        .formatted(switches.size(), switches.stream().limit(MAX_LISTED).toList());
   }
 
   public static String of(Quarantine quarantine) {

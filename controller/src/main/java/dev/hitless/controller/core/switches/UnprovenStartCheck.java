@@ -6,10 +6,12 @@ import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Quarantines;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Vouch;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -18,22 +20,31 @@ import org.jspecify.annotations.Nullable;
 /**
  * Ends the hold that follows a start in which most voters had no proof that their disks are
  * current. If the disks were old, any one switch may be the only one to show it. So a controller
- * vouches for the ledger only once it has itself compared every switch with it since that start.
+ * vouches for the ledger only once it has itself compared every switch with it since that start, or
+ * {@link SilentFew} says that the rest must be given up.
  */
 public final class UnprovenStartCheck {
   /** If no switch has been heard for this long, the rest are unlikely to come in a moment. */
   private static final long QUIET_MS = 5_000;
 
+  private static final long BETWEEN_LOOKS_MS = 1_000;
+
+  /** A dark switch has been isolated by then, which lets more commits go on than an eviction. */
+  private static final long GIVING_UP_MS = 20_000;
+
   private final LedgerReplica replica;
+  private final Map<SwitchId, AgentSession> lines;
   private final Outbox out;
   private final Set<SwitchId> heard = new HashSet<>();
   private final SortedSet<SwitchId> awaited = new TreeSet<>();
   private long startRevision;
   private boolean hasNews;
   private long lastNewsMs;
+  private long nextLookMs;
   private LedgerReplica.@Nullable Proposal proposal;
 
-  UnprovenStartCheck(LedgerReplica replica, Outbox out) {
+  UnprovenStartCheck(LedgerReplica replica, Outbox out, Map<SwitchId, AgentSession> lines) {
+    this.lines = lines;
     this.replica = replica;
     this.out = out;
   }
@@ -110,12 +121,28 @@ public final class UnprovenStartCheck {
       lastNewsMs = out.nowMs();
     }
     if (quarantines().awaitsSwitches()
-        && awaited.isEmpty()
+        && (awaited.isEmpty() || mustGiveUp())
         && !hasUnrecordedFindings
         && proposal == null
         && replica.hasJoined()) {
       proposal = replica.propose(vouch(), _ -> proposal = null);
     }
+    nextLookMs = out.nowMs() < nextLookMs ? nextLookMs : out.nowMs() + BETWEEN_LOOKS_MS;
+  }
+
+  private boolean mustGiveUp() {
+    return replica.ledger().has(Feature.UNHEARD_SWITCHES)
+        && out.nowMs() >= nextLookMs
+        && isQuietFor(GIVING_UP_MS)
+        && new SilentFew(awaited, lines, replica.ledger()).costMoreToAwait();
+  }
+
+  private List<String> unheard() {
+    return replica.ledger().fabric().switches().stream()
+        .map(Fabric.Switch::id)
+        .filter(id -> replica.ledger().has(Feature.UNHEARD_SWITCHES) && !heard.contains(id))
+        .map(SwitchId::value)
+        .toList();
   }
 
   private LedgerRecord.Builder vouch() {
@@ -126,7 +153,7 @@ public final class UnprovenStartCheck {
       record
           .getAdminBuilder()
           .setReadRevision(replica.ledger().adminRevision())
-          .setVouch(Vouch.getDefaultInstance());
+          .setVouch(Vouch.newBuilder().addAllUnheard(unheard()));
     }
     return record;
   }

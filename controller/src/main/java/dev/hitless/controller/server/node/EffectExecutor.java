@@ -109,7 +109,7 @@ final class EffectExecutor implements CoreLoop.Outside {
     parts.readiness().setArrived(core.hasArrived());
     parts.readiness().setWarmUpStage(core.warmUpStage());
     parts.readiness().setInTouch(core.isReady());
-    parts.agents().spread(core.markMissedByAnEdge());
+    parts.agents().spread(core.markForAgents());
     Ownership ownership = core.ledger().ownership();
     if (!ownership.epoch().equals(epoch)) {
       if (!epoch.equals(Epoch.NONE)) {

@@ -39,7 +39,6 @@ public final class AgentConnection extends Conversation {
   /** Of reports that wait for the deciding thread. */
   private static final long MAX_WAITING_BYTES = 16 << 20;
 
-  private static final Duration MIN_WITNESS_GAP = Duration.ofSeconds(5);
   private final StreamId id;
   private final SwitchId switchId;
   private final Optional<HubConnection> hub;
@@ -59,7 +58,6 @@ public final class AgentConnection extends Conversation {
   private volatile List<TenantNumber> fullTrackers = List.of();
   private volatile ByteString remembered = ByteString.EMPTY;
   private Mark witnessed = Mark.getDefaultInstance();
-  private long nextWitnessNanos = System.nanoTime();
   private volatile long toldGuard;
   private volatile boolean claimed;
   private boolean greeted;
@@ -318,7 +316,6 @@ public final class AgentConnection extends Conversation {
   @Override
   synchronized void check() {
     tellOfRevocations();
-    tellOfMissedCommit();
     tellOfNewGuard();
   }
 
@@ -333,14 +330,15 @@ public final class AgentConnection extends Conversation {
 
   /**
    * Only after a survey, or it could replace a mark that the ledger has yet to be compared with.
+   * Returns whether it was sent. For one thread.
    */
-  private void tellOfMissedCommit() {
-    Mark mark = connectedAgents.toWitness();
-    if (isSurveyed && !mark.equals(witnessed) && System.nanoTime() - nextWitnessNanos >= 0) {
+  boolean tellOf(Mark mark) {
+    boolean isNews = isSurveyed && !mark.equals(witnessed);
+    if (isNews) {
       witnessed = mark;
-      nextWitnessNanos = System.nanoTime() + MIN_WITNESS_GAP.toNanos();
       send(Orders.newBuilder().setWitness(mark).build());
     }
+    return isNews;
   }
 
   @Override

@@ -99,7 +99,7 @@ public final class ConnectedAgents implements AutoCloseable {
   private volatile long sharedRevision;
   private volatile long lastChangeRevision;
   private volatile Fabric fabric = Fabric.EMPTY;
-  private volatile Mark toWitness = Mark.getDefaultInstance();
+  private final MarkSpreader markSpreader = new MarkSpreader(streams.values());
 
   /** It is -1 until the ledger has caught up. */
   private volatile long newestGuard = -1;
@@ -265,9 +265,9 @@ public final class ConnectedAgents implements AutoCloseable {
     return revoked;
   }
 
-  /** Has each agent told of that mark, at one of its next checks. */
+  /** Has each agent told of that mark in its turn. */
   public void spread(Mark mark) {
-    toWitness = mark;
+    markSpreader.spread(mark);
   }
 
   /** An agent whose switch is off gets no survey, and must still hear that there is a new guard. */
@@ -284,10 +284,6 @@ public final class ConnectedAgents implements AutoCloseable {
   /** The revision of a guard that has just been added, or else 0. */
   long newGuard() {
     return System.nanoTime() - guardIsNewUntilNanos < 0 ? newestGuard : 0;
-  }
-
-  Mark toWitness() {
-    return toWitness;
   }
 
   public void follow(Fabric newer) {
@@ -376,6 +372,7 @@ public final class ConnectedAgents implements AutoCloseable {
 
   /** Called every {@link #PART_PERIOD}, by one thread. */
   public void checkPart() {
+    markSpreader.tellNext();
     long part = checkedParts++ % PARTS;
     long nowNanos = System.nanoTime();
     for (DialledStream stream : dialled.values()) {
