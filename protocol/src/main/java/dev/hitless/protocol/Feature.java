@@ -61,7 +61,7 @@ public enum Feature {
   /** A start that most voters can't prove is held until the switches have vouched for it. */
   UNPROVEN_STARTS(FormatLevel.SEVENTH_RELEASE),
 
-  /** That hold may end without silent switches, and then skips the versions that they may hold. */
+  /** That hold may end without silent switches, and then has an alarm until they are back. */
   UNHEARD_SWITCHES(FormatLevel.TENTH_RELEASE),
 
   /** Open vSwitch stops sending over a link whose far port no longer echoes, with no agent. */

@@ -127,7 +127,7 @@ class UnprovenStartTest extends ThreeSwitches {
   }
 
   @Test
-  void anEndWithoutASwitchSkipsItsVersionsAndHasAnAlarmUntilItIsBack() {
+  void anEndWithoutASwitchOrAWitnessSkipsItsVersionsAndHasAnAlarmUntilItIsBack() {
     MemoryStore old = bench.copyLedger();
     int lost = commitOn(CORE).getCommitted().getVersion();
     reboot(WEST, CORE, EAST);
@@ -139,6 +139,18 @@ class UnprovenStartTest extends ThreeSwitches {
     assertThat(QuarantineMessages.alarms(quarantines())).singleElement(STRING).contains("[core]");
     connect(CORE);
     assertThat(QuarantineMessages.alarms(quarantines())).isEmpty();
+  }
+
+  @Test
+  void besideAWitnessTheVersionsStayGapless() {
+    var told = Witnessed.newBuilder().setLatest(anyController().markForAgents());
+    bench.agent(EAST).disk = hello -> hello.setWitnessed(told);
+    startFrom(bench.copyLedger(), WEST, EAST);
+    evict(CORE);
+    bench.runUntil(() -> !quarantines().isHeld());
+
+    assertThat(commitOn(WEST).getCommitted().getVersion()).isEqualTo(2);
+    assertThat(quarantines().unheard()).containsExactly(CORE);
   }
 
   @Test

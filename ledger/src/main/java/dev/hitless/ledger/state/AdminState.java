@@ -417,9 +417,7 @@ final class AdminState {
     quarantines.add(found, record.getAgreeing(), fabric, timeMs);
   }
 
-  /**
-   * Nobody can tell whether a switch that was not heard holds lost commits, so it counts as one.
-   */
+  /** Versions are gapless, unless nobody can say that the unheard switches hold no later ones. */
   private void vouch(Vouch vouch, Tenants tenants, long random, int level) {
     if (!quarantines.awaitsVouch()) {
       return;
@@ -434,7 +432,7 @@ final class AdminState {
         evict(each, tenants, level);
       }
     }
-    if (!unheard.isEmpty()) {
+    if (!unheard.isEmpty() && vouch.getLacksWitness()) {
       skipVersions(0, tenants, random);
     }
     quarantines.endUnprovenStart(unheard.stream().map(Fabric.Switch::id).toList());

@@ -1,5 +1,6 @@
 package dev.hitless.agent.server.disk;
 
+import java.time.Duration;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
@@ -14,16 +15,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * How much of the ledger's history this disk can speak for. The latest mark may change every few
- * seconds, and is synced only for a receipt, since its loss only leaves one witness fewer.
+ * How much of the ledger's history this disk can speak for. The latest mark may change many times a
+ * second, and is synced only for a receipt or now and then: its loss only leaves one witness fewer.
  * Thread-safe, if only one thread changes it.
  */
 public final class WitnessFiles {
   private static final Logger log = LoggerFactory.getLogger(WitnessFiles.class);
 
+  /** The kernel writes a file back about as often, but never at once after a quiet time. */
+  private static final Duration BETWEEN_SYNCS = Duration.ofSeconds(30);
+
   private final Path sinceFile;
   private final Path latestFile;
   private volatile Witnessed witnessed;
+  private long nextSyncNanos = System.nanoTime();
 
   /** Blocks while it reads the files. */
   WitnessFiles(Path folder) {
@@ -54,7 +59,10 @@ public final class WitnessFiles {
   public void raise(Mark latest, Executor disk) {
     if (InstalledTables.isNewer(latest, witnessed.getLatest())) {
       witnessed = witnessed.toBuilder().setLatest(latest).build();
-      disk.execute(() -> save(false));
+      long nowNanos = System.nanoTime();
+      boolean isSyncDue = nowNanos - nextSyncNanos >= 0;
+      nextSyncNanos = isSyncDue ? nowNanos + BETWEEN_SYNCS.toNanos() : nextSyncNanos;
+      disk.execute(isSyncDue ? this::sync : () -> save(false));
     }
   }
 

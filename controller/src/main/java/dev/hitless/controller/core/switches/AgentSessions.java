@@ -599,7 +599,7 @@ public final class AgentSessions {
         && agentSession.finding.stream()
             .noneMatch(found -> found.getReason() == Quarantine.Reason.OTHER_CLUSTER)) {
       witnesses.onHeard(agentSession.switchId, agentSession.hello);
-      unprovenStartCheck.onHeard(agentSession.switchId);
+      unprovenStartCheck.onHeard(agentSession.switchId, agentSession.hello);
     }
     // An epoch that is ahead says nothing against the tables.
     if (access == QuarantineRecorder.Access.ALL

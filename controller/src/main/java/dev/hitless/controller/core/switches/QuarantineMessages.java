@@ -59,8 +59,8 @@ public final class QuarantineMessages {
   private static String ofUnheard(Set<SwitchId> switches) {
     return ("the controllers started without a proof that their disks are current, and went on"
             + " without hearing %d of the switches: %s. If the disks were old, only those may show"
-            + " it, so all versions have skipped ahead. Their links stay closed until they have"
-            + " been compared. Bring their agents back, or take them out of the fabric")
+            + " it, so their links stay closed until they have been compared. Bring their agents"
+            + " back, or take them out of the fabric")
         .formatted(switches.size(), switches.stream().limit(MAX_LISTED).toList());
   }
 

@@ -1,5 +1,7 @@
 package dev.hitless.controller.core.switches;
 
+import dev.hitless.wire.agent.Mark;
+import dev.hitless.wire.agent.Hello;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.ledger.state.Ledger;
@@ -38,6 +40,10 @@ public final class UnprovenStartCheck {
   private final Set<SwitchId> heard = new HashSet<>();
   private final SortedSet<SwitchId> awaited = new TreeSet<>();
   private long startRevision;
+
+  /** An agent that was heard has kept a {@link RecentMark}, and so speaks for every switch. */
+  private boolean hasWitness;
+
   private boolean hasNews;
   private long lastNewsMs;
   private long nextLookMs;
@@ -68,6 +74,7 @@ public final class UnprovenStartCheck {
     }
     startRevision = revision;
     heard.clear();
+    hasWitness = false;
     hasNews = true;
     return quarantines().isUnproven();
   }
@@ -85,8 +92,10 @@ public final class UnprovenStartCheck {
   }
 
   /** A switch of this cluster has been compared with the ledger, and any finding reported. */
-  void onHeard(SwitchId id) {
+  void onHeard(SwitchId id, Hello hello) {
     if (quarantines().isUnproven() && heard.add(id)) {
+      Mark kept = hello.getWitnessed().getLatest();
+      hasWitness |= kept.getPosition() != 0 && replica.ledger().marks().includes(kept);
       hasNews |= awaited.remove(id);
     }
   }
@@ -137,12 +146,16 @@ public final class UnprovenStartCheck {
         && new SilentFew(awaited, lines, replica.ledger()).costMoreToAwait();
   }
 
-  private List<String> unheard() {
-    return replica.ledger().fabric().switches().stream()
-        .map(Fabric.Switch::id)
-        .filter(id -> replica.ledger().has(Feature.UNHEARD_SWITCHES) && !heard.contains(id))
-        .map(SwitchId::value)
-        .toList();
+  private Vouch findings() {
+    Vouch.Builder vouch = Vouch.newBuilder();
+    if (replica.ledger().has(Feature.UNHEARD_SWITCHES)) {
+      replica.ledger().fabric().switches().stream()
+          .map(Fabric.Switch::id)
+          .filter(id -> !heard.contains(id))
+          .forEach(id -> vouch.addUnheard(id.value()));
+      vouch.setLacksWitness(!hasWitness && vouch.getUnheardCount() > 0);
+    }
+    return vouch.build();
   }
 
   private LedgerRecord.Builder vouch() {
@@ -153,7 +166,7 @@ public final class UnprovenStartCheck {
       record
           .getAdminBuilder()
           .setReadRevision(replica.ledger().adminRevision())
-          .setVouch(Vouch.newBuilder().addAllUnheard(unheard()));
+          .setVouch(findings());
     }
     return record;
   }

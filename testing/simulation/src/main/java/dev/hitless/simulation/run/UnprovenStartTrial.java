@@ -64,6 +64,9 @@ record UnprovenStartTrial(
           () -> silent + " is evicted, and the hold goes on");
       Check.STALE_SWITCH_IS_CUT_OFF.require(
           referee.ledger().distrusts(silent.id()), () -> silent + " is unheard, and trusted");
+      Check.LOST_COMMITS_ARE_NOTICED.require(
+          referee.ledger().quarantines().unheard().contains(silent.id()),
+          () -> silent + " is unheard, and no alarm says so");
     }
     settling.await("after " + silent + " came back");
   }
