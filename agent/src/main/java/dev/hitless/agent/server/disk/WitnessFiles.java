@@ -1,6 +1,5 @@
 package dev.hitless.agent.server.disk;
 
-import java.time.Duration;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;

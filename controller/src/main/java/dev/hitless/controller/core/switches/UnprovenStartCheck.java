@@ -1,7 +1,5 @@
 package dev.hitless.controller.core.switches;
 
-import dev.hitless.wire.agent.Mark;
-import dev.hitless.wire.agent.Hello;
 import dev.hitless.controller.core.cluster.LedgerReplica;
 import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.ledger.state.Ledger;
@@ -9,6 +7,8 @@ import dev.hitless.ledger.state.Quarantines;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.Feature;
+import dev.hitless.wire.agent.Hello;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Vouch;
 import java.util.HashSet;
