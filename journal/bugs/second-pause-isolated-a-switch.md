@@ -12,7 +12,8 @@
 
 ## What is left
 
-An agent says hello only after a pause of about 3 s or more. In seed 1017650 at `e4c0e9000` the first pause lasted 2 s, and the switch was isolated 9.6 s into the second, which began half a second later. **That is not mended.**
-The likely cure is to count silent links only once the switch's agent has been silent for over 10 s as well. It was not tried, and it would leave little slack within the 15 s of P179 for a switch that hangs.
+An agent says hello only after a pause of about 3 s or more. In seed 1017650 at `e4c0e9000` the first pause lasted 2 s, and the switch was isolated 9.6 s into the second, which began half a second later. That was 10-S1.
+Silent links now count only once the switch's agent has been silent for 10.3 s as well. The agent of a hung switch ends its streams after 2.4 s, so that makes 12.7 s, as long as the links themselves take.
+`IsolationTest.aSwitchThatPausedBrieflyMayPauseForTenSecondsJustAfterwards` failed first. The test beside it had the links reported as silent in the instant in which the agent went, which is this very case, so its agent now goes 9.6 s earlier.
 
 A switch whose agent is down says no hello. If it pauses again and again, and is never awake when a question comes, it can't be told from a dark one.

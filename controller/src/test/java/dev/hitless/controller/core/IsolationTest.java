@@ -70,6 +70,7 @@ class IsolationTest extends IsolatingEast {
   @Test
   void silentLinksCountOnlyAfterAQuestionThatAPausedSwitchWouldHaveAnswered() {
     bench.disconnect(EAST);
+    bench.run(9_600);
     say(CORE, silent(2));
     say(SPINE, silent(2));
     bench.run(2_500);
@@ -93,6 +94,20 @@ class IsolationTest extends IsolatingEast {
     assertThat(isolated()).isEmpty();
 
     bench.run(3_000);
+    assertThat(isolated()).containsExactly(EAST);
+  }
+
+  /** Its agent kept its stream through the first pause, and so said no hello in between. */
+  @Test
+  void aSwitchThatPausedBrieflyMayPauseForTenSecondsJustAfterwards() {
+    bench.disconnect(EAST);
+    bench.run(4_500);
+    say(CORE, silent(2));
+    say(SPINE, silent(2));
+    bench.run(5_500);
+    assertThat(isolated()).isEmpty();
+
+    bench.run(500);
     assertThat(isolated()).containsExactly(EAST);
   }
 

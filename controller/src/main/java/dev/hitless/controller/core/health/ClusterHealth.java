@@ -68,7 +68,7 @@ public record ClusterHealth(
 
   private boolean hasBetterLeaderThan(Fitness fitness, MemberHealth sick) {
     return members.values().stream()
-        .anyMatch(other -> other.toLead().isBetterThan(fitness) && other.mayRelieve(sick));
+        .anyMatch(other -> other.wouldLeadBetterThan(fitness) && other.mayRelieve(sick));
   }
 
   /** The fittest of these to own shards. None, if all are down. */

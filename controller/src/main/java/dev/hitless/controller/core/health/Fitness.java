@@ -1,6 +1,9 @@
 package dev.hitless.controller.core.health;
 
-/** How well a controller would do a job, best first. A job only ever moves to a better one. */
+/**
+ * How well a controller would do a job, best first. A job only ever moves to a better one.
+ * Heartbeats carry the ordinal.
+ */
 public enum Fitness {
   FIT,
   /** It keeps what it has, and is given more only if nobody is fit. */

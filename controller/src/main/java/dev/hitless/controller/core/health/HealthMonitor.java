@@ -31,6 +31,7 @@ public final class HealthMonitor {
   private long awakeMs;
   private long stoodStillAtAwakeMs = Long.MIN_VALUE / 2;
   private long pauseEndedMs = Long.MIN_VALUE / 2;
+  private Fitness ownFitnessToLead = Fitness.FIT;
 
   public HealthMonitor(ControllerId self, long silenceMs, long nowMs) {
     this.self = self;
@@ -84,6 +85,7 @@ public final class HealthMonitor {
               .observe(symptomDetector.symptomsOf(evidence, id.equals(self)), awakeMs);
           assessments.put(id, member.flapDamper().assess(evidence, symptomDetector, awakeMs));
         });
+    ownFitnessToLead = assessments.getOrDefault(self, MemberHealth.UNKNOWN).toLead();
     return new Beat(
         heartbeat,
         new ClusterHealth(
@@ -104,6 +106,7 @@ public final class HealthMonitor {
         .report(readings, furthest, nowMs - pauseEndedMs, awakeMs)
         .addAllHears(heard.keySet().stream().map(ControllerId::value).toList())
         .setGapMs(Math.clamp(nowMs - beatMs, 0, Integer.MAX_VALUE))
+        .setUnfitnessToLead(ownFitnessToLead.ordinal())
         .setRunning(true)
         .build();
   }

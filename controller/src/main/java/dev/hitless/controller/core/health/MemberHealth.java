@@ -52,6 +52,14 @@ public record MemberHealth(
         || (recoveringFrom.isEmpty() && symptom.filter(Symptom::isDelay).isEmpty());
   }
 
+  /**
+   * Two controllers may each know of a probation of their own that the other has missed. Neither
+   * would lead if it went only by what it has seen of the other.
+   */
+  boolean wouldLeadBetterThan(Fitness fitness) {
+    return toLead.isBetterThan(fitness) && said.getUnfitnessToLead() < fitness.ordinal();
+  }
+
   public static String label(Symptom symptom) {
     return symptom.name().toLowerCase(Locale.ROOT);
   }

@@ -34,6 +34,9 @@ public final class LinkEvidence {
   /** A switch may pause for 10 s, and is then asked again. */
   private static final long BEYOND_A_PAUSE_MS = 10_000 + NEXT_QUESTION_MS;
 
+  /** An agent that was paused with its switch says hello within this time of falling silent. */
+  private static final long AGENT_BEYOND_A_PAUSE_MS = 10_300;
+
   /** A pause loses no carrier, so this only lets a cable be plugged in again. */
   private static final long WITHOUT_CARRIER_MS = 1_000;
 
@@ -137,13 +140,18 @@ public final class LinkEvidence {
   }
 
   /**
-   * Whether that end shows the far switch to be dead. One that woke between two questions said
-   * hello, so silence counts against it only once it has outlasted a pause since then.
+   * Whether that end shows the far switch to be dead. A switch can wake between two questions, so
+   * silence counts against it only once its own agent has been away for longer than a pause.
    */
   public boolean condemns(Port end, SwitchId far) {
     return verdictAt(end) == Verdict.DEAD
-        && (nowMs >= lastHelloMs.getOrDefault(far, 0L) + BEYOND_A_PAUSE_MS
+        && (hasOutlastedAPause(far)
             || (faultAt(end) instanceof Fault fault && fault.state() == State.NO_CARRIER));
+  }
+
+  private boolean hasOutlastedAPause(SwitchId id) {
+    return silentForMs(id) >= AGENT_BEYOND_A_PAUSE_MS
+        && nowMs >= lastHelloMs.getOrDefault(id, 0L) + BEYOND_A_PAUSE_MS;
   }
 
   private @Nullable Fault faultAt(Port end) {

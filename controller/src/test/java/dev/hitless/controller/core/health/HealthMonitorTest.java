@@ -427,6 +427,24 @@ class HealthMonitorTest {
     }
   }
 
+  /** Each knows of its own probation, and not of the other's. */
+  @Test
+  void twoOnProbationDoNotBothLeaveTheLeadToTheOther() {
+    b.cutOff = c.cutOff = true;
+    b.stuck = c.stuck = true;
+    run(2_000);
+    b.stuck = c.stuck = false;
+    run(1_500);
+    b.cutOff = c.cutOff = false;
+    run(3_000);
+    a.cutOff = true;
+    run(500);
+
+    assertThat(List.of(b, c))
+        .allMatch(each -> each.verdict.of(each.id).toLead() == Fitness.DOUBTFUL)
+        .anyMatch(each -> each.verdict.mayLead(each.id));
+  }
+
   @Test
   void aLeaderThatHearsNobodyMakesWay() {
     a.cutOff = true;
