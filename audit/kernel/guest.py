@@ -17,6 +17,9 @@ from .processes import CHECKOUT, PATIENCE_S, start
 # On a busy machine, a kernel that booted on several emulated processors has locked up. So the others
 # are started afterwards.
 KERNEL_OPTIONS = "console=ttyS0 quiet panic=-1 no_timer_check mitigations=off maxcpus=1"
+# The guest's own waits end first, since it can say what it waited for.
+ANSWER_S = 30
+LAST_LINES = 40
 
 
 class Guest:
@@ -45,7 +48,8 @@ class Guest:
         words = [word for name, value in options.items() for word in (f"-{name}", value)]
         command = ["qemu-system-x86_64", "-nodefaults", "-no-reboot", *words]
         # It ends by itself if this program dies, since its first process then does.
-        self._qemu = start(command, folder / "guest.log", cleanup, alone=True)
+        self._log = folder / "guest.log"
+        self._qemu = start(command, self._log, cleanup, alone=True)
 
     def await_boot(self) -> None:
         self._listener.settimeout(1)
@@ -56,17 +60,23 @@ class Guest:
                 connection = self._listener.accept()[0]
             except TimeoutError:
                 continue
-            connection.settimeout(2 * PATIENCE_S)
+            connection.settimeout(PATIENCE_S + ANSWER_S)
             self._stream = connection.makefile("rw")
             return
         raise RuntimeError("the guest didn't boot")
 
+    def last_words(self) -> str:
+        return "\n".join(self._log.read_text(errors="replace").splitlines()[-LAST_LINES:])
+
     def call(self, method: str, *arguments: object) -> Any:
         with self._lock:
             print(json.dumps([method, *arguments]), file=self._stream, flush=True)
-            answer = self._stream.readline()
+            try:
+                answer = self._stream.readline()
+            except TimeoutError:
+                answer = ""
         if not answer:
-            raise RuntimeError(f"the guest failed in {method}")
+            raise RuntimeError(f"the guest failed in {method}. Its log ends with:\n{self.last_words()}")
         return json.loads(answer)
 
 

@@ -47,8 +47,12 @@ def run(*command: str) -> str:
 
 
 def wait_until(what: str, holds: Callable[[], bool], patience_s: float = PATIENCE_S) -> None:
-    deadline = time.monotonic() + patience_s
+    began, minutes = time.monotonic(), 0
     while not holds():
-        if time.monotonic() > deadline:
+        waited_s = time.monotonic() - began
+        if waited_s > patience_s:
             raise TimeoutError(f"gave up waiting until {what}")
+        if waited_s // 60 > minutes:
+            minutes += 1
+            print(f"Still waiting until {what}", flush=True)
         time.sleep(0.1)

@@ -150,7 +150,10 @@ class Scenario:
     def _restart(self) -> None:
         """The guest goes on answering meanwhile, so that it learns what is in force."""
         self._guest.call("begin_restart", str(self._new))
+        said = self._guest.last_words()
         while not self._guest.call("has_restarted"):
             time.sleep(0.5)
+            if said != (said := self._guest.last_words()):
+                print("The guest says:", said.rpartition("\n")[2], flush=True)
         self._cluster.await_switches()
         time.sleep(1)

@@ -4,6 +4,7 @@ import argparse
 import signal
 import sys
 import time
+from dataclasses import replace
 from pathlib import Path
 
 from . import stages
@@ -11,7 +12,7 @@ from .job import ROOT, Job, Result
 from .scheduler import Machine, Scheduler
 
 LOGS = ROOT / "target/check"
-# Only the order depends on it. To renew it, copy target/check/seconds.tsv after a whole check.
+# The order and the limits of the jobs depend on it. To renew it, copy target/check/seconds.tsv after a whole check.
 USUAL_SECONDS = Path(__file__).with_name("seconds.tsv")
 SECONDS_WORTH_NOTING = 30
 
@@ -19,7 +20,8 @@ SECONDS_WORTH_NOTING = 30
 def longest_first(jobs: list[Job]) -> list[Job]:
     usual = {name: int(seconds) for seconds, name in map(str.split, USUAL_SECONDS.read_text().splitlines())}
     # A lab that isn't listed is new, and may be long.
-    return sorted(jobs, key=lambda job: -usual.get(job.name, 200 if job.starts_a_lab else 0))
+    timed = [replace(job, usual_s=usual.get(job.name, 200 if job.starts_a_lab else 0)) for job in jobs]
+    return sorted(timed, key=lambda job: -job.usual_s)
 
 
 def note_seconds(results: list[Result]) -> None:

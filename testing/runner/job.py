@@ -24,6 +24,8 @@ class Job:
     starts_a_lab: bool = False
     # It waits until all others have ended.
     runs_alone: bool = False
+    # On a machine that has the cores it asks for.
+    usual_s: int = 0
 
 
 @dataclass

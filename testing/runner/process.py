@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 import uuid
+from collections.abc import Iterator
 from pathlib import Path
 
 from . import junit
@@ -15,6 +16,7 @@ from .job import Job, Result
 # With this exit code a script says that this machine can't run it, and why in its last line.
 SKIPPED = 77
 MARKER = "HITLESS_CHECK_JOB"
+SECONDS_TO_DUMP = 3
 SECONDS_TO_CLEAN_UP = 10
 
 
@@ -31,7 +33,7 @@ class Process:
             self._child = subprocess.Popen(
                 job.command(folder),
                 cwd=job.cwd,
-                env=os.environ | {MARKER: self._marker},
+                env=os.environ | {MARKER: self._marker, "PYTHONFAULTHANDLER": "1"},
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
@@ -44,6 +46,8 @@ class Process:
         result.ended = time.monotonic()
         if code is None and result.ended - result.began < self._limit_s:
             return None
+        if code is None:
+            self._dump_threads()
         if code != 0:
             self.end()
         if code is None:
@@ -68,12 +72,28 @@ class Process:
         self._signal_all(signal.SIGKILL)
         self._child.wait()
 
+    def _dump_threads(self) -> None:
+        """Each JVM and each Python writes its threads to its own output, which for the job itself is the log."""
+        for process in self._processes():
+            with contextlib.suppress(OSError):
+                program = (process / "exe").readlink().name
+                if program == "java":
+                    os.kill(int(process.name), signal.SIGQUIT)
+                elif program.startswith("python"):
+                    os.kill(int(process.name), signal.SIGABRT)
+        time.sleep(SECONDS_TO_DUMP)
+
     def _signal_all(self, number: signal.Signals) -> None:
+        for process in self._processes():
+            with contextlib.suppress(OSError):
+                os.kill(int(process.name), number)
+
+    def _processes(self) -> Iterator[Path]:
         inherited = f"{MARKER}={self._marker}".encode()
         for environment in Path("/proc").glob("[0-9]*/environ"):
             with contextlib.suppress(OSError):
                 if inherited in environment.read_bytes().split(b"\0"):
-                    os.kill(int(environment.parent.name), number)
+                    yield environment.parent
 
     def _last_line(self) -> str:
         return self._result.log.read_text(errors="replace").strip().rpartition("\n")[2][:200]

@@ -10,8 +10,9 @@ from .job import Job, Result
 from .process import Process
 
 SECONDS_BETWEEN_LAB_STARTS = 8
-# For a job that has the cores it asks for. This ends a hang, and says nothing of speed.
-LIMIT_S = 60 * 60
+# These end a hang, and say nothing of speed.
+TIMES_THE_USUAL = 5
+LEAST_LIMIT_S = 10 * 60
 
 
 @dataclass(frozen=True)
@@ -32,13 +33,13 @@ class Machine:
 
 
 class Scheduler:
-    def __init__(self, jobs: list[Job], machine: Machine, logs: Path, limit_s: float = LIMIT_S) -> None:
+    def __init__(self, jobs: list[Job], machine: Machine, logs: Path, least_limit_s: float = LEAST_LIMIT_S) -> None:
         self._waiting = list(jobs)
         self._running: list[Process] = []
         self._failed_stages: set[str] = set()
         self._machine = machine
         self._logs = logs
-        self._limit_s = limit_s
+        self._least_limit_s = least_limit_s
         self._next_lab_at = 0.0
 
     def results(self) -> Iterator[Result]:
@@ -77,7 +78,7 @@ class Scheduler:
             if not self._machine.carries([*running, job]):
                 return  # Or small jobs would keep a large one waiting until the end.
             self._waiting.remove(job)
-            limit_s = self._limit_s * max(1, job.cores / self._machine.cores)
+            limit_s = max(self._least_limit_s, TIMES_THE_USUAL * job.usual_s) * max(1, job.cores / self._machine.cores)
             self._running.append(Process(job, self._logs / job.name, limit_s))
             if job.starts_a_lab:
                 self._next_lab_at = time.monotonic() + SECONDS_BETWEEN_LAB_STARTS

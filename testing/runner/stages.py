@@ -41,9 +41,9 @@ def _words(line: str) -> Callable[[Path], list[str]]:
 
 
 PREPARATION = [
-    Job("packages", "packages", _words("scripts/install-test-packages"), after=()),
+    Job("packages", "packages", _words("scripts/install-test-packages"), after=(), usual_s=300),
     Job("build", "build", _words("scripts/build --tests"), cores=8, memory_gib=4, after=("packages",)),
-    Job("releases", "releases", _words("scripts/build-releases"), cores=8, memory_gib=4, after=("packages",)),
+    Job("releases", "releases", _words("scripts/build-releases"), cores=8, memory_gib=4, after=("packages",), usual_s=400),
 ]
 
 STATIC = [

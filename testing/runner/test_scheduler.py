@@ -1,5 +1,6 @@
 """The check can fail, in every way that a job can go wrong."""
 
+import sys
 import tempfile
 import time
 import unittest
@@ -48,6 +49,13 @@ class SchedulerTest(unittest.TestCase):
 
     def test_a_job_that_hangs_has_failed(self) -> None:
         self.assertIn("had not ended", self.run_all(shell("one", "sleep 600"), limit_s=0.3)["one"].failed[0])
+
+    def test_a_job_gets_five_times_its_usual_time(self) -> None:
+        self.assertEqual(self.run_all(shell("one", "sleep 1", usual_s=100), limit_s=0.3)["one"].passed, 1)
+
+    def test_a_job_that_hangs_shows_where(self) -> None:
+        hangs = shell("one", f"cd $0; {sys.executable} -c 'import time; (lambda: time.sleep(600))()'")
+        self.assertIn("in <lambda>", self.run_all(hangs, limit_s=10)["one"].log.read_text())
 
     def test_a_failed_job_leaves_no_process(self) -> None:
         detach = "setsid sh -c 'echo $$ >pid; exec sleep 600' & until [ -s pid ]; do sleep 0.1; done"
