@@ -11,6 +11,7 @@ import dev.hitless.lab.deploy.Routes;
 import dev.hitless.lab.hosts.HostsTour;
 import dev.hitless.lab.hosts.Machine;
 import dev.hitless.lab.process.Jvm;
+import dev.hitless.protocol.Edits;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.CommitState;
@@ -23,8 +24,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -37,7 +40,8 @@ import org.junit.jupiter.api.io.TempDir;
  *
  * <p>Each tenant's web asks its db over tracked TCP and UDP, in IPv4 and IPv6, and UDP sends
  * nothing again. The shop takes the underlay. The bank's path moves to the other spine with each
- * version, so a packet that meets two versions is lost too.
+ * version, so a packet that meets two versions is lost too. The cloud's db is in a peer, both are
+ * attached by their interfaces' ids, and both tenants change by edits.
  */
 class UpgradeUnderTrafficIT {
   /** Then it also goes back, and forward again, before the raise. That takes thrice as long. */
@@ -50,6 +54,8 @@ class UpgradeUnderTrafficIT {
   private static final String GUARDED = "445";
   private static final String WEB = "10.0.1.1";
   private static final String DB = "10.0.2.1";
+  private static final String WEB_MAC = "52:54:00:00:01:01";
+  private static final String DB_MAC = "52:54:00:00:02:01";
   private static final String DB_IPV6 = "2001:db8::5054:ff:fe00:201";
 
   private static final String FABRIC =
@@ -69,20 +75,19 @@ class UpgradeUnderTrafficIT {
         main: {prefix: 10.0.0.0/16, gateway: 10.0.0.1, dhcp: {mtu: 1400}}
         six: {prefix: 2001:db8::/64, gateway: 2001:db8::1, dhcp: {mtu: 1400}}
       endpoints:
-        web: {switch: leaf-1, port: %2$d, mac: 52:54:00:00:01:01, addresses: [10.0.1.1, 2001:db8::5054:ff:fe00:101]}
-        db: {switch: leaf-2, port: %2$d, mac: 52:54:00:00:02:01, addresses: [10.0.2.1, 2001:db8::5054:ff:fe00:201]}
+        web: {%2$s, addresses: [10.0.1.1, 2001:db8::5054:ff:fe00:101]}
+        db: {%5$s, addresses: [10.0.2.1, 2001:db8::5054:ff:fe00:201]}
       rules:
       - allow: {from: web, to: db, protocol: tcp, ports: [22, 445, 5432, %3$d], replies: true}
       - allow: {from: web, to: db, protocol: udp, ports: 5432, replies: true}
       %4$s
       """;
 
-  private record Tenant(String name, int port, Machine web, Machine db) {
-    String file(int step) {
-      String paths = "paths: {explicit: true, avoid: [spine-%d]}".formatted(1 + step % 2);
-      return NETWORK.formatted(name, port, 9_000 + step % 100, name.equals("bank") ? paths : "");
-    }
-  }
+  private static final int INTERFACE_PORT = 101;
+
+  /** Its changes are the commits of each step. Those of step 0 make it. */
+  private record Tenant(
+      String name, Machine web, Machine db, IntFunction<List<CommitRequest.Builder>> changes) {}
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path scratch;
@@ -111,7 +116,10 @@ class UpgradeUnderTrafficIT {
       stepped.run("cluster wait").succeeded();
       HitlessClient client = stepped.clientOf(stepped.site.layout().controllers());
       List<Tenant> tenants =
-          List.of(boot("shop", 1, stepped, client), boot("bank", 2, stepped, client));
+          List.of(byPorts("shop", 1, stepped), byPorts("bank", 2, stepped), byInterfaces(stepped));
+      for (Tenant tenant : tenants) {
+        boot(tenant, client);
+      }
       tenants.forEach(tenant -> commit(client, blockOf(tenant)));
       stepped.run("guard add smb --protocol tcp --ports " + GUARDED).succeeded();
       repeat(() -> commitNextStep(client, tenants));
@@ -140,8 +148,8 @@ class UpgradeUnderTrafficIT {
       assertThat(upgrade.restarted).hasSize(GOES_BACK ? 3 * NODES : NODES);
       assertThat(lab.site().supervisor().crashes()).isEmpty();
       System.out.printf(
-          "%d commits, %d questions over each of TCP and UDP, and %d forbidden attempts%n",
-          steps.get() * tenants.size(), answered, forbiddenAttempts.get());
+          "%d steps, %d questions over each of TCP and UDP, and %d forbidden attempts%n",
+          steps.get(), answered, forbiddenAttempts.get());
     }
   }
 
@@ -155,14 +163,63 @@ class UpgradeUnderTrafficIT {
     Files.write(
         scratch.resolve("probes.jsonl"),
         Stream.of(1, 2)
-            .flatMap(leaf -> Stream.of(1, 2).map(port -> probe.formatted(leaf, port, WEB, DB)))
+            .flatMap(leaf -> Stream.of(1, 2, 3).map(port -> probe.formatted(leaf, port, WEB, DB)))
             .toList());
   }
 
-  private Tenant boot(String name, int port, SteppedLab stepped, HitlessClient client)
-      throws IOException {
-    var tenant = new Tenant(name, port, plug(stepped, 1, port), plug(stepped, 2, port));
-    commit(client, CommitRequest.newBuilder().setTenant(name).setNetwork(tenant.file(0)));
+  private Tenant byPorts(String name, int port, SteppedLab stepped) throws IOException {
+    Machine web = machine(stepped, WEB_MAC);
+    Machine db = machine(stepped, DB_MAC);
+    web.plugInto("leaf-1", port);
+    db.plugInto("leaf-2", port);
+    String webPlace = "switch: leaf-1, port: %d, mac: %s".formatted(port, WEB_MAC);
+    String dbPlace = "switch: leaf-2, port: %d, mac: %s".formatted(port, DB_MAC);
+    return new Tenant(name, web, db, step -> List.of(file(name, webPlace, dbPlace, step)));
+  }
+
+  private Tenant byInterfaces(SteppedLab stepped) throws IOException {
+    Machine web = machine(stepped, WEB_MAC);
+    Machine db = machine(stepped, DB_MAC);
+    BootingHostsIT.plug(stepped.file(), web, "leaf-1", INTERFACE_PORT, "web-id");
+    BootingHostsIT.plug(stepped.file(), db, "leaf-2", INTERFACE_PORT, "db-id");
+    String webPlace = "switch: leaf-1, interface: web-id, mac: " + WEB_MAC;
+    String dbPlace = "switch: leaf-2, interface: db-id, mac: " + DB_MAC;
+    return new Tenant(
+        "cloud",
+        web,
+        db,
+        step ->
+            step == 0
+                ? List.of(
+                    file("cloud", webPlace, "switch: leaf-2, peer: store", 0),
+                    file("store", "switch: leaf-2, peer: cloud", dbPlace, 0))
+                : List.of(edit("cloud", 1, step), edit("store", 2, step)));
+  }
+
+  private static CommitRequest.Builder file(String tenant, String web, String db, int step) {
+    String paths =
+        tenant.equals("bank")
+            ? "paths: {explicit: true, avoid: [spine-%d]}".formatted(1 + step % 2)
+            : "";
+    return CommitRequest.newBuilder()
+        .setTenant(tenant)
+        .setNetwork(NETWORK.formatted(tenant, web, 9_000 + step % 100, paths, db));
+  }
+
+  /** Another machine comes in one step, and goes in the next. */
+  private static CommitRequest.Builder edit(String tenant, int leaf, int step) {
+    Map<String, Object> idle =
+        Map.of("switch", "leaf-" + leaf, "port", 3, "vlan", 10, "address", "10.0.3.1");
+    return CommitRequest.newBuilder()
+        .setTenant(tenant)
+        .setEdit(
+            step % 2 == 1
+                ? Edits.setting("endpoints", "idle", idle)
+                : Edits.removing("endpoints", "idle"));
+  }
+
+  private void boot(Tenant tenant, HitlessClient client) throws IOException {
+    tenant.changes().apply(0).forEach(change -> commit(client, change));
     for (Machine machine : List.of(tenant.web(), tenant.db())) {
       machine.tell("lease");
       machine.tell("start ipv6", "SLAAC");
@@ -172,14 +229,11 @@ class UpgradeUnderTrafficIT {
       assertThat(tenant.web().tell("connects", DB, later, "0")).as("at first").isEqualTo("True");
     }
     tenant.web().tell("talk", SERVICE, DB, DB_IPV6);
-    return tenant;
   }
 
-  private Machine plug(SteppedLab stepped, int leaf, int port) throws IOException {
-    var machine = new Machine(stepped.file(), "52:54:00:00:0%d:01".formatted(leaf), scratch);
-    machines.add(machine);
-    machine.plugInto("leaf-" + leaf, port);
-    return machine;
+  private Machine machine(SteppedLab stepped, String mac) throws IOException {
+    machines.add(new Machine(stepped.file(), mac, scratch));
+    return machines.getLast();
   }
 
   private static CommitRequest.Builder blockOf(Tenant tenant) {
@@ -194,9 +248,7 @@ class UpgradeUnderTrafficIT {
   private void commitNextStep(HitlessClient client, List<Tenant> tenants) {
     int step = steps.get() + 1;
     for (Tenant tenant : tenants) {
-      commit(
-          client,
-          CommitRequest.newBuilder().setTenant(tenant.name()).setNetwork(tenant.file(step)));
+      tenant.changes().apply(step).forEach(change -> commit(client, change));
     }
     steps.set(step);
   }
