@@ -6,13 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import dev.hitless.network.apply.StoredFile;
+import dev.hitless.network.source.EditableFile;
 import dev.hitless.network.source.Effort;
+import dev.hitless.network.source.FileEdit;
 import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.source.NetworkReader;
+import dev.hitless.network.source.NetworkText;
 import java.util.OptionalInt;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,6 +89,61 @@ class AnybodysTextTest {
             + ", *p".repeat(600)
             + "]}",
         "too large");
+  }
+
+  @Test
+  void aKeyThatAliasesRepeatIsNotWrittenOutWithoutEnd() {
+    String text =
+        "x: &k %s\na: &a [%s]\nb: [%s]\n"
+            .formatted("k".repeat(20_000), "{*k : 1}, ".repeat(50), "*a, ".repeat(50));
+
+    assertThatThrownBy(() -> NetworkText.parse("net.yaml", FILE + text))
+        .isInstanceOf(NetworkException.class)
+        .hasMessageContaining("with its aliases written out");
+  }
+
+  @Test
+  void aGroupThatIsListedAgainAndAgainIsWrittenOnce() {
+    String text = FILE + "groups: [&g " + "g".repeat(900) + ", *g".repeat(5_000) + "]\n";
+
+    NetworkText written = NetworkText.parse("net.yaml", text);
+
+    assertThat(written.length()).isLessThan(2_000);
+    assertThat(NetworkReader.read("net.yaml", written.text()).endpoints()).hasSize(3);
+  }
+
+  @Test
+  void aLongNameIsPaidForWithEachOfItsAddresses() {
+    String addresses = repeated(250, "10.0.2.%d, "::formatted);
+
+    assertRefused(
+        FILE + "  ? " + "x".repeat(300_000) + "\n  : {<<: *a, addresses: [" + addresses + "]}\n",
+        "too large");
+  }
+
+  @Test
+  void theOtherPlacesOfAnEndlessNameAreNotListed() {
+    EditableFile file = EditableFile.read("net.yaml", FILE);
+    var edit = FileEdit.parse("{endpoints: {? x" + "-next".repeat(2_000) + " : null}}");
+
+    assertThat(file.after(edit, file.text().after(edit))).isEmpty();
+  }
+
+  @Test
+  void manyRulesGoBeforeOthersInTheOrderOfTheirEdit() {
+    String rule = "%s: {before: %s, deny: {from: a, to: b}}, ";
+    String edit =
+        rule.formatted("x", "end")
+            + rule.formatted("y", "x")
+            + repeated(30_000, n -> rule.formatted("r" + n, "end"));
+    NetworkText text =
+        NetworkText.parse("net.yaml", FILE + "rules: [{name: end, allow: {from: a, to: b}}]");
+
+    String edited = text.after(FileEdit.parse("{rules: {" + edit + "}}")).text();
+
+    assertThat(Stream.of("y", "x", "r0", "r29999", "end").map(name -> edited.indexOf("name: " + name + ",")).toList())
+        .isSorted()
+        .doesNotContain(-1);
   }
 
   @Test

@@ -4,7 +4,6 @@ import dev.hitless.network.compile.EditCompiler;
 import dev.hitless.network.compile.PathLimits;
 import dev.hitless.network.source.EditableFile;
 import dev.hitless.network.source.FileEdit;
-import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.network.source.NetworkText;
@@ -60,12 +59,10 @@ public record EditCommit(Change change, EditableFile file, List<String> warnings
           EndedLeases.allOf(policy).addTo(part.get()), edited.orElseThrow(), List.of());
     }
     String source = text.text();
-    Network network = EditableFile.readEdited(FILE, text, edit);
+    EditableFile.Read read = EditableFile.readEdited(FILE, text, edit);
     FileCommit whole =
-        FileCommit.keepingBlocks(source, network, fabric, limits, tenant.get(), policy);
+        FileCommit.keepingBlocks(source, read.network(), fabric, limits, tenant.get(), policy);
     return new EditCommit(
-        EndedLeases.allOf(policy).addTo(whole.policy()),
-        EditableFile.of(text, network),
-        whole.warnings());
+        EndedLeases.allOf(policy).addTo(whole.policy()), read.file(), whole.warnings());
   }
 }

@@ -28,9 +28,6 @@ import java.util.function.UnaryOperator;
  * network with and without them, and takes the difference. See journal/decisions/edits.md.
  */
 public final class EditCompiler {
-  /** Above this a network may be too large to compile whole, which only the compiler can tell. */
-  private static final int MOST_ENTRIES = Change.MAX_ENTRIES / 4 * 3;
-
   /** What some machines of a network compile to, if the others are taken for granted. */
   private static final class Excerpt {
     private final Network network;
@@ -110,12 +107,10 @@ public final class EditCompiler {
    */
   public static Optional<Change> compile(
       Machines before, Machines after, Fabric fabric, Policy inUse, PathLimits limits) {
-    if (inUse.ruleCount() > MOST_ENTRIES) {
-      return Optional.empty();
-    }
     try {
       return Sample.of(before, after)
-          .flatMap(sample -> compile(sample, before, after, fabric, inUse, limits));
+          .flatMap(sample -> compile(sample, before, after, fabric, inUse, limits))
+          .filter(change -> WholeEffort.isAllowed(after, inUse, change));
     } catch (NetworkException _) {
       return Optional.empty();
     }

@@ -40,7 +40,7 @@ final class Entries {
       return;
     }
 
-    effort.spend(Effort.PER_ENTRY);
+    effort.makeEntry();
     unpacked.put(on, entry);
     if (++count % MAX_UNPACKED == 0) {
       pack();

@@ -35,7 +35,7 @@ import java.util.stream.Collectors;
  * clause, but none for each pair. A switch gets only what its own endpoints' packets can meet.
  */
 final class GroupRules {
-  private static final int STEPS_TO_KEEP = 100;
+  static final int STEPS_TO_KEEP = 100;
 
   private final Regions regions;
   private final ConnectionEnds ends;
@@ -93,9 +93,17 @@ final class GroupRules {
             .values()) {
       edges.add(new GroupRules(plan, senders, policy, effort));
     }
-    // Nearly every target takes an entry on each switch that reaches it, and most take two.
-    effort.foresee(
-        Effort.PER_ENTRY * edges.stream().mapToLong(edge -> edge.targets().cardinality()).sum());
+    // A target that can share no entry takes one on each switch that reaches it.
+    BitSet joinable = plan.regions().joinable();
+    long targets = 0;
+    long entries = 0;
+    for (GroupRules edge : edges) {
+      BitSet reached = edge.targets();
+      targets += reached.cardinality();
+      reached.andNot(joinable);
+      entries += reached.cardinality();
+    }
+    effort.foresee(STEPS_TO_KEEP * targets, entries);
     edges.forEach(edge -> edge.addAll(forwarding, onBothSides));
   }
 

@@ -88,6 +88,17 @@ final class Regions {
     return last < 0 ? -1 - last : last + 1;
   }
 
+  /** Those that may be joined with their other halves: all but single addresses that have none. */
+  BitSet joinable() {
+    var joinable = new BitSet();
+    for (int region = 0; region < count(); region++) {
+      Prefix own = prefix(region);
+      Prefix pair = own.withLength(Math.max(0, own.length() - 1));
+      joinable.set(region, !own.isSingle() || (of(pair.first()) >= 0 && of(pair.last()) >= 0));
+    }
+    return joinable;
+  }
+
   boolean isAnEndpoints(Prefix prefix) {
     return endpoints.containsKey(of(prefix));
   }

@@ -1,5 +1,6 @@
 package dev.hitless.network.compile;
 
+import dev.hitless.network.source.Effort;
 import dev.hitless.network.source.Machines;
 import dev.hitless.network.source.Machines.Machine;
 import dev.hitless.network.source.Network.Endpoint;
@@ -177,6 +178,9 @@ final class Sample {
                   .map(Endpoint::address))
           .filter(each -> each.length() >= each.version().bits() - 1)
           .forEach(each -> blocks.add(each.withLength(each.version().bits() - 1)));
+    }
+    if (!edited.isEmpty()) {
+      new Effort(edited.getFirst().endpoint().line()).spend((long) staying.size() * blocks.size());
     }
     var kinds = new BitSet();
     var kindsAtHome = new HashMap<SwitchId, BitSet>();

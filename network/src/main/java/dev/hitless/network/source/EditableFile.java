@@ -8,10 +8,23 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** A valid network file, read so that an edit of a few machines needn't read it again. */
-public record EditableFile(NetworkText text, Machines machines) {
+/**
+ * A valid network file, read so that an edit of a few machines needn't read it again.
+ *
+ * @param steps at least the {@link Effort} that reading all of it takes
+ */
+public record EditableFile(NetworkText text, Machines machines, long steps) {
   /** An edit of more is no quicker than reading the file. */
   private static final int MOST_MACHINES = 32;
+
+  private static final int BYTES_PER_PIECE = 150;
+  private static final int BYTES_PER_WORD = 56;
+
+  /** A list can have a word for every second character. */
+  private static final int MOST_BYTES_PER_CHARACTER = BYTES_PER_WORD / 2 + 2 * Character.BYTES;
+
+  /** A file, and the network that all of it was read as. */
+  public record Read(EditableFile file, Network network) {}
 
   /**
    * Reads one that has been applied.
@@ -19,11 +32,14 @@ public record EditableFile(NetworkText text, Machines machines) {
    * @throws NetworkException if this release can't read it
    */
   public static EditableFile read(String name, String text) {
-    return NetworkText.parse(name, text, (parsed, root) -> of(parsed, NetworkReader.read(root)));
+    return Effort.onStoredFiles(
+        () ->
+            NetworkText.parse(
+                name, text, (parsed, root) -> of(parsed, NetworkReader.read(root), root)));
   }
 
-  public static EditableFile of(NetworkText text, Network network) {
-    return new EditableFile(text, Machines.of(network));
+  private static EditableFile of(NetworkText text, Network network, YamlValue root) {
+    return new EditableFile(text, Machines.of(network), root.effort().spent());
   }
 
   /**
@@ -32,7 +48,9 @@ public record EditableFile(NetworkText text, Machines machines) {
    * @return empty if only reading all of it can tell what it is, or whether it is valid
    */
   public Optional<EditableFile> after(FileEdit edit, NetworkText edited) {
-    if (edit.endpoints().size() > MOST_MACHINES || !edited.differsOnlyInEndpointsFrom(text)) {
+    if (edit.endpoints().size() > MOST_MACHINES
+        || edit.endpoints().stream().anyMatch(name -> name.length() > FileEdit.LONGEST_NAME)
+        || !edited.differsOnlyInEndpointsFrom(text)) {
       return Optional.empty();
     }
     Set<String> items = withBothPlaces(edit.endpoints());
@@ -57,13 +75,51 @@ public record EditableFile(NetworkText text, Machines machines) {
       return Optional.empty();
     }
     try {
+      YamlValue excerpt = edited.withOnly(items);
+      Network read = readNew(excerpt, edit);
+      // Only the comparison with the others on its port costs a machine more in the whole file.
+      long added = excerpt.effort().spent() + 2L * read.endpoints().size() * machines.all().size();
       return machines
-          .replacing(items, readNew(edited.withOnly(items), edit), order)
-          .map(result -> new EditableFile(edited, result));
+          .replacing(items, read, order)
+          .map(result -> new EditableFile(edited, result, stepsOf(edited, steps + added)));
     } catch (NetworkException _) {
       // Only the whole file has the right line for the message.
       return Optional.empty();
     }
+  }
+
+  /** The estimate counts the rules again with each edit, so at the limit the file is measured. */
+  private static long stepsOf(NetworkText text, long estimate) {
+    if (Effort.allows(estimate, 0)) {
+      return estimate;
+    }
+    YamlValue root = YamlValue.parse(FileEdit.NAME, text.text());
+    NetworkReader.read(root);
+    return root.effort().spent();
+  }
+
+  /** About the memory that it takes. */
+  public long bytes() {
+    long bytes = (long) Character.BYTES * text.length() + machines.bytesBeside(null);
+    for (Section section : Section.values()) {
+      for (Piece each : text.part(section).pieces()) {
+        int words = each.groups().size() + each.mentions().size();
+        bytes += BYTES_PER_PIECE + (long) BYTES_PER_WORD * words;
+      }
+    }
+    return bytes;
+  }
+
+  /** At most the memory that it doesn't share with that file. */
+  public long bytesBeside(EditableFile other) {
+    long bytes = machines.bytesBeside(other.machines);
+    for (Section section : Section.values()) {
+      bytes += (long) Integer.BYTES * text.part(section).pieces().size();
+    }
+    for (Splice each : text.splicesFrom(other.text)) {
+      bytes += (long) MOST_BYTES_PER_CHARACTER * each.inserted().length();
+    }
+    return bytes;
   }
 
   /**
@@ -71,8 +127,10 @@ public record EditableFile(NetworkText text, Machines machines) {
    *
    * @throws NetworkException at the first mistake
    */
-  public static Network readEdited(String name, NetworkText edited, FileEdit edit) {
-    return readNew(YamlValue.parse(name, edited.text()), edit);
+  public static Read readEdited(String name, NetworkText edited, FileEdit edit) {
+    YamlValue root = YamlValue.parse(name, edited.text());
+    Network network = readNew(root, edit);
+    return new Read(of(edited, network, root), network);
   }
 
   private static Network readNew(YamlValue root, FileEdit edit) {

@@ -15,6 +15,9 @@ import java.util.Optional;
 
 /** Reads the endpoints of a network file. */
 final class EndpointReader {
+  /** A second place's name is put together again for each of its addresses. */
+  private static final int STEPS_PER_COPIED_CHARACTER = 20;
+
   private final Map<Prefix, Endpoint> byAddress = new HashMap<>();
   private final Map<Port, List<Endpoint>> byPort = new HashMap<>();
 
@@ -28,6 +31,7 @@ final class EndpointReader {
     for (YamlValue value : file.require("endpoints", "{}").entries().values()) {
       // Each is checked before the next is read, or aliases could repeat one without end.
       for (Endpoint each : endpoints(value, subnets, file)) {
+        file.effort().spend((long) STEPS_PER_COPIED_CHARACTER * each.name().length());
         reader.requireDistinct(each, file.effort());
         endpoints.add(each);
       }

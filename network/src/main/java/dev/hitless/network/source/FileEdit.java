@@ -13,7 +13,7 @@ public final class FileEdit {
   /** What messages call an edit's own text. */
   static final String NAME = "the edit";
 
-  private static final int LONGEST_NAME = 255;
+  static final int LONGEST_NAME = 255;
 
   /**
    * @param value in {@link FlowStyle}; empty to remove the item

@@ -1,7 +1,6 @@
 package dev.hitless.network.source;
 
-import static java.util.stream.Collectors.joining;
-
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -14,41 +13,62 @@ final class FlowStyle {
   /** No network is deeper, and an alias can contain itself. */
   private static final int DEEPEST = 8;
 
-  private FlowStyle() {}
+  private final StringBuilder text = new StringBuilder();
+  private final boolean sorts;
+
+  private FlowStyle(boolean sorts) {
+    this.sorts = sorts;
+  }
 
   static String of(YamlValue value) {
-    return of(value, false, 0);
+    return new FlowStyle(false).add(value, 0).text.toString();
   }
 
   static String of(Map<String, YamlValue> entries) {
-    return of(entries, false, 0);
+    return new FlowStyle(false).add(entries, 0).text.toString();
   }
 
   /** The same for two values that differ only in their style and in the order of their keys. */
   static String sorted(YamlValue value) {
-    return of(value, true, 0);
+    return new FlowStyle(true).add(value, 0).text.toString();
   }
 
-  private static String of(YamlValue value, boolean sorted, int depth) {
+  private FlowStyle add(YamlValue value, int depth) {
     if (depth > DEEPEST) {
       throw value.line().error("%s is nested too deeply", value.name());
     } else if (value.isMapping()) {
-      return of(value.entries(), sorted, depth);
-    } else if (value.isList()) {
-      return value.items().stream()
-          .map(item -> of(item, sorted, depth + 1))
-          .collect(joining(", ", "[", "]"));
+      return add(value.entries(), depth);
+    } else if (!value.isList()) {
+      return write(
+          value.isNothing() ? "null" : ofText(((ScalarNode) value.node()).getValue()), value);
     }
-    String text = ((ScalarNode) value.node()).getValue();
-    value.effort().spend((long) YamlValue.STEPS_PER_CHARACTER * text.length());
-    return value.isNothing() ? "null" : ofText(text);
+    text.append('[');
+    String separator = "";
+    for (YamlValue item : value.items()) {
+      write(separator, item).add(item, depth + 1);
+      separator = ", ";
+    }
+    text.append(']');
+    return this;
   }
 
-  private static String of(Map<String, YamlValue> entries, boolean sorted, int depth) {
-    return (sorted ? new TreeMap<>(entries) : entries)
-        .entrySet().stream()
-            .map(each -> ofText(each.getKey()) + ": " + of(each.getValue(), sorted, depth + 1))
-            .collect(joining(", ", "{", "}"));
+  private FlowStyle add(Map<String, YamlValue> entries, int depth) {
+    text.append('{');
+    String separator = "";
+    for (var each : (sorts ? new TreeMap<>(entries) : entries).entrySet()) {
+      write(separator + ofText(each.getKey()) + ": ", each.getValue())
+          .add(each.getValue(), depth + 1);
+      separator = ", ";
+    }
+    text.append('}');
+    return this;
+  }
+
+  /** What goes before a value pays for its brackets too. */
+  private FlowStyle write(String piece, YamlValue payer) {
+    payer.effort().write(Math.max(2, piece.length()));
+    text.append(piece);
+    return this;
   }
 
   static String ofText(String text) {
@@ -58,7 +78,7 @@ final class FlowStyle {
     var quoted = new StringBuilder("\"");
     for (char each : text.toCharArray()) {
       boolean isSafe = each >= ' ' && each <= '~' && each != '"' && each != '\\' && each != '#';
-      quoted.append(isSafe ? String.valueOf(each) : "\\u%04x".formatted((int) each));
+      quoted.append(isSafe ? String.valueOf(each) : "\\u" + HexFormat.of().toHexDigits(each));
     }
     return quoted.append('"').toString();
   }

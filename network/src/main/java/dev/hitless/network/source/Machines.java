@@ -15,14 +15,22 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A network's endpoints, sorted into <i>kinds</i>. No rule tells two of one kind apart, so a few of
  * them can stand for all.
  */
 public final class Machines {
+  /** An edit of more is no quicker than reading the file. */
+  private static final int MOST_EDITED_ADDRESSES = 256;
+
+  private static final int BYTES_PER_OBJECT = 120;
+  private static final int BYTES_PER_MACHINE = 400;
+
   /**
    * One address at one place.
    *
@@ -100,18 +108,21 @@ public final class Machines {
     List<Selection> sides = sidesOf(network);
     int[] lengths =
         prefixes.stream().mapToInt(each -> -each.length()).distinct().sorted().toArray();
+    // A step for each bit that the kinds may hold. The sides' members were paid for when read.
+    new Effort(network.start()).spend((long) network.endpoints().size() * sides.size());
+    Map<String, BitSet> including = sidesByMember(sides, Selection::included);
+    Map<String, BitSet> excepting = sidesByMember(sides, Selection::excepted);
+    var naming = new BitSet();
+    for (int index = 0; index < sides.size(); index++) {
+      naming.set(index, sides.get(index).form() == Selection.Form.ONE_ENDPOINT_OR_PREFIX);
+    }
+    var none = new BitSet();
     var seen = new HashSet<Prefix>();
     var machines = new ArrayList<Machine>();
     for (Endpoint each : network.endpoints()) {
-      var included = new BitSet();
-      var excepted = new BitSet();
-      boolean isNamed = false;
-      for (int index = 0; index < sides.size(); index++) {
-        Selection side = sides.get(index);
-        included.set(index, side.included().endpoints().contains(each.name()));
-        excepted.set(index, side.excepted().endpoints().contains(each.name()));
-        isNamed |= included.get(index) && side.form() == Selection.Form.ONE_ENDPOINT_OR_PREFIX;
-      }
+      BitSet included = including.getOrDefault(each.name(), none);
+      BitSet excepted = excepting.getOrDefault(each.name(), none);
+      boolean isNamed = included.intersects(naming);
       Prefix address = each.address();
       Optional<Prefix> within = Optional.empty();
       for (int index = 0; index < lengths.length && within.isEmpty(); index++) {
@@ -129,6 +140,45 @@ public final class Machines {
               isNamed || isSecondPlace || !address.isSingle()));
     }
     return machines;
+  }
+
+  private static Map<String, BitSet> sidesByMember(
+      List<Selection> sides, Function<Selection, Selection.Members> members) {
+    var byMember = new HashMap<String, BitSet>();
+    for (int index = 0; index < sides.size(); index++) {
+      for (String name : members.apply(sides.get(index)).endpoints()) {
+        byMember.computeIfAbsent(name, _ -> new BitSet()).set(index);
+      }
+    }
+    return byMember;
+  }
+
+  /** The number of different lists, groups and names that rules have as their from or to. */
+  public int sideCount() {
+    return sides.size();
+  }
+
+  public List<Clause> clauses() {
+    return network.clauses();
+  }
+
+  /** About the memory that it takes, apart from what it shares with the other. */
+  @SuppressWarnings("ReferenceEquality")
+  long bytesBeside(@Nullable Machines other) {
+    long kindBytes = BYTES_PER_OBJECT + sides.size() / Byte.SIZE * 2L;
+    if (other != null && other.network == network) {
+      return (long) Integer.BYTES * (all.size() + kinds.size())
+          + kindBytes * Math.abs(kinds.size() - other.kinds.size());
+    }
+    long bytes = kindBytes * kinds.size() + (long) BYTES_PER_OBJECT * network.clauses().size();
+    for (Selection side : sides) {
+      int named = side.included().prefixes().size() + side.excepted().prefixes().size();
+      bytes += BYTES_PER_OBJECT * (2L + named) + (long) Character.BYTES * side.toString().length();
+    }
+    for (Machine each : all) {
+      bytes += BYTES_PER_MACHINE + each.item().length();
+    }
+    return bytes;
   }
 
   /** In the order of the file. The caller must not change the list. */
@@ -181,7 +231,7 @@ public final class Machines {
     var numbers = new LinkedHashMap<Kind, Integer>();
     kinds.forEach(each -> numbers.put(each, numbers.size()));
     List<Machine> fresh = sorted(read, prefixes, numbers);
-    if (fresh.stream().anyMatch(Machine::concernsAll)) {
+    if (fresh.size() > MOST_EDITED_ADDRESSES || fresh.stream().anyMatch(Machine::concernsAll)) {
       return Optional.empty();
     }
     Map<String, List<Machine>> byItem =
@@ -204,6 +254,9 @@ public final class Machines {
           break;
         }
       }
+    }
+    if (all.size() + fresh.size() - result.size() > MOST_EDITED_ADDRESSES) {
+      return Optional.empty();
     }
     return Optional.of(
         new Machines(network, sides, prefixes, List.copyOf(numbers.keySet()), result));

@@ -81,7 +81,7 @@ public final class NetworkReader {
 
   /** The same for a file that has been applied, and so may have what earlier releases let pass. */
   public static Network readStored(String file, String text) {
-    return read(YamlValue.parse(file, text));
+    return Effort.onStoredFiles(() -> read(YamlValue.parse(file, text)));
   }
 
   static Network read(YamlValue root) {
@@ -175,7 +175,7 @@ public final class NetworkReader {
 
   /** Reads only the endpoints, so it takes the files of any release. */
   public static List<Endpoint> endpointsOf(String file, String text) {
-    return EndpointReader.read(YamlValue.parse(file, text));
+    return Effort.onStoredFiles(() -> EndpointReader.read(YamlValue.parse(file, text)));
   }
 
   /** Reads only the switches to go through, so it takes the files of any release. */

@@ -185,10 +185,12 @@ public final class NetworkText {
     List<FileEdit.Item> own =
         items.stream().filter(each -> each.section() == Section.ENDPOINTS).toList();
     own.forEach(each -> secondPlaces.remove(each.name()));
+    Map<String, Piece> places = secondPlaces.isEmpty() ? Map.of() : itemsOf(Section.ENDPOINTS);
     var all = new ArrayList<>(items);
     for (FileEdit.Item item : own) {
       if (secondPlaces.get(item.name() + Network.SECOND_PLACE) instanceof Piece second
-          && endpoints.find(item.name()).filter(first -> shareAnAddress(first, second)).isPresent()
+          && places.get(item.name()) instanceof Piece first
+          && shareAnAddress(first, second)
           && item.value()
               .map(value -> YamlValue.parse(FileEdit.NAME, value))
               .map(value -> placeOf(value).equals(placeOf(second.value())))
@@ -246,8 +248,8 @@ public final class NetworkText {
         placed.put(item, written(part, item, cameInAFile));
       }
     }
-    insert(placed, pieces);
-    return new NetworkText(partsWith(part.with(pieces)), List.copyOf(removed.values()));
+    return new NetworkText(
+        partsWith(part.with(NewItems.among(pieces, placed))), List.copyOf(removed.values()));
   }
 
   private static Piece written(Part part, FileEdit.Item item, boolean cameInAFile) {
@@ -256,32 +258,6 @@ public final class NetworkText {
         Piece.line(
             item.section(), part.indentation(), item.name(), item.value().orElseThrow(), author);
     return Piece.of(item.section(), Piece.between(line).value(), line);
-  }
-
-  private static void insert(Map<FileEdit.Item, Piece> fresh, List<Piece> pieces) {
-    int end = pieces.size();
-    while (end > 0 && !pieces.get(end - 1).isItem()) {
-      end--;
-    }
-    int first = 0;
-    for (var each : fresh.entrySet()) {
-      if (each.getKey().before().isEmpty()) {
-        pieces.add(each.getKey().isFirst() ? first++ : end, each.getValue());
-        end++;
-      }
-    }
-    fresh.forEach(
-        (item, piece) -> {
-          if (!item.before().isEmpty()) {
-            int at = pieces.stream().map(Piece::name).toList().indexOf(item.before());
-            if (at < 0) {
-              throw new NetworkException(
-                  "there is no rule %s for %s to go before. Name another, or give \"first\": true"
-                      .formatted(item.before(), item.name()));
-            }
-            pieces.add(at, piece);
-          }
-        });
   }
 
   private List<Part> partsWith(Part part) {

@@ -1,7 +1,6 @@
 package dev.hitless.network.source;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -33,15 +32,6 @@ record Part(String key, Piece heading, String indentation, List<Piece> pieces) {
 
   Stream<Piece> items() {
     return pieces.stream().filter(Piece::isItem);
-  }
-
-  Optional<Piece> find(String name) {
-    for (Piece each : pieces) {
-      if (each.name().equals(name)) {
-        return Optional.of(each);
-      }
-    }
-    return Optional.empty();
   }
 
   /** The same section with other contents. */

@@ -1,6 +1,7 @@
 package dev.hitless.network.source;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -114,7 +115,9 @@ final class PartReader {
   private static List<YamlValue> itemsOf(Section section, YamlValue value) {
     if (section == Section.GROUPS && !value.isMapping()) {
       YamlValue none = YamlValue.parse(FileEdit.NAME, "[]");
+      var seen = new HashSet<String>();
       return value.items().stream()
+          .filter(name -> seen.add(name.text()))
           .map(name -> new YamlValue(name.text(), name.line(), none.node(), name.effort()))
           .toList();
     }

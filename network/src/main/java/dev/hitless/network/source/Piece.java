@@ -51,6 +51,7 @@ record Piece(
   /** An item in the lines that its file has for it. */
   static Piece of(Section section, YamlValue item, String text) {
     String name = item.name();
+    item.effort().write(name.length());
     List<String> groups = List.of();
     var mentions = new ArrayList<String>();
     boolean setsDefault = false;

@@ -13,10 +13,6 @@ public final class Selection {
       return new Members(new LinkedHashSet<>(), new LinkedHashSet<>());
     }
 
-    int size() {
-      return endpoints.size() + prefixes.size();
-    }
-
     private boolean has(Endpoint holder, Prefix address) {
       return endpoints.contains(holder.name())
           || prefixes.stream().anyMatch(each -> each.contains(address));

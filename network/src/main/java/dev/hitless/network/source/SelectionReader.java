@@ -2,6 +2,7 @@ package dev.hitless.network.source;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import dev.hitless.network.source.Network.Endpoint;
 import dev.hitless.network.source.Selection.Form;
 import dev.hitless.network.source.Selection.Members;
@@ -27,6 +28,11 @@ final class SelectionReader {
 
   private static final int MAX_WARNINGS = 10;
   private static final int STEPS_PER_KEPT_CHARACTER = 20;
+
+  /** Each is searched for the names of those after it, whenever a side's endpoints are listed. */
+  private static final int MOST_SHARED_SETS = 8;
+
+  private static final int STEPS_PER_SHARED_NAME = 15;
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]*");
   private static final Pattern LIKE_AN_ADDRESS = Pattern.compile("[0-9]+\\.[0-9.]*|[^/:]*+[/:].*");
 
@@ -165,15 +171,29 @@ final class SelectionReader {
     return items.size() + " of " + items.stream().map(YamlValue::text).sorted().toList();
   }
 
+  /** Many rules may name one large group, so its endpoints are shared with it and not copied. */
   private Members members(List<YamlValue> items) {
-    Members all = Members.none();
+    Members own = Members.none();
+    Set<String> names = own.endpoints();
+    int sharedSets = 0;
     for (YamlValue item : items) {
-      if (groups.get(item.text()) instanceof Members group) {
+      Members set = groups.get(item.text());
+      if (set != null) {
         needsLevel6.accept(item);
-        item.effort().spend((long) Effort.PER_ITEM * group.size());
-        all.endpoints().addAll(group.endpoints());
-        all.prefixes().addAll(group.prefixes());
-      } else if (!addUnlessUnknown(item, all)) {
+      } else if (isPattern(item)) {
+        set = new Members(matching(item), Set.of());
+      }
+      if (set != null) {
+        item.effort().spend((long) Effort.PER_ITEM * (1 + set.prefixes().size()));
+        own.prefixes().addAll(set.prefixes());
+        if (++sharedSets <= MOST_SHARED_SETS) {
+          item.effort().spend((long) STEPS_PER_SHARED_NAME * sharedSets * set.endpoints().size());
+          names = items.size() == 1 ? set.endpoints() : Sets.union(names, set.endpoints());
+        } else {
+          item.effort().spend((long) Effort.PER_ITEM * set.endpoints().size());
+          own.endpoints().addAll(set.endpoints());
+        }
+      } else if (!addUnlessUnknown(item, own)) {
         List<String> known = Stream.concat(groups.keySet().stream(), endpoints.stream()).toList();
         throw item.line()
             .error(
@@ -183,23 +203,20 @@ final class SelectionReader {
                     .orElse("Add it under endpoints, or under groups if it may be empty"));
       }
     }
+    var all = new Members(names, own.prefixes());
     items.forEach(item -> requireItsMachine(item.text(), item, all));
     return all;
   }
 
   /** Adds an endpoint, a prefix or what a pattern matches, which may be nothing. */
   private boolean addUnlessUnknown(YamlValue item, Members to) {
-    String text = item.text().equals(ANY) ? "*" : item.text();
+    String text = item.text();
     if (endpoints.contains(text)) {
       to.endpoints().add(text);
-    } else if (text.endsWith("*")) {
-      String start = text.substring(0, text.length() - 1);
-      Set<String> matching = endpoints.subSet(start, start + Character.MAX_VALUE);
+    } else if (isPattern(item)) {
+      Set<String> matching = matching(item);
       item.effort().spend((long) Effort.PER_ITEM * matching.size());
       to.endpoints().addAll(matching);
-      if (matching.isEmpty() && warnings.size() < MAX_WARNINGS) {
-        warnings.add("%s: %s matches no endpoint".formatted(item.line(), item.text()));
-      }
     } else if (LIKE_AN_ADDRESS.matcher(text).matches()) {
       needsLevel6.accept(item);
       to.prefixes().add(item.as(Prefix::parse));
@@ -209,6 +226,20 @@ final class SelectionReader {
     }
     item.effort().spend(Effort.PER_ITEM);
     return true;
+  }
+
+  private static boolean isPattern(YamlValue item) {
+    return item.text().equals(ANY) || item.text().endsWith("*");
+  }
+
+  private Set<String> matching(YamlValue pattern) {
+    String text = pattern.text();
+    String start = text.equals(ANY) ? "" : text.substring(0, text.length() - 1);
+    Set<String> matching = endpoints.subSet(start, start + Character.MAX_VALUE);
+    if (matching.isEmpty() && warnings.size() < MAX_WARNINGS) {
+      warnings.add("%s: %s matches no endpoint".formatted(pattern.line(), text));
+    }
+    return matching;
   }
 
   private static boolean overlapsAny(Prefix prefix, NavigableSet<Prefix> others) {

@@ -61,7 +61,7 @@ record YamlValue(String name, SourceLocation line, Node node, Effort effort) {
 
     var options = new LoaderOptions();
     options.setMaxAliasesForCollections(MAX_ALIASES);
-    options.setCodePointLimit(2 * NetworkReader.LONGEST_FILE);
+    options.setCodePointLimit(Effort.MOST_CHARACTERS);
     String spaced = text.replace(NO_BREAK_SPACE, ' ');
     if (spaced.contains("\t")) {
       spaced =
