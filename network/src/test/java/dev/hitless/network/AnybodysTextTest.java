@@ -141,7 +141,10 @@ class AnybodysTextTest {
 
     String edited = text.after(FileEdit.parse("{rules: {" + edit + "}}")).text();
 
-    assertThat(Stream.of("y", "x", "r0", "r29999", "end").map(name -> edited.indexOf("name: " + name + ",")).toList())
+    assertThat(
+            Stream.of("y", "x", "r0", "r29999", "end")
+                .map(name -> edited.indexOf("name: " + name + ","))
+                .toList())
         .isSorted()
         .doesNotContain(-1);
   }
