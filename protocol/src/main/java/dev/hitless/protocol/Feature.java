@@ -52,6 +52,15 @@ public enum Feature {
   /** Two tenants' attachments on one switch can be joined to each other. */
   PEERING(FormatLevel.EIGHTH_RELEASE),
 
+  /** The ledger keeps the port of an interface to its tenant, in every step of a wave. */
+  WHOLE_PORTS(FormatLevel.TENTH_RELEASE),
+
+  /** The ledger keeps which peers have agreed to a tenant since it was last deleted. */
+  PEER_CONSENTS(FormatLevel.TENTH_RELEASE),
+
+  /** An operator's token can name the interfaces that it may attach, by their ids. */
+  TOKEN_INTERFACES(FormatLevel.TENTH_RELEASE),
+
   /** An operator's token can name the ports at which it may attach tenants. */
   TOKEN_PORTS(FormatLevel.SEVENTH_RELEASE),
 

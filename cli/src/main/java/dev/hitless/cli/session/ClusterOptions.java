@@ -85,8 +85,7 @@ final class ClusterOptions {
             .or(() -> variable(environment, "HITLESS_TOKEN_FILE").map(Path::of))
             .map(TextFiles::read)
             .or(() -> variable(environment, "HITLESS_TOKEN"))
-            .or(() -> lab.map(LabAccess::token))
-            .map(ClusterOptions::checkedToken));
+            .or(() -> lab.map(LabAccess::token)));
   }
 
   private Optional<String> controllers(Map<String, String> environment) {
@@ -96,13 +95,6 @@ final class ClusterOptions {
   private Optional<String> variable(Map<String, String> environment, String name) {
     return Optional.ofNullable(environment.get(name))
         .filter(value -> labFolder == null && !value.isBlank());
-  }
-
-  private static String checkedToken(String text) {
-    if (!text.strip().matches("\\p{Graph}+")) {
-      throw CommandFailure.notSent("that is not a token: it must be one word on one line");
-    }
-    return text.strip();
   }
 
   private static Path fileIn(Path folder) {

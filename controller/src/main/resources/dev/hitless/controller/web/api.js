@@ -1,4 +1,5 @@
 const TOKEN = "hitless-token";
+const WHY_SIGNED_OUT = "hitless-signed-out";
 const PATIENCE_MS = 10_000;
 
 export class SignedOut extends Error {}
@@ -8,7 +9,19 @@ export class Refused extends Error {}
 
 export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
 export const signIn = (token) => sessionStorage.setItem(TOKEN, token.trim());
-export const signOut = () => sessionStorage.removeItem(TOKEN);
+
+/** The page is loaded again, so that nothing stays of what that token was shown. */
+export function signOut(why = "") {
+  sessionStorage.removeItem(TOKEN);
+  sessionStorage.setItem(WHY_SIGNED_OUT, why);
+  location.reload();
+}
+
+export function takeWhySignedOut() {
+  const why = sessionStorage.getItem(WHY_SIGNED_OUT);
+  sessionStorage.removeItem(WHY_SIGNED_OUT);
+  return why ? [why] : [];
+}
 
 export async function get(path, query = {}) {
   const response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, {

@@ -1,4 +1,4 @@
-import { get, hasToken, signIn, signOut, SignedOut } from "./api.js";
+import { get, hasToken, signIn, signOut, SignedOut, takeWhySignedOut } from "./api.js";
 import { showActivity, showCluster, showLatest, showPins, showStatesAsUnknown } from "./cluster.js";
 import { byId, selection } from "./elements.js";
 import { load, staleness } from "./freshness.js";
@@ -35,9 +35,7 @@ async function refresh() {
     await Promise.all(parts.map((part) => part.then(() => hasToken() && complain([...alarms, ...staleness()]))));
   } catch (failure) {
     if (!(failure instanceof SignedOut)) throw failure;
-    signOut();
-    complain([failure.message]);
-    return refresh();
+    signOut(failure.message);
   }
 }
 
@@ -74,16 +72,14 @@ onSubmit("sign-in", () => {
   refresh();
 });
 onSubmit("tenant-search", () => (location.hash = new URLSearchParams({ tenant: byId("tenant").value.trim() })));
-byId("sign-out").addEventListener("click", () => {
-  signOut();
-  location.reload();
-});
+byId("sign-out").addEventListener("click", () => signOut());
 byId("tenant").addEventListener("input", suggestTenants);
 byId("switch-filter").addEventListener("input", () => showSwitches(switches));
 addEventListener("hashchange", async () => {
-  takeTokenFromAddress();
+  if (selection().has("token")) return location.reload();
   await refresh();
   byId(selection().has("switch") ? "switch" : "history").scrollIntoView({ block: "nearest" });
 });
 takeTokenFromAddress();
+complain(takeWhySignedOut());
 keepRefreshing();

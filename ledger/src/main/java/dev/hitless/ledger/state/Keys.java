@@ -109,6 +109,10 @@ final class Keys {
     return text("Bt" + tenant);
   }
 
+  static byte[] consents(TenantId tenant) {
+    return text("Bc" + tenant);
+  }
+
   static byte[] requestIdUsage(String account) {
     return text("I" + account);
   }

@@ -2,7 +2,6 @@ package dev.hitless.ledger.state;
 
 import com.google.protobuf.ByteString;
 import dev.hitless.ledger.store.Store;
-import dev.hitless.policy.Attachment;
 import dev.hitless.policy.ClusterId;
 import dev.hitless.policy.DigestKey;
 import dev.hitless.policy.Epoch;
@@ -18,6 +17,7 @@ import dev.hitless.policy.Version;
 import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.protocol.GuardSpecs;
+import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.agent.Guard;
 import dev.hitless.wire.agent.GuardSet;
 import dev.hitless.wire.agent.KnownPorts;
@@ -396,8 +396,26 @@ public final class Ledger {
             HashCommon.murmurHash3(envelope.getIncarnation()) ^ envelope.getSequence() << 20);
   }
 
+  /** An owner judges more strictly than the ledger of level 12, whose rules can't change. */
   boolean stops(Tenant tenant, Wave wave) {
-    return obstacleTo(tenant, wave.result(), wave.touched()).isPresent();
+    boolean wholePorts = has(Feature.WHOLE_PORTS);
+    return obstacleTo(tenant, wave.result(), wave.touched(), wholePorts).isPresent()
+        || (wholePorts && stopsEarlierSteps(tenant, wave));
+  }
+
+  /** A later step may give up what one puts, and each still becomes a version. */
+  private boolean stopsEarlierSteps(Tenant tenant, Wave wave) {
+    return wave.steps().subList(0, wave.steps().size() - 1).stream()
+        .flatMap(step -> step.getDifference().getEditsList().stream())
+        .anyMatch(
+            edit ->
+                !claimsOf(tenant, new SwitchId(edit.getSwitch()), true)
+                    .obstaclesTo(PackedChanges.unpack(edit.getPut()))
+                    .isEmpty());
+  }
+
+  private AttachmentClaims claimsOf(Tenant tenant, SwitchId on, boolean wholePorts) {
+    return new AttachmentClaims(on, tenant, tenants, ownership.level(), wholePorts);
   }
 
   /**
@@ -405,24 +423,17 @@ public final class Ledger {
    * another tenant's attachment. A lasting obstacle is preferred to a passing one.
    */
   public Optional<Blocker> obstacleTo(Tenant tenant, Policy result, Collection<SwitchId> switches) {
+    return obstacleTo(tenant, result, switches, true);
+  }
+
+  private Optional<Blocker> obstacleTo(
+      Tenant tenant, Policy result, Collection<SwitchId> switches, boolean wholePorts) {
     int level = ownership.level();
     boolean reserving = EarlierRules.ROLLBACK_RESERVATIONS.isOnAt(level);
     var obstacles = new ArrayList<Blocker>();
     for (SwitchId each : switches) {
       SwitchTotals switchTotals = tenants.on(each);
-      for (Attachment attachment :
-          result.sliceOn(each).attachmentsAt(place -> !switchTotals.isClaimedBy(tenant, place))) {
-        switchTotals
-            .claimant(attachment)
-            .filter(number -> !number.equals(tenant.number()))
-            .flatMap(tenants::find)
-            .ifPresent(other -> obstacles.add(claimed(each, attachment, other)));
-        if (reserving) {
-          keptFrom(tenant, switchTotals, attachment)
-              .ifPresent(other -> obstacles.add(reserved(each, attachment, other)));
-        }
-      }
-      addObstaclesToInterfaces(new NamedInterfaces(each, tenant, tenants), result, obstacles);
+      obstacles.addAll(claimsOf(tenant, each, wholePorts).obstaclesTo(result.sliceOn(each)));
       TableCounts kept =
           reserving ? switchTotals.reservations.roomKeptFrom(tenant) : new TableCounts();
       Fabric.Switch on = fabric().require(each);
@@ -439,10 +450,7 @@ public final class Ledger {
   /** The other tenants that have that policy's attachments there, in a live or open version. */
   public List<Tenant> holdersOf(Tenant tenant, Policy result, Collection<SwitchId> switches) {
     return switches.stream()
-        .flatMap(
-            on ->
-                result.sliceOn(on).attachments().stream()
-                    .flatMap(each -> tenants.on(on).claimant(each).stream()))
+        .flatMap(on -> claimsOf(tenant, on, true).holdersOf(result.sliceOn(on)))
         .filter(number -> !number.equals(tenant.number()))
         .distinct()
         .flatMap(number -> tenants.find(number).stream())
@@ -517,78 +525,21 @@ public final class Ledger {
             limits);
   }
 
-  private static void addObstaclesToInterfaces(
-      NamedInterfaces interfaces, Policy result, List<Blocker> obstacles) {
-    SwitchId on = interfaces.on();
-    for (Attachment named : interfaces.addedIn(result.sliceOn(on))) {
-      if (interfaces.isAnothersPeering(named)) {
-        obstacles.add(
-            Blocker.lasting(
-                Refusal.Reason.INVALID,
-                "%s on %s is another tenant's half of a peering. This one's is %s>PEER"
-                    .formatted(named, on, interfaces.tenant().id())));
-      }
-      if (interfaces.isPortTaken(named)) {
-        obstacles.add(
-            Blocker.lasting(
-                Refusal.Reason.CONFLICT,
-                named
-                    + " on "
-                    + on
-                    + " is at a port that serves another interface. Use another port, or a network file"));
-      }
-      interfaces
-          .rivalFor(named)
-          .ifPresent(rival -> obstacles.add(claimed(on, rival.getValue(), rival.getKey())));
-    }
-  }
-
   /** The ports that the policy would give to interfaces, though they serve others. */
   public List<Port> portsTakenFrom(Tenant tenant, Policy result, Collection<SwitchId> switches) {
-    var taken = new ArrayList<Port>();
-    for (SwitchId on : switches) {
-      var interfaces = new NamedInterfaces(on, tenant, tenants);
-      interfaces.addedIn(result.sliceOn(on)).stream()
-          .filter(interfaces::isPortTaken)
-          .forEach(each -> taken.add(new Port(on, each.port())));
-    }
-    return taken;
+    return switches.stream()
+        .flatMap(on -> claimsOf(tenant, on, true).portsTakenIn(result.sliceOn(on)))
+        .toList();
   }
 
-  private Optional<Tenant> keptFrom(
-      Tenant tenant, SwitchTotals switchTotals, Attachment attachment) {
-    List<TenantNumber> claimants = switchTotals.reservations.claimants(attachment);
-    return claimants.isEmpty()
-            || claimants.contains(tenant.number())
-            || switchTotals.claimant(attachment).equals(Optional.of(tenant.number()))
-        ? Optional.empty()
-        : tenants.find(claimants.getFirst());
+  /** A live view. */
+  public PortUsers portUsers() {
+    return new PortUsers(tenants);
   }
 
-  /** An open wave may be the commit that confirms. */
-  private static Blocker reserved(SwitchId on, Attachment attachment, Tenant other) {
-    String why =
-        attachment
-            + " on "
-            + on
-            + TenantNameRedactor.RESERVED
-            + other.id()
-            + ". Use another port or VLAN, or try again once its commit is confirmed";
-    return new Blocker(
-        Blocker.lasting(Refusal.Reason.CONFLICT, why).refusal(), other.open().isPresent());
-  }
-
-  private static Blocker claimed(SwitchId on, Attachment attachment, Tenant other) {
-    Predicate<Policy> uses = policy -> policy.sliceOn(on).indexOf(attachment) >= 0;
-    String item = attachment + " on " + on;
-    return uses.test(other.committed())
-            && other.open().map(Wave::result).map(uses::test).orElse(true)
-        ? Blocker.lasting(
-            Refusal.Reason.CONFLICT,
-            item + TenantNameRedactor.OWNED + other.id() + ". Use another port or VLAN")
-        : Blocker.passing(
-            Refusal.Reason.CONFLICT,
-            item + TenantNameRedactor.LIVE + other.id() + ". Try again once that is collected");
+  /** A live view. */
+  public PeerConsents peerConsents() {
+    return new PeerConsents(store, tenants);
   }
 
   /** {@link ClusterId#NONE} until the first controller has joined. */

@@ -35,11 +35,34 @@ record NamedInterfaces(SwitchId on, Tenant tenant, Tenants tenants) {
         .isPresent();
   }
 
-  /** Whether anybody has its port, or may get it back, for anything but that interface. */
-  boolean isPortTaken(Attachment named) {
-    return tenants.on(on).hasOthersVlanAt(tenant, named.port())
-        || untaggedAt(named.port())
-            .anyMatch(held -> !held.getValue().interfaceId().equals(named.interfaceId()));
+  /** Whether that is a VLAN at a port that an interface can get. */
+  static boolean isHighVlan(int place) {
+    return Attachment.portOf(place) >= InterfaceIds.FIRST_PORT
+        && Attachment.vlanOf(place) != Attachment.UNTAGGED;
+  }
+
+  /** Another tenant that has an interface at that VLAN's port or may get it back, and that one. */
+  Optional<Map.Entry<Tenant, Attachment>> ownerOfPort(Attachment numbered) {
+    return !isHighVlan(numbered.place())
+        ? Optional.empty()
+        : untaggedAt(numbered.port())
+            .filter(held -> !held.getKey().number().equals(tenant.number()))
+            .filter(held -> !held.getValue().interfaceId().isEmpty())
+            .findFirst();
+  }
+
+  /** Whether the tenant has that interface at that port already, or may get it back. */
+  boolean isOwn(Attachment named) {
+    return tenant
+        .possibleSlicesOn(on)
+        .flatMap(slice -> slice.attachmentAt(named.port(), Attachment.UNTAGGED).stream())
+        .anyMatch(held -> held.interfaceId().equals(named.interfaceId()));
+  }
+
+  /** Whether anybody has its place, or may get it back, for anything but that interface. */
+  boolean isPlaceTaken(Attachment named) {
+    return untaggedAt(named.port())
+        .anyMatch(held -> !held.getValue().interfaceId().equals(named.interfaceId()));
   }
 
   /** Another tenant that has the same interface at any of its ports, and that attachment. */

@@ -83,6 +83,14 @@ final class RollbackReservations {
         .toList();
   }
 
+  /** Whether any VLAN of that port is kept for another tenant. */
+  boolean keepsPortFrom(Tenant tenant, int port) {
+    long first = (long) new Attachment(port, 1, Attachment.NO_MAC).place() << Integer.SIZE;
+    long past = first + ((long) Attachment.UNTAGGED << Integer.SIZE);
+    return places.subSet(first, past).stream()
+        .anyMatch(key -> key.intValue() != tenant.number().value());
+  }
+
   /** The tenants for which that port and VLAN are kept. */
   List<TenantNumber> claimants(Attachment attachment) {
     long first = (long) attachment.place() << Integer.SIZE;

@@ -29,6 +29,9 @@ final class SwitchTotals {
   /** Rises whenever the use of the tables, or what is kept for rollbacks, may have changed. */
   long revision;
 
+  /** False only while no tenant has a VLAN at a port that an interface can get. */
+  boolean mayHaveHighVlans = true;
+
   private final long[] digestByShard;
   private final StoredSums.Sums digestByTenant;
   private final StoredSums.Sums tenantByPlace;
@@ -67,7 +70,10 @@ final class SwitchTotals {
     }
     for (Slice added : entriesOnlyIn(is.rows(), was.rows())) {
       hold(added, 1);
-      added.attachments().forEach(each -> tenantByPlace.set(each.place(), after.number().value()));
+      for (Attachment each : added.attachments()) {
+        tenantByPlace.set(each.place(), after.number().value());
+        mayHaveHighVlans |= NamedInterfaces.isHighVlan(each.place());
+      }
     }
     tableUsage.save();
   }

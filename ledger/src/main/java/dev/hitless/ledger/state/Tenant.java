@@ -256,6 +256,11 @@ public final class Tenant {
         versions.map(each -> each.sliceOn(switchId)), Stream.of(reservedOn(switchId)));
   }
 
+  /** Likewise, without its older versions. */
+  Stream<Slice> comingSlicesOn(SwitchId switchId) {
+    return possibleSlicesOn(switchId).skip(live.size() - 1L);
+  }
+
   /** The name of the first operator's token that began a change of it; empty if none has. */
   public String chargedTo() {
     return chargedTo;

@@ -194,6 +194,9 @@ final class TenantTransition {
       ledger.abandonedRollbacks().remove(tenant.id());
     }
     ledger.noteAdded(wave, tenant.committed());
+    if (ledger.has(Feature.PEER_CONSENTS)) {
+      ledger.peerConsents().onCommit(tenant, wave);
+    }
     Tenant committed =
         tenant.committing(
             wave,

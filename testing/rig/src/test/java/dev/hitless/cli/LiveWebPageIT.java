@@ -104,10 +104,22 @@ class LiveWebPageIT {
         .untilAsserted(
             () -> assertThat(browser.text("latest")).contains("shop").doesNotContain("busy"));
 
+    browser.evaluate("location.hash = 'tenant=shop'");
+    awaitText(browser, "tenant-state", "is in force");
+    lab.run("token revoke ana").succeeded();
+    awaitText(browser, "trouble", "token");
+    assertThat(browser.text("history") + browser.text("tenant-state")).isEmpty();
+
     String none = lab.run("token create bob --role operator --tenant bank").succeeded().strip();
     browser.open(page + "#switch=leaf-1&token=" + none);
     awaitText(browser, "switch", "tenants that this token may not read");
     assertThat(browser.text("switch")).doesNotContain("empty");
+
+    browser.open(page + "#tenant=shop&token=" + lab.file().token());
+    awaitText(browser, "tenant-state", "is in force");
+    browser.open(page + "#tenant=shop&token=" + none);
+    awaitText(browser, "policy", "bob");
+    assertThat(browser.text("history") + browser.text("tenant-state")).isEmpty();
   }
 
   private static void troubleIsNamed(ExampleLab lab, Browser browser) throws IOException {

@@ -3,8 +3,11 @@ package dev.hitless.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.hitless.client.HitlessClient;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.openflow.ovs.PrivateOvs;
+import dev.hitless.wire.api.GetTenantRequest;
+import dev.hitless.wire.api.OperatorGrpc;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,6 +75,29 @@ class PortsIT {
       run("delete shop --wait collected --timeout 2m").succeeded();
       run("apply --timeout 2m -f " + scratch.resolve("shop.yaml")).succeeded();
       awaitServing("lodger");
+    }
+  }
+
+  @Test
+  void anEarlierVersionShowsNothingOfWhoeverHasItsPortsNow() throws IOException {
+    try (var lab = new TestLab(scratch, "lab")) {
+      startWithShop(lab);
+      run("delete shop --wait collected --timeout 2m").succeeded();
+      Path bank = Files.writeString(scratch.resolve("bank.yaml"), NETWORK.replace("shop", "bank"));
+      run("apply --timeout 2m -f " + bank).succeeded();
+      awaitServing("vault");
+      vsctl(lab, "del-port vault");
+      awaitShown("status bank", "its interface vault is gone");
+
+      try (HitlessClient client = lab.file().client()) {
+        var earlier = GetTenantRequest.newBuilder().setTenant("shop").setVersion(1).build();
+        assertThat(
+                client
+                    .call(OperatorGrpc.getGetTenantMethod(), earlier)
+                    .join()
+                    .getTroubledPortsList())
+            .isEmpty();
+      }
     }
   }
 

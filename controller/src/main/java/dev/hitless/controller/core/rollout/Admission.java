@@ -138,12 +138,16 @@ final class Admission {
   Optional<Blocker> obstacleToEdits(Call call, Tenant tenant, ResolvedChange.Edits edits) {
     Ledger ledger = replica.ledger();
     Set<SwitchId> switches = edits.difference().edits().keySet();
+    Optional<TokenReach> reach = TokenReach.of(call, tenant, edits, ledger);
     Optional<Blocker> shared =
-        TokenPorts.obstacleTo(call, edits, ledger)
+        reach
+            .flatMap(TokenReach::obstacleOfItsPorts)
+            .or(new InheritedPeers(call, tenant, edits, ledger)::obstacle)
             .or(() -> obstacleOfSize(edits))
             .or(() -> ledger.obstacleTo(tenant, edits.result(), switches));
     return shared
         .filter(obstacle -> !obstacle.passing())
+        .or(() -> reach.flatMap(TokenReach::obstacleOfNeighbours))
         .or(
             () ->
                 ledger

@@ -1,33 +1,27 @@
 package dev.hitless.controller.core.rollout;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import dev.hitless.ledger.state.Blocker;
-import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.InterfaceIds;
 import dev.hitless.policy.InvalidPolicyException;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
-import dev.hitless.wire.api.TokenInfo;
-import dev.hitless.wire.ledger.Refusal;
-import dev.hitless.wire.peer.Call;
-import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One entry of the ports at which an operator's token may add attachments. Without such a list, it
- * could take a free VLAN at another tenant's machine.
+ * One entry of the ports at which an operator's token may add attachments.
  *
  * @param switches a switch's name, or a prefix that ends in a star
+ * @param interfaces likewise an interface's id, or empty if the entry goes by numbers
  */
-public record TokenPorts(String switches, Range ports, Range vlans) {
+public record TokenPorts(String switches, Range ports, Range vlans, String interfaces) {
   private static final String RANGE = "(\\*|\\d{1,5}(?:-\\d{1,5})?)";
+  private static final String NUMBERS = RANGE + "(?::(untagged)|:" + RANGE + ")?";
+  private static final String INTERFACES = "interface=(\\*|[A-Za-z0-9][\\w.:>-]{0,127}\\*?)";
   private static final Pattern FORM =
-      Pattern.compile(
-          "(\\*|[a-z0-9][a-z0-9-]{0,62}\\*?):" + RANGE + "(?::(untagged)|:" + RANGE + ")?");
+      Pattern.compile("(\\*|[a-z0-9][a-z0-9-]{0,62}\\*?):(?:" + NUMBERS + "|" + INTERFACES + ")");
 
   /** Both ends are included. */
   record Range(int first, int last) {
@@ -49,12 +43,14 @@ public record TokenPorts(String switches, Range ports, Range vlans) {
     }
   }
 
-  /** Reads {@code SWITCH:PORTS} or {@code SWITCH:PORTS:VLANS}, and refuses anything else. */
+  /**
+   * Reads {@code SWITCH:PORTS[:VLANS]} or {@code SWITCH:interface=IDS}, and refuses anything else.
+   */
   public static TokenPorts parse(String text) {
     Matcher parts = FORM.matcher(text);
     if (!parts.matches()) {
       throw new InvalidPolicyException(
-          "\"%.80s\" names no ports. Write it like leaf-1:3, rack7-*:1-24 or, with VLANs, leaf-2:*:100-199"
+          "\"%.80s\" names no ports. Write it like leaf-1:3, rack7-*:1-24, leaf-2:*:100-199 with VLANs, or leaf-3:interface=shop-*"
               .formatted(text));
     }
     return new TokenPorts(
@@ -62,48 +58,28 @@ public record TokenPorts(String switches, Range ports, Range vlans) {
         Range.parse("port", parts.group(2), Port.HIGHEST),
         parts.group(3) == null
             ? Range.parse("vlan", parts.group(4), Attachment.HIGHEST_VLAN)
-            : new Range(Attachment.UNTAGGED, Attachment.UNTAGGED));
+            : new Range(Attachment.UNTAGGED, Attachment.UNTAGGED),
+        Objects.requireNonNullElse(parts.group(5), ""));
+  }
+
+  public boolean namesInterfaces() {
+    return !interfaces.isEmpty();
+  }
+
+  /** Whether it names ports, and only those that interfaces and peerings get. */
+  boolean isRangeOfInterfaces() {
+    return ports.first() >= InterfaceIds.FIRST_PORT;
+  }
+
+  boolean isOn(SwitchId on) {
+    return NamePatterns.covers(switches, on.value());
   }
 
   boolean covers(SwitchId on, Attachment attachment) {
-    return NamePatterns.covers(switches, on.value())
-        && ports.includes(attachment.port())
-        && vlans.includes(attachment.vlan());
-  }
-
-  /** An attachment that the tenant has already may be changed, whoever added it. */
-  static Optional<Blocker> obstacleTo(Call call, ResolvedChange.Edits edits, Ledger ledger) {
-    var changed = edits.difference().edits();
-    if (!call.getBounded()
-        || changed.values().stream().allMatch(edit -> edit.put().attachmentCount() == 0)) {
-      return Optional.empty();
-    }
-    List<TokenPorts> allowed =
-        ledger.setting(call.getTokenKey()).map(TokenPorts::namedIn).orElse(List.of());
-    if (allowed.isEmpty()) {
-      return Optional.empty();
-    }
-    for (var edit : changed.entrySet()) {
-      SwitchId on = edit.getKey();
-      for (Attachment attachment : edit.getValue().put().attachments()) {
-        if (edits.basis().policy().sliceOn(on).indexOf(attachment) < 0
-            && allowed.stream().noneMatch(each -> each.covers(on, attachment))) {
-          return Optional.of(
-              Blocker.lasting(
-                  Refusal.Reason.INVALID,
-                  "%s on %s is not at one of the ports of the token %s. An admin can add it, or make a token that may"
-                      .formatted(attachment, on, call.getProvenance().getAuthor())));
-        }
-      }
-    }
-    return Optional.empty();
-  }
-
-  private static List<TokenPorts> namedIn(ByteString token) {
-    try {
-      return TokenInfo.parseFrom(token).getPortsList().stream().map(TokenPorts::parse).toList();
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("the ledger holds a damaged token", e);
-    }
+    String id = attachment.interfaceId();
+    return isOn(on)
+        && (namesInterfaces()
+            ? !id.isEmpty() && NamePatterns.covers(interfaces, id)
+            : ports.includes(attachment.port()) && vlans.includes(attachment.vlan()));
   }
 }

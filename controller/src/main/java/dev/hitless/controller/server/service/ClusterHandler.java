@@ -91,6 +91,7 @@ final class ClusterHandler {
         .ifPresent(status::setHold);
     IsolationStatuses.alarmOfLimit(parts.coreQueries().peek(Controller::darkBeyondLimit))
         .ifPresent(status::addAlarms);
+    SharedPortAlarms.of(parts.coreQueries(), reader).forEach(status::addAlarms);
     new LoneControllerFlags(parts).alarm().ifPresent(status::addAlarms);
 
     parts

@@ -76,10 +76,12 @@ final class PolicyHandler {
       answer.setDeleted(true);
     }
     if (!request.getPolicyOnly()) {
-      answer.addAllTroubledPorts(ports.troubling(policy));
+      // An earlier version's ports may have passed to other tenants.
+      Policy attached = version == tenant.version().value() ? policy : Policy.NONE;
+      answer.addAllTroubledPorts(ports.troubling(attached));
       answer.addAllFullTrackers(fullTrackers.switchesOf(tenant.number()));
       if (request.getWithNetwork()) {
-        answer.addAllUpInterfaces(ports.upInterfacesOf(policy));
+        answer.addAllUpInterfaces(ports.upInterfacesOf(attached));
       }
     }
     if (first == 0 && request.getWithNetwork()) {

@@ -1,7 +1,8 @@
 package dev.hitless.controller.server.service;
 
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
-import static java.util.stream.Collectors.toSet;
+import static java.util.stream.Collectors.toMap;
 
 import dev.hitless.controller.server.access.Principal;
 import dev.hitless.controller.server.stream.AgentConnection;
@@ -20,7 +21,7 @@ import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
+import java.util.Map;
 
 /**
  * What the connected agents have last said of their edge ports, in words. The name of an interface
@@ -62,10 +63,13 @@ public record PortStatuses(ConnectedAgents agents) {
       List<PortStatus> troubled =
           reported(id).stream().filter(port -> port.getState() != State.UP).toList();
       if (!troubled.isEmpty()) {
-        Set<Integer> own =
-            policy.sliceOn(id).attachments().stream().map(Attachment::port).collect(toSet());
+        Map<Integer, List<Attachment>> own =
+            policy.sliceOn(id).attachments().stream().collect(groupingBy(Attachment::port));
         troubled.stream()
-            .filter(port -> own.contains(port.getPort()))
+            .filter(
+                port ->
+                    own.getOrDefault(port.getPort(), List.of()).stream()
+                        .anyMatch(each -> isAbout(each, port)))
             .limit(MAX_PER_TENANT - found.size())
             .forEach(port -> found.add(worded(id, port.toBuilder().clearNumberHeldBy().build())));
       }
@@ -77,16 +81,28 @@ public record PortStatuses(ConnectedAgents agents) {
   List<String> upInterfacesOf(Policy policy) {
     var found = new ArrayList<String>();
     for (SwitchId id : policy.switches()) {
-      Set<Integer> working =
+      Map<Integer, PortStatus> working =
           reported(id).stream()
               .filter(port -> port.getState() == State.UP || port.getState() == State.DEGRADED)
-              .map(PortStatus::getPort)
-              .collect(toSet());
-      policy.sliceOn(id).attachments().stream()
-          .filter(each -> !each.interfaceId().isEmpty() && working.contains(each.port()))
+              .collect(toMap(PortStatus::getPort, port -> port, (first, _) -> first));
+      policy
+          .sliceOn(id)
+          .attachmentsWithIds()
+          .filter(each -> working.get(each.port()) instanceof PortStatus up && isAbout(each, up))
           .forEach(each -> found.add(id + "/" + each.interfaceId()));
     }
     return found;
+  }
+
+  /** Not if it names another interface by its id, as a report that is late may. */
+  private static boolean isAbout(Attachment attachment, PortStatus port) {
+    String name = port.getInterface();
+    boolean namesAnId =
+        port.getPort() >= InterfaceIds.FIRST_PORT
+            && (name.startsWith("iface-id:") || Peering.isId(name));
+    return !namesAnId
+        || name.replaceFirst("^iface-id:(" + InterfaceIds.OF_A_PATCH + ")?", "")
+            .equals(attachment.interfaceId());
   }
 
   /** The missing ones first. A port without a carrier is no alarm: its machine may be off. */

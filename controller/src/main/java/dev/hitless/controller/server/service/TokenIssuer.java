@@ -66,6 +66,13 @@ final class TokenIssuer {
     require(
         request.getPortsCount() == 0 || coreQueries.read(ledger -> ledger.has(Feature.TOKEN_PORTS)),
         "ports need format level " + Feature.TOKEN_PORTS.since() + ". Raise the level first");
+    require(
+        request.getPortsList().stream()
+                .map(TokenPorts::parse)
+                .noneMatch(TokenPorts::namesInterfaces)
+            || coreQueries.read(ledger -> ledger.has(Feature.TOKEN_INTERFACES)),
+        "a token names interfaces from format level %d on. Raise the level first"
+            .formatted(Feature.TOKEN_INTERFACES.since()));
     if (!call.caller().equals(Principal.FIRST_ADMIN)
         && coreQueries.read(ledger -> ledger.quarantines().isHeld())) {
       throw new ProblemException(

@@ -52,6 +52,7 @@ final class Clients implements AutoCloseable {
             .setName(CommitLine.COSTLY + "-" + UUID.randomUUID())
             .setRole(Role.OPERATOR)
             .addAllTenants(tenants)
+            .addPorts("*:*")
             .build();
     String secret =
         Waiting.result("create a token", admin.call(OperatorGrpc.getCreateTokenMethod(), request))
