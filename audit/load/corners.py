@@ -336,7 +336,7 @@ class Corners:
 
     async def hostile_window(self):
         """A tenant gives up an attachment, or room, under a window. Another's token tries to take it until just after the rollback is due."""
-        key = await self.token("mallory", "OPERATOR", tenants=["mallory"])
+        key = await self.token("mallory", "OPERATOR", tenants=["mallory"], ports=["*:*"])
         for wanted in "nothing", "the room", "the attachment":
             tenant, vlan = await self.settled("bank")
             before = (await self.post(tenant, True, put=drops(FAR, 100), wait="COLLECTED"))[1]["version"]

@@ -16,7 +16,8 @@ They were weighed against the testers' scripts, which use tokens as that manual 
 | The hypervisor writes the tenant beside the `iface-id` | No hypervisor does so today, so it would be an option and no default |
 | **Beside other tenants, only what an administrator has stated** | Chosen. No script but the attack's stops |
 
-A token without ports is refused at a port that a tenant beyond its names uses, and for interfaces on a switch that such a tenant uses. `SWITCH:32768-65000` alone still gives every free interface, since that is what a cloud needs.
+A token without ports is refused at a port that a tenant beyond its names uses, and for interfaces on a switch that such a tenant uses. The first draft refused every shared port, but most fabrics put many tenants' VLANs on one trunk, and all of their tokens would have stopped. So a port that has only VLANs, of several other tenants, still takes another VLAN.
+`SWITCH:32768-65000` alone still gives every free interface, since that is what a cloud needs.
 Beside numbered ports it gives only peerings, because whoever lists a token's machines doesn't mean all others too. Two teams on one hypervisor get `SWITCH:interface=PREFIX*`, which is an entry of the same list and needs no new field.
 
 ## What is left

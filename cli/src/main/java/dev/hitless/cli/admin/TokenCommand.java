@@ -54,7 +54,7 @@ public final class TokenCommand extends AdminCommand {
               split = ",",
               paramLabel = "SWITCH:PORTS[:VLANS]",
               description =
-                  "Where an operator may add attachments, such as leaf-1:3, rack7-*:1-24 or leaf-2:interface=shop-*. Default: at ports that no other tenant uses.")
+                  "Where an operator may add attachments, such as leaf-1:3, rack7-*:1-24 or leaf-2:interface=shop-*. Default: anywhere but at other tenants' machines.")
           @Nullable List<String> ports) {
     var request =
         CreateTokenRequest.newBuilder()

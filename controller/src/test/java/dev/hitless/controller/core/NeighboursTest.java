@@ -88,6 +88,9 @@ class NeighboursTest {
     commit(ana.apply(file("shop", "port: 3, vlan: 1")));
     commit(ana.apply(file("shop-2", "port: 3, vlan: 2")));
     commit(token("bo", "mall", "leaf:1:100-199").apply(file("mall", "port: 1, vlan: 100")));
+
+    commit(ana.apply(file("shop", "port: 1, vlan: 21")));
+    assertThat(refusal(ana.apply(file("shop", "port: 1")))).contains("names no ports");
   }
 
   @Test

@@ -8,10 +8,10 @@ import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 
 /** Which tenants use a switch's ports. */
 public final class PortUsers {
@@ -24,31 +24,35 @@ public final class PortUsers {
     this.tenants = tenants;
   }
 
-  /** Those of some ports that such tenants have, or will have by an open wave or a rollback. */
-  public Set<Integer> portsOf(Predicate<TenantId> users, SwitchId on, IntPredicate among) {
+  /**
+   * By place: who has, or will have by an open wave or a rollback, an attachment at those ports.
+   */
+  public Map<Integer, TenantId> byPlace(SwitchId on, IntPredicate ports) {
     SwitchTotals totals = tenants.on(on);
-    var ports = new TreeSet<Integer>();
+    IntPredicate isAsked = place -> ports.test(Attachment.portOf(place));
+    var users = new TreeMap<Integer, TenantId>();
     var changing = new TreeSet<>(totals.reservations.tenants());
-    var isUser = new HashMap<TenantNumber, Boolean>();
+    var names = new HashMap<TenantNumber, TenantId>();
     for (var each : Int2LongMaps.fastIterable(totals.tenantsByPlace())) {
-      int port = Attachment.portOf(each.getIntKey());
-      if (among.test(port)) {
+      if (isAsked.test(each.getIntKey())) {
         var number = new TenantNumber((int) each.getLongValue());
         if (tenants.findUnfinished(number).isPresent()) {
           changing.add(number);
-        } else if (isUser.computeIfAbsent(
-            number, _ -> tenants.stored.nameOf(number).filter(users).isPresent())) {
-          ports.add(port);
+        } else {
+          users.put(
+              each.getIntKey(),
+              names.computeIfAbsent(number, _ -> tenants.stored.nameOf(number).orElseThrow()));
         }
       }
     }
-    changing.stream()
-        .flatMap(number -> tenants.findUnfinished(number).stream())
-        .filter(tenant -> users.test(tenant.id()))
-        .flatMap(tenant -> tenant.comingSlicesOn(on))
-        .flatMap(slice -> slice.attachmentsAt(at -> among.test(Attachment.portOf(at))).stream())
-        .forEach(each -> ports.add(each.port()));
-    return ports;
+    for (TenantNumber number : changing) {
+      Tenant tenant = tenants.findUnfinished(number).orElseThrow();
+      tenant
+          .comingSlicesOn(on)
+          .flatMap(slice -> slice.attachmentsAt(isAsked).stream())
+          .forEach(each -> users.put(each.place(), tenant.id()));
+    }
+    return users;
   }
 
   /** In the order of their places. */

@@ -300,7 +300,8 @@ class OperatorIT {
 
   @Test
   void tokenIsGoodForItsTenantsUntilRevoked() throws IOException {
-    String secret = lab.run("token create ana --role operator --tenant ana-*").succeeded();
+    String secret =
+        lab.run("token create ana --role operator --tenant ana-* --port *:*").succeeded();
     String asAna = PATIENTLY + " --token-file " + lab.write("ana.token", secret);
     String own = "apply -f " + lab.write("own.yaml", shop("ana-1", 15)) + asAna;
     lab.run(own).succeeded();

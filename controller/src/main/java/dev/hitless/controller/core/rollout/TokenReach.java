@@ -1,6 +1,7 @@
 package dev.hitless.controller.core.rollout;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
@@ -16,6 +17,7 @@ import dev.hitless.wire.api.TokenInfo;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -99,10 +101,16 @@ final class TokenReach {
       }
       boolean namesInterface = unstated.stream().anyMatch(each -> !each.interfaceId().isEmpty());
       Set<Integer> ports = unstated.stream().map(Attachment::port).collect(toSet());
-      Set<Integer> foreign =
-          ledger.portUsers().portsOf(isForeign, on, port -> namesInterface || ports.contains(port));
+      Map<Integer, TenantId> foreign =
+          ledger.portUsers().byPlace(on, port -> namesInterface || ports.contains(port));
+      foreign.values().removeIf(isForeign.negate());
+      Map<Integer, List<Integer>> placesByPort =
+          foreign.keySet().stream().collect(groupingBy(Attachment::portOf));
       for (Attachment added : unstated) {
-        if (added.interfaceId().isEmpty() && foreign.contains(added.port())) {
+        List<Integer> beside = placesByPort.getOrDefault(added.port(), List.of());
+        if (added.interfaceId().isEmpty()
+            && !beside.isEmpty()
+            && !isOnTrunk(added, beside, foreign)) {
           return refusal(
               added,
               on,
@@ -116,6 +124,14 @@ final class TokenReach {
       }
     }
     return Optional.empty();
+  }
+
+  /** A port that has only VLANs, and of several other tenants, is no one tenant's machine. */
+  private static boolean isOnTrunk(
+      Attachment added, List<Integer> beside, Map<Integer, TenantId> users) {
+    return added.vlan() != Attachment.UNTAGGED
+        && beside.stream().noneMatch(place -> Attachment.vlanOf(place) == Attachment.UNTAGGED)
+        && beside.stream().map(users::get).distinct().limit(2).count() == 2;
   }
 
   /**
