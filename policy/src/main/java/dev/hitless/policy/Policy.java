@@ -143,6 +143,10 @@ public final class Policy {
     return Arrays.stream(slices).anyMatch(slice -> slice.isWide() && slice.usesUnderlay());
   }
 
+  public boolean tracksConnections() {
+    return Arrays.stream(slices).anyMatch(Slice::tracksConnections);
+  }
+
   /** Whether some rule sends towards that switch, or onto a link that ends there. */
   public boolean sendsTo(Fabric.Switch target, Fabric fabric) {
     if (sendsTowards(target.id(), fabric)) {

@@ -118,6 +118,12 @@ public enum Feature {
   /** An ICMP error is related only if its attachment may send as its connection's end. */
   OWN_ERRORS(FormatLevel.NINTH_RELEASE),
 
+  /** Every edge forgets the connections of an address that has got a new holder. */
+  TAKEN_ADDRESSES(FormatLevel.TENTH_RELEASE),
+
+  /** A TCP segment with SYN and without ACK is never a reply. */
+  OPENINGS_ARE_REQUESTS(FormatLevel.TENTH_RELEASE),
+
   /**
    * A network file that begins to track its tenant keeps the connections of open rules, and its
    * rules for prefixes judge an ICMP error by its connection's address.

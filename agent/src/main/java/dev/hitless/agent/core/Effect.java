@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.core.tables.StaleConnections;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
 import dev.hitless.agent.core.ports.BridgeInterface;
 import dev.hitless.agent.core.ports.StoredBindings;
@@ -47,14 +48,20 @@ public sealed interface Effect {
    *     refusal, but nothing that is {@linkplain BundleSplitter#isIrrevocable irrevocable}
    * @param newZones of the connection tracker, which are first claimed, emptied and given their
    *     limit
+   * @param stale are first forgotten, and those that may recur again once packets see the bundle
    */
   record Apply(
       List<FlowMod> bundle,
       List<ForeignFlow> foreign,
       Set<Integer> paged,
       Optional<BundleSplitter> staging,
-      List<Zones.Use> newZones)
+      List<Zones.Use> newZones,
+      List<StaleConnections> stale)
       implements Request {
+    public Apply(List<FlowMod> bundle, List<ForeignFlow> foreign, Set<Integer> paged, Optional<BundleSplitter> staging, List<Zones.Use> newZones) {
+      this(bundle, foreign, paged, staging, newZones, List.of());
+    }
+
     public Apply(List<FlowMod> bundle, List<ForeignFlow> foreign, Set<Integer> paged) {
       this(bundle, foreign, paged, Optional.empty(), List.of());
     }

@@ -32,6 +32,7 @@ final class EntryForms {
 
   private boolean guesses = true;
   private boolean checksErrors;
+  private boolean clearsOpenings;
   private boolean isInUserSpace;
 
   /** The last agent's bans stay until the store has been looked at. */
@@ -60,7 +61,10 @@ final class EntryForms {
     guesses = !Feature.ONLY_KNOWN_OPENERS.isOnAt(level);
     boolean checked = checksErrors;
     checksErrors = Feature.OWN_ERRORS.isOnAt(level);
+    boolean cleared = clearsOpenings;
+    clearsOpenings = Feature.OPENINGS_ARE_REQUESTS.isOnAt(level);
     return () -> {
+      clearsOpenings = cleared;
       checksErrors = checked;
       guesses = guessed;
       isRaised = before;
@@ -77,6 +81,7 @@ final class EntryForms {
         FragmentFlows.fixtures(List.of(), Ipv6Fixtures.NONE).stream().anyMatch(fixtures::contains);
     guesses &= !fixtures.contains(TrackerFixtures.VOUCHED_FOR);
     checksErrors |= fixtures.contains(ErrorFixtures.ENDING_VISITS);
+    clearsOpenings |= fixtures.contains(TrackerFixtures.CLEARING_OPENINGS);
     banned = new LinkedHashSet<>(FragmentFlows.bannedBy(fixtures));
   }
 
@@ -116,6 +121,9 @@ final class EntryForms {
       boolean isOpenVswitch = isInUserSpace || fromLink == Turning.AFTER_LOOKUP;
       flows.addAll(
           guesses ? TrackerFixtures.guessing() : TrackerFixtures.refusingToGuess(isOpenVswitch));
+      if (clearsOpenings) {
+        flows.addAll(TrackerFixtures.takingOpeningsForRequests(fromLink));
+      }
       var all = new ArrayList<>(ipv6.withTwins(flows));
       if (isOpenVswitch && !guesses) {
         all.addAll(checksErrors ? ErrorFixtures.checking(ipv6) : ErrorFixtures.believing(ipv6));

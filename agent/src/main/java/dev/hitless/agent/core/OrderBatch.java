@@ -1,5 +1,6 @@
 package dev.hitless.agent.core;
 
+import dev.hitless.agent.core.tables.StaleConnections;
 import dev.hitless.agent.core.pipeline.BaseFlows;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
 import dev.hitless.agent.core.pipeline.FlowDiff;
@@ -71,6 +72,7 @@ final class OrderBatch {
   private final Set<Integer> written = new HashSet<>();
   private final List<TenantNumber> staleInCache = new ArrayList<>();
   private final List<Zones.Use> newZones = new ArrayList<>();
+  private final List<StaleConnections> staleConnections = new ArrayList<>();
   private final BatchCounts batchCounts = new BatchCounts();
   private Optional<StagedWriteSplitter> staging = Optional.empty();
   private int peakRules;
@@ -109,6 +111,10 @@ final class OrderBatch {
 
   List<Zones.Use> newZones() {
     return newZones;
+  }
+
+  List<StaleConnections> staleConnections() {
+    return staleConnections;
   }
 
   Optional<StagedWriteSplitter> staging() {
@@ -252,6 +258,7 @@ final class OrderBatch {
     if (refusal.isPresent()) {
       return refusal.get();
     }
+    StaleConnections.of(write, held, next).ifPresent(staleConnections::add);
     FlowDiff diff = held.changesFor(tenant, placement);
     diff.addTo(bundle);
     peakRules = Math.max(peakRules, tables.usage().rules());

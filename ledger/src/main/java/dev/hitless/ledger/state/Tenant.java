@@ -1,5 +1,6 @@
 package dev.hitless.ledger.state;
 
+import dev.hitless.wire.agent.TakenAddresses;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Policy;
@@ -68,6 +69,7 @@ public final class Tenant {
   private Version flipped = Version.NONE;
   private boolean inForceExact;
   private Version collected = Version.NONE;
+  private AddressTakings takings = AddressTakings.NONE;
   private String chargedTo = "";
   private boolean deleted;
   private @Nullable Rollback rollback;
@@ -233,6 +235,15 @@ public final class Tenant {
     return collected;
   }
 
+  /** For every write to an edge: the {@link AddressTakings}. */
+  public List<TakenAddresses> takenAddresses() {
+    return takings.all();
+  }
+
+  Tenant notingTakenAddresses(Wave wave) {
+    return changed(next -> next.takings = takings.after(wave, this));
+  }
+
   public Optional<Rollback> rollback() {
     return Optional.ofNullable(rollback);
   }
@@ -390,6 +401,7 @@ public final class Tenant {
           next.pins = frozen(nextPins);
           next.asPinned = without(asPinned, each -> progress.getWidenList().contains(each.value()));
           next.inForce = inForce.max(new Version(progress.getInForce()));
+          next.takings = takings.since(next.inForce);
           next.announced = announced.max(new Version(progress.getAnnounced()));
           next.flipped = flipped.max(new Version(progress.getFlipped()));
           next.inForceExact =
@@ -681,6 +693,7 @@ public final class Tenant {
             .setAnnounced(inForce.isBefore(announced) ? announced.value() : 0)
             .setFlipped(inForce.isBefore(flipped) ? flipped.value() : 0)
             .setInForceExact(inForceExact)
+            .addAllTaken(takings.all())
             .setCollected(collected.value());
     live.forEach(policy -> stored.addLive(policy.version().value()));
     open().ifPresent(wave -> stored.setOpen(wave.begin()).setOpenedAtRevision(wave.attempt()));
@@ -724,6 +737,7 @@ public final class Tenant {
     tenant.revision = stored.getRevision();
     tenant.chargedTo = stored.getChargedTo();
     tenant.deleted = stored.getDeleted();
+    tenant.takings = new AddressTakings(stored.getTakenList());
     tenant.live = List.copyOf(live);
     tenant.open =
         stored.hasOpen()
@@ -791,6 +805,7 @@ public final class Tenant {
     next.flipped = flipped;
     next.inForceExact = inForceExact;
     next.collected = collected;
+    next.takings = takings;
     next.chargedTo = chargedTo;
     next.deleted = deleted;
     next.rollback = rollback;

@@ -197,8 +197,9 @@ final class TenantTransition {
     if (ledger.has(Feature.PEER_CONSENTS)) {
       ledger.peerConsents().onCommit(tenant, wave);
     }
+    Tenant noted = ledger.has(Feature.TAKEN_ADDRESSES) ? tenant.notingTakenAddresses(wave) : tenant;
     Tenant committed =
-        tenant.committing(
+        noted.committing(
             wave,
             record,
             ledger.fabric(),

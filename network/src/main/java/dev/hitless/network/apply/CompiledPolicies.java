@@ -170,7 +170,7 @@ public final class CompiledPolicies {
   }
 
   static boolean tracks(Policy policy) {
-    return policy.switches().stream().anyMatch(id -> policy.sliceOn(id).tracksConnections());
+    return policy.tracksConnections();
   }
 
   /** Whether the policy is what the tenant's last file was compiled to, with any blocks. */

@@ -199,7 +199,12 @@ public final class SwitchClient implements AutoCloseable {
 
   /** Makes the connection tracker forget that zone. Open vSwitch lets even a slave do so. */
   public CompletableFuture<Void> flushZone(int zone) {
-    return confirm((out, xid) -> ZoneFlushCodec.write(out, xid, zone));
+    return flush(new ZoneFlushCodec.Flush(zone, List.of()));
+  }
+
+  /** Only the built-in switch takes one that has ranges. */
+  public CompletableFuture<Void> flush(ZoneFlushCodec.Flush flush) {
+    return confirm((out, xid) -> ZoneFlushCodec.write(out, xid, flush));
   }
 
   /** Also deletes the entries that use it. */

@@ -75,6 +75,14 @@ public final class TrackerFixtures {
           TrackerFlags.clearing(ENTERED),
           AGAIN);
 
+  /** It lies above the way by which fragments return from the tracker. */
+  public static final Flow CLEARING_OPENINGS =
+      entry(
+          FragmentFlows.RETURNING + 1,
+          opening(inState(ADMITTING_AGAIN.match(), CT_REPLY, 0)),
+          new FlowAction.ClearState(),
+          AGAIN);
+
   private TrackerFixtures() {}
 
   /**
@@ -115,6 +123,23 @@ public final class TrackerFixtures {
         followsStates
             ? unknown.withActions(List.of(new CommitCopy(Turning.ONLY_LOOKUP, false)))
             : unknown);
+  }
+
+  /**
+   * Beside those from level 13 on. An opening that the tracker takes for a reply is judged as a
+   * request, and turns its connection round if it is allowed.
+   *
+   * @param turning how the tracker does that for a packet whose state has been cleared
+   */
+  public static List<Flow> takingOpeningsForRequests(Turning turning) {
+    int anyState = CT_NEW | CT_ESTABLISHED | CT_RELATED | CT_REPLY | Field.CT_INVALID;
+    FlowMatch cleared = opening(inState(SENT_ON, 0, anyState));
+    var turn = new CommitCopy(turning, true);
+    return List.of(
+        CLEARING_OPENINGS,
+        entry(COMMITTING + 4, cleared.with(Field.REG2, TrackerFlows.TO_COMMIT), turn),
+        entry(COMMITTING + 4, cleared.with(Field.REG2, TrackerFlows.TO_REOPEN), turn),
+        entry(LEAVING + 3, cleared, turn, TrackerFlags.setting(OPENER), TrackerFlags.clearing(ENTERED), AGAIN));
   }
 
   /**

@@ -2,6 +2,10 @@ package dev.hitless.agent.server.device;
 
 import static dev.hitless.agent.core.Event.CarriersCounted.count;
 
+import dev.hitless.openflow.flow.OpenFlowError;
+import dev.hitless.openflow.wire.ZoneFlushCodec;
+import java.util.stream.Gatherers;
+import dev.hitless.agent.core.tables.StaleConnections;
 import dev.hitless.agent.core.Event;
 import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.openflow.flow.Role;
@@ -38,6 +42,19 @@ final class BuiltInSwitch implements Vendor {
                   "{} keeps table {} at {} entries: {}", id, table, current, refusal.toString());
               return current;
             });
+  }
+
+  /** One that was started before release 0.10.0 can forget only the whole zone. */
+  @Override
+  public CompletableFuture<Void> forget(StaleConnections stale) {
+    return Device.all(
+            stale.ranges().stream().gather(Gatherers.windowFixed(ZoneFlushCodec.MAX_RANGES)).toList(),
+            ranges -> client.flush(new ZoneFlushCodec.Flush(stale.zone(), ranges)))
+        .exceptionallyCompose(
+            failure ->
+                Device.isRefusal(failure, OpenFlowError.BAD_EXPERIMENTER)
+                    ? client.flushZone(stale.zone())
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Its only trace of a master is the role's generation, which a restart forgets. */

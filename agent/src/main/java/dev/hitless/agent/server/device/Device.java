@@ -1,5 +1,6 @@
 package dev.hitless.agent.server.device;
 
+import dev.hitless.agent.core.tables.StaleConnections;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
@@ -415,7 +416,9 @@ public final class Device implements AutoCloseable {
         all(apply.foreign(), client::deleteForeign)
             .thenCompose(_ -> meters.addThoseOf(apply.bundle()))
             .thenCompose(_ -> prepare(apply.newZones()))
+            .thenCompose(_ -> forget(apply.stale()))
             .thenCompose(_ -> commit(apply))
+            .thenCompose(_ -> forgetAgain(apply.stale()))
             .whenComplete((_, _) -> idleTimeout.setEntriesUnderWay(0))
             .thenApply(_ -> new Event.Applied()));
   }
@@ -435,6 +438,27 @@ public final class Device implements AutoCloseable {
                             ? OpenFlowError.NO_TRACKER.exception()
                             : failure))
             .thenCompose(_ -> vendor.limitConnections(numbers(zones)));
+  }
+
+  /** The empty bundle is there as in {@link #prepare}. */
+  private CompletableFuture<Void> forget(List<StaleConnections> stale) {
+    return stale.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : client.commit(List.of()).thenCompose(_ -> all(stale, vendor::forget));
+  }
+
+  /** The bundle has been applied by now, so no failure may pass for its refusal. */
+  private CompletableFuture<Void> forgetAgain(List<StaleConnections> stale) {
+    List<StaleConnections> recurring = stale.stream().filter(StaleConnections::mayRecur).toList();
+    return recurring.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : vendor
+            .awaitFlowCache()
+            .thenCompose(_ -> all(recurring, vendor::forget))
+            .exceptionallyCompose(
+                failure ->
+                    CompletableFuture.failedFuture(
+                        new IOException("it kept old connections: " + failure.getMessage(), failure)));
   }
 
   private static List<Integer> numbers(List<Zones.Use> zones) {

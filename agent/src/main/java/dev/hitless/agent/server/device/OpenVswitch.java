@@ -1,5 +1,6 @@
 package dev.hitless.agent.server.device;
 
+import dev.hitless.agent.core.tables.StaleConnections;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.tables.Zones;
@@ -217,6 +218,11 @@ final class OpenVswitch implements Vendor {
   public CompletableFuture<Void> keepOnly(List<Zones.Use> zones) {
     connectionCounts.keepOnly(zones);
     return CompletableFuture.runAsync(() -> claims.keepOnly(zones), Thread::startVirtualThread);
+  }
+
+  @Override
+  public CompletableFuture<Void> forget(StaleConnections stale) {
+    return new ConnectionFlusher(zoneLimits).forget(stale);
   }
 
   @Override

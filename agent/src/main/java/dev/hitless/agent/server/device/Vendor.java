@@ -1,5 +1,6 @@
 package dev.hitless.agent.server.device;
 
+import dev.hitless.agent.core.tables.StaleConnections;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.tables.Zones;
@@ -48,6 +49,9 @@ interface Vendor extends AutoCloseable {
   default CompletableFuture<Void> limitConnections(List<Integer> zones) {
     return CompletableFuture.completedFuture(null);
   }
+
+  /** Makes the tracker forget them. */
+  CompletableFuture<Void> forget(StaleConnections stale);
 
   /** Empty for a switch that makes room by forgetting its oldest connections. */
   default Map<TenantNumber, Long> connectionCounts() {

@@ -8,6 +8,9 @@ import static dev.hitless.agent.Examples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.hitless.wire.agent.TakenAddresses;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.AddressHolders;
 import dev.hitless.agent.Examples;
 import dev.hitless.agent.server.process.FakeController.Peer;
 import dev.hitless.network.apply.FileCommit;
@@ -66,6 +69,7 @@ final class Edge implements AutoCloseable {
   private final Path folder;
   private final Map<Integer, Wire> wires = new HashMap<>();
   private final Map<Integer, Integer> taken = new HashMap<>();
+  private final List<TakenAddresses> takings = new ArrayList<>();
   private AgentServer agent;
   private Peer peer;
   private int version;
@@ -288,8 +292,13 @@ final class Edge implements AutoCloseable {
         FileCommit.of(file, network, fabric, PathLimits.strict(Set.of()), tenant).policy();
     Policy policy =
         Policy.NONE.after(Validation.check(fabric, Policy.NONE, change), new Version(1));
+    var holders = new AddressHolders(tenant.policy());
+    holders.follow(tenant.policy().differenceTo(policy).edits());
     tenant = new TenantState(policy, file, policy, false);
-    commit(policy.sliceOn(Site.ID).asFlows());
+    takings.add(TakenAddresses.newBuilder().setVersion(++version).addAllPrefixes(holders.taken().stream().map(Prefix::toString).toList()).setHandedOver(holders.anyWasGivenUp()).build());
+    Order.Builder write = write(1, TENANT, settled(version, policy.sliceOn(Site.ID).asFlows()));
+    write.getWriteBuilder().addAllTaken(takings);
+    carryOut(write);
   }
 
   /** One of a datagram's two. */

@@ -276,6 +276,7 @@ final class SliceWriter {
     Write.Builder write =
         SliceWrites.describe(tenant.number(), next, held, sliceProgress.key)
             .setCommitted(SliceWrites.nameOf(tenant.stamp()))
+            .addAllTaken(next.stamp().isNone() ? List.of() : tenant.takenAddresses())
             .setRollsBack(ConfirmTimer.isRollingBack(tenant))
             .setOverwritesHistory(mayHoldLostHistory(sliceProgress.id))
             .setBackground(sliceProgress.isSuspect() && !tenant.isUnfinished());

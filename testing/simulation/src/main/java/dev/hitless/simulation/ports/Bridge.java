@@ -88,6 +88,7 @@ final class Bridge {
       }
       case Effect.Apply apply -> {
         apply.newZones().forEach(use -> tables.connections().flush(use.zone()));
+        apply.stale().forEach(stale -> tables.connections().forget(stale.zone(), stale.ranges()));
         tables.apply(apply.bundle());
         yield new Event.Applied();
       }

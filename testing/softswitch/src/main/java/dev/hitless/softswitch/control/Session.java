@@ -96,8 +96,16 @@ public final class Session implements AutoCloseable {
           datapath.tables().setFragmentMode(Messages.read(message, SwitchConfigCodec::read));
       case Messages.HELLO, Messages.ERROR, Messages.ECHO_REPLY -> {}
       case Messages.EXPERIMENTER ->
-          datapath.tables().connections().flush(Messages.read(message, ZoneFlushCodec::read));
+          flush(Messages.read(message, ZoneFlushCodec::read));
       default -> throw OpenFlowError.BAD_TYPE.exception();
+    }
+  }
+
+  private void flush(ZoneFlushCodec.Flush flush) {
+    if (flush.ranges().isEmpty()) {
+      datapath.tables().connections().flush(flush.zone());
+    } else {
+      datapath.tables().connections().forget(flush.zone(), flush.ranges());
     }
   }
 

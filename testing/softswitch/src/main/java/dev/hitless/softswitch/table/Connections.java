@@ -1,5 +1,7 @@
 package dev.hitless.softswitch.table;
 
+import dev.hitless.openflow.frame.AddressRange;
+import java.util.List;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.frame.ConnectionKey;
 import java.util.HashMap;
@@ -81,5 +83,9 @@ public final class Connections {
 
   public void flush(int zone) {
     zones.remove(zone);
+  }
+
+  public void forget(int zone, List<AddressRange> ranges) {
+    in(zone).keySet().removeIf(key -> ranges.stream().anyMatch(range -> range.holdsAnEndOf(key)));
   }
 }

@@ -1,0 +1,95 @@
+package dev.hitless.ledger.state;
+
+import dev.hitless.policy.AddressHolders;
+import dev.hitless.policy.IpVersion;
+import dev.hitless.policy.Policy;
+import dev.hitless.policy.Prefix;
+import dev.hitless.policy.Version;
+import dev.hitless.protocol.PackedChanges;
+import dev.hitless.wire.agent.TakenAddresses;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The addresses of a tracked tenant that have got a new holder, in versions that some edge may not
+ * have reached. Each edge forgets their connections as it flips past that version, whichever
+ * versions it has skipped. See journal/decisions/connections-of-a-new-holder.md.
+ *
+ * @param all the oldest first
+ */
+record AddressTakings(List<TakenAddresses> all) {
+  static final AddressTakings NONE = new AddressTakings(List.of());
+
+  /** They are stored with every record of the tenant. */
+  static final int MAX_KEPT_FOR_ABSENT_EDGES = 1_024;
+
+  /** With those of a wave that the tenant is about to commit. */
+  AddressTakings after(Wave wave, Tenant tenant) {
+    Policy before = tenant.committed();
+    if (!mayChangeHolders(wave, before) || !mayHaveConnections(wave, tenant)) {
+      return this;
+    }
+    var holders = new AddressHolders(before);
+    wave.steps()
+        .forEach(step -> holders.follow(PackedChanges.unpack(step.getDifference()).edits()));
+    if (holders.taken().isEmpty()) {
+      return this;
+    }
+    var next = new ArrayList<>(bounded(tenant.flipped()));
+    next.add(taking(wave.result().version().value(), holders.taken(), holders.anyWasGivenUp()));
+    return new AddressTakings(List.copyOf(next));
+  }
+
+  /** The steps of a wave may remove an attachment, and add one that is just like it. */
+  private static boolean mayChangeHolders(Wave wave, Policy before) {
+    return wave.steps().size() == 1
+        ? wave.touched().stream()
+            .anyMatch(id -> !before.sliceOn(id).hasAttachmentsOf(wave.result().sliceOn(id)))
+        : wave.steps().stream()
+            .flatMap(step -> step.getDifference().getEditsList().stream())
+            .anyMatch(
+                edit ->
+                    PackedChanges.unpack(edit.getPut()).attachmentCount() > 0
+                        || PackedChanges.unpack(edit.getDelete()).attachmentCount() > 0);
+  }
+
+  /** A pinned edge may hold a version that is no longer live. */
+  private static boolean mayHaveConnections(Wave wave, Tenant tenant) {
+    return !tenant.version().equals(Version.NONE)
+        && (!tenant.pins().isEmpty()
+            || Stream.concat(Stream.of(wave.result()), tenant.live().stream())
+                .anyMatch(Policy::tracksConnections));
+  }
+
+  /** An edge that has missed too many forgets all the tenant's connections instead. */
+  private List<TakenAddresses> bounded(Version flipped) {
+    List<TakenAddresses> missed =
+        all.stream().takeWhile(each -> each.getVersion() <= flipped.value()).toList();
+    if (missed.stream().mapToInt(TakenAddresses::getPrefixesCount).sum()
+        <= MAX_KEPT_FOR_ABSENT_EDGES) {
+      return all;
+    }
+    List<Prefix> everything = Stream.of(IpVersion.values()).map(IpVersion::any).toList();
+    return Stream.concat(
+            Stream.of(taking(missed.getLast().getVersion(), everything, true)),
+            all.stream().skip(missed.size()))
+        .toList();
+  }
+
+  private static TakenAddresses taking(int version, List<Prefix> prefixes, boolean handedOver) {
+    return TakenAddresses.newBuilder()
+        .setVersion(version)
+        .addAllPrefixes(prefixes.stream().map(Prefix::toShortString).toList())
+        .setHandedOver(handedOver)
+        .build();
+  }
+
+  /** Those that an edge has yet to act on if it stamps that version. */
+  AddressTakings since(Version stamped) {
+    return all.isEmpty()
+        ? this
+        : new AddressTakings(
+            all.stream().filter(each -> each.getVersion() > stamped.value()).toList());
+  }
+}
