@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -92,9 +93,14 @@ public final class Authority {
 
   /** The certificate is good for its name, for loopback, and for these host names or addresses. */
   public void issueController(String name, Collection<String> hosts) {
+    issueController(name, hosts, false);
+  }
+
+  /** Likewise. {@link SeveralControllers} says what the certificate of one of several is for. */
+  public void issueController(String name, Collection<String> hosts, boolean isOneOfSeveral) {
     List<String> all =
         Stream.of(List.of(name), LOOPBACK, hosts).flatMap(Collection::stream).distinct().toList();
-    issue(Identity.controller(name), all);
+    issue(Identity.controller(name), all, isOneOfSeveral);
   }
 
   /** The hosts that its present certificate was issued for, besides those that all have. */
@@ -117,15 +123,40 @@ public final class Authority {
     }
   }
 
+  /** Whether the folder would have several controllers' certificates with these. */
+  boolean hasSeveralControllersWith(Collection<String> names) {
+    try (Stream<Path> files = Files.list(folder)) {
+      Stream<String> issued =
+          files
+              .filter(file -> file.toString().endsWith(".pem"))
+              .flatMap(file -> holderOf(file).stream())
+              .filter(holder -> holder.kind() == Identity.Kind.CONTROLLER)
+              .map(Identity::name);
+      return Stream.concat(names.stream(), issued).distinct().limit(2).count() == 2;
+    } catch (IOException e) {
+      throw new TrustException("can't list " + folder, e);
+    }
+  }
+
+  private static Optional<Identity> holderOf(Path file) {
+    try {
+      return Identity.of(PemFiles.readCertificates(file).getFirst());
+    } catch (TrustException holdsNoCertificate) {
+      return Optional.empty();
+    }
+  }
+
   public void issueAgents(Collection<String> switchIds) {
-    switchIds.parallelStream().distinct().forEach(id -> issue(Identity.agent(id), List.of()));
+    switchIds.parallelStream()
+        .distinct()
+        .forEach(id -> issue(Identity.agent(id), List.of(), false));
   }
 
   public void issueHub(String name, String hall) {
-    issue(Identity.hub(name, hall), List.of());
+    issue(Identity.hub(name, hall), List.of(), false);
   }
 
-  private void issue(Identity identity, List<String> hosts) {
+  private void issue(Identity identity, List<String> hosts, boolean isOneOfSeveral) {
     requireOwnName(identity);
     try {
       KeyPair pair = newKeyPair();
@@ -146,6 +177,9 @@ public final class Authority {
       if (!hosts.isEmpty()) {
         var names = hosts.stream().map(Authority::hostName).toArray(GeneralName[]::new);
         draft.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
+      }
+      if (isOneOfSeveral) {
+        SeveralControllers.noteIn(draft);
       }
       PemFiles.writePair(folder, identity.name(), pair.getPrivate(), sign(draft, key));
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {

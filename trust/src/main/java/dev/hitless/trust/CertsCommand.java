@@ -81,9 +81,9 @@ public final class CertsCommand implements Callable<Integer> {
     return lines;
   }
 
-  private void issueController(Authority authority, String name) {
+  private void issueController(Authority authority, String name, boolean isOneOfSeveral) {
     List<String> before = authority.hostsOf(name);
-    authority.issueController(name, hosts.isEmpty() ? before : hosts);
+    authority.issueController(name, hosts.isEmpty() ? before : hosts, isOneOfSeveral);
     List<String> after = authority.hostsOf(name);
     List<String> dropped = before.stream().filter(host -> !after.contains(host)).toList();
     if (!dropped.isEmpty()) {
@@ -115,7 +115,8 @@ public final class CertsCommand implements Callable<Integer> {
       throw new IllegalArgumentException("a controller and an agent can't have the same name");
     }
     List<String> replaced = serialsOfExisting();
-    controllers.forEach(name -> issueController(authority, name));
+    boolean areSeveral = !controllers.isEmpty() && authority.hasSeveralControllersWith(controllers);
+    controllers.forEach(name -> issueController(authority, name, areSeveral));
     authority.issueAgents(agents);
     hubs.forEach(name -> authority.issueHub(name, hall));
     if (newAdminToken) {

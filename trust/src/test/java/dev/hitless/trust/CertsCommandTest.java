@@ -28,6 +28,23 @@ class CertsCommandTest {
   }
 
   @Test
+  void aControllersCertificateSaysWhetherTheFolderHasOthers() {
+    certs("--controller c1 --agent leaf");
+    certs("--controller c1");
+    assertThat(isOneOfSeveral("c1")).isFalse();
+
+    certs("--controller c2");
+    assertThat(isOneOfSeveral("c2")).isTrue();
+    certs("--controller c1");
+    assertThat(isOneOfSeveral("c1")).isTrue();
+  }
+
+  private boolean isOneOfSeveral(String name) {
+    return SeveralControllers.areNotedIn(
+        PemFiles.readCertificates(folder.resolve(name + ".pem")).getFirst());
+  }
+
+  @Test
   void aWrongNameOverwritesNoOthersCertificate() {
     certs("--controller c1 --agent leaf");
     SerialNumber before = SerialNumber.read(folder.resolve("c1.pem"));

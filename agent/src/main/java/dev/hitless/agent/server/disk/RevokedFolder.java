@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -23,17 +24,21 @@ import org.slf4j.LoggerFactory;
 /**
  * The certificates that controllers have told one switch's agents are revoked. Each is an empty
  * file, named {@code SERIAL.REVISION}, so that an old and a new agent overwrite nothing of each
- * other's. Thread-safe.
+ * other's. The name ends in {@code .accused} while only one controller has said so. Thread-safe.
  */
 public final class RevokedFolder {
   private static final Logger log = LoggerFactory.getLogger(RevokedFolder.class);
-  private static final Pattern NAME = Pattern.compile("([0-9a-f]{1,40})\\.(\\d{1,18})");
+  private static final Pattern NAME =
+      Pattern.compile("([0-9a-f]{1,40})\\.(\\d{1,18})(\\.accused)?");
   private static final long MAX_REVISION = 999_999_999_999_999_999L;
 
   private final Path folder;
 
   /** Each with the lowest revision at which it was named, since a restore takes revisions back. */
   private final Map<SerialNumber, Long> revoked = new ConcurrentHashMap<>();
+
+  /** Those of them that no second controller has named. */
+  private final Set<SerialNumber> accused = ConcurrentHashMap.newKeySet();
 
   /** Those whose files may not be as {@link #revoked} has them. */
   private final Set<SerialNumber> unsaved = new HashSet<>();
@@ -52,7 +57,12 @@ public final class RevokedFolder {
     controllers = new ControllerListFile(this.folder);
     witnessed = new WitnessFiles(this.folder);
     try {
-      files().forEach(name -> revoked.merge(serialIn(name), revisionIn(name), Math::min));
+      List<Matcher> names = files();
+      names.forEach(name -> revoked.merge(serialIn(name), revisionIn(name), Math::min));
+      accused.addAll(revoked.keySet());
+      names.stream()
+          .filter(name -> !isOfAccused(name))
+          .forEach(name -> accused.remove(serialIn(name)));
     } catch (IOException e) {
       log.warn("Can't read {} ({}), so the controllers' lists must do", folder, e.toString());
     }
@@ -63,8 +73,28 @@ public final class RevokedFolder {
     return new RevokedFolder(Path.of("/nonexistent/hitless"));
   }
 
+  /** Whether any controller has called it revoked. */
   public boolean contains(SerialNumber serial) {
     return revoked.containsKey(serial);
+  }
+
+  /** Whether that doesn't rest on the word of one controller of several. */
+  public boolean isCertain(SerialNumber serial) {
+    return contains(serial) && !accused.contains(serial);
+  }
+
+  /** Another controller has denied it since. That changes nothing if it is certain. */
+  public synchronized void acquit(SerialNumber serial, Executor disk) {
+    if (accused.contains(serial)) {
+      forget(serial);
+      saveSoon(disk);
+    }
+  }
+
+  private void forget(SerialNumber serial) {
+    revoked.remove(serial);
+    accused.remove(serial);
+    unsaved.add(serial);
   }
 
   public SeveralVotersFile severalVoters() {
@@ -111,14 +141,30 @@ public final class RevokedFolder {
     return revoked.keySet().stream().filter(each -> !named.contains(each)).toList();
   }
 
+  /** For a list that needs no second controller's word. */
+  public void learn(long revision, Set<SerialNumber> named, boolean whole, Executor disk) {
+    learn(revision, named, _ -> true, whole, disk);
+  }
+
   /**
    * Whatever is named counts, at any revision, or a thief could outbid its own revocation in
    * advance. Only a whole list of a later revision reinstates one, so a controller that lags can't.
    */
   public synchronized void learn(
-      long revision, Set<SerialNumber> named, boolean whole, Executor disk) {
+      long revision,
+      Set<SerialNumber> named,
+      Predicate<SerialNumber> isCertain,
+      boolean whole,
+      Executor disk) {
     long known = Math.clamp(revision, 0, MAX_REVISION);
     for (SerialNumber serial : named) {
+      if (!contains(serial)) {
+        accused.add(serial);
+      }
+      if (accused.contains(serial) && isCertain.test(serial)) {
+        accused.remove(serial);
+        unsaved.add(serial);
+      }
       if (known < revoked.getOrDefault(serial, Long.MAX_VALUE)) {
         revoked.put(serial, known);
         unsaved.add(serial);
@@ -128,11 +174,14 @@ public final class RevokedFolder {
       revoked.forEach(
           (serial, since) -> {
             if (since < known && !named.contains(serial)) {
-              revoked.remove(serial);
-              unsaved.add(serial);
+              forget(serial);
             }
           });
     }
+    saveSoon(disk);
+  }
+
+  private void saveSoon(Executor disk) {
     if (!saving && !unsaved.isEmpty()) {
       saving = true;
       disk.execute(this::save);
@@ -142,8 +191,7 @@ public final class RevokedFolder {
   /** Unless it was first named later, and so revoked again. The next {@link #learn} saves this. */
   public synchronized void reinstate(SerialNumber serial, long revision) {
     if (revoked.getOrDefault(serial, Long.MAX_VALUE) < revision) {
-      revoked.remove(serial);
-      unsaved.add(serial);
+      forget(serial);
     }
   }
 
@@ -173,14 +221,14 @@ public final class RevokedFolder {
 
   private void write(Set<SerialNumber> due) throws IOException {
     Files.createDirectories(folder);
-    var wanted = new HashMap<>(revoked);
-    for (SerialNumber serial : due) {
-      if (wanted.containsKey(serial)) {
-        Files.write(folder.resolve(serial + "." + wanted.get(serial)), new byte[0]);
-      }
+    Map<SerialNumber, String> wanted = namesOf(due);
+    for (String name : wanted.values()) {
+      Files.write(folder.resolve(name), new byte[0]);
     }
     for (Matcher name : files()) {
-      if (due.contains(serialIn(name)) && !wanted.containsKey(serialIn(name))) {
+      String kept = wanted.get(serialIn(name));
+      if (due.contains(serialIn(name))
+          && (kept == null || (isOfAccused(name) && !kept.equals(name.group())))) {
         Files.deleteIfExists(folder.resolve(name.group()));
       }
     }
@@ -189,6 +237,20 @@ public final class RevokedFolder {
         channel.force(true);
       }
     }
+  }
+
+  private synchronized Map<SerialNumber, String> namesOf(Set<SerialNumber> due) {
+    var names = new HashMap<SerialNumber, String>();
+    for (SerialNumber each : due) {
+      if (revoked.get(each) instanceof Long since) {
+        names.put(each, each + "." + since + (accused.contains(each) ? ".accused" : ""));
+      }
+    }
+    return names;
+  }
+
+  private static boolean isOfAccused(Matcher name) {
+    return name.group(3) != null;
   }
 
   private List<Matcher> files() throws IOException {

@@ -62,7 +62,7 @@ final class ControllerConnection implements ControllerStream.Listener {
   private @Nullable SerialNumber certificate;
   private @Nullable SerialNumber lastRefused;
   private List<ControllerAddress> named = List.of();
-  private ListedRevocations listedRevocations = new ListedRevocations();
+  private ListedRevocations listedRevocations = new ListedRevocations("");
 
   ControllerConnection(
       ControllerAddress address,
@@ -131,7 +131,7 @@ final class ControllerConnection implements ControllerStream.Listener {
   }
 
   private boolean refuses(SerialNumber serial) {
-    if (!dialer.revoked().contains(serial)) {
+    if (!dialer.revoked().isCertain(serial)) {
       return false;
     }
     if (!serial.equals(lastRefused)) {
@@ -282,11 +282,11 @@ final class ControllerConnection implements ControllerStream.Listener {
       controllerConnections.emit(new Event.StreamEnded(stream));
     }
     current = call;
-    endorsementGate = new EndorsementGate(call, dialer);
+    listedRevocations = new ListedRevocations(call.controller());
+    endorsementGate = new EndorsementGate(call, listedRevocations, dialer);
     hasChallengedEarly = false;
     certificate = call.certificate();
     named = List.of();
-    listedRevocations = new ListedRevocations();
     heard = false;
     call.sendSignOfLife(Reports.getDefaultInstance());
     if (!controllerConnections.controllers().areHubs()) {

@@ -333,8 +333,10 @@ public final class ControllerConnections implements ControllerStreams {
     }
     List<ListedRevocations> all =
         links.values().stream().flatMap(link -> link.listedRevocations().stream()).toList();
+    boolean isAlone = from.clearance().filter(endorsementPolicy::obeysAlone).isPresent();
     Optional<Reports> answer =
-        from.listedRevocations().flatMap(listed -> listed.take(list, Set.of(own), all, dialer));
+        from.listedRevocations()
+            .flatMap(listed -> listed.take(list, Set.of(own), all, isAlone, dialer));
     endRevoked();
     answer.ifPresent(reports -> from.inUse().ifPresent(call -> call.send(reports)));
   }

@@ -5,6 +5,7 @@ import dev.hitless.protocol.OrderPieces;
 import dev.hitless.protocol.RelayHeader;
 import dev.hitless.trust.Identity;
 import dev.hitless.trust.SerialNumber;
+import dev.hitless.trust.SeveralControllers;
 import dev.hitless.wire.agent.AgentStreamGrpc;
 import dev.hitless.wire.agent.Orders;
 import dev.hitless.wire.agent.Relay;
@@ -104,6 +105,11 @@ final class ControllerStream {
   /** Of the controller that was dialled, once the stream is ready. */
   SerialNumber certificate() {
     return SerialNumber.ofPeer(session());
+  }
+
+  /** Whether the certificate of the controller that was dialled says that there are others. */
+  boolean isOneOfSeveral() {
+    return SeveralControllers.areNotedByPeerOf(session());
   }
 
   private String certifiedName() {

@@ -46,6 +46,8 @@ final class EndorsementGate {
 
   private final ControllerStream call;
   private final SerialNumber certificate;
+  private final boolean isOneOfSeveral;
+  private final ListedRevocations listed;
   private final ConnectionContext dialer;
   private final Deque<Orders> waiting = new ArrayDeque<>();
   private long waitingBytes;
@@ -58,11 +60,14 @@ final class EndorsementGate {
   private long vouchedNanos = System.nanoTime() - LEASE.toNanos();
   private OptionalLong nonce = OptionalLong.empty();
   private long challengedNanos;
+  private boolean wasAccusedAtChallenge;
 
-  EndorsementGate(ControllerStream call, ConnectionContext dialer) {
+  EndorsementGate(ControllerStream call, ListedRevocations listed, ConnectionContext dialer) {
+    this.listed = listed;
     this.call = call;
     this.dialer = dialer;
     certificate = call.certificate();
+    isOneOfSeveral = call.isOneOfSeveral();
   }
 
   ControllerStream call() {
@@ -96,6 +101,10 @@ final class EndorsementGate {
     return certificate;
   }
 
+  boolean isOneOfSeveral() {
+    return isOneOfSeveral;
+  }
+
   boolean hasWaiting() {
     return !waiting.isEmpty();
   }
@@ -108,20 +117,30 @@ final class EndorsementGate {
   }
 
   boolean isValid() {
-    return System.nanoTime() - vouchedNanos < LEASE.toNanos();
+    return !isAccused() && System.nanoTime() - vouchedNanos < LEASE.toNanos();
   }
 
   boolean isDue() {
-    return System.nanoTime() - vouchedNanos >= RENEWAL.toNanos();
+    return isAccused() || System.nanoTime() - vouchedNanos >= RENEWAL.toNanos();
+  }
+
+  /** One controller has called it revoked. Only the answer to a later challenge clears it. */
+  private boolean isAccused() {
+    return dialer.revoked().contains(certificate);
   }
 
   /** A controller that has sent its list tells of any change within a second, or falls silent. */
   void renewBy(EndorsementGate other) {
     boolean vouches =
         other.hasListed
-            ? !other.isCutOff && other.waiting.stream().noneMatch(this::isRevokedBy)
+            ? !other.isCutOff
+                && !other.listed.names(certificate)
+                && other.waiting.stream().noneMatch(this::isRevokedBy)
             : other.hubOffer.getUnrevokedList().contains(certificate.toString());
-    if (vouches && !other.call.controller().equals(call.controller())) {
+    if (vouches
+        && !isAccused()
+        && !other.isAccused()
+        && !other.call.controller().equals(call.controller())) {
       renewAsOf(System.nanoTime() - other.call.silence().toNanos());
     }
   }
@@ -138,7 +157,10 @@ final class EndorsementGate {
 
   /** It repeats the last one while an answer to that would still be of use. */
   void challenge() {
-    if (nonce.isEmpty() || System.nanoTime() - challengedNanos > LEASE.toNanos()) {
+    if (nonce.isEmpty()
+        || System.nanoTime() - challengedNanos > LEASE.toNanos()
+        || wasAccusedAtChallenge != isAccused()) {
+      wasAccusedAtChallenge = isAccused();
       nonce = OptionalLong.of(RANDOM.nextLong());
       challengedNanos = System.nanoTime();
     }
@@ -149,12 +171,14 @@ final class EndorsementGate {
 
   void onCountersigned(Countersignature given) {
     if (isDue()
+        && (wasAccusedAtChallenge || !isAccused())
         && nonce.equals(OptionalLong.of(given.getNonce()))
         && signerOf(given)
             .filter(signer -> !signer.name().equals(call.controller()))
-            .filter(signer -> !dialer.revoked().contains(signer.certificate()))
+            .filter(signer -> !dialer.revoked().isCertain(signer.certificate()))
             .isPresent()) {
       nonce = OptionalLong.empty();
+      dialer.revoked().acquit(certificate, dialer.disk());
       renewAsOf(challengedNanos);
     }
   }

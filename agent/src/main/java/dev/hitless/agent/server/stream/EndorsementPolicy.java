@@ -35,16 +35,19 @@ final class EndorsementPolicy {
 
   /** Whether only a countersignature can renew it. */
   boolean needsChallenge(EndorsementGate stream) {
-    if (obeysOneAlone() || !stream.isDue()) {
+    if (obeysAlone(stream) || !stream.isDue()) {
       return false;
     }
     streams.get().forEach(stream::renewBy);
     return stream.isDue();
   }
 
-  /** A single address stands for a cluster of one, until any controller says otherwise. */
-  private boolean obeysOneAlone() {
-    return isLone || (hasOneAddress && !severalVotersFile.exists());
+  /**
+   * A single address stands for a cluster of one, unless its certificate or any controller has said
+   * otherwise.
+   */
+  boolean obeysAlone(EndorsementGate stream) {
+    return isLone || (hasOneAddress && !stream.isOneOfSeveral() && !severalVotersFile.exists());
   }
 
   /** A controller that is obeyed has said how many voters there are. */

@@ -44,11 +44,12 @@ final class HubConnections implements ControllerStreams {
     final Set<SerialNumber> certificates;
 
     final OrderPieces pieces = new OrderPieces();
-    final ListedRevocations listed = new ListedRevocations();
+    final ListedRevocations listed;
     final ReceiptExchange receipts = new ReceiptExchange(dialer, this::send);
     boolean isHeard;
 
-    Channel(long number, Set<SerialNumber> certificates) {
+    Channel(long number, String controller, Set<SerialNumber> certificates) {
+      listed = new ListedRevocations(controller);
       this.number = number;
       this.certificates = certificates;
     }
@@ -141,7 +142,7 @@ final class HubConnections implements ControllerStreams {
     hubChannels.onOffer(
         link,
         offered.entrySet().stream()
-            .filter(each -> !dialer.revoked().contains(each.getValue()))
+            .filter(each -> !dialer.revoked().isCertain(each.getValue()))
             .map(Map.Entry::getKey)
             .toList(),
         nowMs());
@@ -150,9 +151,11 @@ final class HubConnections implements ControllerStreams {
   private Optional<CompletableFuture<Void>> obey(Orders orders, Channel channel) {
     if (orders.hasRevoked()) {
       List<ListedRevocations> all = channels.values().stream().map(each -> each.listed).toList();
+      boolean isAlone =
+          offers.values().stream().flatMap(each -> each.keySet().stream()).distinct().count() == 1;
       channel
           .listed
-          .take(orders.getRevoked(), channel.certificates, all, dialer)
+          .take(orders.getRevoked(), channel.certificates, all, isAlone, dialer)
           .ifPresent(channel::send);
       endRevoked();
     }
@@ -169,7 +172,7 @@ final class HubConnections implements ControllerStreams {
   private void endRevoked() {
     offers.forEach(this::passOnOffer);
     for (Channel channel : List.copyOf(channels.values())) {
-      if (channel.certificates.stream().anyMatch(dialer.revoked()::contains)) {
+      if (channel.certificates.stream().anyMatch(dialer.revoked()::isCertain)) {
         hubChannels.end(channel.number);
       }
     }
@@ -214,7 +217,7 @@ final class HubConnections implements ControllerStreams {
           .filter(hub -> hub.stream() == link)
           .forEach(hub -> certificates.add(hub.certificate()));
       certificates.add(Objects.requireNonNull(offers.getOrDefault(link, Map.of()).get(controller)));
-      var channel = new Channel(number, certificates);
+      var channel = new Channel(number, controller, certificates);
       channels.put(number, channel);
       justOpened.add(channel);
       var _ = core.apply(new Event.StreamOpened(number, controller));

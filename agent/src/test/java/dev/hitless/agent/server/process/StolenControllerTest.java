@@ -79,7 +79,7 @@ class StolenControllerTest {
     site = new Site(folder);
     site.own(loops::shutdownGracefully);
     for (String name : NAMES) {
-      Authority.in(folder).issueController(name, List.of());
+      Authority.in(folder).issueController(name, List.of(), name.equals("c2"));
       var hellos = new LinkedBlockingQueue<Peer>();
       greeted.put(name, hellos);
       controllers.put(name, site.own(new FakeController(folder, name, 0, hellos::add)));
@@ -176,7 +176,15 @@ class StolenControllerTest {
     assertThat(obeysTheThiefAlone()).isFalse();
   }
 
-  /** This is also how the agents of a cluster of one are first started. */
+  @Test
+  void norOneWithAnEmptyDiskAndOnlyTheAddressOfAControllerThatIsCertifiedAsOneOfSeveral()
+      throws Exception {
+    startWaryAgent(List.of("c2"));
+
+    assertThat(obeysAlone("c2")).isFalse();
+  }
+
+  /** With such a certificate, this is also how the agents of a cluster of one are first started. */
   @Test
   void norOneWithOnlyItsAddressAndAnEmptyDisk() throws Exception {
     startWaryAgent(List.of("c3"));
@@ -200,10 +208,65 @@ class StolenControllerTest {
 
   /** An agent that asks for a second controller's word has held the order back. */
   private boolean obeysTheThiefAlone() throws Exception {
-    Peer thief = next("c3");
+    return obeysAlone("c3");
+  }
+
+  private boolean obeysAlone(String name) throws Exception {
+    Peer thief = next(name);
     thief.send(Orders.newBuilder().setVoters(1).addOrders(Order.getDefaultInstance()).build());
     await().atMost(Site.PATIENCE).until(() -> !received.isEmpty() || thief.challenges.size() > 1);
     return !received.isEmpty();
+  }
+
+  @Test
+  void itCannotHaveTheTrueControllersRefusedNotEvenByTheNextAgent() throws Exception {
+    SerialNumber first = SerialNumber.read(folder.resolve("c1.pem"));
+    SerialNumber second = SerialNumber.read(folder.resolve("c2.pem"));
+    ControllerConnections misled = startWaryAgent(NAMES);
+    next("c2");
+    next("c1").send(revoked(6).build());
+    tell(next("c3"), revoked(Long.MAX_VALUE, first, second));
+    misled.close();
+    assertThat(disk().contains(first)).isTrue();
+    assertThat(disk().isCertain(first)).isFalse();
+
+    startWaryAgent(NAMES);
+    Peer thief = next("c3");
+    tellWithTheWordOf("c2", next("c1"), revoked(7, stolen));
+    tellWithTheWordOf("c1", next("c2"), revoked(7, stolen));
+
+    thief.ended.get(1, TimeUnit.MINUTES);
+    assertThat(disk().isCertain(stolen)).isTrue();
+    assertThat(disk().besides(Set.of(stolen))).isEmpty();
+  }
+
+  /** The second controller lags, and its stream would vouch for the thief. */
+  @Test
+  void oneControllersWordIsEnoughToStopItsOrders() throws Exception {
+    startWaryAgent(NAMES);
+    Peer thief = next("c3");
+    next("c2").send(revoked(6).build());
+    tell(thief, revoked(6));
+    tell(next("c1"), revoked(7, stolen));
+
+    thief.challenges.clear();
+    thief.send(Orders.newBuilder().addOrders(Order.newBuilder().setId(666)).build());
+    await().atMost(Site.PATIENCE).until(() -> !received.isEmpty() || thief.challenges.size() > 1);
+
+    assertThat(received).isEmpty();
+  }
+
+  private void tellWithTheWordOf(String signer, Peer from, Orders.Builder news)
+      throws InterruptedException {
+    from.send(news.addOrders(Order.getDefaultInstance()).build());
+    while (received.poll() == null) {
+      Challenge asked = from.challenges.poll(100, TimeUnit.MILLISECONDS);
+      if (asked != null) {
+        var subject = SerialNumber.parse(asked.getCertificate());
+        long nonce = asked.getNonce();
+        from.send(countersigned(Identity.controller(signer), subject, nonce, nonce));
+      }
+    }
   }
 
   @Test

@@ -29,7 +29,10 @@ public final class Preparation {
       throw new LabException("can't write in " + dir.root(), e);
     }
     Authority authority = Authority.in(dir.certificates());
-    layout.controllers().forEach(one -> authority.issueController(one.name(), List.of(one.host())));
+    boolean areSeveral = layout.controllers().size() > 1;
+    layout
+        .controllers()
+        .forEach(one -> authority.issueController(one.name(), List.of(one.host()), areSeveral));
     layout.hubs().forEach(hub -> authority.issueHub(hub.name(), hub.hall()));
     authority.issueAgents(layout.switchIds());
     Folders.copy(Authority.certificateFile(dir.certificates()), dir.ca());
