@@ -11,6 +11,7 @@ import dev.hitless.network.apply.CopyMark;
 import dev.hitless.network.apply.StoredFile;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Rule;
+import dev.hitless.protocol.LaterFields;
 import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.AttachmentSpec;
 import dev.hitless.wire.api.ListTenantsRequest;
@@ -120,6 +121,7 @@ public final class GetCommand extends OperatorCommand implements Runnable {
   }
 
   private static String describe(TenantPolicy policy) {
+    LaterFields.requireNoneIn(policy);
     if (policy.getDeleted()) {
       return "%s is deleted. To bring it back: hitless rollback %<s".formatted(policy.getTenant());
     }

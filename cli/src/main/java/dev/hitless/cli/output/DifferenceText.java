@@ -5,6 +5,7 @@ import dev.hitless.policy.Change;
 import dev.hitless.policy.Edit;
 import dev.hitless.policy.Entry;
 import dev.hitless.policy.Rule;
+import dev.hitless.protocol.LaterFields;
 import dev.hitless.protocol.PolicyReader;
 import dev.hitless.wire.api.Difference;
 import picocli.CommandLine.Help.Ansi;
@@ -32,6 +33,7 @@ public final class DifferenceText {
   private DifferenceText() {}
 
   public static String of(Difference difference) {
+    LaterFields.requireNoneIn(difference);
     Change change =
         PolicyReader.whole(difference.getDelete())
             .differenceTo(PolicyReader.whole(difference.getPut()));

@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.util.JsonFormat;
 import dev.hitless.protocol.JsonFields;
+import dev.hitless.protocol.LaterFields;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -39,6 +40,7 @@ public final class Json {
   }
 
   private static String print(JsonFormat.Printer printer, MessageOrBuilder message) {
+    LaterFields.requireNoneIn(message);
     try {
       return Phrases.escaped(printer.print(message));
     } catch (InvalidProtocolBufferException e) {

@@ -10,6 +10,7 @@ import dev.hitless.client.HitlessClient;
 import dev.hitless.policy.Fabric;
 import dev.hitless.protocol.FabricSpecs;
 import dev.hitless.protocol.Feature;
+import dev.hitless.protocol.LaterFields;
 import dev.hitless.wire.api.ClusterStatus;
 import dev.hitless.wire.api.ControllerStatus;
 import dev.hitless.wire.api.FabricDescription;
@@ -279,6 +280,7 @@ public final class ClusterSession {
   }
 
   public static Items itemsOf(TenantPolicy policy) {
+    LaterFields.requireNoneIn(policy);
     return Items.newBuilder()
         .addAllAttachments(policy.getAttachmentsList())
         .addAllRules(policy.getRulesList())

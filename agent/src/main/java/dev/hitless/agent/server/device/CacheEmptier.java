@@ -11,11 +11,20 @@ import java.util.regex.Pattern;
 record CacheEmptier(JsonRpc control, String datapath) {
   private static final String PURGE = "revalidator/purge";
   private static final String FLUSH = "dpctl/del-flows";
+  private static final String RESTART_EMPTY = "upcall/enable-megaflows";
   private static final String SET_LIMIT = "upcall/set-flow-limit";
   private static final Pattern LIMIT = Pattern.compile("\\(limit ([0-9]+)\\)");
 
-  /** A purge skips a flow that is locked, and a flushed flow isn't cached again until a purge. */
+  /**
+   * A purge skips a flow that is locked, and a flushed flow isn't cached again until a purge.
+   * Beside another datapath the daemon is asked for megaflows, which it has by default. It then
+   * empties all caches with its threads stopped, so that none is installing a flow.
+   */
   void empty() throws IOException {
+    if (limitsOfDatapaths().size() > 1) {
+      control.call(RESTART_EMPTY);
+      return;
+    }
     control.call(PURGE);
     control.call(FLUSH, datapath);
     control.call(PURGE);

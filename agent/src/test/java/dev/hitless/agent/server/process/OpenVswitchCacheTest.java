@@ -41,6 +41,7 @@ import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -69,11 +70,13 @@ class OpenVswitchCacheTest {
 
   private final Site site;
   private final PrivateOvs ovs;
+  private final Path daemonsLog;
   private final SocketChannel edge;
   private final SocketChannel link;
 
   OpenVswitchCacheTest(@TempDir Path folder) throws IOException {
     site = new Site(folder);
+    daemonsLog = folder.resolve("ovs-vswitchd.log");
     ovs = site.own(PrivateOvs.start(folder));
     ovs.addPorts(List.of(1, LINK), Map.of());
     ovs.vsctl("set", "Open_vSwitch", ".", "other_config:max-idle=600000");
@@ -179,11 +182,29 @@ class OpenVswitchCacheTest {
     pass(edge, frame(20, 0));
     peer.ask(writeAfter(2, 7, settled(2, wide))).join();
     pass(edge, frame(20, 1));
-    assertThat(ovs.appctl("dpctl/dump-flows")).contains("src=02:02:00:00:00:02");
+    assertThat(ovs.appctl("dpctl/dump-flows", "dummy@ovs-dummy")).contains("src=02:02:00:00:00:02");
 
     peer.ask(writeAfter(3, 7, settled(3, wide))).join();
 
-    assertThat(ovs.appctl("dpctl/dump-flows")).doesNotContain("src=02:02:00:00:00:02");
+    assertThat(ovs.appctl("dpctl/dump-flows", "dummy@ovs-dummy"))
+        .doesNotContain("src=02:02:00:00:00:02");
+  }
+
+  /** A purge reaches all of a daemon's datapaths, and one of the kernel's can abort it. */
+  @Test
+  void besideAnotherDatapathTheCacheIsEmptiedWithoutAPurge() throws Exception {
+    ovs.vsctl("add-br", "other", "--", "set", "bridge", "other", "datapath_type=netdev");
+    ovs.appctl("vlog/set", "unixctl:dbg");
+
+    noneOfTwoOverlappingFlowsKeepsAnOldStampWhateverTheVersion();
+
+    pass(edge, frame(21, 0));
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> ovs.appctl("dpctl/dump-flows", "dummy@ovs-dummy").contains("vid=21"));
+    assertThat(Files.readString(daemonsLog))
+        .contains("upcall/show")
+        .doesNotContain("revalidator/purge");
   }
 
   @Test

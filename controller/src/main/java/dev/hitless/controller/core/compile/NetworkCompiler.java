@@ -7,6 +7,7 @@ import dev.hitless.network.apply.CopyMark;
 import dev.hitless.network.apply.EditCommit;
 import dev.hitless.network.apply.EndedLeases;
 import dev.hitless.network.apply.FileCommit;
+import dev.hitless.network.apply.LostConditions;
 import dev.hitless.network.apply.OverwriteException;
 import dev.hitless.network.apply.TenantState;
 import dev.hitless.network.compile.Compiler;
@@ -19,7 +20,9 @@ import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.network.source.NetworkSearch;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
 import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.protocol.FabricSpecs;
@@ -253,6 +256,7 @@ public final class NetworkCompiler {
         return claimed.build();
       }
       TenantState state = files.state();
+      requireWholePlan(call, state.policy(), result, files.fabric());
       if (!notesFiles && NetworkReader.needOfLevel11("the source", source).isPresent()) {
         return claimed.clearSource().addWarnings(NOT_ITS_SOURCE).build();
       }
@@ -268,10 +272,26 @@ public final class NetworkCompiler {
           return (notesFiles ? TenantFiles.storing(text, claimed) : claimed).build();
         }
       }
+    } catch (Refused refused) {
+      throw refused;
     } catch (RuntimeException _) {
       // A bug in the compiler must not stop each owner in turn.
     }
     return claimed.clearSource().addWarnings(NOT_ITS_SOURCE).build();
+  }
+
+  /** A saved plan has a base and replaces nothing. Other programs may compile as they like. */
+  private static void requireWholePlan(Call call, Policy before, Policy result, Fabric fabric) {
+    if (call.hasBaseVersion()
+        && !call.getChange().getReplace()
+        && LostConditions.inPlanOf(call.getProvenance().getSource(), before, result, fabric)
+                .orElse(null)
+            instanceof MatchField lost) {
+      throw new Refused(
+          Refusal.Reason.INVALID,
+          "this plan's rules have lost the field %s, and would let more through than its file. Save it again with the command of the cluster's release"
+              .formatted(lost.jsonName()));
+    }
   }
 
   private static String shortened(String message) {
