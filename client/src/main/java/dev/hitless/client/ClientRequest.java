@@ -46,6 +46,9 @@ final class ClientRequest<R> {
   private boolean toldToWait;
   private boolean moved;
 
+  /** An attempt has outlasted its lifetime, perhaps on its way. */
+  private boolean mayBeSlow;
+
   /** An attempt that no request id guards may have taken effect, or may yet. */
   private boolean unrepeatable;
 
@@ -183,12 +186,16 @@ final class ClientRequest<R> {
     begun++;
     unrepeatable = !isGuarded();
     boolean byId = request != payload.whole();
-    Duration lifetime = timing.lifetimeOfAttemptAfter(Duration.ofNanos(nowNanos - startedNanos));
+    Timing allowed = mayBeSlow ? timing.overSlowLink(request.size()) : timing;
+    Duration lifetime = allowed.lifetimeOfAttemptAfter(Duration.ofNanos(nowNanos - startedNanos));
     controllerChannel.send(
         request,
-        timing.attemptLimit(),
+        allowed.attemptLimit(),
         lifetime,
-        reply -> onReply(controllerChannel, number, byId, reply));
+        reply -> {
+          mayBeSlow |= System.nanoTime() - nowNanos >= lifetime.toNanos();
+          onReply(controllerChannel, number, byId, reply);
+        });
   }
 
   /** Whether an attempt that is sent now can do no harm by coming after another. */

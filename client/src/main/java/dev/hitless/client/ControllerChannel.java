@@ -29,7 +29,6 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -57,6 +56,7 @@ final class ControllerChannel {
   private final CallCredentials withToken;
   private final CallCredentials withoutToken;
   private final Executor dispatcher;
+  private final Optional<AuthorityFile> authority;
   // gRPC's own threads would outlive the client, and a JVM that exits waits 0.3 s for them.
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(
@@ -82,7 +82,12 @@ final class ControllerChannel {
     // Every ping notes its certificate, which may be one that another address has shown.
     withoutToken = new TokenCredentials(Optional.empty(), _ -> false, onUnknown);
     this.dispatcher = dispatcher;
-    ChannelCredentials credentials = credentials(address, settings);
+    authority =
+        settings
+            .authority()
+            .filter(_ -> address.getScheme().equals("https"))
+            .map(AuthorityFile::new);
+    ChannelCredentials credentials = credentials();
     main = channel(credentials);
     bulk = channel(credentials);
   }
@@ -214,6 +219,10 @@ final class ControllerChannel {
 
           @Override
           public void onClose(Status status, Metadata trailers) {
+            if (status.getCause() != null) {
+              // The connection has failed, perhaps over a certificate from a new authority.
+              dispatcher.execute(() -> authority.ifPresent(AuthorityFile::readAgain));
+            }
             var reply = new Reply<>(Optional.ofNullable(answer), status, trailers);
             dispatcher.execute(() -> onReply.accept(reply));
           }
@@ -245,18 +254,12 @@ final class ControllerChannel {
         .build();
   }
 
-  private static ChannelCredentials credentials(URI address, ClientSettings settings) {
+  private ChannelCredentials credentials() {
     if (address.getScheme().equals("http")) {
       return InsecureChannelCredentials.create();
     }
     var tls = TlsChannelCredentials.newBuilder();
-    try {
-      if (settings.authority().isPresent()) {
-        tls.trustManager(settings.authority().get().toFile());
-      }
-    } catch (IOException e) {
-      throw new IllegalArgumentException("can't read the CA's certificate: " + e.getMessage(), e);
-    }
+    authority.ifPresent(file -> tls.trustManager(file.trust()));
     return tls.build();
   }
 

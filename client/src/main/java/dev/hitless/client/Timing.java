@@ -18,6 +18,7 @@ record Timing(Duration patience, Duration attemptLimit, Optional<Duration> hedge
   private static final Duration LATE = Duration.ofMillis(200);
   private static final Duration COLLECTION = Duration.ofSeconds(1);
   private static final Duration PER_BYTE = Duration.ofNanos(500);
+  private static final Duration PER_BYTE_AT_MOST = Duration.ofSeconds(1).dividedBy(128 << 10);
 
   /** As good as for ever, and short enough to count in nanoseconds. */
   private static final Duration MAX_WAIT = Duration.ofDays(36_500);
@@ -52,6 +53,12 @@ record Timing(Duration patience, Duration attemptLimit, Optional<Duration> hedge
     return hedgeAfter.isPresent()
         ? attemptLimit.minus(TIME_TO_ANSWER).plus(USUAL_WAY)
         : patience.minus(elapsed);
+  }
+
+  /** For a commit of that size whose way may be as slow as a controller allows. */
+  Timing overSlowLink(int bytes) {
+    Duration more = PER_BYTE_AT_MOST.minus(PER_BYTE).multipliedBy(bytes);
+    return hedgeAfter.isEmpty() ? this : new Timing(patience, attemptLimit.plus(more), hedgeAfter);
   }
 
   static Duration timeoutOf(CommitRequest request) {

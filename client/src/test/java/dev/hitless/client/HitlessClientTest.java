@@ -21,7 +21,9 @@ import dev.hitless.wire.api.Problem.Reason;
 import io.grpc.Status;
 import io.grpc.TlsServerCredentials;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -355,6 +357,31 @@ class HitlessClientTest {
       assertThat(secure.authorization).isEqualTo("Bearer secret");
     } finally {
       secure.kill();
+    }
+  }
+
+  @Test
+  void aRunningClientTakesUpAnAuthorityThatIsAddedToItsFile(@TempDir Path old, @TempDir Path next)
+      throws IOException {
+    Authority.in(old);
+    Authority.in(next).issueController("c1", List.of());
+    var renewed =
+        new FakeController(
+            TlsServerCredentials.create(
+                next.resolve("c1.pem").toFile(), next.resolve("c1.key").toFile()));
+    try (var running = trusting(old, renewed)) {
+      await()
+          .atMost(LONG)
+          .until(() -> running.describeControllers().join().matches("(?s).*(cert|path).*"));
+
+      Files.write(
+          Authority.certificateFile(old),
+          Files.readAllBytes(Authority.certificateFile(next)),
+          StandardOpenOption.APPEND);
+
+      assertThat(running.commit(CHANGE).join()).isInstanceOf(Committed.class);
+    } finally {
+      renewed.kill();
     }
   }
 
