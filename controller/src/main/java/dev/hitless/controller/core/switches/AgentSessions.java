@@ -105,7 +105,7 @@ public final class AgentSessions {
     this.out = out;
     quarantines = new QuarantineRecorder(replica);
     witnesses = new LedgerWitnesses(replica);
-    unprovenStartCheck = new UnprovenStartCheck(replica, out);
+    unprovenStartCheck = new UnprovenStartCheck(replica, out, lines);
     blankWitnesses = new BlankWitnesses(replica, out, unprovenStartCheck, lines);
     suspectSlices = new SuspectSlices(replica, this::reaches);
     cablingReports = new CablingReports(replica);
@@ -599,7 +599,7 @@ public final class AgentSessions {
         && agentSession.finding.stream()
             .noneMatch(found -> found.getReason() == Quarantine.Reason.OTHER_CLUSTER)) {
       witnesses.onHeard(agentSession.switchId, agentSession.hello);
-      unprovenStartCheck.onHeard(agentSession.switchId);
+      unprovenStartCheck.onHeard(agentSession.switchId, agentSession.hello);
     }
     // An epoch that is ahead says nothing against the tables.
     if (access == QuarantineRecorder.Access.ALL
