@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hitless.wire.api.CommitRequest;
 import dev.hitless.wire.api.Notice;
 import dev.hitless.wire.api.OperatorGrpc;
+import dev.hitless.wire.api.Problem;
 import dev.hitless.wire.api.ResumeClusterRequest;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +29,32 @@ class DeadlineTest {
     var request = ResumeClusterRequest.getDefaultInstance();
     assertHasAnHour(
         client -> client.call(OperatorGrpc.getResumeClusterMethod(), request, HOUR).join());
+  }
+
+  /** Ten megabytes may take 76 s on their way, and are first given 5. */
+  @Test
+  void aLargeCommitThatHasExpiredOnItsWayIsGivenAsLongAsAControllerAllows() {
+    var controller = new FakeController();
+    var isFirst = new AtomicBoolean(true);
+    var problem = Problem.newBuilder().setReason(Problem.Reason.UNKNOWN);
+    controller.behaviour =
+        (request, answer) -> {
+          if (!request.getSameAs().isEmpty()) {
+            FakeController.failWith(problem.clone().setSendChange(true)).accept(request, answer);
+          } else if (!isFirst.getAndSet(false)) {
+            FakeController.COMMIT.accept(request, answer);
+          }
+        };
+    var settings =
+        new ClientSettings(List.of(controller.address("http")), Optional.empty(), Optional.empty());
+    var large = CommitRequest.newBuilder().setTimeoutMs(1).setSource("x".repeat(10_000_000));
+    Instant began = Instant.now();
+    try (var client = HitlessClient.connect(settings)) {
+      assertThat(client.commit(large.build(), HOUR).join()).isInstanceOf(Outcome.Committed.class);
+    } finally {
+      controller.kill();
+    }
+    assertThat(controller.deadline.orElseThrow()).isAfter(began.plusSeconds(76));
   }
 
   private static void assertHasAnHour(Consumer<HitlessClient> change) {

@@ -38,7 +38,6 @@ public final class RawReports {
   /** It is repeated in every refusal that it causes. */
   private static final int MAX_DETAIL_LENGTH = 1_000;
 
-  private static final int MAX_EDGE_PORTS = 8_192;
   private static final int MAX_FULL_TRACKERS = 1_024;
   private static final int MAX_PORT_BYTES = 1_024;
 
@@ -46,9 +45,8 @@ public final class RawReports {
 
   /** They are kept for as long as the stream lasts, and repeated to operators. */
   public static List<PortStatus> edgePorts(Report report) {
-    return report.getEdgePorts().getPortsList().stream()
+    return EdgePortLists.portsIn(report.getEdgePorts())
         .filter(port -> port.getSerializedSize() <= MAX_PORT_BYTES)
-        .limit(MAX_EDGE_PORTS)
         .toList();
   }
 

@@ -2,6 +2,7 @@ package dev.hitless.agent.core.ports;
 
 import dev.hitless.agent.core.pipeline.PeeringEntries;
 import dev.hitless.policy.Peering;
+import dev.hitless.protocol.EdgePortLists;
 import dev.hitless.wire.agent.EdgePortList;
 import dev.hitless.wire.api.PortStatus;
 import java.util.Comparator;
@@ -11,12 +12,9 @@ import java.util.Set;
 
 /** Describes ports for operators. */
 public final class PortReports {
-  /** Half of what a controller takes. */
-  private static final int MAX_BYTES = 128 << 10;
-
   private PortReports() {}
 
-  /** If they don't all fit in a report, those that are up are the first to be left out. */
+  /** If they don't all fit in a report, those that are up are the first to lose their details. */
   public static EdgePortList of(
       Set<Integer> ports, PortBindings bindings, Map<Integer, String> ids) {
     Set<Integer> joined = PeeringEntries.joinedAmong(ids).keySet();
@@ -29,15 +27,7 @@ public final class PortReports {
                         : of(port, bindings))
             .sorted(Comparator.comparing(status -> status.getState() == PortStatus.State.UP))
             .toList();
-    var list = EdgePortList.newBuilder();
-    int bytes = 0;
-    for (PortStatus status : all) {
-      bytes += status.getSerializedSize();
-      if (bytes <= MAX_BYTES) {
-        list.addPorts(status);
-      }
-    }
-    return list.build();
+    return EdgePortLists.of(all);
   }
 
   /** One that its peer has yet to agree to is no fault, like a machine that is off. */
