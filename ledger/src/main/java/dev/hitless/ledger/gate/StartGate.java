@@ -223,7 +223,8 @@ public record StartGate(
         : new StartGate(self, phase, termFloor, bestLog, overridden, intact, awaited);
   }
 
-  private boolean awaitsAListenersLog() {
+  /** Whether {@link #bestLog} is a listener's, which no voter has yet. */
+  public boolean awaitsAListenersLog() {
     return waitingFor.startsWith(A_VOTER_WITH_A_LEDGER);
   }
 

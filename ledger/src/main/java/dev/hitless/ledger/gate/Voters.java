@@ -32,7 +32,7 @@ public record Voters(Set<String> current, Set<String> outgoing) {
     answers.stream()
         .filter(MemberReport::isTrusted)
         .forEach(each -> doubtful.remove(each.member()));
-    return isMajority(doubtful, current);
+    return isMajority(doubtful, current) || isMajority(doubtful, outgoing);
   }
 
   /** Whether one of them answers from an empty disk. */

@@ -8,7 +8,10 @@ import dev.hitless.ledger.store.Store;
 import dev.hitless.wire.replication.OriginProgress;
 import dev.hitless.wire.replication.Parcel;
 import dev.hitless.wire.replication.RecordPart;
+import dev.hitless.wire.replication.TermSkip;
+import dev.hitless.wire.replication.TermSkips;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 
@@ -20,6 +23,8 @@ import java.util.function.Consumer;
 final class EntryDecoder {
   private static final byte RESERVED = (byte) 0xFF;
   private static final byte[] POSITION_KEY = {RESERVED, 'a'};
+  private static final byte[] SKIPS_KEY = {RESERVED, 's'};
+  private static final int MAX_SKIPS = 256;
   private static final byte PROGRESS = 'o';
   private static final byte PART = 'p';
 
@@ -42,6 +47,19 @@ final class EntryDecoder {
   void setPosition(LogPosition position) {
     var fields = ByteBuffer.allocate(2 * Long.BYTES);
     store.put(POSITION_KEY, fields.putLong(position.term()).putLong(position.index()).array());
+  }
+
+  /** Oldest first. A store that a release before 0.10 has written lacks those of its time. */
+  List<TermSkip> skips() throws InvalidProtocolBufferException {
+    byte[] stored = store.get(SKIPS_KEY);
+    return stored == null ? List.of() : TermSkips.parseFrom(stored).getSkipsList();
+  }
+
+  void addSkip(TermSkip skip) throws InvalidProtocolBufferException {
+    List<TermSkip> earlier = skips();
+    List<TermSkip> kept = earlier.subList(earlier.size() < MAX_SKIPS ? 0 : 1, earlier.size());
+    store.put(
+        SKIPS_KEY, TermSkips.newBuilder().addAllSkips(kept).addSkips(skip).build().toByteArray());
   }
 
   OriginProgress progress(String origin) throws InvalidProtocolBufferException {

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -56,6 +57,9 @@ final class FollowerAppender extends LogAppenderBase {
   /** The last chunk waits for the whole snapshot to reach the disk. */
   private static final Duration CHUNK_DEADLINE = Duration.ofSeconds(30);
 
+  /** A newcomer that answers, and stores nothing for this long, counts as silent. */
+  private static final Duration NEWCOMERS_STALL = Duration.ofSeconds(20);
+
   /** Each costs the follower a sync, so further entries wait and share the next. */
   private static final int MAX_BATCHES_UNDER_WAY = 2;
 
@@ -92,6 +96,11 @@ final class FollowerAppender extends LogAppenderBase {
   private long commitIndexTold = -1;
   private long sentNanos;
   private volatile long answeredNanos = System.nanoTime();
+
+  /** Since when entries or a snapshot have been sent, of which it has stored nothing. */
+  private volatile OptionalLong unstoredSinceNanos = OptionalLong.empty();
+
+  private volatile boolean isNewcomer;
 
   FollowerAppender(
       RaftServer.Division division,
@@ -151,12 +160,13 @@ final class FollowerAppender extends LogAppenderBase {
    * success. It then also drops every listener that it has added, which it takes for a newcomer.
    */
   private void reviewNewcomer() {
-    if (!getLeaderState().isFollowerBootstrapping(getFollower())) {
-      return;
-    }
-    if (getServer().getRaftConf().getPeer(getFollowerId(), RaftPeerRole.LISTENER) == null) {
+    boolean isCatchingUp = getLeaderState().isFollowerBootstrapping(getFollower());
+    isNewcomer =
+        isCatchingUp
+            && getServer().getRaftConf().getPeer(getFollowerId(), RaftPeerRole.LISTENER) == null;
+    if (isNewcomer) {
       getLeaderState().onFollowerSuccessAppendEntries(getFollower());
-    } else {
+    } else if (isCatchingUp) {
       Thread.startVirtualThread(
           () -> fatalErrorHandler.guard("admitting a listener", this::markCaughtUp));
     }
@@ -246,6 +256,9 @@ final class FollowerAppender extends LogAppenderBase {
     commitIndexTold = Math.max(commitIndexTold, Math.min(told, next - 1));
     lastOffered = Math.max(lastOffered, offered);
     sentNanos = underWay.isEmpty() ? System.nanoTime() : sentNanos;
+    if (next > first) {
+      awaitStoring();
+    }
     int bytes = request.getSerializedSize();
     var reply =
         transport.callInOrder(
@@ -332,6 +345,9 @@ final class FollowerAppender extends LogAppenderBase {
 
   private void onReply(Sent sent, AppendEntriesReplyProto reply) throws InterruptedException {
     FollowerInfo follower = getFollower();
+    if (sent.next() > sent.first()) {
+      unstoredSinceNanos = OptionalLong.empty();
+    }
     switch (reply.getResult()) {
       case SUCCESS -> {
         probing = false;
@@ -402,16 +418,30 @@ final class FollowerAppender extends LogAppenderBase {
   private <Q, R> R ask(RpcMethod<Q, R> rpcMethod, Q request, Duration deadline)
       throws InterruptedException, ExecutionException {
     sentNanos = System.nanoTime();
+    awaitStoring();
     R reply =
         awaitWithHeartbeats(
             transport.callInOrder(getFollowerId().toString(), rpcMethod, request, deadline));
+    unstoredSinceNanos = OptionalLong.empty();
     onAnswered();
     return reply;
   }
 
+  private void awaitStoring() {
+    unstoredSinceNanos = OptionalLong.of(unstoredSinceNanos.orElseGet(System::nanoTime));
+  }
+
   private void onAnswered() {
     answeredNanos = System.nanoTime();
-    getFollower().updateLastRpcResponseTime();
+    reportAlive();
+  }
+
+  /** Ratis gives only a silent newcomer up, and takes no other change of members until then. */
+  private void reportAlive() {
+    long nowNanos = System.nanoTime();
+    if (!isNewcomer || nowNanos - unstoredSinceNanos.orElse(nowNanos) < NEWCOMERS_STALL.toNanos()) {
+      getFollower().updateLastRpcResponseTime();
+    }
   }
 
   /** A slow disk or a large message must not look like a dead leader, or a dead follower. */
@@ -429,7 +459,7 @@ final class FollowerAppender extends LogAppenderBase {
   private void beatBeside() {
     if (localMemberState.toleratesSilenceSince(answeredNanos)) {
       // Ratis uses this only to step down when it hears no majority. Nothing is fenced on it.
-      getFollower().updateLastRpcResponseTime();
+      reportAlive();
     }
     if (beat.isDone()) {
       beat =

@@ -8,9 +8,11 @@ import dev.hitless.ledger.gate.Terms;
 import dev.hitless.ledger.gate.Voters;
 import dev.hitless.wire.replication.RollCallAnswer;
 import dev.hitless.wire.replication.TermRun;
+import dev.hitless.wire.replication.TermSkip;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Notices that the best log is of another history than another member's. A start from old disks
@@ -83,19 +85,36 @@ final class ForkDetector {
    */
   private static boolean wasLeftAside(RollCallAnswer other, RollCallAnswer best, Voters voters) {
     LogPosition end = MemberStatusPoll.forGate(other).log();
-    List<TermRun> runs = best.getTermsList();
+    return Stream.concat(
+            firstTermAfter(end, best.getTermsList()).stream(), firstSkipAfter(end, best))
+        .anyMatch(
+            start -> {
+              var startedFrom = new LogPosition(start.getFromTerm(), start.getFromIndex());
+              return Terms.haveASkipBetween(end.term(), start.getTerm())
+                  && Terms.eraOf(end.term()) == Terms.eraOf(start.getTerm())
+                  && !startedFrom.isAtLeast(end)
+                  && (voters.all().contains(other.getName()) || end.isFarPast(startedFrom.index()));
+            });
+  }
+
+  private static Optional<TermSkip> firstTermAfter(LogPosition end, List<TermRun> runs) {
     int later = (int) runs.stream().filter(run -> run.getTerm() > end.term()).count();
     if (later == 0) {
-      return false;
+      return Optional.empty();
     }
     TermRun next = runs.get(later - 1);
     // Where the log no longer shows the term before, only a longer log is known to be better.
-    long termBefore = later < runs.size() ? runs.get(later).getTerm() : end.term();
-    var startedFrom = new LogPosition(termBefore, next.getFirstIndex() - 1);
-    return Terms.haveASkipBetween(end.term(), next.getTerm())
-        && Terms.eraOf(end.term()) == Terms.eraOf(next.getTerm())
-        && !startedFrom.isAtLeast(end)
-        && (voters.all().contains(other.getName()) || end.isFarPast(startedFrom.index()));
+    return Optional.of(
+        TermSkip.newBuilder()
+            .setTerm(next.getTerm())
+            .setFromTerm(later < runs.size() ? runs.get(later).getTerm() : end.term())
+            .setFromIndex(next.getFirstIndex() - 1)
+            .build());
+  }
+
+  /** The state remembers it when the log no longer does. */
+  private static Stream<TermSkip> firstSkipAfter(LogPosition end, RollCallAnswer best) {
+    return best.getSkipsList().stream().filter(skip -> skip.getTerm() > end.term()).limit(1);
   }
 
   /** True, too, if the best log doesn't show its terms that far back. */

@@ -2,6 +2,7 @@ package dev.hitless.ledger.raft;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.hitless.ledger.gate.LogPosition;
 import dev.hitless.ledger.gate.StartGate;
 import dev.hitless.ledger.gate.StartPhase;
 import dev.hitless.ledger.raft.transport.Transport;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -135,6 +137,37 @@ final class InboundRaftFilter {
           }
           return reply;
         });
+  }
+
+  /** Stores entries that follow that end of the log, unless a leader has moved it meanwhile. */
+  void extend(LogPosition end, List<LogEntryProto> entries) {
+    synchronized (writing) {
+      fatalErrorHandler.guard(
+          "storing a listener's entries",
+          () -> {
+            electionGuard
+                .whileHeld(() -> appendAfter(end, entries))
+                .forEach(CompletableFuture::join);
+            folder.sync();
+          });
+    }
+  }
+
+  private List<CompletableFuture<Long>> appendAfter(LogPosition end, List<LogEntryProto> entries)
+      throws IOException {
+    synchronized (raft.division()) {
+      if (raft.leads() || !raft.lastPosition().equals(end)) {
+        return List.of();
+      }
+      var ratis = new RatisInternals(raft.division());
+      ratis.follow(Math.max(raft.term(), entries.getLast().getTerm()));
+      for (LogEntryProto entry : entries) {
+        if (entry.hasConfigurationEntry()) {
+          ratis.addMembers(entry);
+        }
+      }
+      return raft.division().getRaftLog().append(entries);
+    }
   }
 
   /** A member that can't make the copy stops, with its ledger as it was. */

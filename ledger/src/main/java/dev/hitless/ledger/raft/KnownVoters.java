@@ -1,5 +1,6 @@
 package dev.hitless.ledger.raft;
 
+import java.util.stream.Stream;
 import static java.util.Comparator.comparing;
 
 import dev.hitless.ledger.gate.LogPosition;
@@ -35,16 +36,24 @@ final class KnownVoters {
   }
 
   /** The answers that count, this member's first, each with the voters to go by. */
-  List<RollCallAnswer> correct(List<RollCallAnswer> answers) {
-    List<RollCallAnswer> counted = MemberStatusPoll.withoutLoneBackups(answers);
-    RollCallAnswer bestNow = counted.stream().max(comparing(KnownVoters::log)).orElseThrow();
+  List<RollCallAnswer> correct(List<RollCallAnswer> heard) {
+    RollCallAnswer bestNow =
+        MemberStatusPoll.withoutLoneBackups(heard).stream()
+            .max(comparing(KnownVoters::log))
+            .orElseThrow();
     RollCallAnswer best = log(bestNow).isAtLeast(log(remembered)) ? bestNow : remembered;
     // A backup names no voters. Its holder gives those that it was started with, and may be
     // emptied.
     if (!Terms.isFirstOfAnEra(best.getLastTerm())) {
       remembered = best;
     }
-    doubted = silentButMayVote(MemberStatusPoll.forGate(answers.getFirst()), best, counted);
+    List<RollCallAnswer> answers = 
+        Stream.concat(
+                heard.stream().limit(1),
+                heard.stream().skip(1).map(each -> forcedIfMember(each, best)))
+            .toList();
+    doubted =
+        silentButMayVote(answers.getFirst(), best, MemberStatusPoll.withoutLoneBackups(answers));
     namesakes =
         answers.stream()
             .skip(1)
@@ -80,11 +89,23 @@ final class KnownVoters {
     return namesakes;
   }
 
+  /** A voter that has been replaced waits at its gate, and may well be told to force its start. */
+  private static RollCallAnswer forcedIfMember(RollCallAnswer answer, RollCallAnswer best) {
+    boolean isMember =
+        MemberStatusPoll.forGate(best).voters().all().contains(answer.getName())
+            || includes(best.getListenersList(), answer.getName());
+    return isMember ? answer : answer.toBuilder().clearOverridden().build();
+  }
+
+  private static boolean includes(List<MemberAddress> members, String name) {
+    return members.stream().anyMatch(each -> each.getName().equals(name));
+  }
+
   /** Then that founder has been removed, and the best log is too old to know it. */
   private static boolean joinsUnderAFoundersName(RollCallAnswer answer, RollCallAnswer best) {
     String name = answer.getName();
     return log(answer).equals(LogPosition.EMPTY)
-        && answer.getListenersList().stream().anyMatch(each -> each.getName().equals(name))
+        && includes(answer.getListenersList(), name)
         && hasRun(best)
         && best.getVotersList().stream()
             .anyMatch(each -> each.getName().equals(name) && each.getAddedAt() == Member.FOUNDING);
@@ -95,7 +116,8 @@ final class KnownVoters {
    * as removed, or not at all. One is enough to hide a commit, if it has replaced a voter.
    */
   private List<MemberAddress> silentButMayVote(
-      MemberReport own, RollCallAnswer best, List<RollCallAnswer> answers) {
+      RollCallAnswer ownAnswer, RollCallAnswer best, List<RollCallAnswer> answers) {
+    MemberReport own = MemberStatusPoll.forGate(ownAnswer);
     Voters voters = MemberStatusPoll.forGate(best).voters();
     List<MemberReport> reports = answers.stream().map(MemberStatusPoll::forGate).toList();
     boolean forced =
@@ -110,30 +132,64 @@ final class KnownVoters {
             && reports.stream().noneMatch(MemberReport::leads))) {
       named.forEach(each -> suspects.add(each.toWire()));
     }
-    if (!forced && hasOneWitnessAtMost(own, reports)) {
-      named.stream()
-          .filter(each -> own.voters().all().contains(each.name()))
-          .forEach(each -> suspects.add(each.toWire()));
-    }
     if (forgetful && log(best).equals(LogPosition.EMPTY)) {
       // One of them may have the only copy of the ledger.
       suspects.addAll(addedBefore);
     }
     if (forgetful) {
       suspects.addAll(best.getListenersList());
-      for (RollCallAnswer answer : answers) {
-        // A voter that missed the change has old settings too.
-        if (voters.all().contains(answer.getName())) {
-          suspects.addAll(answer.getStartedWithList());
-        }
-        if (isLaterThan(answer.getRecalled(), best)) {
-          suspects.addAll(answer.getRecalled().getVotersList());
-        }
+      // A voter that missed the change has old settings too.
+      answers.stream()
+          .filter(answer -> voters.all().contains(answer.getName()))
+          .forEach(answer -> suspects.addAll(answer.getStartedWithList()));
+      if (hasTheLatestMembers(best, answers)) {
+        suspects.removeIf(each -> hasNoVoteIn(best, each.getName()));
       }
+      answers.stream()
+          .filter(answer -> isLaterThan(answer.getRecalled(), best))
+          .forEach(answer -> suspects.addAll(answer.getRecalled().getVotersList()));
+    }
+    if (!forced && hasOneWitnessAtMost(own, reports)) {
+      named.stream()
+          .filter(each -> own.voters().all().contains(each.name()))
+          .filter(each -> !hasSeenLeave(ownAnswer, each.name(), best))
+          .forEach(each -> suspects.add(each.toWire()));
     }
     Set<String> known = new HashSet<>(voters.all());
     answers.forEach(answer -> known.add(answer.getName()));
     return suspects.stream().filter(each -> known.add(each.getName())).toList();
+  }
+
+  /**
+   * Whether the machines say that the members have not changed since the best log. A majority of
+   * its voters would have acknowledged the change, and each machine notes a list before that. A
+   * lone voter's machine has nobody to bear it out.
+   */
+  private static boolean hasTheLatestMembers(RollCallAnswer best, List<RollCallAnswer> answers) {
+    Voters voters = MemberStatusPoll.forGate(best).voters();
+    Set<String> unsure = voters.all();
+    answers.stream()
+        .filter(answer -> speaksFor(answer.getRecalled(), best))
+        .forEach(answer -> unsure.remove(answer.getName()));
+    return voters.all().size() > 1
+        && voters.outgoing().isEmpty()
+        && !voters.isMajority(unsure)
+        && answers.stream().noneMatch(answer -> isLaterThan(answer.getRecalled(), best));
+  }
+
+  private static boolean speaksFor(RecalledVoters recalled, RollCallAnswer best) {
+    return hasRun(best) && recalled.getIsLatest() && recalled.getClusterId() == best.getClusterId();
+  }
+
+  private static boolean hasNoVoteIn(RollCallAnswer best, String name) {
+    return best.containsRemovedAt(name) || includes(best.getListenersList(), name);
+  }
+
+  /** An empty or old disk takes its voters from the past, but the machine may know better. */
+  private static boolean hasSeenLeave(RollCallAnswer own, String name, RollCallAnswer best) {
+    return speaksFor(own.getRecalled(), best)
+        && best.containsRemovedAt(name)
+        && !includes(own.getRecalled().getVotersList(), name);
   }
 
   /**

@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The members of a cluster that has grown, kept outside the data folder. It does for an old or
+ * The members of a cluster that has changed, kept outside the data folder. It does for an old or
  * empty folder what an operator does who brings the settings up to date. Not thread-safe.
  */
 final class LastingMembers {
@@ -41,17 +41,31 @@ final class LastingMembers {
   }
 
   /** Blocks, if there is news. */
-  void keep(RecalledVoters members) {
-    MemberNote next = MemberNote.newBuilder().setFolder(folder).setVoters(members).build();
+  void keep(RecalledVoters members, RemovedMembers removals) {
     boolean isKept =
         kept.getFolder().equals(folder)
-            && kept.getVoters().getClusterId() == members.getClusterId()
-            && kept.getVoters().getVotersList().equals(members.getVotersList());
-    if (!isKept && (kept.hasVoters() || !addedAmong(members).isEmpty())) {
-      // Ratis may interrupt the caller, which would close the file.
-      CompletableFuture.runAsync(() -> write(next), Thread::startVirtualThread).join();
-      kept = next;
+            && withoutPosition(kept.getVoters()).equals(withoutPosition(members));
+    boolean hasChanged = !addedAmong(members).isEmpty() || !removals.indexes().isEmpty();
+    if (!isKept && (kept.hasVoters() || hasChanged)) {
+      replaceBy(MemberNote.newBuilder().setFolder(folder).setVoters(members).build());
     }
+  }
+
+  /** The note may lack lists that are acknowledged from now on. Blocks. */
+  void stopKeeping() {
+    if (kept.getVoters().getIsLatest()) {
+      replaceBy(kept.toBuilder().setVoters(kept.getVoters().toBuilder().clearIsLatest()).build());
+    }
+  }
+
+  private static RecalledVoters withoutPosition(RecalledVoters members) {
+    return members.toBuilder().clearTerm().clearIndex().build();
+  }
+
+  private void replaceBy(MemberNote next) {
+    // Ratis may interrupt the caller, which would close the file.
+    CompletableFuture.runAsync(() -> write(next), Thread::startVirtualThread).join();
+    kept = next;
   }
 
   private void write(MemberNote next) {
@@ -59,6 +73,8 @@ final class LastingMembers {
       memory.writeAndSync(next);
     } catch (IOException e) {
       warn(e);
+      // A full disk still lets it be deleted. It would deny a change that it has missed.
+      var _ = memory.file().toFile().delete();
     }
   }
 

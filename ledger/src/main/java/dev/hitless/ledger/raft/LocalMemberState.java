@@ -6,6 +6,7 @@ import dev.hitless.ledger.gate.StartGate;
 import dev.hitless.ledger.gate.StartPhase;
 import dev.hitless.ledger.gate.Terms;
 import dev.hitless.wire.replication.ParcelPlace;
+import dev.hitless.wire.replication.TermSkip;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +31,7 @@ final class LocalMemberState {
   private volatile long distrustedTerm = -1;
   private volatile StartGate gate;
   private volatile Optional<ParcelPlace> firstPlace = Optional.empty();
+  private volatile List<TermSkip> skips = List.of();
   private volatile boolean restored;
   private volatile boolean serving;
   private volatile long asideUntilNanos = System.nanoTime();
@@ -147,6 +149,15 @@ final class LocalMemberState {
 
   void setRestored(boolean stateIsLoaded) {
     restored = stateIsLoaded;
+  }
+
+  /** The skips of terms that the state has applied, which the log may no longer show. */
+  List<TermSkip> skips() {
+    return skips;
+  }
+
+  void setSkips(List<TermSkip> applied) {
+    skips = applied;
   }
 
   void startServing() {

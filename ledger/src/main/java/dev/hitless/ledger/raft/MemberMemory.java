@@ -17,7 +17,7 @@ import java.time.Instant;
 /**
  * A member's {@link MemberNote} in the machine's shared memory, where it outlasts the loss of the
  * disk, or on the system's own disk, where it outlasts a reboot too. Unlike a {@link PromiseMemory}
- * it can only make a start wait, so it never expires.
+ * it only says whom a start must wait for, and never expires.
  */
 record MemberMemory(Path file) {
   /** A service of systemd has a private /var/tmp, which is emptied at every stop. */

@@ -37,6 +37,7 @@ final class MemberStatusPoll {
 
   final PeerAuthorizer peerAuthorizer;
   final LeftOutVoters leftOut = new LeftOutVoters();
+  final RecentAnswers recentAnswers = new RecentAnswers();
   final Founding founding = new Founding();
   private final RoundTrips roundTrips = new RoundTrips();
   private final LocalRaft raft;
@@ -124,6 +125,8 @@ final class MemberStatusPoll {
         .setLeads(answer.leads())
         .setLastTerm(answer.log().term())
         .setLastIndex(answer.log().index())
+        .setStoredIndex(raft.lastOnDisk().index())
+        .addAllSkips(localMemberState.skips())
         .addAllVoters(voters)
         .addAllOutgoingVoters(outgoing)
         .addAllListeners(raft.listeners().stream().map(Member::toWire).toList())
@@ -173,7 +176,9 @@ final class MemberStatusPoll {
 
   private CompletableFuture<Optional<RollCallAnswer>> ask(String member, RollCallRequest asked) {
     if (member.equals(raft.name())) {
-      return CompletableFuture.completedFuture(Optional.of(own()));
+      RollCallAnswer own = own();
+      recentAnswers.onAnswer(own, raft.commitIndex(), System.nanoTime());
+      return CompletableFuture.completedFuture(Optional.of(own));
     }
     var whole =
         asked.toBuilder()
@@ -190,6 +195,7 @@ final class MemberStatusPoll {
   }
 
   private void onAnswer(RollCallAnswer answer) {
+    recentAnswers.onAnswer(answer, raft.commitIndex(), System.nanoTime());
     peerAuthorizer.onAnswer(answer);
     references.onAnswer(answer);
     promises.onAnswer(answer);

@@ -87,8 +87,19 @@ final class Membership {
 
   /** One step, which is passed to no other leader: one that was deposed has stale reasons. */
   void changeAsLeader(Member member, Role role, long knownRemoval) throws InterruptedException {
+    await(member, () -> onRequest(changeOf(member, role, true, knownRemoval)));
+  }
+
+  void replaceAsLeader(String voter, Member listener, long knownRemoval)
+      throws InterruptedException {
+    await(listener, () -> replace(voter, listener, knownRemoval));
+  }
+
+  private static void await(
+      Member member, InboundRaftFilter.Step<CompletableFuture<RoleChangeResult>> step)
+      throws InterruptedException {
     try {
-      String refusal = onRequest(changeOf(member, role, true, knownRemoval)).get().getRefusal();
+      String refusal = step.take().get().getRefusal();
       if (!refusal.isEmpty()) {
         throw new MembershipRefused(refusal);
       }
@@ -98,10 +109,9 @@ final class Membership {
     }
   }
 
-  /** Whether it answers a roll call as a controller of this cluster, be it a member or not. */
-  CompletableFuture<Boolean> answers(Member member) {
-    transport.learn(member.name(), member.address(), member.addedAt());
-    return memberStatusPoll.ask(member.name()).thenApply(Optional::isPresent);
+  void call(Member stranger) {
+    transport.learn(stranger.name(), stranger.address(), stranger.addedAt());
+    var _ = memberStatusPoll.ask(stranger.name());
   }
 
   private static RoleChange changeOf(Member member, Role role, boolean checked, long knownRemoval) {
@@ -199,13 +209,7 @@ final class Membership {
       return CompletableFuture.completedFuture(result(member.name() + JUST_REMOVED));
     }
     MemberList next = current.with(member, change.getRole());
-    Optional<String> objection = current.objectionTo(next, healthy(next));
-    for (int call = 1; call < ROLL_CALLS && objection.isPresent(); call++) {
-      objection = current.objectionTo(next, healthy(next));
-    }
-    if (objection.isEmpty() && !next.voters().equals(current.voters())) {
-      objection = objectionOfDisks(current, next);
-    }
+    Optional<String> objection = objectionTo(current, next, Set.of());
     if (objection.isPresent()) {
       String verb = change.getRole() == Role.NONE ? "remove" : "add";
       return CompletableFuture.completedFuture(
@@ -215,21 +219,62 @@ final class Membership {
       stepDown();
       throw new IOException(raft.name() + " has handed over, so that it can be removed");
     }
-    // No leader can start in Ratis while a member is a listener before a change and a voter after.
-    MemberList between = current.with(member, Role.NONE);
-    RemovedMembers noted =
-        change.getRole() == Role.NONE
-            ? removals.with(member.name(), raft.lastPosition().index() + 1)
-            : removals;
+    RemovedMembers noted = change.getRole() == Role.NONE ? withRemovalOf(member.name()) : removals;
     CompletableFuture<Void> changed =
         had == Role.LISTENER && change.getRole() == Role.VOTER
-            ? raft.changeMembers(current, between, noted)
-                .thenComposeAsync(_ -> raft.changeMembers(between, next, noted))
+            ? promote(member, current, next, noted)
             : raft.changeMembers(current, next, noted);
     return changed.thenApply(_ -> result(""));
   }
 
-  /** A promotion removes its listener too, but only an operator's removal is noted. */
+  /** Until the listener votes, the other stays a voter, and so can help if it comes back. */
+  private CompletableFuture<RoleChangeResult> replace(
+      String voter, Member listener, long knownRemoval) throws IOException {
+    MemberList current = raft.roster();
+    String name = listener.name();
+    if (!raft.leads()
+        || voter.equals(raft.name())
+        || current.roleOf(voter) != Role.VOTER
+        || current.roleOf(name) != Role.LISTENER
+        || raft.removals().indexOf(name) > knownRemoval) {
+      return CompletableFuture.completedFuture(result("the leader or the members have changed"));
+    }
+    Member member = current.find(name).orElseThrow();
+    MemberList next = current.with(new Member(voter, "", ""), Role.NONE).with(member, Role.VOTER);
+    return objectionTo(current, next, Set.of(name))
+        .map(why -> result("refused to replace %s by %s: %s".formatted(voter, name, why)))
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(
+            () -> promote(member, current, next, withRemovalOf(voter)).thenApply(_ -> result("")));
+  }
+
+  /**
+   * No leader can start in Ratis while a member is a listener before a change and a voter after.
+   */
+  private CompletableFuture<Void> promote(
+      Member listener, MemberList current, MemberList next, RemovedMembers noted) {
+    MemberList between = current.with(listener, Role.NONE);
+    return raft.changeMembers(current, between, raft.removals())
+        .thenComposeAsync(_ -> raft.changeMembers(between, next, noted));
+  }
+
+  private RemovedMembers withRemovalOf(String name) {
+    return raft.removals().with(name, raft.lastPosition().index() + 1);
+  }
+
+  /** Takes the members that must be well themselves, whether or not the majority needs them. */
+  private Optional<String> objectionTo(MemberList current, MemberList next, Set<String> needed)
+      throws IOException {
+    Optional<String> objection = current.objectionTo(next, healthy(next));
+    for (int call = 1; call < ROLL_CALLS && objection.isPresent(); call++) {
+      objection = current.objectionTo(next, healthy(next));
+    }
+    return objection.isEmpty() && !next.voters().equals(current.voters())
+        ? objectionOfDisks(current, next, needed)
+        : objection;
+  }
+
+  /** A promotion removes its listener too, but only a true removal is noted. */
   private static Optional<String> overtaken(
       RoleChange change, Member member, Role had, RemovedMembers removals) {
     if (!change.hasKnownRemoval()) {
@@ -255,7 +300,7 @@ final class Membership {
   }
 
   /** A roll call takes no disk, so the voters must also store an entry that is appended now. */
-  private Optional<String> objectionOfDisks(MemberList current, MemberList next)
+  private Optional<String> objectionOfDisks(MemberList current, MemberList next, Set<String> needed)
       throws IOException {
     long fresh = raft.lastPosition().index() + 1;
     entryBatcher.offerRead(() -> {});
@@ -267,7 +312,10 @@ final class Membership {
           healthy(next).stream()
               .filter(name -> current.roleOf(name) == Role.NONE || storedIndex(name) >= fresh)
               .collect(toSet());
-      Optional<String> objection = current.objectionTo(next, storing);
+      Optional<String> objection =
+          storing.containsAll(needed)
+              ? current.objectionTo(next, storing)
+              : Optional.of(String.join(" and ", needed) + " can't vote");
       if (objection.isEmpty() || System.nanoTime() - start > STORING_LIMIT.toNanos()) {
         return objection.map(why -> why + " (it stores nothing new, or is far behind)");
       }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class PromiseRecorder {
   private record Memory(PromiseMemory promises, MemberMemory members) {}
 
-  private record ListOfCluster(RaftConfiguration list, long cluster) {}
+  private record ListOfCluster(RaftConfiguration list, long cluster, boolean isTrusted) {}
 
   private final LocalRaft raft;
   private final LocalMemberState localMemberState;
@@ -104,6 +104,10 @@ final class PromiseRecorder {
       memory.promises().clear();
       memory = null;
     }
+    lasting.stopKeeping();
+    if (note.hasVoters()) {
+      note = note.toBuilder().setVoters(note.getVoters().toBuilder().clearIsLatest()).build();
+    }
     localMemberState
         .logger()
         .warn(
@@ -132,7 +136,11 @@ final class PromiseRecorder {
   }
 
   private void recordVoters() {
-    var current = new ListOfCluster(raft.division().getRaftConf(), clusterIdFile.cluster().value());
+    var current =
+        new ListOfCluster(
+            raft.division().getRaftConf(),
+            clusterIdFile.cluster().value(),
+            localMemberState.gate().isTrusted());
     if (current.equals(noted)) {
       return;
     }
@@ -146,14 +154,20 @@ final class PromiseRecorder {
           RecalledVoters.newBuilder()
               .setClusterId(current.cluster())
               .setTerm(last.term())
-              .setIndex(last.index());
+              .setIndex(last.index())
+              .addAllListeners(MemberList.names(raft.listeners()))
+              .setIsLatest(current.isTrusted() || staysLatestIn(current.cluster()));
       Stream.concat(raft.roster().all().stream(), raft.outgoingVoters().stream())
           .distinct()
           .forEach(each -> voters.addVoters(each.toWire()));
       keep(note.toBuilder().setVoters(voters).build());
-      lasting.keep(voters.build());
+      lasting.keep(voters.build(), raft.removals());
       noted = current;
     }
+  }
+
+  private boolean staysLatestIn(long cluster) {
+    return note.getVoters().getIsLatest() && note.getVoters().getClusterId() == cluster;
   }
 
   Lineage lineage() {

@@ -174,6 +174,7 @@ final class RaftAssembly {
     promises.open(settings);
     var proposer = new Proposer(entryBatcher, localMemberState, raft, transport);
     inboundRaftFilter.serveOn(transport);
+    var fetcher = new LogFetcher(raft, transport, inboundRaftFilter);
     try {
       port = transport.listen(settings.listen());
     } catch (IOException e) {
@@ -183,7 +184,7 @@ final class RaftAssembly {
     spawn(
         "gate",
         new StartGateDriver(
-            settings, memberStatusPoll, localMemberState, raft, transport, knownVoters));
+            settings, memberStatusPoll, localMemberState, raft, transport, knownVoters, fetcher));
     spawn("candidacy", electionGuard);
     spawn(
         "watchdog", new Watchdog(settings, raft, driver, snapshotter, promises, fatalErrorHandler));

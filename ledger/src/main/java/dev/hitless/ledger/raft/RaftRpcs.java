@@ -22,6 +22,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.Message;
 
 /** Everything that one member can ask of another. */
@@ -46,6 +47,12 @@ final class RaftRpcs {
           "TakeOver",
           ratis(StartLeaderElectionRequestProto::parseFrom),
           ratis(StartLeaderElectionReplyProto::parseFrom));
+
+  /** The entries that follow that one. Releases before 0.10 lack it. */
+  static final RpcMethod<TermIndexProto, AppendEntriesRequestProto> FETCH =
+      new RpcMethod<>(
+          "Fetch", ratis(TermIndexProto::parseFrom), ratis(AppendEntriesRequestProto::parseFrom));
+
   static final RpcMethod<Parcel, ParcelPlace> PROPOSE =
       new RpcMethod<>("Propose", own(Parcel::parseFrom), own(ParcelPlace::parseFrom));
   static final RpcMethod<RollCallRequest, RollCallAnswer> ROLL_CALL =

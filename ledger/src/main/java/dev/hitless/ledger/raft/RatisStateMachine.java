@@ -122,6 +122,12 @@ final class RatisStateMachine extends BaseStateMachine {
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
+  @Override
+  public void notifyTermIndexUpdated(long term, long index) {
+    driver.applyEmpty(new LogPosition(term, index));
+    super.notifyTermIndexUpdated(term, index);
+  }
+
   private void handOver(LogEntryProto entry) throws IOException {
     var content = entry.getStateMachineLogEntry().getLogData();
     Parcel parcel = Parcel.parseFrom(content.asReadOnlyByteBuffer());

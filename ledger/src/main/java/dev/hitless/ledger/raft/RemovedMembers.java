@@ -8,8 +8,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The members that an operator removed last, each with the index of the log at that time. They are
- * noted in the list of members, so that a change and its note are one entry.
+ * The members that were removed last, each with the index of the log at that time. They are noted
+ * in the list of members, so that a change and its note are one entry.
  */
 record RemovedMembers(Map<String, Long> indexes) {
   private static final int MAX_NOTED = 16;

@@ -211,9 +211,28 @@ public final class ReplicatedLog implements AutoCloseable {
     return raftAssembly.raft.removals().indexOf(name);
   }
 
-  /** Whether it answers a roll call, be it a member or not. */
-  public CompletableFuture<Boolean> answers(Member member) {
-    return raftAssembly.membership.answers(member).thenApplyAsync(answers -> answers);
+  /**
+   * Gives a voter's place to a listener that has just stored an entry, in one change of the voters.
+   * Fails like {@link #changeAsLeader}, and may then have left the listener out of the members.
+   */
+  public CompletableFuture<Void> replaceAsLeader(String voter, Member listener, long knownRemoval) {
+    return inBackground(
+        () -> raftAssembly.membership.replaceAsLeader(voter, listener, knownRemoval));
+  }
+
+  /** Calls the roll of one that is no member. Members are called every second. */
+  public void call(Member stranger) {
+    raftAssembly.membership.call(stranger);
+  }
+
+  /** The time since it last answered a roll call as a controller of this cluster, if it has. */
+  public Optional<Duration> sinceAnswerOf(String name) {
+    return raftAssembly.memberStatusPoll.recentAnswers.sinceAnswerOf(name, System.nanoTime());
+  }
+
+  /** Whether that member serves, and its disk has all that was committed a few seconds ago. */
+  public boolean keepsUp(String name) {
+    return raftAssembly.memberStatusPoll.recentAnswers.keepsUp(name, System.nanoTime());
   }
 
   /**

@@ -30,6 +30,7 @@ final class StartGateDriver implements Runnable {
   private final LocalRaft raft;
   private final Transport transport;
   private final KnownVoters voters;
+  private final LogFetcher fetcher;
   private final long electionsOverNanos;
   private final long startedNanos = System.nanoTime();
   private final Set<String> known = new HashSet<>();
@@ -40,7 +41,9 @@ final class StartGateDriver implements Runnable {
       LocalMemberState localMemberState,
       LocalRaft raft,
       Transport transport,
-      KnownVoters voters) {
+      KnownVoters voters,
+      LogFetcher fetcher) {
+    this.fetcher = fetcher;
     this.memberStatusPoll = memberStatusPoll;
     this.localMemberState = localMemberState;
     this.raft = raft;
@@ -76,6 +79,7 @@ final class StartGateDriver implements Runnable {
       // Followers don't otherwise talk to each other, and an election shouldn't have to connect.
       while (true) {
         raft.voters().stream().map(Member::name).forEach(this::exerciseStreamsTo);
+        var _ = memberStatusPoll.askAll(MemberList.names(raft.listeners()));
         memberStatusPoll.askAll(MemberList.names(raft.voters())).get();
         memberStatusPoll.storeAcquaintances();
         localMemberState.setRoundTrip(memberStatusPoll.longestRoundTripToAVoter());
@@ -103,7 +107,7 @@ final class StartGateDriver implements Runnable {
           .logger()
           .warn(
               "{} may have become voters since these disks were written. If you know that they"
-                  + " haven't, take them out of every --member list and start again. Only force goes on without a listener, or a voter that a machine remembers",
+                  + " haven't, take them out of every --member list and start again. Only force goes on without one that a log or a machine names",
               voters.doubted().stream().map(MemberAddress::getName).toList());
     }
     if (!voters.namesakes().isEmpty()) {
@@ -172,6 +176,19 @@ final class StartGateDriver implements Runnable {
           gate -> gate.waiting("a call from any voter that these disks don't know"));
     } else {
       localMemberState.onRollCall(all.getFirst(), others, electionsOver);
+    }
+    fetchFromAListener(all.getFirst(), others);
+  }
+
+  private void fetchFromAListener(MemberReport own, List<MemberReport> others)
+      throws InterruptedException {
+    StartGate gate = localMemberState.gate();
+    Optional<MemberReport> listener =
+        others.stream().filter(each -> each.log().equals(gate.bestLog())).findFirst();
+    if (gate.awaitsAListenersLog()
+        && own.voters().all().contains(own.member())
+        && listener.isPresent()) {
+      fetcher.fetchFrom(listener.get().member());
     }
   }
 

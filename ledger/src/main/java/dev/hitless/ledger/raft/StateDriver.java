@@ -5,6 +5,10 @@ import dev.hitless.ledger.gate.Terms;
 import dev.hitless.ledger.store.RocksStore;
 import dev.hitless.wire.replication.OriginProgress;
 import dev.hitless.wire.replication.Parcel;
+import dev.hitless.wire.replication.TermSkip;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -25,6 +29,8 @@ final class StateDriver {
 
   // Confined to the deciding thread.
   private @Nullable RocksStore store;
+  private LogPosition lastEntry = LogPosition.EMPTY;
+  private final List<TermSkip> unstoredSkips = new ArrayList<>();
   private boolean caughtUp;
   private Optional<String> leader = Optional.empty();
 
@@ -46,12 +52,16 @@ final class StateDriver {
     entryBatcher.offerRead(this::onFirstRead);
   }
 
-  void restore(RocksStore restored) {
+  void restore(RocksStore restored) throws IOException {
+    // The start gate needs them, and doesn't wait for the state.
+    localMemberState.setSkips(new EntryDecoder(restored).skips());
     localMemberState.setRestored(false);
     run(
         "loading its state",
         () -> {
           store = restored;
+          lastEntry = new EntryDecoder(restored).position();
+          unstoredSkips.clear();
           state.restore(restored);
           clusterIdFile.writeIfMissing(state.cluster());
           snapshotter.adopt(restored);
@@ -77,6 +87,11 @@ final class StateDriver {
           } else if (Terms.haveASkipBetween(entryDecoder.position().term(), position.term())) {
             state.startedUnproven(Terms.wallMsOf(position.term()));
           }
+          pass(position);
+          while (!unstoredSkips.isEmpty()) {
+            entryDecoder.addSkip(unstoredSkips.removeFirst());
+            localMemberState.setSkips(entryDecoder.skips());
+          }
           entryDecoder.unpack(parcel, state::apply);
           clusterIdFile.writeIfMissing(state.cluster());
           entryDecoder.setPosition(position);
@@ -86,6 +101,23 @@ final class StateDriver {
             finishReads(parcel.getSequence());
           }
         });
+  }
+
+  /** For an entry that has no parcel, and so leaves the store as it is. */
+  void applyEmpty(LogPosition position) {
+    run("passing entry " + position.index(), () -> pass(position));
+  }
+
+  private void pass(LogPosition entry) {
+    if (Terms.haveASkipBetween(lastEntry.term(), entry.term())) {
+      unstoredSkips.add(
+          TermSkip.newBuilder()
+              .setTerm(entry.term())
+              .setFromTerm(lastEntry.term())
+              .setFromIndex(lastEntry.index())
+              .build());
+    }
+    lastEntry = entry;
   }
 
   void setLeader(Optional<String> current) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hitless.ledger.store.StoreFailure;
+import dev.hitless.wire.replication.RoleChange.Role;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -284,6 +285,31 @@ class BadDiskTest {
           .withMessageContaining(hung.name + " can't vote");
 
       leader.commit("with all three");
+    }
+  }
+
+  @Test
+  void aListenerWhoseDiskHangsReplacesNoVoterAndKeepsNoOtherChangeOut() throws Exception {
+    try (var cluster = new Cluster(root, "a", "b", "c").startAll();
+        var stuck = fullPipe()) {
+      cluster.nodes().forEach(node -> node.log.tolerateSilence(Cluster.PATIENCE));
+      Node leader = cluster.leader();
+      String other = cluster.others(leader).getFirst().name;
+      Node hung = cluster.start("d");
+      Member listener = cluster.newcomer("d");
+      leader.log.add(listener, false).join();
+      Cluster.eventually("it keeps up", () -> leader.log.keepsUp("d"));
+      hung.writeLogTo(stuck);
+
+      assertThat(leader.log.replaceAsLeader(other, listener, 0))
+          .failsWithin(Cluster.PATIENCE)
+          .withThrowableThat()
+          .withMessageContaining("d can't vote");
+      Cluster.eventually("it is not ready", () -> !leader.log.keepsUp("d"));
+
+      var promotion = leader.log.changeAsLeader(listener, Role.VOTER, 0);
+      Cluster.eventually("its promotion is given up", promotion::isCompletedExceptionally);
+      leader.log.remove(other).join();
     }
   }
 

@@ -44,6 +44,14 @@ class KnownVotersTest {
     assertThat(voters.doubted()).extracting(MemberAddress::getName).containsExactly("c");
   }
 
+  @Test
+  void oneThatIsNoMemberForcesNoStart() {
+    var replaced = answer("d", 1).setOverridden(true);
+
+    assertThat(voters.correct(List.of(answer("a", 2).setIntact(true).build(), replaced.build())))
+        .noneMatch(RollCallAnswer::getOverridden);
+  }
+
   private static RollCallAnswer.Builder answer(String name, long term) {
     var answer = RollCallAnswer.newBuilder().setName(name).setLastTerm(term);
     List.of("a", "b", "c").forEach(voter -> answer.addVotersBuilder().setName(voter));

@@ -359,8 +359,9 @@ class LostHistoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void norDoTheDisksOfAWrongStartEraseTheOnlyNewerOne(boolean othersRun) throws Exception {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void norDoTheDisksOfAWrongStartEraseTheOnlyNewerOne(boolean othersRun, boolean purged)
+      throws Exception {
     try (var cluster = new Cluster(root, "a", "b", "c").startAll()) {
       commit(cluster, "early");
       ALL.forEach(cluster::crash);
@@ -375,7 +376,11 @@ class LostHistoryTest {
       }
       long keptMs = System.currentTimeMillis();
       eventually("a second passes", () -> System.currentTimeMillis() > keptMs + 1_000);
+      cluster.tuning = purged ? Cluster.FORGETFUL : cluster.tuning;
       commit(cluster.startAll(), "wrong");
+      if (purged) {
+        Cluster.outrunTheLog(cluster.nodes());
+      }
       List<String> away = othersRun ? List.of("a") : ALL;
       away.forEach(cluster::crash);
       cluster.emptyDisk("a");

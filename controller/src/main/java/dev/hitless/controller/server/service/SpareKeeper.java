@@ -17,7 +17,7 @@ import dev.hitless.wire.ledger.Vacancy;
 import dev.hitless.wire.peer.AuditCopy;
 import dev.hitless.wire.replication.RoleChange.Role;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +39,9 @@ import org.slf4j.LoggerFactory;
 public final class SpareKeeper implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(SpareKeeper.class);
   private static final Duration PERIOD = Duration.ofMillis(500);
-  private static final Duration STEP_PATIENCE = Duration.ofMinutes(1);
+  private static final Duration STEP_PATIENCE = Duration.ofSeconds(90);
+
+  private static final Duration JUST_ANSWERED = Duration.ofSeconds(2);
 
   /** Longer than a restart takes. */
   private static final long ALARM_AFTER_MS = 60_000;
@@ -48,19 +51,34 @@ public final class SpareKeeper implements Runnable {
     Optional<Vacancy> vacancy() {
       return vacancies.values().stream().findFirst();
     }
+
+    boolean wasPicked(String name) {
+      Spare spare = spareOf(name, this);
+      return (spare.getPicked() && spare.getReplaced().isEmpty())
+          || vacancy().filter(open -> open.getSpare().equals(name)).isPresent();
+    }
+
+    List<Long> waitsOfUnused() {
+      return spares.values().stream()
+          .filter(spare -> spare.getReplaced().isEmpty())
+          .map(Spare::getWaitMs)
+          .toList();
+    }
   }
 
   private final ServiceContext parts;
   private final AuditLog audit;
   private final SpareNotes spareNotes;
-  private final Map<String, Long> downMs = new HashMap<>();
+  private final DownTimes downTimes;
   private String lastObstacle = "";
+  private long nextReadmissionNanos = System.nanoTime();
   private volatile boolean lacksSpare;
 
   public SpareKeeper(ServiceContext parts, AuditLog audit) {
     this.parts = parts;
     this.audit = audit;
     spareNotes = new SpareNotes(parts);
+    downTimes = new DownTimes(name -> parts.log().sinceAnswerOf(name));
   }
 
   /** Whether the cluster has been given a spare, and has none that is ready. Any thread. */
@@ -96,13 +114,14 @@ public final class SpareKeeper implements Runnable {
     LogStatus log = parts.log().status();
     countDownTimes(log);
     Notes notes = parts.coreQueries().peek(core -> notesIn(core.ledger()));
-    var plan =
-        new SparePlan(
-            names(log.voters()), downMs, heardSpares(notes, log), Set.of(), notes.vacancy());
+    var plan = planOf(notes, log, downTimes.inMs());
     lacksSpare = !notes.spares().isEmpty() && plan.readySpares().isEmpty();
-    parts.readiness().setSpareAlarms(alarmsOf(plan));
-    if (log.leader().equals(Optional.of(parts.self().value()))
-        && (plan.vacancy().isPresent() || plan.next().isPresent())) {
+    parts.readiness().setSpareAlarms(alarmsOf(plan, notes));
+    if (!log.leader().equals(Optional.of(parts.self().value()))) {
+      return;
+    }
+    unlistedSpares(notes, log).forEach(name -> parts.log().call(memberOf(name, notes)));
+    if (plan.vacancy().isPresent() || plan.next().isPresent()) {
       try {
         advance();
       } catch (ProblemException e) {
@@ -119,10 +138,7 @@ public final class SpareKeeper implements Runnable {
             .filter(name -> !name.equals(parts.self().value()))
             .filter(name -> !routes.isRunning(new ControllerId(name)))
             .collect(toSet());
-    downMs.keySet().retainAll(down);
-    if (log.leader().isPresent()) {
-      down.forEach(name -> downMs.merge(name, PERIOD.toMillis(), Long::sum));
-    }
+    downTimes.count(down, log.leader().isPresent() ? PERIOD : Duration.ZERO);
   }
 
   private Notes notesIn(Ledger ledger) {
@@ -132,34 +148,53 @@ public final class SpareKeeper implements Runnable {
         ledger.quarantines().hold().isPresent() || ledger.quarantines().isUnproven());
   }
 
-  private SortedMap<String, Long> heardSpares(Notes notes, LogStatus log) {
+  private SparePlan planOf(Notes notes, LogStatus log, Map<String, Long> down) {
     PeerRoutes routes = parts.readiness().routes();
-    var heard = new TreeMap<String, Long>();
-    notes.spares().forEach((name, spare) -> heard.put(name, spare.getWaitMs()));
-    heard.keySet().retainAll(names(log.listeners()));
-    heard.keySet().removeIf(name -> !routes.isRunning(new ControllerId(name)));
-    return heard;
+    var ready = new TreeMap<String, Long>();
+    notes.spares().forEach((name, spare) -> ready.put(name, spare.getWaitMs()));
+    ready.keySet().retainAll(names(log.listeners()));
+    ready
+        .keySet()
+        .removeIf(name -> !routes.isRunning(new ControllerId(name)) || !parts.log().keepsUp(name));
+    Set<String> readmissible =
+        unlistedSpares(notes, log)
+            .filter(name -> System.nanoTime() - nextReadmissionNanos >= 0 && answers(name))
+            .collect(toSet());
+    return new SparePlan(names(log.voters()), down, ready, readmissible, notes.vacancy());
   }
 
-  private static List<String> alarmsOf(SparePlan plan) {
-    var alarms = new ArrayList<String>();
+  private boolean answers(String name) {
+    return parts.log().sinceAnswerOf(name).filter(t -> t.compareTo(JUST_ANSWERED) < 0).isPresent();
+  }
+
+  private static Stream<String> unlistedSpares(Notes notes, LogStatus log) {
+    return notes.spares().keySet().stream()
+        .filter(notes::wasPicked)
+        .filter(name -> !names(log.voters()).contains(name))
+        .filter(name -> !names(log.listeners()).contains(name));
+  }
+
+  private static List<String> alarmsOf(SparePlan plan, Notes notes) {
     if (plan.vacancy().filter(open -> !plan.voters().contains(open.getDead())).isPresent()) {
-      alarms.add(
+      return List.of(
           "%s was down and has been removed, and no spare has taken its place yet. If that lasts, start the spare or add a voter"
               .formatted(plan.vacancy().get().getDead()));
-    } else if (!plan.readySpares().isEmpty()) {
-      long waitMs = Collections.min(plan.readySpares().values());
-      new TreeMap<>(plan.downMs())
-          .forEach(
-              (name, ms) -> {
-                if (ms >= Math.min(ALARM_AFTER_MS, waitMs / 2)) {
-                  alarms.add(
-                      "%s is down, and is replaced by a spare once that has lasted for %d s"
-                          .formatted(name, waitMs / 1_000));
-                }
-              });
     }
-    return alarms;
+    boolean isReady = !plan.readySpares().isEmpty();
+    Collection<Long> waits = isReady ? plan.readySpares().values() : notes.waitsOfUnused();
+    if (waits.isEmpty()) {
+      return List.of();
+    }
+    long waitMs = Collections.min(waits);
+    String outlook =
+        isReady
+            ? "is replaced by a spare once that has lasted for %d s".formatted(waitMs / 1_000)
+            : "no spare has taken its place yet, since none is ready. Start the spare or add a voter";
+    return new TreeMap<>(plan.downMs())
+        .entrySet().stream()
+            .filter(down -> down.getValue() >= Math.min(ALARM_AFTER_MS, waitMs / 2))
+            .map(down -> down.getKey() + " is down, and " + outlook)
+            .toList();
   }
 
   /** Plans again, on a current ledger and a fresh roll call. A held ledger may be the wrong one. */
@@ -174,38 +209,44 @@ public final class SpareKeeper implements Runnable {
       take(new SparePlan.Close(), notes, parts.log().status());
       return;
     }
-    var dead = new HashMap<>(downMs);
-    SortedMap<String, Long> ready = heardSpares(notes, parts.log().status());
-    for (MemberStatus each : await(parts.log().members())) {
-      // One that is starting sends no heartbeats yet.
-      dead.keySet().removeIf(name -> each.reachable() && name.equals(each.member().name()));
-      ready.keySet().removeIf(name -> !each.caughtUp() && name.equals(each.member().name()));
-    }
+    var dead = new HashMap<>(downTimes.inMs());
+    await(parts.log().members()).stream()
+        .filter(MemberStatus::reachable)
+        .forEach(each -> dead.remove(each.member().name()));
     LogStatus log = parts.log().status();
-    Set<String> unlisted =
-        notes.vacancy().map(Vacancy::getSpare).stream()
-            .filter(notes.spares()::containsKey)
-            .filter(name -> !names(log.voters()).contains(name))
-            .filter(name -> !names(log.listeners()).contains(name))
-            .filter(name -> await(parts.log().answers(memberOf(name, notes))))
-            .collect(toSet());
-    new SparePlan(names(log.voters()), dead, ready, unlisted, notes.vacancy())
-        .next()
-        .ifPresent(step -> take(step, notes, log));
+    planOf(notes, log, dead).next().ifPresent(step -> take(step, notes, log));
   }
 
   private void take(SparePlan.Step step, Notes notes, LogStatus log) {
     String id = notes.vacancies().keySet().stream().findFirst().orElse("term-" + log.term());
     switch (step) {
-      case SparePlan.Open(Vacancy vacancy) -> spareNotes.open(id, vacancy);
-      case SparePlan.Remove(String dead) -> {
-        change(new Member(dead, "", ""), Role.NONE, parts.log().lastRemovalOf(dead));
+      case SparePlan.Open(Vacancy vacancy) -> {
+        Spare picked = spareOf(vacancy.getSpare(), notes).toBuilder().setPicked(true).build();
+        if (!notes.wasPicked(vacancy.getSpare())) {
+          spareNotes.put(vacancy.getSpare(), picked);
+        }
+        spareNotes.open(id, vacancy);
+      }
+      case SparePlan.Replace(String dead, String spare) -> {
+        long knownRemoval = spareOf(spare, notes).getKnownRemoval();
+        LocalQueries.awaitMembership(
+            parts.log().replaceAsLeader(dead, memberOf(spare, notes), knownRemoval), STEP_PATIENCE);
         tell("RemoveController", dead, "it was down for too long, and a spare is ready");
         new ReceiptPublisher(parts).noteChangeOfMembers();
       }
-      case SparePlan.Readmit(String spare) -> change(spare, Role.LISTENER, notes);
+      case SparePlan.Readmit(String spare) -> readmit(spare, notes);
       case SparePlan.Promote(String spare) -> change(spare, Role.VOTER, notes);
       case SparePlan.Close() -> close(id, notes, names(log.voters()));
+    }
+  }
+
+  /** A spare whose disk hangs keeps other changes of members out while it is tried. */
+  private void readmit(String spare, Notes notes) {
+    long beganNanos = System.nanoTime();
+    try {
+      change(spare, Role.LISTENER, notes);
+    } finally {
+      nextReadmissionNanos = System.nanoTime() + 3 * (System.nanoTime() - beganNanos);
     }
   }
 
@@ -226,12 +267,9 @@ public final class SpareKeeper implements Runnable {
   }
 
   private void change(String spare, Role role, Notes notes) {
-    change(memberOf(spare, notes), role, spareOf(spare, notes).getKnownRemoval());
-  }
-
-  private void change(Member member, Role role, long knownRemoval) {
+    long knownRemoval = spareOf(spare, notes).getKnownRemoval();
     LocalQueries.awaitMembership(
-        parts.log().changeAsLeader(member, role, knownRemoval), STEP_PATIENCE);
+        parts.log().changeAsLeader(memberOf(spare, notes), role, knownRemoval), STEP_PATIENCE);
   }
 
   private void tell(String call, String name, String why) {

@@ -32,11 +32,11 @@ class SparePlanTest {
   }
 
   @Test
-  void theDeadVoterGoesBeforeTheSpareVotes() {
+  void oneStepRemovesTheDeadVoterAndLetsTheSpareVote() {
     assertThat(next(Optional.empty())).contains(new SparePlan.Open(OF_C3));
-    assertThat(nextForC3()).contains(new SparePlan.Remove("c3"));
+    assertThat(nextForC3()).contains(new SparePlan.Replace("c3", "c4"));
     voters.remove("c3");
-    assertThat(nextForC3()).contains(new SparePlan.Promote("c4"));
+    assertThat(nextForC3()).as("if another has removed it").contains(new SparePlan.Promote("c4"));
     ready.clear();
     voters.add("c4");
     assertThat(nextForC3()).contains(new SparePlan.Close());
@@ -73,11 +73,21 @@ class SparePlanTest {
     ready.clear();
     assertThat(nextForC3()).isEmpty();
 
-    ready.put("c5", WAIT_MS);
-    assertThat(nextForC3()).contains(new SparePlan.Open(OF_C3.toBuilder().setSpare("c5").build()));
-
     unlisted.add("c4");
     assertThat(nextForC3()).contains(new SparePlan.Readmit("c4"));
+
+    ready.put("c5", WAIT_MS);
+    assertThat(nextForC3()).contains(new SparePlan.Open(OF_C3.toBuilder().setSpare("c5").build()));
+  }
+
+  @Test
+  void aSpareThatABrokenOffStepHasLeftOutIsTakenBackThoughTheVoterHasReturned() {
+    ready.clear();
+    downMs.clear();
+    unlisted.add("c4");
+
+    assertThat(nextForC3()).contains(new SparePlan.Close());
+    assertThat(next(Optional.empty())).contains(new SparePlan.Readmit("c4"));
   }
 
   @Test
