@@ -1,6 +1,5 @@
 package dev.hitless.ledger.raft;
 
-import java.util.stream.Stream;
 import static java.util.Comparator.comparing;
 
 import dev.hitless.ledger.gate.LogPosition;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Who votes, by the best log that this member has heard of since it started. The gate takes the
@@ -47,7 +47,7 @@ final class KnownVoters {
     if (!Terms.isFirstOfAnEra(best.getLastTerm())) {
       remembered = best;
     }
-    List<RollCallAnswer> answers = 
+    List<RollCallAnswer> answers =
         Stream.concat(
                 heard.stream().limit(1),
                 heard.stream().skip(1).map(each -> forcedIfMember(each, best)))
