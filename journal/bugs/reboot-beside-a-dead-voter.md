@@ -11,5 +11,5 @@ a and b hold and have heard the same in both. In the second only one disk of thr
 
 **What we didn't do.** The leader could make a dead voter a listener, after which a and b are all the voters. But if a then dies and c returns, two of three run and can't commit, which the fault model promises.
 
-**A sibling.** A process that is killed after a new leader has cut its log, and before its next note, leaves a proof that names an entry which is gone. It then waits as after a reboot, and loses nothing.
-`IntactDiskTest.norDoesAKillJustAfterItsLogWasCut` writes such a note, and is expected to fail. To accept any log that ends in a later term was turned down: a disk from just before the cut can do so too.
+**A sibling, now fixed.** A process that was killed after a new leader had cut its log, and before its next note, left a proof that named an entry which was gone. It then waited as after a reboot. The note is now lowered before the cut,
+which costs two more writes to memory. `MemberListTest.theNoteOfItsPromisesIsLoweredBeforeItsLogIsCut` shows that. It replaces a test that wrote such a note by hand. To accept any log that ends in a later term was turned down: a disk from just before the cut can do so too.

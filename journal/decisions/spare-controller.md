@@ -1,6 +1,8 @@
 # A spare takes the place of a dead voter
 <!-- topic: The ledger -->
 
+The order of the steps [has since changed](spare-without-weakness.md).
+
 ## The problem
 
 With one voter of three dead, the cluster works and can lose no more. Replacing it took a person and three commands, and until then a reboot of another machine [stopped commits](../bugs/reboot-beside-a-dead-voter.md).

@@ -33,6 +33,7 @@ final class InboundRaftFilter {
   private final ElectionGuard electionGuard;
   private final SnapshotReceiver receiver;
   private final ReplacedHistory replaced;
+  private final PromiseRecorder promises;
   private final FatalErrorHandler fatalErrorHandler;
 
   /**
@@ -54,6 +55,7 @@ final class InboundRaftFilter {
       ElectionGuard electionGuard,
       SnapshotReceiver receiver,
       ReplacedHistory replaced,
+      PromiseRecorder promises,
       FatalErrorHandler fatalErrorHandler) {
     this.raft = raft;
     this.folder = folder;
@@ -61,6 +63,7 @@ final class InboundRaftFilter {
     this.electionGuard = electionGuard;
     this.receiver = receiver;
     this.replaced = replaced;
+    this.promises = promises;
     this.fatalErrorHandler = fatalErrorHandler;
   }
 
@@ -87,7 +90,13 @@ final class InboundRaftFilter {
     } else {
       synchronized (writing) {
         requireTakingPart();
-        reply = appendEntries(withoutHeldEntries(withSafeCommit(request)));
+        AppendEntriesRequestProto news = withoutHeldEntries(withSafeCommit(request));
+        reply =
+            cutsTheLog(news)
+                ? promises.whileCuttingTo(
+                    LocalRaft.position(TermIndex.valueOf(news.getPreviousLog())),
+                    () -> appendAndSync(news))
+                : appendEntries(news);
         syncNames();
         takeOffer(request);
       }
@@ -109,6 +118,22 @@ final class InboundRaftFilter {
         localMemberState.earlyCommits.take(request, raft, localMemberState.gate().phase());
       }
     }
+  }
+
+  /** Whether Ratis will take its entries, which are new here, in place of others. */
+  private boolean cutsTheLog(AppendEntriesRequestProto news) {
+    long first = news.getEntriesCount() == 0 ? -1 : news.getEntries(0).getIndex();
+    return first > raft.commitIndex()
+        && first <= raft.lastPosition().index()
+        && news.getLeaderTerm() >= raft.term()
+        && raft.division().getRaftLog().contains(TermIndex.valueOf(news.getPreviousLog()));
+  }
+
+  private AppendEntriesReplyProto appendAndSync(AppendEntriesRequestProto request)
+      throws IOException {
+    AppendEntriesReplyProto reply = appendEntries(request);
+    syncNames();
+    return reply;
   }
 
   private AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)

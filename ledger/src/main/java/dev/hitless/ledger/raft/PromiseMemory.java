@@ -69,6 +69,15 @@ final class PromiseMemory {
     return map(own);
   }
 
+  /** Deletes that member's notes, of whichever folder. */
+  static void delete(Path memory, Member member) throws IOException {
+    try (var files = Files.newDirectoryStream(memory, PREFIX + digestOf(member) + "*")) {
+      for (Path file : files) {
+        Files.deleteIfExists(file);
+      }
+    }
+  }
+
   private static PromiseMemory map(Path file) throws IOException {
     boolean inherited = Files.exists(file, NOFOLLOW_LINKS) && isOfThisUser(file);
     if (!inherited) {

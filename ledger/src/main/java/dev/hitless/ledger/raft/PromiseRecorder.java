@@ -10,6 +10,7 @@ import dev.hitless.wire.replication.RecalledVoters;
 import dev.hitless.wire.replication.RollCallAnswer;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.apache.ratis.server.RaftConfiguration;
@@ -33,6 +34,7 @@ final class PromiseRecorder {
   private volatile boolean hadProof;
   private volatile MemberNote note = MemberNote.getDefaultInstance();
   private Lineages lineages;
+  private Optional<LogPosition> cutTo = Optional.empty();
   private @Nullable ListOfCluster noted;
 
   PromiseRecorder(
@@ -129,10 +131,27 @@ final class PromiseRecorder {
       localMemberState.startRecordingPromises();
     }
     if (localMemberState.recordsPromises()) {
-      memory
-          .promises()
-          .write(new Promises(raft.term(), raft.lastOnDisk()), System.currentTimeMillis());
+      var promises = new Promises(raft.term(), cutTo.orElseGet(raft::lastOnDisk));
+      memory.promises().write(promises, System.currentTimeMillis());
     }
+  }
+
+  /**
+   * For a step in which a leader replaces what follows that entry. Those entries were never
+   * committed, and a note that named one would void the proof of a process that dies just then.
+   */
+  <R> R whileCuttingTo(LogPosition kept, InboundRaftFilter.Step<R> step) throws IOException {
+    setCutTo(Optional.of(kept));
+    try {
+      return step.take();
+    } finally {
+      setCutTo(Optional.empty());
+    }
+  }
+
+  private synchronized void setCutTo(Optional<LogPosition> kept) {
+    cutTo = kept;
+    record();
   }
 
   private void recordVoters() {

@@ -37,6 +37,7 @@ final class RaftAssembly {
   final ElectionGuard electionGuard;
   final SnapshotReceiver receiver;
   final ReplacedHistory replaced;
+  final PromiseRecorder promises;
   final InboundRaftFilter inboundRaftFilter;
   final Transport transport;
   final SnapshotStore snapshotStore;
@@ -46,7 +47,6 @@ final class RaftAssembly {
   private final LogSettings settings;
 
   private final MembersFile membersFile;
-  private final PromiseRecorder promises;
   private final KnownVoters knownVoters;
   private final VoteCollector votes;
   private final RatisStateMachine ratisStateMachine;
@@ -133,7 +133,14 @@ final class RaftAssembly {
     replaced = new ReplacedHistory(settings, raft, snapshotStore, localMemberState.logger());
     inboundRaftFilter =
         new InboundRaftFilter(
-            raft, folder, localMemberState, electionGuard, receiver, replaced, fatalErrorHandler);
+            raft,
+            folder,
+            localMemberState,
+            electionGuard,
+            receiver,
+            replaced,
+            promises,
+            fatalErrorHandler);
     syncTimer = new SyncTimer(raft);
     leadershipTransfer =
         new LeadershipTransfer(

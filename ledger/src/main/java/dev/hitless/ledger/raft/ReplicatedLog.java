@@ -8,6 +8,7 @@ import dev.hitless.trust.PrivateFiles;
 import dev.hitless.trust.SerialNumber;
 import dev.hitless.wire.replication.RoleChange.Role;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -72,6 +73,12 @@ public final class ReplicatedLog implements AutoCloseable {
    */
   public static void seed(Path backup, Path directory, Consumer<Store> amend) throws IOException {
     Backups.seed(backup, directory.toAbsolutePath(), amend);
+  }
+
+  /** Deletes what the machine's memory has of a member that has stopped, and will never start. */
+  public static void forget(Member member) throws IOException {
+    PromiseMemory.delete(PromiseMemory.SHARED_MEMORY, member);
+    Files.deleteIfExists(MemberMemory.of(PromiseMemory.SHARED_MEMORY, member).file());
   }
 
   /** Frees the room of the backups in that folder that an earlier process didn't finish. */

@@ -65,6 +65,7 @@ class InboundRaftFilterTest {
         raftAssembly.electionGuard,
         raftAssembly.receiver,
         raftAssembly.replaced,
+        raftAssembly.promises,
         raftAssembly.fatalErrorHandler);
   }
 

@@ -119,22 +119,6 @@ class IntactDiskTest {
     assertNeedsNoForce(cluster.start(second));
   }
 
-  /** Its note still names an entry that a new leader has just cut from its log. */
-  @Test
-  void norDoesAKillJustAfterItsLogWasCut() throws Exception {
-    cluster.crash(third);
-    cluster.node(leader).commit("first");
-    cluster.stop(second);
-    long nowMs = System.currentTimeMillis();
-    Promises left = memoryOf(second).read(nowMs).orElseThrow();
-    var cut = new LogPosition(left.entry().term(), left.entry().index() + 1_000);
-    memoryOf(second).write(new Promises(left.term(), cut), nowMs);
-
-    assertNeedsNoForce(cluster.start(second));
-    cluster.start(third);
-    assertThat(cluster.node(second).read()).containsExactly("first");
-  }
-
   private static void assertNeedsNoForce(Node rebooted) {
     Throwable waiting =
         catchThrowable(

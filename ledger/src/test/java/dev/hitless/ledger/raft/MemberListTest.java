@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.hitless.ledger.gate.LogPosition;
+import dev.hitless.ledger.gate.Promises;
 import dev.hitless.ledger.gate.StartGate;
 import dev.hitless.ledger.store.RocksStore;
 import java.io.IOException;
@@ -14,7 +15,10 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.FileChunkProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -168,6 +172,28 @@ class MemberListTest {
     append(TERM, TermIndex.valueOf(1, 0), 0, plain(TERM, 1));
     restart();
     assertThat(member.log.raftAssembly.raft.lastPosition()).isEqualTo(new LogPosition(TERM, 1));
+  }
+
+  /** So a process that is killed at any moment of the cut leaves a proof that its disk keeps. */
+  @Test
+  void theNoteOfItsPromisesIsLoweredBeforeItsLogIsCut() throws Exception {
+    append(1, null, 0, list(1, 0, "a", "b", "c"), plain(1, 1), plain(1, 2));
+    PromiseMemory memory = cluster.memoryOf("a", "a");
+    Callable<Optional<LogPosition>> noted =
+        () -> memory.read(System.currentTimeMillis()).map(Promises::entry);
+    assertThat(noted.call()).contains(new LogPosition(1, 2));
+    var cut =
+        new FutureTask<>(
+            () -> catchThrowable(() -> append(2, TermIndex.valueOf(1, 0), 0, plain(2, 1))));
+
+    // The cut needs this lock first.
+    synchronized (member.log.raftAssembly.raft.division()) {
+      Thread.startVirtualThread(cut);
+      eventually("it is lowered", () -> noted.call().equals(Optional.of(new LogPosition(1, 0))));
+    }
+
+    assertThat(cut.get()).isNull();
+    assertThat(noted.call()).contains(new LogPosition(2, 1));
   }
 
   private void start() throws LogFailure {

@@ -2,17 +2,14 @@ package dev.hitless.controller.server.metrics;
 
 import dev.hitless.controller.server.stream.ConnectedAgents;
 import dev.hitless.controller.server.stream.HubConnection;
-import dev.hitless.policy.Fabric;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import java.time.Instant;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Collectors;
 
 /** What this controller sees of each hub and of each hall. A hub has no page of its own. */
 public final class HubMeters {
@@ -21,11 +18,7 @@ public final class HubMeters {
   private final MultiGauge channelsByHub;
   private final MultiGauge hubsByHall;
 
-  /** Those that this controller has heard a hub of, and that the fabric still has. */
-  private final Set<String> halls = new HashSet<>();
-
-  private Fabric seenFabric = Fabric.EMPTY;
-
+  private final KnownHalls knownHalls = new KnownHalls();
   private volatile long hallsShortOfHubs;
 
   public HubMeters(ConnectedAgents agents, MetricsPage page) {
@@ -61,17 +54,12 @@ public final class HubMeters {
     List<HubConnection> hubs = agents.newestHubs();
     fill(agentsByHub, hubs, hub -> hub.state().getAgents());
     fill(channelsByHub, hubs, HubConnection::channelCount);
-    Fabric fabric = agents.fabric();
-    if (fabric != seenFabric && !halls.isEmpty()) {
-      seenFabric = fabric;
-      halls.retainAll(
-          fabric.switches().stream().map(Fabric.Switch::hall).collect(Collectors.toSet()));
-    }
-    hubs.forEach(hub -> halls.add(hub.hall()));
+    Set<String> halls =
+        knownHalls.among(agents.fabric(), hubs.stream().map(HubConnection::hall).toList());
     var counts = new HashMap<String, Integer>();
     halls.forEach(hall -> counts.put(hall, 0));
     hubs.forEach(hub -> counts.merge(hub.hall(), 1, Integer::sum));
-    hallsShortOfHubs = counts.values().stream().filter(count -> count < 2).count();
+    hallsShortOfHubs = halls.stream().filter(hall -> counts.getOrDefault(hall, 0) < 2).count();
     hubsByHall.register(
         counts.entrySet().stream()
             .map(each -> MultiGauge.Row.of(Tags.of("hall", each.getKey()), each.getValue()))

@@ -3,7 +3,9 @@ package dev.hitless.controller.server.warmup;
 import com.linecorp.armeria.common.util.EventLoopGroups;
 import dev.hitless.controller.server.node.ControllerServer;
 import dev.hitless.controller.server.node.ControllerSettings;
+import dev.hitless.controller.server.stream.ControllerAddresses;
 import dev.hitless.ledger.raft.LogFailure;
+import dev.hitless.ledger.raft.ReplicatedLog;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.FabricSpecs;
@@ -141,11 +143,14 @@ final class PrivateCluster implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     channels.forEach(ManagedChannel::shutdownNow);
     try (var sideBySide = Executors.newVirtualThreadPerTaskExecutor()) {
       nodes.forEach(node -> sideBySide.execute(node::close));
     }
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    for (ControllerAddresses member : settings.getFirst().members()) {
+      ReplicatedLog.forget(member.toMember());
+    }
   }
 }
