@@ -10,6 +10,7 @@ import dev.hitless.wire.replication.RecalledVoters;
 import dev.hitless.wire.replication.RollCallAnswer;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.apache.ratis.server.RaftConfiguration;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class PromiseRecorder {
   private record Memory(PromiseMemory promises, MemberMemory members) {}
 
-  private record ListOfCluster(RaftConfiguration list, long cluster) {}
+  private record ListOfCluster(RaftConfiguration list, long cluster, boolean isTrusted) {}
 
   private final LocalRaft raft;
   private final LocalMemberState localMemberState;
@@ -33,6 +34,7 @@ final class PromiseRecorder {
   private volatile boolean hadProof;
   private volatile MemberNote note = MemberNote.getDefaultInstance();
   private Lineages lineages;
+  private Optional<LogPosition> cutTo = Optional.empty();
   private @Nullable ListOfCluster noted;
 
   PromiseRecorder(
@@ -104,6 +106,10 @@ final class PromiseRecorder {
       memory.promises().clear();
       memory = null;
     }
+    lasting.stopKeeping();
+    if (note.hasVoters()) {
+      note = note.toBuilder().setVoters(note.getVoters().toBuilder().clearIsLatest()).build();
+    }
     localMemberState
         .logger()
         .warn(
@@ -125,14 +131,35 @@ final class PromiseRecorder {
       localMemberState.startRecordingPromises();
     }
     if (localMemberState.recordsPromises()) {
-      memory
-          .promises()
-          .write(new Promises(raft.term(), raft.lastOnDisk()), System.currentTimeMillis());
+      var promises = new Promises(raft.term(), cutTo.orElseGet(raft::lastOnDisk));
+      memory.promises().write(promises, System.currentTimeMillis());
     }
   }
 
+  /**
+   * For a step in which a leader replaces what follows that entry. Those entries were never
+   * committed, and a note that named one would void the proof of a process that dies just then.
+   */
+  <R> R whileCuttingTo(LogPosition kept, InboundRaftFilter.Step<R> step) throws IOException {
+    setCutTo(Optional.of(kept));
+    try {
+      return step.take();
+    } finally {
+      setCutTo(Optional.empty());
+    }
+  }
+
+  private synchronized void setCutTo(Optional<LogPosition> kept) {
+    cutTo = kept;
+    record();
+  }
+
   private void recordVoters() {
-    var current = new ListOfCluster(raft.division().getRaftConf(), clusterIdFile.cluster().value());
+    var current =
+        new ListOfCluster(
+            raft.division().getRaftConf(),
+            clusterIdFile.cluster().value(),
+            localMemberState.gate().isTrusted());
     if (current.equals(noted)) {
       return;
     }
@@ -146,14 +173,20 @@ final class PromiseRecorder {
           RecalledVoters.newBuilder()
               .setClusterId(current.cluster())
               .setTerm(last.term())
-              .setIndex(last.index());
+              .setIndex(last.index())
+              .addAllListeners(MemberList.names(raft.listeners()))
+              .setIsLatest(current.isTrusted() || staysLatestIn(current.cluster()));
       Stream.concat(raft.roster().all().stream(), raft.outgoingVoters().stream())
           .distinct()
           .forEach(each -> voters.addVoters(each.toWire()));
       keep(note.toBuilder().setVoters(voters).build());
-      lasting.keep(voters.build());
+      lasting.keep(voters.build(), raft.removals());
       noted = current;
     }
+  }
+
+  private boolean staysLatestIn(long cluster) {
+    return note.getVoters().getIsLatest() && note.getVoters().getClusterId() == cluster;
   }
 
   Lineage lineage() {
