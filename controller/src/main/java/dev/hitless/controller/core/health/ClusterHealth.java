@@ -6,7 +6,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.SortedMap;
 
 /**
@@ -57,7 +56,10 @@ public record ClusterHealth(
   }
 
   public boolean isCutOff(ControllerId id) {
-    return of(id).symptom().equals(Optional.of(Symptom.CUT_OFF));
+    return of(id)
+        .symptom()
+        .filter(each -> each == Symptom.CUT_OFF || each == Symptom.UNHEARD)
+        .isPresent();
   }
 
   /** Whether it would delay a call, and another would not. */

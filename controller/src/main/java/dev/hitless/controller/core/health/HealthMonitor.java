@@ -80,9 +80,7 @@ public final class HealthMonitor {
     members.forEach(
         (id, member) -> {
           SymptomDetector.Evidence evidence = member.evidence(awakeMs);
-          member
-              .flapDamper()
-              .observe(symptomDetector.symptomsOf(evidence, id.equals(self)), awakeMs);
+          member.flapDamper().observe(symptomDetector.symptomsOf(evidence, self), awakeMs);
           assessments.put(id, member.flapDamper().assess(evidence, symptomDetector, awakeMs));
         });
     ownFitnessToLead = assessments.getOrDefault(self, MemberHealth.UNKNOWN).toLead();

@@ -22,7 +22,9 @@ public enum Symptom {
   /** It does work, so it is relieved, and kept on probation, only while the others can spare it. */
   SLOW_ROUNDS(IMPAIRED, IMPAIRED, 2_000, 20_000),
   CUT_OFF(IMPAIRED, IMPAIRED, 0, 0),
-  /** Its heartbeats come, and say that it hears nobody. So no call could be passed to it. */
+  /** It hears the others, and most of them say that they don't hear it. */
+  UNHEARD(IMPAIRED, IMPAIRED, 1_500, 0),
+  /** Its heartbeats come, and say that it hears none of the majority. So no call gets to it. */
   PEER_PORT_UNREACHABLE(IMPAIRED, IMPAIRED, 300, 0),
   WRONG_CLOCK(IMPAIRED, FIT, 0, 0),
   /** By then the agents have found a way through another controller, if there is one. */
@@ -71,8 +73,10 @@ public enum Symptom {
       case SLOW_ROUNDS ->
           "writes to the switches far more slowly than the others. Check its host, and the network to its agent port";
       case CUT_OFF -> "hears few of the other controllers. Check the network to their peer ports";
+      case UNHEARD ->
+          "is heard by few of the other controllers. Check the network from it to their peer ports";
       case PEER_PORT_UNREACHABLE ->
-          "hears no other controller. Check its peer address, and the network to that port";
+          "hears no other controller that could pass it a call. Check its peer address, and the network to that port";
       case WRONG_CLOCK -> "has a wrong clock. Check time synchronization on its host";
       case MAX_SWITCHES_MISSING ->
           "reaches under half of the switches that another does. Check the network to its agent port";

@@ -3,6 +3,7 @@ package dev.hitless.controller.core.health;
 import dev.hitless.ledger.state.ControllerId;
 import dev.hitless.wire.peer.Heartbeat;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -97,7 +98,8 @@ final class SymptomDetector {
             .orElse(0);
   }
 
-  Set<Symptom> symptomsOf(Evidence member, boolean isSelf) {
+  Set<Symptom> symptomsOf(Evidence member, ControllerId self) {
+    boolean isSelf = member.id.equals(self);
     Heartbeat said = member.said;
     if (!isHeard(member)) {
       return EnumSet.of(said.getJoined() ? Symptom.SILENT : Symptom.ABSENT);
@@ -126,7 +128,10 @@ final class SymptomDetector {
     if (isSelf && 2 * all.stream().filter(this::isSilent).count() > all.size()) {
       found.add(Symptom.CUT_OFF);
     }
-    if (!isSelf && said.getHearsCount() == 0) {
+    if (isSelf && 2 * all.stream().filter(each -> isDeafTo(each, self)).count() > all.size()) {
+      found.add(Symptom.UNHEARD);
+    }
+    if (!isSelf && (said.getHearsCount() == 0 || hearsNoneOfTheMajority(member, self))) {
       found.add(Symptom.PEER_PORT_UNREACHABLE);
     }
     if (said.getLeaving()) {
@@ -146,6 +151,23 @@ final class SymptomDetector {
       found.add(Symptom.MAX_SWITCHES_MISSING);
     }
     return found;
+  }
+
+  private boolean isDeafTo(Evidence listener, ControllerId speaker) {
+    return !listener.id.equals(speaker)
+        && isHeard(listener)
+        && !listener.said.getHearsList().contains(speaker.value());
+  }
+
+  /** Whether this controller is in touch with a majority, of which that member hears nobody. */
+  private boolean hearsNoneOfTheMajority(Evidence member, ControllerId self) {
+    List<String> inTouch =
+        all.stream()
+            .filter(each -> isHeard(each) && !isDeafTo(each, self))
+            .map(each -> each.id.value())
+            .toList();
+    return 2 * inTouch.size() > all.size()
+        && Collections.disjoint(inTouch, member.said.getHearsList());
   }
 
   /** Whether a majority are far quicker at the switches, and have room for its work. */

@@ -31,6 +31,8 @@ import java.util.stream.Stream;
  */
 public final class Readiness {
   /** Longer than most elections, during which no other controller would do better. */
+  private static final Duration UNHEARD_LEADER = Duration.ofSeconds(5);
+
   private static final long LEADERLESS_NANOS = Duration.ofMillis(500).toNanos();
 
   /** A shorter one counts only if the other controllers don't share it. */
@@ -48,7 +50,7 @@ public final class Readiness {
   private volatile boolean inTouch;
   private volatile boolean arrived;
   private volatile WarmUpPeriod.Stage warmUpStage = WarmUpPeriod.Stage.LISTENING;
-  private volatile boolean hasLeader;
+  private volatile Optional<ControllerId> leader = Optional.empty();
   private volatile boolean leads;
   private volatile long leaderChangedNanos = System.nanoTime();
   private volatile boolean leaving;
@@ -94,7 +96,7 @@ public final class Readiness {
 
   public void setLeader(Optional<ControllerId> leader) {
     leaderChangedNanos = System.nanoTime();
-    hasLeader = leader.isPresent();
+    this.leader = leader;
     leads = leader.equals(Optional.of(self));
   }
 
@@ -187,7 +189,7 @@ public final class Readiness {
    */
   public boolean tellsAgentsItIsCutOff(long revokedRevision) {
     ClusterHealth now = verdict.get();
-    return (!hasLeader && now.isCutOff(self))
+    return (!hasLeader() && now.isCutOff(self))
         || now.members().values().stream()
             .filter(other -> other.silentMs() < Endorsement.LEASE.toMillis())
             .anyMatch(other -> other.said().getRevokedRevision() > revokedRevision);
@@ -203,7 +205,7 @@ public final class Readiness {
   }
 
   public boolean hasLeader() {
-    return hasLeader;
+    return leader.isPresent();
   }
 
   /**
@@ -245,12 +247,23 @@ public final class Readiness {
     if (now.shouldTurnCallersAway(self) || (now.isCutOff(self) && !leads)) {
       return now.of(self).whyUnfit().map(why -> "this controller " + why);
     }
-    if (inTouch && !leads && now.members().size() > 1 && now.of(self).said().getHearsCount() == 0) {
+    boolean hearsNobody = now.members().size() > 1 && now.of(self).said().getHearsCount() == 0;
+    if (inTouch && !leads && (hearsNobody || hasLongMissedTheLeader(now))) {
       return Optional.of("this controller " + Symptom.PEER_PORT_UNREACHABLE.description());
     }
     return inTouch
         ? Optional.empty()
         : Optional.of("this controller is not in touch with a majority of the ledger");
+  }
+
+  /** Neither this controller hears it, nor any that this one hears, though it goes on leading. */
+  private boolean hasLongMissedTheLeader(ClusterHealth now) {
+    return System.nanoTime() - leaderChangedNanos > UNHEARD_LEADER.toNanos()
+        && leader
+            .filter(now.members()::containsKey)
+            .filter(id -> now.of(id).silentMs() > UNHEARD_LEADER.toMillis())
+            .filter(id -> !new PeerRoutes(self, now).isRunning(id))
+            .isPresent();
   }
 
   public boolean isReady() {
@@ -268,7 +281,7 @@ public final class Readiness {
         .or(() -> arrived ? Optional.empty() : Optional.of(AWAITING_AGENTS))
         .or(
             () ->
-                hasLeader || System.nanoTime() - leaderChangedNanos < LEADERLESS_NANOS
+                hasLeader() || System.nanoTime() - leaderChangedNanos < LEADERLESS_NANOS
                     ? Optional.empty()
                     : Optional.of("this controller knows no leader of the ledger"));
   }

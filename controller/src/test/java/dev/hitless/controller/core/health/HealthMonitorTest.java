@@ -3,9 +3,12 @@ package dev.hitless.controller.core.health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.ledger.state.ControllerId;
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +19,7 @@ class HealthMonitorTest {
   private static final class Member {
     final ControllerId id;
     final HealthMonitor monitor;
+    final Set<Member> deafTo = new HashSet<>();
     ClusterHealth verdict = ClusterHealth.NONE;
     boolean paused;
     boolean cutOff;
@@ -39,7 +43,7 @@ class HealthMonitorTest {
   private final Member a = new Member("a");
   private final Member b = new Member("b");
   private final Member c = new Member("c");
-  private final List<Member> all = List.of(a, b, c);
+  private final List<Member> all = new ArrayList<>(List.of(a, b, c));
   private final Set<Symptom> everFound = EnumSet.noneOf(Symptom.class);
   private long nowMs;
 
@@ -64,7 +68,7 @@ class HealthMonitorTest {
     var progress =
         new CoreProgress(
             member.batches,
-            Set.of(a.id, b.id, c.id),
+            all.stream().map(each -> each.id).collect(Collectors.toSet()),
             true,
             false,
             false,
@@ -81,6 +85,7 @@ class HealthMonitorTest {
     beat.verdict().members().values().forEach(each -> each.symptom().ifPresent(everFound::add));
     all.stream()
         .filter(to -> to != member && !to.paused && !to.cutOff && !member.cutOff)
+        .filter(to -> !to.deafTo.contains(member))
         .forEach(to -> to.monitor.onHeartbeat(member.id, beat.heartbeat(), nowMs));
   }
 
@@ -443,6 +448,34 @@ class HealthMonitorTest {
     assertThat(List.of(b, c))
         .allMatch(each -> each.verdict.of(each.id).toLead() == Fitness.DOUBTFUL)
         .anyMatch(each -> each.verdict.mayLead(each.id));
+  }
+
+  @Test
+  void twoOfFiveThatHearOnlyEachOtherLoseTheirShards() {
+    List<Member> site = List.of(new Member("d"), new Member("e"));
+    all.addAll(site);
+    run(2_000);
+
+    site.forEach(each -> each.deafTo.addAll(List.of(a, b, c)));
+    run(1_500);
+
+    List<ControllerId> ids = all.stream().map(each -> each.id).toList();
+    for (Member deaf : site) {
+      assertThat(a.verdict.successorsOf(deaf.id, ids)).containsExactly(a.id, b.id, c.id);
+    }
+  }
+
+  @Test
+  void aLeaderThatNobodyHearsMakesWayAndOneThatAThirdHearsDoesNot() {
+    b.deafTo.add(a);
+    run(3_000);
+    assertThat(a.verdict.mayLead(a.id)).isTrue();
+    assertThat(a.verdict.members().values()).allMatch(each -> each.symptom().isEmpty());
+
+    c.deafTo.add(a);
+    run(3_000);
+    assertThat(a.verdict.mayLead(a.id)).isFalse();
+    assertThat(b.verdict.mayLead(b.id)).isTrue();
   }
 
   @Test
