@@ -125,18 +125,38 @@ public final class IsolatedSwitches {
     return contains(id) && openWays(id, fabric, _ -> true).isEmpty();
   }
 
+  /**
+   * Whether it is sealed off from the isolated switches with hosts too. Two silent neighbours can't
+   * close the link between them.
+   */
+  public boolean reachesNone(SwitchId id, Predicate<SwitchId> hasHosts, Fabric fabric) {
+    return contains(id)
+        && joinedTo(id, fabric, _ -> true).stream()
+            .allMatch(other -> contains(other) && !hasHosts.test(other));
+  }
+
   private Set<SwitchId> openWays(SwitchId target, Fabric fabric, Predicate<Port> isUsed) {
-    var open = new TreeSet<SwitchId>();
+    Set<SwitchId> open = joinedTo(target, fabric, isUsed);
+    open.removeIf(this::contains);
+    return open;
+  }
+
+  /** The switches that may have open links to it, or to an isolated one among them. */
+  private Set<SwitchId> joinedTo(SwitchId target, Fabric fabric, Predicate<Port> isUsed) {
+    var joined = new TreeSet<SwitchId>();
     var seen = new HashSet<>(Set.of(target));
     for (var next = new ArrayDeque<>(seen); !next.isEmpty(); ) {
       for (Fabric.LinkEnd link : fabric.require(next.remove()).links().values()) {
         SwitchId peer = link.peer().switchId();
         if (closing.contains(peer) && isUsed.test(link.peer()) && seen.add(peer)) {
-          (contains(peer) ? next : open).add(peer);
+          joined.add(peer);
+          if (contains(peer)) {
+            next.add(peer);
+          }
         }
       }
     }
-    return open;
+    return joined;
   }
 
   void add(Fabric.Switch target, Predicate<SwitchId> mayHaveOpenLinks) {

@@ -5,9 +5,9 @@ import dev.hitless.controller.core.event.Outbox;
 import dev.hitless.controller.core.links.LinkEvidence;
 import dev.hitless.controller.core.switches.AgentSessions;
 import dev.hitless.controller.core.underlay.Underlay;
+import dev.hitless.ledger.state.ClosedLinks;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.LiveSlice;
-import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.AdminRecord;
@@ -66,6 +66,8 @@ public final class Isolator {
     /** Since when no silent neighbour has kept the routes from being moved. */
     long movableSinceMs;
 
+    long nextWayLookMs;
+
     Visit(Stage stage, long sinceMs, long mayReturnAtMs) {
       movableSinceMs = sinceMs;
       this.stage = stage;
@@ -115,27 +117,53 @@ public final class Isolator {
     }
     return change.getStepsList().stream()
         .filter(step -> step.getStage() == Stage.LEAVING)
-        .flatMap(step -> objectionToLeaving(new SwitchId(step.getSwitch()), Set.of()).stream())
+        .map(step -> new SwitchId(step.getSwitch()))
+        .filter(id -> replica.ledger().fabric().find(id).isPresent())
+        .filter(replica.ledger().isolations()::isInUse)
+        .flatMap(id -> objectionToClosing(id).stream())
         .findFirst();
   }
 
-  /** A silent switch is a way too, for as long as one of its links works. */
-  private Optional<String> objectionToLeaving(SwitchId id, Set<SwitchId> along) {
-    Ledger ledger = replica.ledger();
-    if (ledger.fabric().find(id).isEmpty() || !ledger.isolations().isInUse(id)) {
+  /** An operator may cut the hosts apart that the fabric gives no other way at all. */
+  private Optional<String> objectionToClosing(SwitchId id) {
+    if (!carriesPackets(id)) {
       return Optional.empty();
     }
-    Set<Port> down = sessions.linkStates().down().keySet();
-    if (!sessions.isUp(id) && down.containsAll(sessions.linkStates().linksOf(id))) {
-      return Optional.empty();
-    }
-    return new LastWay(id, along, ledger)
-        .between(ledger.unreadyLinks().and(down))
+    var lastWay = new LastWay(id, Set.of(), replica.ledger());
+    return lastWay
+        .withAnotherWay(lastWay.edgesJoined(unusableLinks()))
         .map(
             edges ->
                 ("%s is the last way that works between the hosts on %s and those on %s. Wait until"
                         + " another is back. See: hitless switch list --isolated, and hitless link list --down")
-                    .formatted(id, edges.getFirst(), edges.getLast()));
+                    .formatted(id, edges.getFirst(), edges.getLast()))
+        .or(
+            () ->
+                lastWay
+                    .peeringApartFrom(Set.of())
+                    .map(
+                        peering ->
+                            ("%s has the peering of %s and %s, which is the only way between their"
+                                    + " hosts. Move it to another switch first")
+                                .formatted(id, peering.tenant(), peering.peer())));
+  }
+
+  /** A tenant may cut its own peerings, since that is how it denies a peer beside a mute switch. */
+  private boolean mayCloseForCallers(SwitchId id, Set<SwitchId> along) {
+    var lastWay = new LastWay(id, along, replica.ledger());
+    return !carriesPackets(id)
+        || (lastWay.edgesJoined(unusableLinks()).isEmpty()
+            && lastWay.peeringApartFrom(sessions.wantedIsolations().tenantsAsking(id)).isEmpty());
+  }
+
+  /** A silent switch does too, for as long as one of its links works. */
+  private boolean carriesPackets(SwitchId id) {
+    return sessions.isUp(id)
+        || !sessions.linkStates().down().keySet().containsAll(sessions.linkStates().linksOf(id));
+  }
+
+  private ClosedLinks unusableLinks() {
+    return replica.ledger().unreadyLinks().and(sessions.linkStates().down().keySet());
   }
 
   /** The hold of an unproven start may be waiting for just the switch that is to be isolated. */
@@ -168,10 +196,7 @@ public final class Isolator {
     follow(ledger.isolations().all());
     boolean mayJudge = replica.isInTouch() && !sessions.awaitsAgents() && !isHeld();
     darkSwitches = mayJudge ? DarkSwitches.find(ledger, sessions) : DarkSwitches.NONE;
-    sessions
-        .wantedIsolations()
-        .entrySet()
-        .removeIf(wanted -> !isStillWanted(wanted.getKey()) || out.nowMs() >= wanted.getValue());
+    sessions.wantedIsolations().retain(this::isStillWanted, out.nowMs());
     if (mayJudge && proposal == null && replica.hasJoined()) {
       IsolateSwitches steps =
           replica.owns(0) ? stepsFor(ledger) : IsolateSwitches.getDefaultInstance();
@@ -209,13 +234,13 @@ public final class Isolator {
    */
   private IsolateSwitches stepsForCallers(Ledger ledger) {
     List<SwitchId> silent =
-        sessions.wantedIsolations().keySet().stream()
+        sessions.wantedIsolations().switches().stream()
             .filter(id -> DarkSwitches.isSilent(id, sessions) && out.nowMs() >= nextWayLookMs)
             .toList();
     var steps = IsolateSwitches.newBuilder();
     var along = new HashSet<SwitchId>();
     for (SwitchId id : DarkSwitches.withinLimits(silent, ledger).toIsolate()) {
-      if (objectionToLeaving(id, along).isPresent()) {
+      if (!mayCloseForCallers(id, along)) {
         nextWayLookMs = out.nowMs() + BETWEEN_WAY_LOOKS_MS;
         continue;
       }
@@ -293,7 +318,7 @@ public final class Isolator {
         // To close the links after the reboot would only cut its hosts off a second time.
         yield hasRebooted(id, isolation)
             ? Stage.IN
-            : isClear ? Stage.AWAITING_REBOOT : Stage.LEAVING;
+            : isClear && mayCloseNow(id, visit) ? Stage.AWAITING_REBOOT : Stage.LEAVING;
       }
       case AWAITING_REBOOT -> hasGone(id, isolation) ? Stage.OUT : Stage.AWAITING_REBOOT;
       case OUT ->
@@ -308,6 +333,16 @@ public final class Isolator {
               : Stage.RETURNING;
       case IN, REFILLING, UNRECOGNIZED -> visit.stage;
     };
+  }
+
+  /** The other ways may have failed since the operator asked. */
+  private boolean mayCloseNow(SwitchId id, Visit visit) {
+    if (out.nowMs() < visit.nextWayLookMs) {
+      return false;
+    }
+    boolean mayClose = objectionToClosing(id).isEmpty();
+    visit.nextWayLookMs = out.nowMs() + (mayClose ? 0 : BETWEEN_WAY_LOOKS_MS);
+    return mayClose;
   }
 
   private boolean hasGone(SwitchId id, Isolation isolation) {

@@ -3,8 +3,10 @@ package dev.hitless.controller.core.isolation;
 import dev.hitless.ledger.state.ClosedLinks;
 import dev.hitless.ledger.state.Ledger;
 import dev.hitless.policy.Fabric;
+import dev.hitless.policy.Peering;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.SwitchId;
+import dev.hitless.policy.TenantId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -15,26 +17,29 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Whether a switch is the last way between hosts that the fabric gives another. A rolling reboot
- * must not take a leaf's second spine out before its first is back.
+ * Whether a switch is the last way between hosts on others, by its links or by a peering. A rolling
+ * reboot must not take a leaf's second spine out before its first is back.
  *
  * @param along those that the same record isolates
  */
 record LastWay(SwitchId leaving, Set<SwitchId> along, Ledger ledger) {
   /**
-   * Two switches with hosts, which only this one still joins.
+   * A switch with hosts from each of the parts that only this one still joins. Empty if there are
+   * no two.
    *
    * @param unusable the links that carry nothing now
    */
-  Optional<List<SwitchId>> between(ClosedLinks unusable) {
+  List<SwitchId> edgesJoined(ClosedLinks unusable) {
     List<Set<SwitchId>> parts = partsWithout(end -> !unusable.includes(end) && isIn(end));
-    if (parts.size() <= 1) {
-      return Optional.empty();
-    }
     List<SwitchId> edges =
         parts.stream()
             .flatMap(part -> part.stream().filter(id -> ledger.use(id).attachments() > 0).limit(1))
             .toList();
+    return edges.size() > 1 ? edges : List.of();
+  }
+
+  /** Two of these that would have another way, if all of the fabric worked. */
+  Optional<List<SwitchId>> withAnotherWay(List<SwitchId> edges) {
     for (SwitchId edge : edges) {
       Set<SwitchId> inWholeFabric = reach(edge, Set.of(), _ -> true);
       for (SwitchId other : edges) {
@@ -44,6 +49,27 @@ record LastWay(SwitchId leaving, Set<SwitchId> along, Ledger ledger) {
       }
     }
     return Optional.empty();
+  }
+
+  /** A peering on this switch, to which both tenants have agreed and bring hosts from elsewhere. */
+  Optional<Peering> peeringApartFrom(Set<TenantId> spared) {
+    if (ledger.use(leaving).attachments() == 0) {
+      return Optional.empty();
+    }
+    var halves = new LinkedHashSet<Peering>();
+    ledger.tenantsOn(leaving).stream()
+        .flatMap(number -> ledger.nameOf(number).stream())
+        .filter(tenant -> !spared.contains(tenant))
+        .flatMap(tenant -> ledger.committedSlice(tenant, leaving).attachmentsWithIds())
+        .forEach(named -> Peering.withId(named.interfaceId()).ifPresent(halves::add));
+    return halves.stream()
+        .filter(half -> halves.contains(half.otherHalf()))
+        .filter(half -> isElsewhereToo(half.tenant()) && isElsewhereToo(half.peer()))
+        .findFirst();
+  }
+
+  private boolean isElsewhereToo(TenantId tenant) {
+    return ledger.tenantOrUnborn(tenant).committed().edges().size() > 1;
   }
 
   private boolean isIn(Port end) {

@@ -262,7 +262,7 @@ final class CommitWaiters {
    *
    * @param awaitedBy gives the switches that an undecided request waits for
    */
-  void isolateSilent(Function<String, List<SwitchId>> awaitedBy) {
+  void isolateSilent(TenantId tenant, Function<String, List<SwitchId>> awaitedBy) {
     for (Waiter waiter : waiters.values()) {
       if (waiter.isolatesSilent) {
         waiter
@@ -271,7 +271,7 @@ final class CommitWaiters {
             .orElseGet(() -> awaitedBy.apply(waiter.requestId))
             .stream()
             .filter(id -> !sessions.isUp(id))
-            .forEach(id -> sessions.wantedIsolations().merge(id, waiter.deadlineMs, Math::max));
+            .forEach(id -> sessions.wantedIsolations().add(id, tenant, waiter.deadlineMs));
       }
     }
   }
@@ -425,8 +425,12 @@ final class CommitWaiters {
       return answer;
     }
     Answer.Builder told = answer.toBuilder();
+    Ledger ledger = replica.ledger();
+    Predicate<SwitchId> hasHosts = id -> ledger.use(id).attachments() > 0;
     answer.getCommitted().getPendingSwitchesList().stream()
-        .filter(id -> isSealedOff(new SwitchId(id)))
+        .filter(
+            id ->
+                ledger.isolatedSwitches().reachesNone(new SwitchId(id), hasHosts, ledger.fabric()))
         .forEach(id -> told.getCommittedBuilder().addIsolatedSwitches(id));
     return told.build();
   }

@@ -240,7 +240,7 @@ final class Rollout {
     if (times.isFlipping() && sliceWriter.inForce().equals(tenant.version())) {
       times.onFlipped();
     }
-    waiters.isolateSilent(this::switchesAwaitedBy);
+    waiters.isolateSilent(tenant.id(), this::switchesAwaitedBy);
     waiters.answer(tenant);
     waiters.askForLostChanges(id -> pendingCommits.isUnderWay(tenant, id));
     pendingCommits.dropDismissed().forEach(waiters::answerUndecided);
@@ -251,7 +251,7 @@ final class Rollout {
       onlyCancel();
     }
     pendingCommits.draftAhead(tenant);
-    waiters.isolateSilent(this::switchesAwaitedBy);
+    waiters.isolateSilent(tenant.id(), this::switchesAwaitedBy);
     waiters.setAside(pendingCommits::isBlocked);
     waiters.time(this::time);
   }

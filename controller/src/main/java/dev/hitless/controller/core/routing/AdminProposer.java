@@ -350,7 +350,10 @@ public final class AdminProposer {
             () -> proposeFor(queued, change));
   }
 
-  /** Once without those that may only stall, since the last path may be one of them. */
+  /**
+   * Once without those that may only stall, and once without those that are about to be closed,
+   * since the last path may be one of them.
+   */
   private List<ClosedLinks> unusableLinks() {
     SortedMap<Port, LinkStatus.State> down = sessions.linkStates().down();
     ClosedLinks closed =
@@ -359,7 +362,12 @@ public final class AdminProposer {
             .unreadyLinks()
             .and(sessions.cablingReports().unprovenPorts())
             .and(Maps.filterValues(down, state -> !LinkFaults.mayBeAStall(state)).keySet());
-    return List.of(closed, closed.and(down.keySet()));
+    List<Port> leaving =
+        replica.ledger().isolations().inStage(Isolation.Stage.LEAVING).stream()
+            .flatMap(id -> sessions.linkStates().linksOf(id).stream())
+            .toList();
+    ClosedLinks notWorking = closed.and(down.keySet());
+    return List.of(closed, notWorking, notWorking.and(leaving));
   }
 
   private void proposeFor(Queued queued, AdminRecord.Builder change) {

@@ -94,7 +94,7 @@ public final class AgentSessions {
   private long followedRevision;
   private long followedQuarantines;
   private final SortedSet<SwitchId> wantedTargets = new TreeSet<>();
-  private final SortedMap<SwitchId, Long> wantedIsolations = new TreeMap<>();
+  private final WantedIsolations wantedIsolations = new WantedIsolations();
 
   public AgentSessions(
       LedgerReplica replica,
@@ -307,8 +307,7 @@ public final class AgentSessions {
     return wantedTargets;
   }
 
-  /** The silent switches that callers here have asked to go on without, and until when. */
-  public SortedMap<SwitchId, Long> wantedIsolations() {
+  public WantedIsolations wantedIsolations() {
     return wantedIsolations;
   }
 

@@ -56,7 +56,8 @@ final class IsolationStatuses {
       case LEAVING ->
           id
               + " is about to be isolated. The routes are going around it, which takes the agent of each"
-              + " neighbour that sends through it. Bring back any that is away, or isolate its switch too";
+              + " neighbour that sends through it. Bring back any that is away, or isolate its switch too."
+              + " It also waits while it is the last way between hosts, or has a peering between them";
       case REFILLING ->
           id + " has come back blank. Its links are open, and it is getting its rules";
       case AWAITING_REBOOT ->
