@@ -1,6 +1,7 @@
 package dev.hitless.lab.command;
 
 import dev.hitless.lab.LabException;
+import dev.hitless.lab.Parallel;
 import dev.hitless.lab.dataplane.Dataplane;
 import dev.hitless.lab.generate.Generator;
 import dev.hitless.lab.generate.Recipe;
@@ -26,9 +27,16 @@ public final class DemoCommand extends LabStep {
   private static final int SECONDS = 20;
   private static final int COMMITS_PER_SECOND = 20;
 
+  /** On fewer, twenty processes that start at once keep the lab from hearing its switches. */
+  private static final int CORES_FOR_A_PROCESS_EACH = 8;
+
+  private static final int SWITCHES_IN_A_SHARED_PROCESS = 5;
+  private static final int PROBES_PER_CORE = 625;
+  private static final int MAX_PROBES_PER_SECOND = 5_000;
+
   private static final String INTRODUCTION =
       """
-      Three controllers and ten switches, each switch and each agent in a process of its own.
+      Three controllers and ten switches, with an agent beside each switch.
       For 20 seconds, operators commit 20 changes a second. Probes flow all the while, and each
       records the rule that it hits at every hop. Meanwhile every agent is replaced, one leader is
       killed, and the next is frozen and wakes up as a zombie. In the end a checker demands that
@@ -78,13 +86,15 @@ public final class DemoCommand extends LabStep {
     } catch (IOException e) {
       throw new LabException("can't write " + workload, e);
     }
+    int perProcess = Parallel.CORES < CORES_FOR_A_PROCESS_EACH ? SWITCHES_IN_A_SHARED_PROCESS : 1;
+    int probeRate = Math.min(MAX_PROBES_PER_SECOND, PROBES_PER_CORE * Parallel.CORES);
     int exitCode =
         new CommandLine(new RunCommand())
             .execute(
                 "--workload=" + workload,
                 "--report=" + dir.resolve("report.json"),
-                "--switches-per-process=1",
-                "--probe-rate=5000",
+                "--switches-per-process=" + perProcess,
+                "--probe-rate=" + probeRate,
                 "--warm-up-s=3",
                 "--stay-up=" + stayUp);
     if (exitCode != CommandLine.ExitCode.USAGE) {
