@@ -43,6 +43,23 @@ class LastWayTest extends IsolatingEast {
   }
 
   @Test
+  void theRoutesLeaveASwitchThoughTheOtherWayIsHeldBackForFlapping() {
+    for (int failure = 0; failure < 4; failure++) {
+      say(CORE, Cabling.newBuilder().addBfdDown(1).addBfdDown(2));
+      bench.run(300);
+      say(CORE, Cabling.newBuilder());
+      bench.run(300);
+    }
+    int east = bench.ledger().fabric().labels().of(EAST);
+
+    administer(SPINE, Isolation.Stage.LEAVING);
+    bench.runUntil(
+        () -> bench.ledger().isolations().stageOf(SPINE) == Isolation.Stage.AWAITING_REBOOT);
+
+    assertThat(bench.agent(WEST).routes.portsOf(east)).containsExactly(TO_CORE);
+  }
+
+  @Test
   void theOtherWayCannotBeRemovedWhileAnIsolationWaits() {
     bench.disconnect(WEST);
     administer(SPINE, Isolation.Stage.LEAVING);

@@ -34,7 +34,7 @@ public final class LinkStates {
 
   private static final Set<State> DEAD = Set.of(State.NO_CARRIER, State.BFD_DOWN);
 
-  /** More switches than this have faults only while much of the fabric is starting. */
+  /** More switches than this have unproven links only while much of the fabric is starting. */
   private static final int MAX_SWITCHES_COMPILED_AROUND = 500;
 
   private final LedgerReplica replica;
@@ -158,10 +158,11 @@ public final class LinkStates {
             && replica.ledger().unready().isEmpty())) {
       return call;
     }
-    var dead = new TreeSet<Port>();
-    if (faults.size() <= MAX_SWITCHES_COMPILED_AROUND || call.getCompile().getAgain()) {
-      dead.addAll(down().keySet());
+    SortedMap<Port, State> down = down();
+    if (faults.size() > MAX_SWITCHES_COMPILED_AROUND && !call.getCompile().getAgain()) {
+      down.values().removeIf(State.UNPROVEN::equals);
     }
+    var dead = new TreeSet<>(down.keySet());
     replica.ledger().isolations().all().keySet().forEach(id -> dead.addAll(linksOf(id)));
     dead.addAll(awaitingAgents().keySet());
     Call.Builder noted = call.toBuilder();

@@ -25,6 +25,7 @@ final class LinkGraph {
   final int[] port;
   final BitSet drainingArcs = new BitSet();
   final BitSet flappingArcs = new BitSet();
+  final BitSet leavingNodes = new BitSet();
   final BitSet drainingNodes = new BitSet();
   final BitSet unwritableNodes = new BitSet();
   final BitSet targets = new BitSet();
@@ -41,6 +42,7 @@ final class LinkGraph {
       Fabric.Switch on = fabric.find(names.get(node - 1)).orElse(null);
       if (on != null) {
         drainingNodes.set(node, on.draining());
+        leavingNodes.set(node, topology.leaving().contains(on.id()));
         if (topology.unwritable().get(on.id()) instanceof RouteTable fixed) {
           unwritableNodes.set(node);
           fixedRoutes.put(node, fixed);

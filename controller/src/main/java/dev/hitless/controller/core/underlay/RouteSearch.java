@@ -28,7 +28,8 @@ final class RouteSearch {
     DRAINING,
     AVOIDED,
     AVOIDED_LAST_HOP,
-    FLAPPING
+    FLAPPING,
+    LEAVING
   }
 
   private static final Grade[] GRADES = Grade.values();
@@ -220,6 +221,9 @@ final class RouteSearch {
         worst.compareTo(ofUnwritableNodes) < 0 && graph.unwritableNodes.get(next) ? toItself : -1L;
     if (worst.compareTo(ofFlappingLinks) < 0 && graph.flappingArcs.get(arc)) {
       return 0;
+    }
+    if (layer == 0 && worst != Grade.LEAVING && graph.leavingNodes.get(next)) {
+      allowed &= toItself;
     }
     if (worst.compareTo(Grade.AVOIDED_LAST_HOP) < 0) {
       allowed &= ~(avoidedNodes[node] & forks[next]);

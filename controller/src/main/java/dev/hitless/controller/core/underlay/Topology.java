@@ -13,6 +13,7 @@ import java.util.Set;
  *
  * @param down the links that carry nothing
  * @param flapping those that have not been up for long enough
+ * @param leaving the switches whose links are about to close, which are the very last choice
  * @param unwritable the switches that take no routes now, each with every port that it may send a
  *     key to. No route may lead through one for any other key
  * @param unlabelled those of them that don't know their own label, so that none may lead to them
@@ -21,6 +22,7 @@ public record Topology(
     Fabric fabric,
     ClosedLinks down,
     Set<Port> flapping,
+    Set<SwitchId> leaving,
     Map<SwitchId, RouteTable> unwritable,
     Set<SwitchId> unlabelled) {
   boolean avoids(Port link) {

@@ -69,6 +69,7 @@ public final class Underlay {
   private @Nullable Topology planned;
   private ClosedLinks down = new ClosedLinks(Set.of(), Set.of());
   private Set<Port> flapping = Set.of();
+  private Set<SwitchId> leavingSwitches = Set.of();
   private long seenLinkChanges = -1;
   private long seenAdminRevision = -1;
   private long nextLookMs;
@@ -254,9 +255,8 @@ public final class Underlay {
       flapping = damper.follow(faulty, out.nowMs());
       faulty.removeAll(flapping);
       down = ledger.unreadyLinks().and(faulty);
-      ledger.isolations().all().keySet().stream()
-          .filter(id -> ledger.isolations().stageOf(id) == Isolation.Stage.LEAVING)
-          .forEach(id -> flapping.addAll(links.linksOf(id)));
+      leavingSwitches = Set.copyOf(ledger.isolations().inStage(Isolation.Stage.LEAVING));
+      leavingSwitches.forEach(id -> flapping.addAll(links.linksOf(id)));
     }
   }
 
@@ -267,7 +267,7 @@ public final class Underlay {
             && writer != null
             && isSettled()
             && planned.unwritable().keySet().equals(writer.unwritable().keySet())
-            && sessions.linkStates().linksOf(leaving).stream().allMatch(planned::avoids));
+            && planned.leaving().contains(leaving));
   }
 
   /**
@@ -292,7 +292,12 @@ public final class Underlay {
   private void planIfChanged(RouteWriter current, Fabric fabric) {
     var now =
         new Topology(
-            fabric, down, flapping, Map.copyOf(current.unwritable()), current.unlabelled());
+            fabric,
+            down,
+            flapping,
+            leavingSwitches,
+            Map.copyOf(current.unwritable()),
+            current.unlabelled());
     if (!unplannedFailures.stream().allMatch(now::avoids)) {
       sweeps.onDetours();
     }

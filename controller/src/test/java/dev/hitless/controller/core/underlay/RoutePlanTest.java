@@ -91,6 +91,7 @@ class RoutePlanTest {
                 fabric,
                 Topologies.closed(Set.of()),
                 ports(fabric).collect(Collectors.toSet()),
+                Set.of(),
                 Map.of(),
                 Set.of()))
         .bySwitch()
@@ -168,6 +169,7 @@ class RoutePlanTest {
             new Topology(
                 network.fabric(),
                 Topologies.closed(down),
+                Set.of(),
                 Set.of(),
                 Map.of(silent.id(), inferred),
                 Set.of()));
@@ -306,7 +308,7 @@ class RoutePlanTest {
           ports(fabric).filter(port -> port.switchId().equals(at.switchId())).forEach(down::add);
       default -> fabric = fabric.toBuilder().put(at.switchId(), 1, true, DatapathId.NONE).build();
     }
-    return new Topology(fabric, Topologies.closed(down), flapping, unwritable, Set.of());
+    return new Topology(fabric, Topologies.closed(down), flapping, Set.of(), unwritable, Set.of());
   }
 
   private static List<List<Object>> byRound(RoutePlan plan) {

@@ -66,7 +66,7 @@ final class Topologies {
   }
 
   static Topology without(Set<Port> down, Fabric fabric) {
-    return new Topology(fabric, closed(down), Set.of(), Map.of(), Set.of());
+    return new Topology(fabric, closed(down), Set.of(), Set.of(), Map.of(), Set.of());
   }
 
   static ClosedLinks closed(Set<Port> ends) {
