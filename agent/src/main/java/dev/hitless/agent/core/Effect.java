@@ -1,9 +1,9 @@
 package dev.hitless.agent.core;
 
-import dev.hitless.agent.core.tables.StaleConnections;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
 import dev.hitless.agent.core.ports.BridgeInterface;
 import dev.hitless.agent.core.ports.StoredBindings;
+import dev.hitless.agent.core.tables.StaleConnections;
 import dev.hitless.agent.core.tables.TableCopy;
 import dev.hitless.agent.core.tables.Zones;
 import dev.hitless.openflow.flow.FlowFilter;
@@ -58,7 +58,12 @@ public sealed interface Effect {
       List<Zones.Use> newZones,
       List<StaleConnections> stale)
       implements Request {
-    public Apply(List<FlowMod> bundle, List<ForeignFlow> foreign, Set<Integer> paged, Optional<BundleSplitter> staging, List<Zones.Use> newZones) {
+    public Apply(
+        List<FlowMod> bundle,
+        List<ForeignFlow> foreign,
+        Set<Integer> paged,
+        Optional<BundleSplitter> staging,
+        List<Zones.Use> newZones) {
       this(bundle, foreign, paged, staging, newZones, List.of());
     }
 

@@ -193,7 +193,12 @@ final class Fence {
           batch.staging().filter(_ -> !stagesWereRefused).map(BundleSplitter.class::cast);
       var apply =
           new Effect.Apply(
-              bundle, List.of(), driftRepair.pagedIn(bundle), staging, batch.newZones(), batch.staleConnections());
+              bundle,
+              List.of(),
+              driftRepair.pagedIn(bundle),
+              staging,
+              batch.newZones(),
+              batch.staleConnections());
       outbox.applyWrites(apply, () -> answer(batch), error -> takeBack(batch, error));
     }
   }

@@ -1,6 +1,5 @@
 package dev.hitless.agent.core;
 
-import dev.hitless.agent.core.tables.StaleConnections;
 import dev.hitless.agent.core.pipeline.BaseFlows;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
 import dev.hitless.agent.core.pipeline.FlowDiff;
@@ -12,6 +11,7 @@ import dev.hitless.agent.core.pipeline.TrackerFlows;
 import dev.hitless.agent.core.ports.PortUse;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
+import dev.hitless.agent.core.tables.StaleConnections;
 import dev.hitless.agent.core.tables.Succession;
 import dev.hitless.agent.core.tables.TablePartition;
 import dev.hitless.agent.core.tables.Zones;

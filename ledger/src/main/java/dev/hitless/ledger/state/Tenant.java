@@ -1,6 +1,5 @@
 package dev.hitless.ledger.state;
 
-import dev.hitless.wire.agent.TakenAddresses;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Policy;
@@ -12,6 +11,7 @@ import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.PackedChanges;
+import dev.hitless.wire.agent.TakenAddresses;
 import dev.hitless.wire.ledger.Commit;
 import dev.hitless.wire.ledger.ConfirmWindow;
 import dev.hitless.wire.ledger.FoundByWave;

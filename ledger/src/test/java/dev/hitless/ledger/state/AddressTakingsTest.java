@@ -8,6 +8,7 @@ import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.Entry;
+import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Prefix;
@@ -115,6 +116,7 @@ class AddressTakingsTest extends OneSwitchLedger {
 
   private void begin(Entry... entries) {
     raiseLevel(FormatLevel.TENTH_RELEASE);
+    assertThat(putFabric(new Fabric.Builder().add(LEAF, 10_000, false))).isEmpty();
     commit(ACME, "first", Slice.of(entries));
   }
 

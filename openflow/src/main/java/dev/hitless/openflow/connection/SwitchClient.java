@@ -2,6 +2,8 @@ package dev.hitless.openflow.connection;
 
 import static dev.hitless.openflow.wire.Messages.FACTORY;
 
+import dev.hitless.openflow.frame.ConnectionKey;
+import dev.hitless.openflow.wire.ConnectionFlushCodec;
 import dev.hitless.openflow.flow.ConnectionStandIn;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.FlowAction;
@@ -200,6 +202,11 @@ public final class SwitchClient implements AutoCloseable {
   /** Makes the connection tracker forget that zone. Open vSwitch lets even a slave do so. */
   public CompletableFuture<Void> flushZone(int zone) {
     return flush(new ZoneFlushCodec.Flush(zone, List.of()));
+  }
+
+  /** Only for Open vSwitch. See {@link ConnectionFlushCodec}. */
+  public CompletableFuture<Void> flushMatching(int zone, ConnectionKey pattern) {
+    return confirm((out, xid) -> ConnectionFlushCodec.write(out, xid, zone, pattern));
   }
 
   /** Only the built-in switch takes one that has ranges. */

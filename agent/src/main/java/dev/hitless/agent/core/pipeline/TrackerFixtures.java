@@ -139,7 +139,13 @@ public final class TrackerFixtures {
         CLEARING_OPENINGS,
         entry(COMMITTING + 4, cleared.with(Field.REG2, TrackerFlows.TO_COMMIT), turn),
         entry(COMMITTING + 4, cleared.with(Field.REG2, TrackerFlows.TO_REOPEN), turn),
-        entry(LEAVING + 3, cleared, turn, TrackerFlags.setting(OPENER), TrackerFlags.clearing(ENTERED), AGAIN));
+        entry(
+            LEAVING + 3,
+            cleared,
+            turn,
+            TrackerFlags.setting(OPENER),
+            TrackerFlags.clearing(ENTERED),
+            AGAIN));
   }
 
   /**

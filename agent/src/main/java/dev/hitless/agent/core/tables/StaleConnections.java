@@ -56,7 +56,8 @@ public record StaleConnections(int zone, NavigableSet<Prefix> prefixes, boolean 
         .toList();
   }
 
-  private static Ipv6Address bitsOf(Prefix address) {
+  /** As the tracker's keys have it. */
+  public static Ipv6Address bitsOf(Prefix address) {
     return address.isIpv6()
         ? new Ipv6Address(address.high(), address.low())
         : new Ipv6Address(0, Integer.toUnsignedLong(address.address()));

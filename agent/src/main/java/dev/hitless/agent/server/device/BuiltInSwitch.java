@@ -2,18 +2,18 @@ package dev.hitless.agent.server.device;
 
 import static dev.hitless.agent.core.Event.CarriersCounted.count;
 
-import dev.hitless.openflow.flow.OpenFlowError;
-import dev.hitless.openflow.wire.ZoneFlushCodec;
-import java.util.stream.Gatherers;
-import dev.hitless.agent.core.tables.StaleConnections;
 import dev.hitless.agent.core.Event;
+import dev.hitless.agent.core.tables.StaleConnections;
 import dev.hitless.openflow.connection.SwitchClient;
+import dev.hitless.openflow.flow.OpenFlowError;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.flow.RoleState;
+import dev.hitless.openflow.wire.ZoneFlushCodec;
 import dev.hitless.policy.SwitchId;
 import java.util.HashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,9 +46,11 @@ final class BuiltInSwitch implements Vendor {
 
   /** One that was started before release 0.10.0 can forget only the whole zone. */
   @Override
-  public CompletableFuture<Void> forget(StaleConnections stale) {
+  public CompletableFuture<Void> forget(StaleConnections stale, SwitchClient client) {
     return Device.all(
-            stale.ranges().stream().gather(Gatherers.windowFixed(ZoneFlushCodec.MAX_RANGES)).toList(),
+            stale.ranges().stream()
+                .gather(Gatherers.windowFixed(ZoneFlushCodec.MAX_RANGES))
+                .toList(),
             ranges -> client.flush(new ZoneFlushCodec.Flush(stale.zone(), ranges)))
         .exceptionallyCompose(
             failure ->

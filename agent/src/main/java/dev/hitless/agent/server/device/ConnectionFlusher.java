@@ -1,78 +1,88 @@
 package dev.hitless.agent.server.device;
 
 import dev.hitless.agent.core.tables.StaleConnections;
+import dev.hitless.openflow.connection.SwitchClient;
+import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.frame.ConnectionKey;
+import dev.hitless.openflow.frame.Ipv6Address;
 import dev.hitless.policy.Prefix;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Makes Open vSwitch forget connections by prefix, though its own command takes none. */
-record ConnectionFlusher(ZoneLimits tracker) {
+/**
+ * Makes Open vSwitch forget connections by prefix. Its own message takes no prefix, so the zone is
+ * listed first.
+ */
+record ConnectionFlusher(ZoneLimits tracker, SwitchClient client) {
   /** Open vSwitch walks the whole zone for an address, and finds a whole tuple at once. */
   private static final int MAX_WALKS = 16;
 
-  private static final String DUMP = "dpctl/dump-conntrack";
-  private static final String FLUSH = "dpctl/flush-conntrack";
+  private static final Ipv6Address ANY = new Ipv6Address(0, 0);
+  private static final Map<String, Integer> WITH_PORTS =
+      Map.of("tcp", Field.IP_PROTO_TCP, "udp", Field.IP_PROTO_UDP);
   private static final Pattern LISTED =
       Pattern.compile(
           "(?m)^([^,\\n]+),orig=\\(src=([^,]+),dst=([^,)]+)(?:,sport=(\\d+),dport=(\\d+))?");
 
-  /** The two tuples are as the command takes them. Only TCP and UDP have a narrower one. */
-  private record Found(String byAddress, String narrowest) {}
+  /** Two patterns that match one connection. They are the same unless it is of TCP or UDP. */
+  private record Found(ConnectionKey byAddress, ConnectionKey narrowest) {}
 
   CompletableFuture<Void> forget(StaleConnections stale) {
-    return CompletableFuture.runAsync(() -> forgetNow(stale), Thread::startVirtualThread);
+    return CompletableFuture.supplyAsync(() -> patternsFor(stale), Thread::startVirtualThread)
+        .thenCompose(all -> Device.all(all, each -> client.flushMatching(stale.zone(), each)));
   }
 
-  private void forgetNow(StaleConnections stale) {
-    String zone = "zone=" + stale.zone();
-    try (var control = new JsonRpc(tracker.controlSocket())) {
-      String listing = control.call(DUMP, tracker.datapath(), zone).getAsString();
-      for (String tuple : tuplesFor(stale, listing)) {
-        control.send(FLUSH, tracker.datapath(), zone, tuple);
-        // It refuses the tuple of a connection that has just expired.
-        if (control.receive(FLUSH).isEmpty() && !tuple.contains(",")) {
-          throw new IOException("Open vSwitch refused %s for %s".formatted(FLUSH, tuple));
-        }
-      }
-    } catch (IOException e) {
-      throw new CompletionException(e);
-    }
-  }
-
-  private static List<String> tuplesFor(StaleConnections stale, String listing) {
-    List<Found> found = LISTED.matcher(listing).results().flatMap(it -> find(stale, it)).toList();
-    List<String> byAddress = found.stream().map(Found::byAddress).distinct().toList();
+  private List<ConnectionKey> patternsFor(StaleConnections stale) {
+    List<Found> found =
+        LISTED.matcher(list(stale.zone())).results().flatMap(line -> find(stale, line)).toList();
+    List<ConnectionKey> byAddress = found.stream().map(Found::byAddress).distinct().toList();
     return byAddress.size() <= MAX_WALKS
         ? byAddress
         : found.stream().map(Found::narrowest).distinct().toList();
   }
 
+  private String list(int zone) {
+    try (var control = new JsonRpc(tracker.controlSocket())) {
+      return control.call("dpctl/dump-conntrack", tracker.datapath(), "zone=" + zone).getAsString();
+    } catch (IOException e) {
+      throw new CompletionException(e);
+    }
+  }
+
   private static Stream<Found> find(StaleConnections stale, MatchResult line) {
-    boolean isOpener = stale.hasEndAt(addressOf(line.group(2)));
-    if (!isOpener && !stale.hasEndAt(addressOf(line.group(3)))) {
+    Prefix opener = addressOf(line.group(2));
+    Prefix other = addressOf(line.group(3));
+    boolean isIpv6 = opener.isIpv6();
+    Ipv6Address source = StaleConnections.bitsOf(opener);
+    Ipv6Address target = StaleConnections.bitsOf(other);
+    ConnectionKey byAddress;
+    // No host has the address of all zeros, which would match every connection.
+    if (stale.hasEndAt(opener) && !source.equals(ANY)) {
+      byAddress = new ConnectionKey(isIpv6, source, ANY, 0, 0, 0);
+    } else if (stale.hasEndAt(other) && !target.equals(ANY)) {
+      byAddress = new ConnectionKey(isIpv6, ANY, target, 0, 0, 0);
+    } else {
       return Stream.empty();
     }
-    String field = line.group(2).contains(":") ? "ct_ipv6_" : "ct_nw_";
-    String source = field + "src=" + line.group(2);
-    String target = field + "dst=" + line.group(3);
-    String byAddress = isOpener ? source : target;
-    String exact = "%s,%s,ct_nw_proto=%d,ct_tp_src=%s,ct_tp_dst=%s";
     return Stream.of(
         new Found(
             byAddress,
-            switch (line.group(1)) {
-              case "tcp" -> exact.formatted(source, target, 6, line.group(4), line.group(5));
-              case "udp" -> exact.formatted(source, target, 17, line.group(4), line.group(5));
-              default -> byAddress;
-            }));
+            WITH_PORTS.get(line.group(1)) instanceof Integer protocol
+                ? new ConnectionKey(isIpv6, source, target, protocol, port(line, 4), port(line, 5))
+                : byAddress));
   }
 
-  /** Open vSwitch writes the end of some IPv6 addresses with dots, which no policy may. */
+  private static int port(MatchResult line, int group) {
+    return Integer.parseInt(line.group(group));
+  }
+
+  /** Open vSwitch writes the end of some IPv6 addresses with dots. */
   private static Prefix addressOf(String text) {
     int lastColon = text.lastIndexOf(':');
     if (lastColon < 0 || !text.contains(".")) {

@@ -1,6 +1,5 @@
 package dev.hitless.agent.server.device;
 
-import dev.hitless.agent.core.tables.StaleConnections;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
 import dev.hitless.agent.core.pipeline.BundleSplitter;
@@ -11,6 +10,7 @@ import dev.hitless.agent.core.pipeline.LeaseEntries;
 import dev.hitless.agent.core.pipeline.MarkEntry;
 import dev.hitless.agent.core.pipeline.PipelineLayout;
 import dev.hitless.agent.core.pipeline.PortEntries;
+import dev.hitless.agent.core.tables.StaleConnections;
 import dev.hitless.agent.core.tables.Zones;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.connection.SwitchClient;
@@ -444,7 +444,7 @@ public final class Device implements AutoCloseable {
   private CompletableFuture<Void> forget(List<StaleConnections> stale) {
     return stale.isEmpty()
         ? CompletableFuture.completedFuture(null)
-        : client.commit(List.of()).thenCompose(_ -> all(stale, vendor::forget));
+        : client.commit(List.of()).thenCompose(_ -> all(stale, each -> vendor.forget(each, client)));
   }
 
   /** The bundle has been applied by now, so no failure may pass for its refusal. */
@@ -454,11 +454,12 @@ public final class Device implements AutoCloseable {
         ? CompletableFuture.completedFuture(null)
         : vendor
             .awaitFlowCache()
-            .thenCompose(_ -> all(recurring, vendor::forget))
+            .thenCompose(_ -> forget(recurring))
             .exceptionallyCompose(
                 failure ->
                     CompletableFuture.failedFuture(
-                        new IOException("it kept old connections: " + failure.getMessage(), failure)));
+                        new IOException(
+                            "it kept old connections: " + failure.getMessage(), failure)));
   }
 
   private static List<Integer> numbers(List<Zones.Use> zones) {

@@ -1,8 +1,8 @@
 package dev.hitless.agent.server.device;
 
-import dev.hitless.agent.core.tables.StaleConnections;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
+import dev.hitless.agent.core.tables.StaleConnections;
 import dev.hitless.agent.core.tables.Zones;
 import dev.hitless.openflow.connection.Endpoint;
 import dev.hitless.openflow.connection.SwitchClient;
@@ -221,8 +221,8 @@ final class OpenVswitch implements Vendor {
   }
 
   @Override
-  public CompletableFuture<Void> forget(StaleConnections stale) {
-    return new ConnectionFlusher(zoneLimits).forget(stale);
+  public CompletableFuture<Void> forget(StaleConnections stale, SwitchClient client) {
+    return new ConnectionFlusher(zoneLimits, client).forget(stale);
   }
 
   @Override

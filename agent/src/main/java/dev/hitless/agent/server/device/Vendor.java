@@ -1,8 +1,8 @@
 package dev.hitless.agent.server.device;
 
-import dev.hitless.agent.core.tables.StaleConnections;
 import dev.hitless.agent.core.Effect;
 import dev.hitless.agent.core.Event;
+import dev.hitless.agent.core.tables.StaleConnections;
 import dev.hitless.agent.core.tables.Zones;
 import dev.hitless.openflow.connection.SwitchClient;
 import dev.hitless.policy.DatapathId;
@@ -51,7 +51,7 @@ interface Vendor extends AutoCloseable {
   }
 
   /** Makes the tracker forget them. */
-  CompletableFuture<Void> forget(StaleConnections stale);
+  CompletableFuture<Void> forget(StaleConnections stale, SwitchClient client);
 
   /** Empty for a switch that makes room by forgetting its oldest connections. */
   default Map<TenantNumber, Long> connectionCounts() {

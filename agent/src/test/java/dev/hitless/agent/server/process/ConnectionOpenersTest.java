@@ -19,6 +19,8 @@ import static dev.hitless.agent.server.process.Edge.when;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.hitless.agent.Examples;
+import dev.hitless.wire.agent.TakenAddresses;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.Bits;
 import dev.hitless.openflow.flow.Field;
@@ -104,6 +106,39 @@ class ConnectionOpenersTest {
     edge.commit(allowing(1, 9).with(VOUCHING));
 
     assertThat(namesItsOpener(segment(1, 9, ACK))).isTrue();
+  }
+
+  @Test
+  void aFarEdgeForgetsAnAddressInAVersionThatItSkipsAndOnlyOnce() throws IOException {
+    edge.commit(allowing(9, 2));
+    assertThat(edge.carried(LINK, 2, overTheLink(segment(9, 2, SYN), true))).hasSize(1);
+    edge.takings.add(TakenAddresses.newBuilder().setVersion(2).addPrefixes("10.0.0.9").build());
+    edge.hold(stamping(1));
+    assertThat(edge.carried(2, LINK, segment(2, 9, SYN | ACK))).as("before the flip").hasSize(1);
+
+    edge.hold(stamping(3));
+
+    assertThat(edge.carried(2, LINK, segment(2, 9, ACK))).isEmpty();
+    assertThat(edge.carried(LINK, 2, overTheLink(segment(9, 2, SYN), true))).hasSize(1);
+    edge.hold(stamping(4));
+    assertThat(edge.carried(2, LINK, segment(2, 9, SYN | ACK))).as("a later one").hasSize(1);
+  }
+
+  @Test
+  void itLearnsNothingFromTheLastHolderWhoseEdgeIsLate() throws IOException {
+    edge.commit(allowing(9, 2));
+    edge.takings.add(
+        TakenAddresses.newBuilder().setVersion(2).addPrefixes("10.0.0.9").setHandedOver(true).build());
+    edge.hold(stamping(2));
+    assertThat(edge.carried(LINK, 2, overTheLink(segment(9, 2, SYN), true))).hasSize(1);
+
+    boolean passed = !edge.carried(2, LINK, segment(2, 9, SYN | ACK)).isEmpty();
+
+    KnownBug.shows("Y10", "the reply", () -> assertThat(passed).as("the reply").isFalse());
+  }
+
+  private static LiveSlice stamping(int version) {
+    return Examples.live(version, allowing(9, 2));
   }
 
   /** It may be a server's, whose client has lost its rule. */

@@ -8,9 +8,6 @@ import static dev.hitless.agent.Examples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.hitless.wire.agent.TakenAddresses;
-import dev.hitless.policy.Prefix;
-import dev.hitless.policy.AddressHolders;
 import dev.hitless.agent.Examples;
 import dev.hitless.agent.server.process.FakeController.Peer;
 import dev.hitless.network.apply.FileCommit;
@@ -25,6 +22,7 @@ import dev.hitless.openflow.frame.Ipv6Address;
 import dev.hitless.openflow.frame.Probe;
 import dev.hitless.openflow.ovs.PrivateOvs;
 import dev.hitless.policy.Action;
+import dev.hitless.policy.AddressHolders;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Condition;
 import dev.hitless.policy.Fabric;
@@ -32,12 +30,14 @@ import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.Validation;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Order;
 import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.agent.TakenAddresses;
 import dev.hitless.wire.api.PortStatus;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -69,7 +69,7 @@ final class Edge implements AutoCloseable {
   private final Path folder;
   private final Map<Integer, Wire> wires = new HashMap<>();
   private final Map<Integer, Integer> taken = new HashMap<>();
-  private final List<TakenAddresses> takings = new ArrayList<>();
+  final List<TakenAddresses> takings = new ArrayList<>();
   private AgentServer agent;
   private Peer peer;
   private int version;
@@ -155,7 +155,9 @@ final class Edge implements AutoCloseable {
   }
 
   void hold(LiveSlice live) {
-    carryOut(write(1, TENANT, live));
+    Order.Builder write = write(1, TENANT, live);
+    write.getWriteBuilder().addAllTaken(takings);
+    carryOut(write);
   }
 
   private void carryOut(Order.Builder write) {
@@ -295,10 +297,13 @@ final class Edge implements AutoCloseable {
     var holders = new AddressHolders(tenant.policy());
     holders.follow(tenant.policy().differenceTo(policy).edits());
     tenant = new TenantState(policy, file, policy, false);
-    takings.add(TakenAddresses.newBuilder().setVersion(++version).addAllPrefixes(holders.taken().stream().map(Prefix::toString).toList()).setHandedOver(holders.anyWasGivenUp()).build());
-    Order.Builder write = write(1, TENANT, settled(version, policy.sliceOn(Site.ID).asFlows()));
-    write.getWriteBuilder().addAllTaken(takings);
-    carryOut(write);
+    takings.add(
+        TakenAddresses.newBuilder()
+            .setVersion(++version)
+            .addAllPrefixes(holders.taken().stream().map(Prefix::toString).toList())
+            .setHandedOver(holders.anyWasGivenUp())
+            .build());
+    hold(settled(version, policy.sliceOn(Site.ID).asFlows()));
   }
 
   /** One of a datagram's two. */

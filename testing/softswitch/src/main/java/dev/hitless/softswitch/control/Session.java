@@ -95,8 +95,7 @@ public final class Session implements AutoCloseable {
       case Messages.SET_CONFIG ->
           datapath.tables().setFragmentMode(Messages.read(message, SwitchConfigCodec::read));
       case Messages.HELLO, Messages.ERROR, Messages.ECHO_REPLY -> {}
-      case Messages.EXPERIMENTER ->
-          flush(Messages.read(message, ZoneFlushCodec::read));
+      case Messages.EXPERIMENTER -> flush(Messages.read(message, ZoneFlushCodec::read));
       default -> throw OpenFlowError.BAD_TYPE.exception();
     }
   }

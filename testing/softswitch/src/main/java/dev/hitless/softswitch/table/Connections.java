@@ -1,11 +1,11 @@
 package dev.hitless.softswitch.table;
 
-import dev.hitless.openflow.frame.AddressRange;
-import java.util.List;
 import dev.hitless.openflow.flow.Field;
+import dev.hitless.openflow.frame.AddressRange;
 import dev.hitless.openflow.frame.ConnectionKey;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;

@@ -1,0 +1,47 @@
+# An edge forgets an address's connections when it flips to the address's new holder
+<!-- topic: Agents and switches -->
+
+## The problem
+
+A tracker knows a connection by its addresses and ports. So [a new machine inherited the connections of its address's last holder](../bugs/new-holder-inherited-connections.md).
+A reply is judged where it enters, which is usually another edge than the new holder's. That edge's slice need not change at all, as when the new machine is on the old one's switch, and it may skip any number of versions.
+
+## The options
+
+Only the last was built. The others were worked out on paper.
+
+| option | outcome |
+|---|---|
+| Keep a number for the holder in the connection's mark | It is exact, and has no race. But every edge would need an entry for each far machine, where neighbours now share prefixes, and connections from before the raise have no number |
+| Keep the version in the mark, and disbelieve old marks for that address | The entries for one address would have to stay as long as a connection can, which is for ever if the far end keeps sending |
+| Let the delivering edge check that it knows the reply | It knows its own machines. But the stamp has no bit left to say "reply", and a moved client's connections go on by the server's edge alone |
+| Have each agent compare its slices | A far edge's slice doesn't say who holds an address |
+| Empty the tenant's whole zone | Every new machine would cut the others' connections |
+| Forget when the address is given up | The old machine sends until its own edge has flipped, and so makes entries again that nothing would remove |
+| Compare the live versions at each write | An evicted edge's version is no longer there |
+| **The ledger notes the addresses that each version gives a new holder, and an edge forgets their connections as its stamp passes that version** | Chosen |
+
+## How it works
+
+`AddressHolders` follows each step of a wave, so a machine that one step removes and the next adds is new. An address belongs to the attachments with the longest prefix. Its holder stays the same if one of those has the Ethernet address of one before.
+Where one has none, the interface's id decides, and else the place. So a move changes no holder, in three steps or in one.
+
+`AddressTakings` keeps the addresses with the tenant until every edge stamps their version, and every write to an edge carries them. The switch's stamp says which it has acted on, so the agent stores nothing, and forgets nothing twice.
+Once an absent edge has missed over 1,024 addresses, the ledger keeps only "all addresses" for it.
+
+The ledger doesn't remember who had an address long ago, so every address that is taken is named, also one that never had a holder. The agent lists the zone once, and deletes only what it finds. That also serves prefixes, which Open vSwitch's own command doesn't take.
+
+The agent forgets before the flip, so no packet of the new version meets an old entry. If the same wave took the address from somebody, it forgets again once the cache has been revised, since the old holder could send until then.
+
+## The cost
+
+- A commit that changes a tracked tenant's attachments has the ledger read all of them once.
+- If it gives out an address, each edge's flip waits for one listing of its zone, or for two. On the kernel datapath a listing walks the table of all zones. Neither has been timed.
+- A request that a new machine sends before its commit is in force can lose its reply.
+- A built-in switch that has run since before this release empties the whole zone instead.
+
+## What is left
+
+- If one commit hands an address over, and the old holder's edge flips later than a far edge, what the old holder sends meanwhile is remembered there. Only a mark would close that. [The known issues](../../docs/known-issues.md) have it.
+- An attachment that names no addresses holds none, and a machine with neither `mac` nor `interface` that takes another's place in one commit is taken for the same.
+- A restore that gives an address back to an earlier holder names nothing.
