@@ -6,6 +6,9 @@ import java.util.stream.Stream;
 public record Rule(int priority, Match match, Action action) implements Entry {
   public static final int HIGHEST_PRIORITY = 60_000;
 
+  /** It is above all that a network file compiles to. */
+  public static final int LOWEST_PRIORITY_OF_BLOCKS = 2_001;
+
   public Rule {
     InvalidPolicyException.requireRange("priority", priority, 1, HIGHEST_PRIORITY);
     if (action instanceof Action.NextStage next
@@ -18,6 +21,11 @@ public record Rule(int priority, Match match, Action action) implements Entry {
   /** Rules of one flow entry each, which together do the same. */
   Stream<Rule> asFlows() {
     return match.asFlows().stream().map(flow -> new Rule(priority, flow, action));
+  }
+
+  /** Whether it outranks and outlasts its tenant's network file. */
+  public boolean isBlock() {
+    return priority >= LOWEST_PRIORITY_OF_BLOCKS && action.equals(Action.DROP);
   }
 
   @Override

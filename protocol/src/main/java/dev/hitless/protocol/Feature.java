@@ -46,6 +46,12 @@ public enum Feature {
   /** A commit can edit items of a network file, and the ledger keeps each tenant's last file. */
   FILE_EDITS(FormatLevel.EIGHTH_RELEASE),
 
+  /** The ledger notes whether a tenant's rules are its file's, which outlasts its history. */
+  NOTED_FILE_RULES(FormatLevel.TENTH_RELEASE),
+
+  /** An edit in a confirm window reserves what that window's rollback then needs. */
+  RESERVING_EDITS(FormatLevel.TENTH_RELEASE),
+
   /** An attachment can name its interface by the id that a hypervisor gives it. */
   NAMED_INTERFACES(FormatLevel.EIGHTH_RELEASE),
 

@@ -1,5 +1,6 @@
 package dev.hitless.ledger.state;
 
+import dev.hitless.protocol.Feature;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
@@ -48,7 +49,7 @@ final class HistoryBudget {
 
   /** Steps up to the expired version may go for their age, and any for the room that they take. */
   void trim(
-      TenantNumber number, Version needed, List<Policy> live, Version expired, Retention kept) {
+      TenantNumber number, Version needed, List<Policy> live, Version expired, Retention kept, int level) {
     HistoryUsage before = usage(number);
     HistoryUsage.Builder usage = before.toBuilder();
     var from = new Version(usage.getTrimmedThrough() + 1);
@@ -68,7 +69,11 @@ final class HistoryBudget {
                 .setSteps(usage.getSteps() - 1)
                 .setTrimmedThrough(version.value());
             if (usage.getHasFiles()) {
-              files.onTrimmed(version, Keys.parse(Step.parser(), step).getProvenance());
+              Step made = Keys.parse(Step.parser(), step);
+              files.onTrimmed(version, made.getProvenance());
+              usage.setTrimmedAtItsFile(
+                  Feature.NOTED_FILE_RULES.isOnAt(level)
+                      && StoredFiles.isAtItsFileAfter(made, usage.getTrimmedAtItsFile()));
             }
             return gone.add(key);
           });

@@ -1,5 +1,6 @@
 package dev.hitless.ledger.state;
 
+import dev.hitless.wire.ledger.Step;
 import com.google.protobuf.ByteString;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.Attachment;
@@ -336,7 +337,7 @@ public final class Ledger {
   private void trim(LedgerRecord record) {
     archive
         .trim(ledgerClock.ms(), retentionOf(record))
-        .forEach((id, expired) -> tenants.trimHistory(id, expired, retentionOf(record)));
+        .forEach((id, expired) -> tenants.trimHistory(id, expired, retentionOf(record), ownership.level()));
   }
 
   static Retention retentionOf(LedgerRecord record) {
@@ -372,7 +373,7 @@ public final class Ledger {
       tenants.save(next);
     }
     if (record.hasCommit()) {
-      tenants.trimHistory(id, Version.NONE, retentionOf(envelope));
+      tenants.trimHistory(id, Version.NONE, retentionOf(envelope), ownership.level());
     }
     trim(envelope);
     return new Applied.Advanced(id, transition.outcomes());
@@ -397,7 +398,29 @@ public final class Ledger {
   }
 
   boolean stops(Tenant tenant, Wave wave) {
-    return obstacleTo(tenant, wave.result(), wave.touched()).isPresent();
+    if (obstacleTo(tenant, wave.result(), wave.touched()).isPresent()) {
+      return true;
+    } else if (!wave.keepsWindow() || wave.steps().stream().noneMatch(Step::hasReserves)) {
+      return false;
+    }
+    Reserved reserved = tenant.forRollback().after(wave.steps());
+    return obstacleToReserving(tenant, wave.result(), reserved, reserved.slices().keySet())
+        .isPresent();
+  }
+
+  /** What keeps those switches from having room for that policy and for its rollback. */
+  public Optional<Blocker> obstacleToReserving(
+      Tenant tenant, Policy result, Reserved reserved, Collection<SwitchId> switches) {
+    var obstacles = new ArrayList<Blocker>();
+    for (SwitchId each : tenant.rollback().isEmpty() ? List.<SwitchId>of() : switches) {
+      SwitchTotals totals = tenants.on(each);
+      TableCounts kept = totals.reservations.roomKeptFrom(tenant);
+      totals
+          .tableUsage
+          .admitWithRollback(fabric().require(each), tenant, result, reserved.on(each), kept)
+          .ifPresent(obstacles::add);
+    }
+    return obstacles.stream().min(Comparator.comparing(Blocker::passing));
   }
 
   /**

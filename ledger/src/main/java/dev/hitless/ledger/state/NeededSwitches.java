@@ -71,17 +71,25 @@ public final class NeededSwitches {
       concerned.removeIf(id -> tenant.harmless().contains(id) && !tenant.lagging().contains(id));
     }
     concerned.addAll(touched);
-    concerned.removeIf(
-        id -> result.sliceOn(id).isEmpty() && !result.sendsTo(fabric.require(id), fabric));
+    concerned.removeIf(this::isLeft);
+  }
+
+  private boolean isLeft(SwitchId id) {
+    return result.sliceOn(id).isEmpty() && !result.sendsTo(fabric.require(id), fabric);
   }
 
   /**
-   * For a commit with a confirm window, whose rollback must not wait for an edge that it let lag.
+   * For a commit with a confirm window, whose rollback must not wait for an edge that it let lag, or
+   * left altogether.
    *
    * @param policy gives what that rollback would restore, or nothing if there is no window
    */
   public NeededSwitches keepingAWayBackTo(Supplier<Optional<Policy>> policy) {
     wayBack = policy;
+    List<SwitchId> emptied = touched.stream().filter(id -> !concerned.contains(id)).toList();
+    if (goesWithout && !emptied.isEmpty() && policy.get().orElse(null) instanceof Policy earlier) {
+      emptied.stream().filter(id -> earlier.sliceOn(id).attachmentCount() > 0).forEach(concerned::add);
+    }
     return this;
   }
 

@@ -46,10 +46,7 @@ final class RollbackReservations {
       return room;
     }
     LiveSlice live = tenant.sliceOn(on);
-    Slice unheld = reserved;
-    for (Slice generation : live.generations()) {
-      unheld = unheld.minus(generation);
-    }
+    Slice unheld = notIn(live, reserved);
     for (TableUsage.Table table : TableUsage.TABLES) {
       boolean rows = table == TableUsage.Table.VERSIONS;
       boolean stays = !tenant.committed().sliceOn(on).isEmpty();
@@ -60,7 +57,16 @@ final class RollbackReservations {
     return room;
   }
 
-  /** A tenant may use its own, since any commit of its own ends the window. */
+  /** The flow entries that no row has. */
+  static Slice notIn(LiveSlice live, Slice reserved) {
+    Slice unheld = reserved.asFlows();
+    for (Slice generation : live.generations()) {
+      unheld = unheld.minus(generation);
+    }
+    return unheld;
+  }
+
+  /** A tenant may use its own, since a commit of its own ends the window or reserves anew. */
   TableCounts roomKeptFrom(Tenant tenant) {
     return new TableCounts()
         .add(total, 1)

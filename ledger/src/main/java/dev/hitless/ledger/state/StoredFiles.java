@@ -1,5 +1,8 @@
 package dev.hitless.ledger.state;
 
+import dev.hitless.policy.Rule;
+import java.util.stream.Stream;
+import dev.hitless.protocol.PackedChanges;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
@@ -48,16 +51,52 @@ public final class StoredFiles {
         : stored(tenant.number(), version).map(provenance -> new Noted(version, provenance));
   }
 
+  /** Empty if that version brought no file, or its file is no longer kept. */
+  public Optional<FileNote> noteOf(Tenant tenant, Version version) {
+    return stored(tenant.number(), version).filter(Provenance::hasFile).map(Provenance::getFile);
+  }
+
   /** With its source, the last file whose step has left the history. */
   public Optional<Noted> lastKept(Tenant tenant) {
-    return keysOfKept(store, tenant.number()).stream()
-        .map(Keys::versionOfStep)
-        .reduce(Version::max)
-        .flatMap(
-            version ->
-                stored(tenant.number(), version)
-                    .flatMap(made -> withSource(tenant.number(), made))
-                    .map(made -> new Noted(version, made)));
+    return lastKeptVersion(tenant)
+        .flatMap(version -> stored(tenant.number(), version).map(made -> new Noted(version, made)))
+        .flatMap(file -> withSource(tenant, file));
+  }
+
+  /** Empty only if the history has been trimmed past that file while it was being read. */
+  public Optional<Noted> withSource(Tenant tenant, Noted file) {
+    return withSource(tenant.number(), file.provenance()).map(made -> new Noted(file.version(), made));
+  }
+
+  /**
+   * For a file whose version has left the history, the oldest version that is left, if it is known
+   * that only blocks came between the two.
+   */
+  public Optional<Version> oldestWithRulesOf(Tenant tenant, Version file) {
+    HistoryUsage usage = budget.usage(tenant.number());
+    return Optional.of(new Version(usage.getTrimmedThrough()))
+        .filter(_ -> usage.getTrimmedAtItsFile())
+        .filter(_ -> lastKeptVersion(tenant).equals(Optional.of(file)));
+  }
+
+  private Optional<Version> lastKeptVersion(Tenant tenant) {
+    return keysOfKept(store, tenant.number()).stream().map(Keys::versionOfStep).reduce(Version::max);
+  }
+
+  /** Whether the rules are those of the last file after that step, apart from blocks. */
+  static boolean isAtItsFileAfter(Step step, boolean wasBefore) {
+    Provenance made = step.getProvenance();
+    if (made.hasFile()) {
+      return !made.getFile().hasRulesOf();
+    }
+    return wasBefore
+        && !made.hasRollbackTo()
+        && PackedChanges.unpack(step.getDifference()).edits().values().stream()
+            .flatMap(edit -> Stream.of(edit.delete(), edit.put()))
+            .allMatch(
+                entries ->
+                    entries.attachmentCount() == 0
+                        && entries.rules().stream().allMatch(Rule::isBlock));
   }
 
   private static List<byte[]> keysOfKept(Store store, TenantNumber tenant) {
@@ -69,7 +108,6 @@ public final class StoredFiles {
     return keys;
   }
 
-  /** Empty only if the history has been trimmed past that file while it was being read. */
   Optional<Provenance> withSource(TenantNumber tenant, Provenance made) {
     var notes = new ArrayDeque<FileNote>();
     Provenance whole = made;

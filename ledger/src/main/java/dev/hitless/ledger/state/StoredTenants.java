@@ -1,5 +1,6 @@
 package dev.hitless.ledger.state;
 
+import dev.hitless.wire.ledger.Step;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hitless.ledger.store.Store;
@@ -82,11 +83,16 @@ record StoredTenants(Store store, Archive archive, Supplier<Fabric> fabric) {
       live.addFirst(policy);
     }
     Tenant tenant = Tenant.restored(id, header, live, fabric.get());
-    return tenant.rollback().isEmpty()
-        ? tenant
-        : tenant.reserving(
-            archive.storedStep(number, tenant.rollback().get().unconfirmed()).orElseThrow(),
-            fabric.get());
+    if (!(tenant.rollback().orElse(null) instanceof Rollback due)) {
+      return tenant;
+    }
+    var steps = new ArrayList<Step>();
+    for (Version at = tenant.version();
+        !at.isBefore(due.unconfirmed());
+        at = at.plus(-1 - steps.getLast().getSkipped())) {
+      steps.add(archive.storedStep(number, at).orElseThrow());
+    }
+    return tenant.reserving(steps.reversed(), fabric.get());
   }
 
   /** Reads every policy, and needs no index. */

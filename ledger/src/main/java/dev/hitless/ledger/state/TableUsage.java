@@ -213,6 +213,54 @@ public final class TableUsage {
     return Optional.ofNullable(found);
   }
 
+  /**
+   * Whether an edit in a confirm window leaves room for that window's rollback. One after which the
+   * two need no more than before always does.
+   *
+   * @param reserved what the rollback would then put on this switch
+   */
+  Optional<Blocker> admitWithRollback(
+      Fabric.Switch on, Tenant tenant, Policy result, Slice reserved, TableCounts kept) {
+    if (reserved.isEmpty()) {
+      return Optional.empty();
+    }
+    SwitchId id = on.id();
+    Slice committed = tenant.committed().sliceOn(id);
+    LiveSlice prepared = tenant.sliceOn(id, result);
+    int[] now = Table.in(LiveSlice.of(id, tenant.live(), tenant.committed()));
+    int[] then = Table.in(prepared);
+    Slice unheld = RollbackReservations.notIn(prepared, reserved);
+    TableCounts taken = with(kept);
+    Blocker found = null;
+    for (Table table : TABLES) {
+      int index = table.ordinal();
+      if (table == Table.VERSIONS && !committed.isEmpty()) {
+        // A tenant that stays takes the spare row.
+        continue;
+      }
+      int neededAtBest = table.in(result.sliceOn(id)) - table.in(committed) + table.in(reserved);
+      if (neededAtBest <= table.in(tenant.forRollback().on(id))) {
+        continue;
+      }
+      int needed = then[index] - now[index] + table.in(unheld);
+      int freeAtBest = Math.max(0, on.capacity() - taken.least[index]);
+      int free = Math.max(0, on.capacity() - taken.held[index]);
+      String why =
+          "%s has room for %d more %s, and this edit and the rollback of the unconfirmed version need %d. Wait for that rollback, or run: hitless confirm %s";
+      if (neededAtBest > freeAtBest) {
+        return Optional.of(
+            Blocker.lasting(
+                Refusal.Reason.TABLE_FULL,
+                why.formatted(id, freeAtBest, table.contents, neededAtBest, tenant.id())));
+      } else if (needed > free) {
+        found =
+            Blocker.passing(
+                Refusal.Reason.TABLE_FULL, why.formatted(id, free, table.contents, needed, tenant.id()));
+      }
+    }
+    return Optional.ofNullable(found);
+  }
+
   static String shortage(SwitchId id, Table table, int free, int needed) {
     return id
         + " has room for "

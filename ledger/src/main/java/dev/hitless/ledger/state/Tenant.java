@@ -71,7 +71,10 @@ public final class Tenant {
   private String chargedTo = "";
   private boolean deleted;
   private @Nullable Rollback rollback;
-  private SortedMap<SwitchId, Slice> reserved = Collections.emptySortedMap();
+  private Reserved forRollback = Reserved.NOTHING;
+
+  /** The same, with what the edits of the open wave would add. */
+  private Reserved reserved = Reserved.NOTHING;
 
   Tenant(TenantId id, TenantNumber number) {
     this.id = id;
@@ -238,15 +241,20 @@ public final class Tenant {
   }
 
   /**
-   * What the unconfirmed commit took away, which is kept from other tenants for its rollback. It is
-   * not stored, since the history has it.
+   * What is kept from other tenants for its rollback, however its open wave ends. It is not stored,
+   * since the history has it.
    */
   public SortedMap<SwitchId, Slice> reserved() {
-    return reserved;
+    return reserved.slices();
+  }
+
+  /** What its rollback would put, as of the committed version. */
+  public Reserved forRollback() {
+    return forRollback;
   }
 
   Slice reservedOn(SwitchId switchId) {
-    return reserved.getOrDefault(switchId, Slice.EMPTY);
+    return reserved.on(switchId);
   }
 
   /** Those of its live versions and its open wave, and what its rollback would put back. */
@@ -454,6 +462,7 @@ public final class Tenant {
     return changed(
         next -> {
           next.open = wave;
+          next.reserve(forRollback);
           next.asPinned = union(asPinned, sentNothing);
           next.harmless = frozen(stillHarmless);
           next.lagging = frozen(stillLagging);
@@ -515,8 +524,13 @@ public final class Tenant {
                   step.getConfirmWithinMs() == 0
                       ? null
                       : new Rollback(made, before, windows.apply(step));
-              next.reserved = next.reservedAfter(step, fabric);
             }
+            next.reserve(
+                next.rollback == null
+                    ? Reserved.NOTHING
+                    : step.getKeepsWindow()
+                        ? next.forRollback.after(List.of(step))
+                        : Reserved.openedBy(step, fabric));
             before = made;
           }
           next.deleted = isDeletedAfter(wave);
@@ -531,22 +545,22 @@ public final class Tenant {
         && step.getProvenance().getSourceBytes().isEmpty();
   }
 
-  /** As it was before it was stored, given the step that awaits confirmation. */
-  Tenant reserving(Step latest, Fabric fabric) {
-    return changed(next -> next.reserved = reservedAfter(latest, fabric));
+  /** As it was before it was stored, given the step that awaits confirmation and all since. */
+  Tenant reserving(List<Step> steps, Fabric fabric) {
+    return rollback == null
+        ? this
+        : changed(
+            next ->
+                next.reserve(
+                    Reserved.openedBy(steps.getFirst(), fabric)
+                        .after(steps.subList(1, steps.size()))));
   }
 
-  private SortedMap<SwitchId, Slice> reservedAfter(Step latest, Fabric fabric) {
-    var deleted = new TreeMap<SwitchId, Slice>();
-    if (rollback != null) {
-      PackedChanges.unpack(
-              latest.hasKeptForRollback() ? latest.getKeptForRollback() : latest.getDifference(),
-              fabric)
-          .edits()
-          .forEach((on, edit) -> deleted.put(on, edit.delete()));
-      deleted.values().removeIf(Slice::isEmpty);
-    }
-    return frozen(deleted);
+  /** Only for a fresh copy, which has its rollback and its open wave. */
+  private void reserve(Reserved committed) {
+    forRollback = committed;
+    reserved =
+        open == null || rollback == null ? committed : committed.or(committed.after(open.steps()));
   }
 
   /** One whose first wave fails is like a deleted one, so that it doesn't count for its token. */
@@ -579,6 +593,7 @@ public final class Tenant {
     return changed(
         next -> {
           next.open = null;
+          next.reserve(forRollback);
           next.foundWrong = null;
           next.leftovers = without(leftovers, unspoilt::contains);
           next.lagging = without(lagging, mayHoldIt::contains);
@@ -627,7 +642,7 @@ public final class Tenant {
     return changed(
         next -> {
           next.rollback = null;
-          next.reserved = Collections.emptySortedMap();
+          next.reserve(Reserved.NOTHING);
         });
   }
 
@@ -789,6 +804,7 @@ public final class Tenant {
     next.chargedTo = chargedTo;
     next.deleted = deleted;
     next.rollback = rollback;
+    next.forRollback = forRollback;
     next.reserved = reserved;
     change.accept(next);
     if (!next.blocking.isEmpty()) {

@@ -253,7 +253,7 @@ final class Tenants {
   }
 
   /** The request ids of its commits up to that one have expired. Mostly no policy is read. */
-  void trimHistory(TenantId id, Version expired, Retention kept) {
+  void trimHistory(TenantId id, Version expired, Retention kept, int level) {
     StoredTenant header = unfinishedByName.containsKey(id) ? null : stored.header(id).orElseThrow();
     if (header != null
         && header.getLiveCount() == 1
@@ -266,7 +266,7 @@ final class Tenants {
               StoredTenants.versionOf(header),
               List.of(),
               expired,
-              kept);
+              kept, level);
     } else {
       Tenant tenant = find(id).orElseThrow();
       // Edits may have followed an unconfirmed version, whose rollback needs all steps since.
@@ -276,7 +276,7 @@ final class Tenants {
               .filter(due -> due.unconfirmed().isBefore(tenant.version()))
               .map(Rollback::to)
               .orElse(tenant.version());
-      archive.history().trim(tenant.number(), needed, tenant.live(), expired, kept);
+      archive.history().trim(tenant.number(), needed, tenant.live(), expired, kept, level);
       measure(tenant);
     }
   }

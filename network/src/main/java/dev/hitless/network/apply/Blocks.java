@@ -24,7 +24,7 @@ public final class Blocks {
   /** What the notes of one side of a block have in common. */
   private record Side(SwitchId on, BlockRule kind, Match block) {}
 
-  private static final List<BlockRule> NOTES =
+  static final List<BlockRule> NOTES =
       List.of(BlockRule.NOTE_OF_SOURCES, BlockRule.NOTE_OF_TARGETS);
 
   private final Policy policy;

@@ -179,7 +179,8 @@ public final class CompiledPolicies {
         || Blocks.of(tenant.policy()).editsSince(tenant.compiled()).edits().isEmpty();
   }
 
-  private static Set<Port> portsPassedOverBy(Policy policy) {
+  /** The ports that its interfaces would have been given, had no other tenant had them. */
+  public static Set<Port> portsPassedOverBy(Policy policy) {
     var ports = new HashSet<Port>();
     for (SwitchId on : policy.switches()) {
       Slice slice = policy.sliceOn(on);

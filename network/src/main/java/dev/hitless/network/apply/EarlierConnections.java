@@ -1,5 +1,7 @@
 package dev.hitless.network.apply;
 
+import java.util.function.Supplier;
+import dev.hitless.policy.Change;
 import static java.util.stream.Collectors.toSet;
 
 import dev.hitless.network.compile.Compiler;
@@ -15,7 +17,7 @@ import java.util.Set;
  * revive a connection to a server on such a port whose rule has gone, so it is done only as long as
  * the rules about those ports stay as they were. See journal/bugs/tracking-cut-connections.md.
  */
-final class EarlierConnections {
+public final class EarlierConnections {
   private EarlierConnections() {}
 
   /** The network as it is to be compiled for that tenant. */
@@ -30,6 +32,24 @@ final class EarlierConnections {
             && Blocks.of(tenant.policy()).editsSince(tenant.compiled()).edits().isEmpty()
             && allowsTheSameAs(tenant.file(), network);
     return mayLearn ? network.learningOpenConnections() : network;
+  }
+
+  /**
+   * The whole policy of a rollback. The versions since may have allowed a connection that its
+   * learning would revive, so it learns only if its file would, were that applied now.
+   */
+  public static Change inRollback(Change policy, String file, Supplier<TenantState> present) {
+    return !Compiler.learnsOpenConnections(policy) || mayLearn(file, present.get())
+        ? policy
+        : Compiler.withoutLearning(policy);
+  }
+
+  private static boolean mayLearn(String file, TenantState present) {
+    try {
+      return keptBy(NetworkReader.readStored("that file", file), present).learnsOpenConnections();
+    } catch (NetworkException _) {
+      return false;
+    }
   }
 
   private static boolean allowsTheSameAs(String lastFile, Network network) {

@@ -61,8 +61,8 @@ public record EditCommit(Change change, EditableFile file, List<String> warnings
     }
     String source = text.text();
     Network network = EditableFile.readEdited(FILE, text, edit);
-    FileCommit whole =
-        FileCommit.keepingBlocks(source, network, fabric, limits, tenant.get(), policy);
+    TenantState state = tenant.get();
+    FileCommit whole = FileCommit.keepingBlocks(source, network, fabric, limits, state, state);
     return new EditCommit(
         EndedLeases.allOf(policy).addTo(whole.policy()),
         EditableFile.of(text, network),

@@ -32,13 +32,13 @@ public record FileCommit(Change policy, Version base, String source, List<String
   public static FileCommit of(
       String text, Network network, Fabric fabric, PathLimits limits, TenantState tenant) {
     requireUpToDate(text, network, tenant);
-    return keepingBlocks(text, network, fabric, limits, tenant, tenant.policy());
+    return keepingBlocks(text, network, fabric, limits, tenant, tenant);
   }
 
   /**
    * The same for a text that was made from the tenant's own file.
    *
-   * @param inUse the present policy, which for a rollback is not that of {@code tenant}
+   * @param present the tenant as it is now, which for a rollback is not {@code tenant}
    */
   public static FileCommit keepingBlocks(
       String text,
@@ -46,10 +46,10 @@ public record FileCommit(Change policy, Version base, String source, List<String
       Fabric fabric,
       PathLimits limits,
       TenantState tenant,
-      Policy inUse) {
+      TenantState present) {
     Blocks blocks = Blocks.of(tenant.policy());
     requireNoEdits(network, tenant, blocks.editsSince(tenant.compiled()));
-    FileCommit plain = plain(text, network, fabric, limits, tenant, inUse);
+    FileCommit plain = plain(text, network, fabric, limits, present);
     if (blocks.all().isEmpty()) {
       return plain;
     }
@@ -57,7 +57,7 @@ public record FileCommit(Change policy, Version base, String source, List<String
         new BlockPlacement(
             blocks,
             tenant.file(),
-            limits.givingPortsTo(network, fabric, inUse),
+            limits.givingPortsTo(network, fabric, present.policy()),
             plain.policy(),
             fabric);
     var warnings = new ArrayList<>(plain.warnings());
@@ -71,7 +71,7 @@ public record FileCommit(Change policy, Version base, String source, List<String
   /** Makes the file the tenant's whole policy, whatever that undoes. */
   public static FileCommit overwriting(
       String text, Network network, Fabric fabric, PathLimits limits, TenantState tenant) {
-    return plain(text, network, fabric, limits, tenant, tenant.policy());
+    return plain(text, network, fabric, limits, tenant);
   }
 
   private static FileCommit plain(
@@ -79,11 +79,10 @@ public record FileCommit(Change policy, Version base, String source, List<String
       Network network,
       Fabric fabric,
       PathLimits limits,
-      TenantState tenant,
-      Policy inUse) {
+      TenantState tenant) {
     boolean unchanged = CopyMark.areAlike(text, tenant.file());
     Change policy =
-        Compiler.compile(EarlierConnections.keptBy(network, tenant), fabric, inUse, limits);
+        Compiler.compile(EarlierConnections.keptBy(network, tenant), fabric, tenant.policy(), limits);
     var warnings = new ArrayList<>(network.warnings());
     policy.edits().entrySet().stream()
         .filter(each -> Drains.areUsedBy(each.getValue().put(), fabric.require(each.getKey())))

@@ -1,5 +1,7 @@
 package dev.hitless.network.compile;
 
+import dev.hitless.policy.Edit;
+import java.util.TreeMap;
 import dev.hitless.network.source.Effort;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkException;
@@ -19,7 +21,7 @@ import java.util.Set;
  * forwarded, to the waypoint if there is one and then by its destination.
  */
 public final class Compiler {
-  public static final int LOWEST_PRIORITY_OF_BLOCKS = Priorities.FORGED_SOURCE + 1;
+  public static final int LOWEST_PRIORITY_OF_BLOCKS = Rule.LOWEST_PRIORITY_OF_BLOCKS;
 
   private static final int FIRST_TURNING_STAGE = StagePlan.LAST_STAGE - StagePlan.STAGES_PER_PART;
 
@@ -50,7 +52,7 @@ public final class Compiler {
 
   /** A rule that drops, and outranks all that a network compiles to. */
   public static boolean isBlock(Rule rule) {
-    return rule.priority() >= LOWEST_PRIORITY_OF_BLOCKS && rule.action().equals(Action.DROP);
+    return rule.isBlock();
   }
 
   /** The compiled rules there that pass on packets which entered at another switch. */
@@ -80,6 +82,18 @@ public final class Compiler {
   /** The same for what a change puts. */
   public static boolean learnsOpenConnections(Change change) {
     return change.edits().values().stream().anyMatch(edit -> learnsOpenConnections(edit.put()));
+  }
+
+  /** The same whole policy, whose edges then believe no segment about who opened its connection. */
+  public static Change withoutLearning(Change policy) {
+    var edits = new TreeMap<>(policy.edits());
+    edits.replaceAll(
+        (_, edit) -> {
+          List<Rule> learning =
+              edit.put().rulesAboutConnections().filter(TurningRules::learnsOpenConnections).toList();
+          return new Edit(edit.delete(), edit.put().minus(Slice.of(learning)));
+        });
+    return new Change(edits, policy.replace());
   }
 
   private static boolean learnsOpenConnections(Slice slice) {

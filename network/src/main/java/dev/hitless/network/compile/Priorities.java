@@ -1,5 +1,6 @@
 package dev.hitless.network.compile;
 
+import dev.hitless.policy.Rule;
 /** The bands of priority. Within one, a longer prefix ranks higher. */
 final class Priorities {
   static final int TO_DESTINATION = 100;
@@ -22,7 +23,7 @@ final class Priorities {
   static final int RELATED = 1998;
   static final int NO_REPLY = 1999;
 
-  static final int FORGED_SOURCE = 2000;
+  static final int FORGED_SOURCE = Rule.LOWEST_PRIORITY_OF_BLOCKS - 1;
 
   private Priorities() {}
 }

@@ -201,9 +201,17 @@ public record KeptEdits(String text, List<String> kept, Optional<String> undone)
     return String.valueOf(mistake.getMessage()).replaceAll("(?s)^.*?:\\d+: |line \\d+|\\. .*", "");
   }
 
-  /** Whether the file that it was made of can be taken unchanged. */
-  public boolean leavesAsItIs(String written) {
-    return text.equals(written) && undone.isEmpty();
+  /** One of those endpoints that the file doesn't have. */
+  public static Optional<String> firstRemoved(String present, Set<String> edited) {
+    if (edited.isEmpty() || present.isEmpty()) {
+      return Optional.empty();
+    }
+    Set<String> had = NetworkText.parse("the last file", present).itemsOf(Section.ENDPOINTS).keySet();
+    return edited.stream()
+        .filter(name -> !had.contains(name))
+        .sorted()
+        .findFirst()
+        .map(name -> nameOf(Section.ENDPOINTS, name));
   }
 
   private static FileEdit.Item setting(Section section, Piece item) {

@@ -33,6 +33,9 @@ public final class ClusterClock {
   /** The clock of a controller that has died counts for this long, which covers the failover. */
   private static final long MAX_READING_AGE_MS = 60_000;
 
+  /** Clocks that are only drifting move less between two comparisons. */
+  private static final long MIN_STEP_MS = 100;
+
   private record Range(long minMs, long maxMs) {
     long widthMs() {
       return maxMs - minMs;
@@ -59,6 +62,8 @@ public final class ClusterClock {
   private long startedMs = Long.MAX_VALUE;
   private long ownOffsetMs;
   private Optional<Range> agreed = Optional.empty();
+  private Optional<Range> lastAgreed = Optional.empty();
+  private OptionalLong steppedMs = OptionalLong.empty();
   private boolean wrong;
   private long skewMs;
 
@@ -74,7 +79,9 @@ public final class ClusterClock {
   }
 
   public ClockReading readingFor(ControllerId peer) {
-    return ClockReading.newBuilder()
+    ClockReading.Builder reading = ClockReading.newBuilder();
+    steppedMs.ifPresent(then -> reading.setSinceStepMs(out.nowMs() - then));
+    return reading
         .setWallMs(out.nowMs() + ownOffsetMs)
         .setSent(Stopwatch.newBuilder().setIncarnation(incarnation).setMs(out.nowMs()))
         .setEcho(peers.computeIfAbsent(peer, _ -> new Peer()).echo)
@@ -87,6 +94,9 @@ public final class ClusterClock {
     peer.peerClockOffset.onReading(reading, incarnation, out.nowMs());
     if (reading.getEcho().getIncarnation() != incarnation) {
       return;
+    } else if (reading.hasSinceStepMs()) {
+      // It counts from the earliest that the reading was made, or two would pass it on for ever.
+      noteStepAt(reading.getEcho().getMs() - reading.getSinceStepMs());
     }
     var next =
         new Range(
@@ -118,6 +128,12 @@ public final class ClusterClock {
     Optional<Range> common =
         majority > 1 ? rangeOfMajority(known.values(), majority) : Optional.empty();
     agreed = common.filter(range -> range.widthMs() <= MAX_AGREED_WIDTH_MS);
+    if (agreed.orElse(null) instanceof Range now) {
+      if (lastAgreed.filter(last -> now.minMs() - last.maxMs() > MIN_STEP_MS).isPresent()) {
+        noteStepAt(out.nowMs());
+      }
+      lastAgreed = agreed;
+    }
     long behindMs = common.map(range -> range.leadOver(ownOffsetMs)).orElse(0L);
     if (Math.abs(behindMs) > MAX_SKEW_MS && !wrong) {
       wrong = true;
@@ -127,6 +143,18 @@ public final class ClusterClock {
     }
     skewMs = 0;
     known.forEach(this::report);
+  }
+
+  private void noteStepAt(long ms) {
+    steppedMs = OptionalLong.of(Math.max(ms, steppedMs.orElse(ms)));
+  }
+
+  /**
+   * When the agreed time last stepped ahead, on this controller's stopwatch. An agreed time that
+   * was noted before then seems nearer than it is. Those that start later hear of it from the others.
+   */
+  public OptionalLong lastStepMs() {
+    return steppedMs;
   }
 
   private static Optional<Range> rangeOfMajority(Collection<Range> known, int majority) {

@@ -88,7 +88,7 @@ public final class NetworkCompiler {
     } catch (NetworkException | InvalidPolicyException mistake) {
       throw new Refused(Refusal.Reason.INVALID, String.valueOf(mistake.getMessage()));
     } catch (OverwriteException undoes) {
-      throw new Refused(Refusal.Reason.CONFLICT, undoes.getMessage() + ". " + advice);
+      throw new Refused(Refusal.Reason.CONFLICT, undoes.getMessage() + (advice.isEmpty() ? "" : ". " + advice));
     } catch (RuntimeException bug) {
       // It would otherwise stop each owner in turn, as the client sends the file again.
       throw new Refused(
@@ -198,10 +198,6 @@ public final class NetworkCompiler {
             files.isCompiledAt(level),
             files::state);
     List<String> endpoints = file.text().endpointsChangedBy(edit);
-    if (keepsWindow(call) && files.window().orElse(null) instanceof Rollback window) {
-      RollbackCompiler.requireWayBack(
-          window, commit.file().text().text(), endpoints, call, level, files);
-    }
     Provenance.Builder provenance = files.storing(commit.file(), call.getProvenance().toBuilder());
     provenance
         .getFileBuilder()

@@ -1,5 +1,9 @@
 package dev.hitless.controller.core.compile;
 
+import dev.hitless.network.apply.EarlierConnections;
+import dev.hitless.network.apply.KeptCovers;
+import dev.hitless.policy.Change;
+import java.util.Optional;
 import dev.hitless.controller.core.compile.NetworkCompiler.Compiled;
 import dev.hitless.controller.core.compile.NetworkCompiler.Refused;
 import dev.hitless.ledger.state.Rollback;
@@ -25,7 +29,19 @@ import java.util.Set;
 
 /** What a rollback does about its tenant's network file. Machines don't go back with the rules. */
 public final class RollbackCompiler {
-  private RollbackCompiler() {}
+  private final Call call;
+  private final int level;
+  private final TenantFiles files;
+  private final TenantState then;
+  private final Set<String> edited;
+
+  private RollbackCompiler(Call call, int level, TenantFiles files, Version target) {
+    this.call = call;
+    this.level = level;
+    this.files = files;
+    then = files.stateAt(target);
+    edited = keptBy(call, target, files);
+  }
 
   /**
    * @param plain the return to exactly that version, or to its file on other paths
@@ -35,30 +51,21 @@ public final class RollbackCompiler {
     var target =
         new Version(call.hasRollbackTo() ? call.getRollbackTo() : call.getReroutedVersion());
     if (!Feature.FILE_EDITS.isOnAt(level)
-        || target.equals(Version.NONE)
-        || !files.hasNotedFiles()) {
+        || (!files.isTrial() && (target.equals(Version.NONE) || !files.hasNotedFiles()))) {
       return plain;
     }
     return NetworkCompiler.refusing(
-        "To go back all the same, " + NetworkCompiler.OVERWRITE,
-        () -> {
-          TenantState then = files.stateAt(target);
-          Set<String> edited = keptBy(call, target, files);
-          KeptEdits kept =
-              KeptEdits.inRollback(
-                  then.file(),
-                  edited.isEmpty() ? "" : files.fileAt(files.policy().version()).text(),
-                  edited);
-          if (!kept.leavesAsItIs(then.file())) {
-            return keeping(kept, then, plain.provenance(), call, level, files);
-          }
-          return call.hasRollbackTo() ? withItsFile(plain, then, files) : plain;
-        });
+        isAutomatic(call) ? "" : "To go back all the same, " + NetworkCompiler.OVERWRITE,
+        () -> new RollbackCompiler(call, level, files, target).compile(plain));
+  }
+
+  private static boolean isAutomatic(Call call) {
+    return Rollback.isReserved(call.getRequestId());
   }
 
   /** An automatic rollback undoes its own version whole, even if that was an edit. */
   private static Set<String> keptBy(Call call, Version target, TenantFiles files) {
-    if (Rollback.isReserved(call.getRequestId())) {
+    if (isAutomatic(call)) {
       return files
           .window()
           .map(window -> files.endpointsEditedAfter(window.unconfirmed()))
@@ -67,72 +74,98 @@ public final class RollbackCompiler {
     return call.getUndoesEdits() ? Set.of() : files.endpointsEditedAfter(target);
   }
 
-  /** So that the tenant's file is found without a search, also once its history has gone. */
-  private static Compiled withItsFile(Compiled plain, TenantState then, TenantFiles files) {
-    String source = plain.provenance().getSource();
-    if (then.file().isEmpty()
-        || !(source.isEmpty() || source.equals(then.file()))
-        || !CompiledPolicies.differOnlyInBlocks(then)) {
+  private Compiled compile(Compiled plain) {
+    KeptEdits kept = KeptEdits.inRollback(then.file(), fileOfTheEdits(), edited);
+    if (then.file().isEmpty()) {
+      kept.undone().or(this::removalThatMayBeUndone).ifPresent(this::refuseForLackOfAFile);
       return plain;
     }
-    Provenance.Builder provenance =
-        TenantFiles.storing(then.file(), plain.provenance().toBuilder());
-    provenance.getFileBuilder().setCompiledAt(files.compiledAt(then.policy().version()));
-    return new Compiled(plain.change(), provenance.build());
+    TenantState covered = edited.isEmpty() ? then : KeptCovers.addTo(then, files.state(), edited);
+    if (!kept.text().equals(then.file()) || !covered.equals(then) || isOutdated()) {
+      return compiledAgain(kept, covered, plain.provenance());
+    }
+    Change policy = EarlierConnections.inRollback(plain.change(), then.file(), files::state);
+    return new Compiled(
+        policy, call.hasRollbackTo() ? withItsFile(plain.provenance()) : plain.provenance());
   }
 
-  private static Compiled keeping(
-      KeptEdits kept, TenantState then, Provenance plain, Call call, int level, TenantFiles files) {
-    Policy present = files.policy();
-    String version = "version " + then.policy().version();
-    if (kept.undone().isPresent()) {
-      throw new OverwriteException(
-          "%s has no network file, so going back would undo %s"
-              .formatted(version, kept.undone().get()));
+  /** What edits have done outlasts a deletion, and a return to a version without a file. */
+  private String fileOfTheEdits() {
+    if (edited.isEmpty()) {
+      return "";
     }
+    String present = files.state().file();
+    return present.isEmpty() && !then.file().isEmpty()
+        ? files.lastFileAfter(then.policy().version())
+        : present;
+  }
+
+  /** Without a file, nothing says whose the attachments are that would come back. */
+  private Optional<String> removalThatMayBeUndone() {
+    boolean bringsAnAttachment =
+        then.policy().edges().stream()
+            .anyMatch(
+                id ->
+                    then.policy().sliceOn(id).attachments().stream()
+                        .anyMatch(at -> !files.policy().sliceOn(id).hasAttachment(at.port(), at.vlan())));
+    return bringsAnAttachment && !edited.isEmpty() && (files.isTrial() || !isAutomatic(call))
+        ? KeptEdits.firstRemoved(
+                files.isTrial() ? files.state().file() : files.lastFileAfter(then.policy().version()),
+                edited)
+            .map("the removal of "::concat)
+        : Optional.empty();
+  }
+
+  private void refuseForLackOfAFile(String undone) {
+    throw new OverwriteException(
+        "%s has no network file, so going back would undo %s".formatted(nameOfVersion(), undone));
+  }
+
+  /** An automatic rollback has room for its version's own rules, and the alarm then tells. */
+  private boolean isOutdated() {
+    return !isAutomatic(call)
+        && !call.getUndoesEdits()
+        && CompiledPolicies.differOnlyInBlocks(then)
+        && CompiledPolicies.areOutdated(then, files.fabric());
+  }
+
+  /** So that the tenant's file is found without a search, also once its history has gone. */
+  private Provenance withItsFile(Provenance plain) {
+    Provenance.Builder provenance = TenantFiles.storing(then.file(), plain.toBuilder());
+    if (CompiledPolicies.differOnlyInBlocks(then)) {
+      provenance.getFileBuilder().setCompiledAt(files.compiledAt(then.policy().version()));
+    } else if (Feature.NOTED_FILE_RULES.isOnAt(level)) {
+      provenance.getFileBuilder().setRulesOf(then.compiled().version().value());
+    } else {
+      return plain;
+    }
+    return provenance.build();
+  }
+
+  private Compiled compiledAgain(KeptEdits kept, TenantState covered, Provenance plain) {
+    TenantState present = files.state();
     FileCommit commit;
     try {
-      Network network = NetworkReader.readStored(version, kept.text());
-      var limits = PathLimits.lenient(NetworkCompiler.deadLinksOf(call), present);
+      Network network = NetworkReader.readStored(nameOfVersion(), kept.text());
+      var limits =
+          PathLimits.lenient(NetworkCompiler.deadLinksOf(call), present.policy())
+              .without(CompiledPolicies.portsPassedOverBy(then.policy()));
       // An automatic rollback brings back what draining would have let stay.
-      boolean isAutomatic = Rollback.isReserved(call.getRequestId()) || call.hasCompile();
-      Fabric fabric = isAutomatic ? files.fabric().undrained() : files.fabric();
-      commit = FileCommit.keepingBlocks(kept.text(), network, fabric, limits, then, present);
+      Fabric fabric = isAutomatic(call) ? files.fabric().undrained() : files.fabric();
+      commit = FileCommit.keepingBlocks(kept.text(), network, fabric, limits, covered, present);
     } catch (NetworkException clash) {
       throw new OverwriteException(
-          "%s can't take the machines that edits have brought since. %s"
-              .formatted(version, clash.getMessage()));
+          (edited.isEmpty()
+                  ? "%s has outdated rules, and its file can't be compiled again. %s"
+                  : "%s can't take the machines that edits have brought since. %s")
+              .formatted(nameOfVersion(), clash.getMessage()));
     }
     Provenance.Builder provenance = TenantFiles.storing(kept.text(), plain.toBuilder());
     kept.warning(files.tenant().value()).ifPresent(provenance::addWarnings);
     return NetworkCompiler.compiledAt(level, commit.policy(), provenance, commit.warnings());
   }
 
-  /**
-   * An edit that passes a confirm window must not be what stops its rollback.
-   *
-   * @param edited the tenant's file after it
-   */
-  static void requireWayBack(
-      Rollback window,
-      String edited,
-      List<String> endpoints,
-      Call call,
-      int level,
-      TenantFiles files) {
-    try {
-      TenantState then = files.stateAt(window.to());
-      var since = new HashSet<>(files.endpointsEditedAfter(window.unconfirmed()));
-      since.addAll(endpoints);
-      KeptEdits kept = KeptEdits.inRollback(then.file(), edited, since);
-      if (!kept.leavesAsItIs(then.file())) {
-        keeping(kept, then, Provenance.getDefaultInstance(), call, level, files);
-      }
-    } catch (OverwriteException | NetworkException why) {
-      throw new Refused(
-          Refusal.Reason.CONFLICT,
-          "version %s awaits confirmation, and its rollback could not keep this edit: %s. Wait for the rollback, or run: hitless confirm %s"
-              .formatted(window.unconfirmed(), why.getMessage(), files.tenant()));
-    }
+  private String nameOfVersion() {
+    return "version " + then.policy().version();
   }
 }

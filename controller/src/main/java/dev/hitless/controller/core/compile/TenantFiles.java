@@ -1,5 +1,8 @@
 package dev.hitless.controller.core.compile;
 
+import dev.hitless.ledger.state.Reserved;
+import java.util.HashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -47,8 +50,13 @@ public final class TenantFiles {
 
   private final Set<String> draftedEndpoints = new HashSet<>();
 
+  /** Each is made by undoing all later steps. */
+  private final Map<Version, Optional<Policy>> earlierPolicies = new HashMap<>();
+
   private Policy policy;
   private Optional<Rollback> window;
+  private Reserved reserved;
+  private boolean isTrial;
   private boolean awaitsConfirmation;
   private @Nullable Noted drafted;
   private @Nullable TenantState state;
@@ -65,7 +73,33 @@ public final class TenantFiles {
     this.parsedFiles = parsedFiles;
     policy = tenant.committed();
     window = tenant.rollback();
+    reserved = tenant.forRollback();
     awaitsConfirmation = window.isPresent();
+  }
+
+  /** As they would be after the edit that has just been compiled, to try the rollback on. */
+  public TenantFiles tryingOut(Call edit, Policy result, Provenance provenance) {
+    var trial = new TenantFiles(tenant, archive, fabric, parsedFiles);
+    window.ifPresent(due -> trial.earlierPolicies.put(due.to(), policyAt(due.to())));
+    trial.draftedEndpoints.addAll(draftedEndpoints);
+    trial.edited = edited;
+    trial.isTrial = true;
+    trial.onDrafted(edit, result, provenance);
+    return trial;
+  }
+
+  /** Whether a refusal of the automatic rollback would only refuse an edit. */
+  boolean isTrial() {
+    return isTrial;
+  }
+
+  /** What is reserved for the rollback, after the edits that have been drafted. */
+  public Reserved reserved() {
+    return reserved;
+  }
+
+  public void onReserved(Reserved now) {
+    reserved = now;
   }
 
   /**
@@ -138,14 +172,21 @@ public final class TenantFiles {
   }
 
   TenantState stateAt(Version version) {
-    return stateOf(
-        archive
-            .policyAt(tenant, version)
-            .orElseThrow(() -> notInHistory(version.value(), tenant.id())),
-        false);
+    return stateOf(requirePolicyAt(version), false);
   }
 
-  public static InvalidPolicyException notInHistory(int version, TenantId tenant) {
+  /**
+   * @throws InvalidPolicyException if the history doesn't have it
+   */
+  public Policy requirePolicyAt(Version version) {
+    return policyAt(version).orElseThrow(() -> notInHistory(version.value(), tenant.id()));
+  }
+
+  private Optional<Policy> policyAt(Version version) {
+    return earlierPolicies.computeIfAbsent(version, _ -> archive.policyAt(tenant, version));
+  }
+
+  private static InvalidPolicyException notInHistory(int version, TenantId tenant) {
     return new InvalidPolicyException(
         "version %s is not in the history. See what is: hitless history %s"
             .formatted(Integer.toUnsignedString(version), tenant));
@@ -153,25 +194,60 @@ public final class TenantFiles {
 
   private TenantState stateOf(Policy then, boolean isUnconfirmed) {
     StoredFile file = fileAt(then.version());
-    var version = new Version(file.version());
     Optional<Policy> compiled =
-        version.equals(then.version()) ? Optional.of(then) : archive.policyAt(tenant, version);
+        versionWithRulesOf(file)
+            .flatMap(version -> version.equals(then.version()) ? Optional.of(then) : policyAt(version));
     var found =
         new TenantState(
             then, file.text(), compiled.orElse(Policy.NONE), isUnconfirmed, file.lastApplied());
-    // Once the file's version has left the history, only compiling it tells what else has changed.
+    // Where the ledger can't tell what else has changed, only compiling the file again does.
     return compiled.isEmpty()
-            && CompiledPolicies.comeFrom(file.text(), then, found, fabric, Set.of())
+            && Stream.of(fabric, fabric.undrained())
+                .distinct()
+                .anyMatch(on -> CompiledPolicies.comeFrom(file.text(), then, found, on, Set.of()))
         ? new TenantState(then, file.text(), then, isUnconfirmed, file.lastApplied())
         : found;
+  }
+
+  /** One that had that file's rules and blocks alone. It may have left the history. */
+  private Optional<Version> versionWithRulesOf(StoredFile file) {
+    var version = new Version(file.version());
+    if (version.equals(Version.NONE)) {
+      return Optional.of(version);
+    }
+    return switch (archive.files().noteOf(tenant, version).orElse(null)) {
+      case FileNote note when note.hasRulesOf() ->
+          Optional.of(new Version(note.getRulesOf())).filter(each -> !each.equals(Version.NONE));
+      case null, default ->
+          archive.files().oldestWithRulesOf(tenant, version).or(() -> Optional.of(version));
+    };
   }
 
   StoredFile fileAt(Version latest) {
     return fileAt(tenant, archive, latest);
   }
 
+  /** The last file of any version after that one, even if a rollback has since left it behind. */
+  String lastFileAfter(Version version) {
+    return Stream.iterate(tenant.version(), version::isBefore, at -> archive.before(tenant, at))
+        .filter(at -> archive.files().noteOf(tenant, at).isPresent())
+        .findFirst()
+        .map(at -> fileAt(at).text())
+        .orElse("");
+  }
+
   /** The tenant's last network file as of that version. */
   public static StoredFile fileAt(Tenant tenant, Archive archive, Version latest) {
+    return archive
+        .files()
+        .last(tenant)
+        .filter(file -> !latest.isBefore(file.version()))
+        .flatMap(file -> archive.files().withSource(tenant, file))
+        .map(file -> new StoredFile(file.version().value(), file.provenance().getSource()))
+        .orElseGet(() -> searchFrom(tenant, archive, latest));
+  }
+
+  private static StoredFile searchFrom(Tenant tenant, Archive archive, Version latest) {
     Stream<StoredFile.Past> history =
         Stream.iterate(
                 latest, version -> version.value() > 0, version -> archive.before(tenant, version))

@@ -141,7 +141,7 @@ final class Admission {
     Optional<Blocker> shared =
         TokenPorts.obstacleTo(call, edits, ledger)
             .or(() -> obstacleOfSize(edits))
-            .or(() -> ledger.obstacleTo(tenant, edits.result(), switches));
+            .or(() -> edits.obstacleOn(edits.switchesWithNeeds(), tenant, ledger));
     return shared
         .filter(obstacle -> !obstacle.passing())
         .or(
@@ -192,7 +192,7 @@ final class Admission {
   }
 
   /** A slice that is too large already may still be changed, as long as it doesn't grow. */
-  private static Optional<Blocker> obstacleOfSize(ResolvedChange.Edits edits) {
+  static Optional<Blocker> obstacleOfSize(ResolvedChange.Edits edits) {
     for (SwitchId id : edits.difference().edits().keySet()) {
       Slice flows = edits.result().sliceOn(id).asFlows();
       if (flows.byteCount() > SliceWrites.MAX_BYTES

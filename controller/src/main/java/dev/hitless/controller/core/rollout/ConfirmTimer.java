@@ -23,6 +23,9 @@ final class ConfirmTimer {
   private static final long OVERDUE_MS = 60_000;
   private static final long AGREEMENT_POLL_MS = 500;
 
+  /** The controllers don't all see a step of the clocks at once. */
+  private static final long STEP_SLACK_MS = 2_000;
+
   private final LedgerReplica replica;
   private final Outbox out;
   private final WakeUpTimer timer;
@@ -151,17 +154,24 @@ final class ConfirmTimer {
       return timer.reached(extendedToMs.getAsLong() - ms);
     }
     return timer.reached(versionSeenMs + window.getLengthMs() - ms)
-        || (!sawCommit
-            && timer.reached(
-                replica
-                        .clocks()
-                        .toStopwatchMs(window.getAgreedEndMs())
-                        .orElse(out.nowMs() + AGREEMENT_POLL_MS)
-                    - ms))
+        || (!sawCommit && timer.reached(agreedEndOf(window) - ms))
         || replica.ledger().ageMs() + ms >= window.getEndAgeMs();
   }
 
-  private static Call.Builder callFor(Rollback rollback, Tenant tenant) {
+  /** A window that was open when the clocks stepped has ended at the latest its length after. */
+  private long agreedEndOf(ConfirmWindow window) {
+    long endMs =
+        replica
+            .clocks()
+            .toStopwatchMs(window.getAgreedEndMs())
+            .orElse(out.nowMs() + AGREEMENT_POLL_MS);
+    OptionalLong stepMs = replica.clocks().lastStepMs();
+    return stepMs.isEmpty()
+        ? endMs
+        : Math.max(endMs, stepMs.getAsLong() + STEP_SLACK_MS + window.getLengthMs());
+  }
+
+  static Call.Builder callFor(Rollback rollback, Tenant tenant) {
     String comment =
         "version %s was not confirmed in time; back to version %s"
             .formatted(rollback.unconfirmed(), rollback.to());

@@ -1,5 +1,11 @@
 package dev.hitless.controller.core.rollout;
 
+import dev.hitless.ledger.state.Ledger;
+import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.Collection;
+import java.util.TreeSet;
+import java.util.Set;
 import dev.hitless.controller.core.compile.NetworkCompiler;
 import dev.hitless.controller.core.compile.NetworkCompiler.Compiled;
 import dev.hitless.controller.core.compile.ParsedFiles;
@@ -67,6 +73,7 @@ sealed interface ResolvedChange {
         && basis().level() == now.level()
         && (basis().fabric() == now.fabric()
             || (this instanceof Edits edits
+                && edits.wayBack().isEmpty()
                 && Validation.isAlike(basis().fabric(), now.fabric(), edits.difference())));
   }
 
@@ -81,6 +88,7 @@ sealed interface ResolvedChange {
    * @param provenance with what it was compiled from; for a rollback, what that version was
    * @param difference the exact edits that it makes, which {@code packed} holds too
    * @param examined whether its rules have been found valid, or have yet to be looked at
+   * @param wayBack for an edit that passes a confirm window
    */
   record Edits(
       Basis basis,
@@ -89,7 +97,8 @@ sealed interface ResolvedChange {
       Change difference,
       PackedChange packed,
       Policy result,
-      boolean examined)
+      boolean examined,
+      Optional<WayBack> wayBack)
       implements ResolvedChange {
     /** Takes as long as any change may. */
     ResolvedChange examine() {
@@ -110,7 +119,7 @@ sealed interface ResolvedChange {
     private ResolvedChange examineBy(Runnable examination) {
       try {
         examination.run();
-        return new Edits(basis, asked, provenance, difference, packed, result, true);
+        return new Edits(basis, asked, provenance, difference, packed, result, true, wayBack);
       } catch (InvalidPolicyException invalid) {
         return new Invalid(basis, invalid.reason());
       }
@@ -126,6 +135,7 @@ sealed interface ResolvedChange {
         bytes += result.sliceOn(id).byteCount();
       }
       return bytes
+          + wayBack.map(WayBack::bytes).orElse(0L)
           + (long) result.switches().size() * BYTES_PER_SWITCH
           + (long) provenance.getSource().length() * Character.BYTES;
     }
@@ -135,7 +145,44 @@ sealed interface ResolvedChange {
     }
 
     Edits on(Basis alike) {
-      return new Edits(alike, asked, provenance, difference, packed, result, examined);
+      return new Edits(alike, asked, provenance, difference, packed, result, examined, wayBack);
+    }
+
+    Edits with(WayBack way) {
+      return new Edits(basis, asked, provenance, difference, packed, result, examined, Optional.of(way));
+    }
+
+    /** For a change on top of it. */
+    Basis basisOfNext() {
+      return new Basis(result, result.version().plus(1), basis.fabric(), basis.level());
+    }
+
+    /** What its entries take in its step. */
+    long recordedBytes() {
+      return (long) packed.getSerializedSize() + wayBack.map(WayBack::recordedBytes).orElse(0);
+    }
+
+    /** Those on which it needs room, for itself or for its way back. */
+    Set<SwitchId> switchesWithNeeds() {
+      if (wayBack.isEmpty()) {
+        return difference.edits().keySet();
+      }
+      var switches = new TreeSet<>(difference.edits().keySet());
+      switches.addAll(wayBack.get().reserved().slices().keySet());
+      return switches;
+    }
+
+    /** What other tenants hold on those switches. A lasting obstacle is preferred. */
+    Optional<Blocker> obstacleOn(Collection<SwitchId> switches, Tenant tenant, Ledger ledger) {
+      if (wayBack.isEmpty()) {
+        return ledger.obstacleTo(tenant, result, switches);
+      }
+      return Stream.of(
+              ledger.obstacleTo(
+                  tenant, result, switches.stream().filter(difference.edits()::containsKey).toList()),
+              ledger.obstacleToReserving(tenant, result, wayBack.get().reserved(), switches))
+          .flatMap(Optional::stream)
+          .min(Comparator.comparing(Blocker::passing));
     }
   }
 
@@ -177,7 +224,7 @@ sealed interface ResolvedChange {
 
   /**
    * A draft of the first, and of the later ones on top of it while that is cheap, so that they can
-   * share its wave.
+   * share its wave. No edit of machines goes on top of one with a window, since its way back needs the history.
    */
   static List<ResolvedChange> inTurn(
       Call first,
@@ -193,16 +240,15 @@ sealed interface ResolvedChange {
     for (Call call : later) {
       if (!(drafts.getLast() instanceof Edits last
           && last.examined()
+          && (previous.getConfirmWithinMs() == 0 || !NetworkCompiler.keepsWindow(call))
           && (!call.hasBaseVersion() || call.getBaseVersion() == last.result().version().value())
           && (previous.hasCompile() && call.hasCompile()
               ? budget.trySpend(stepsToCompile(call, last, files))
               : isAffordable(call, last.result(), budget)))) {
         break;
       }
-      var next =
-          new Basis(last.result(), last.result().version().plus(1), basis.fabric(), basis.level());
       files.onDrafted(previous, last.result(), last.provenance());
-      drafts.add(of(call, next, tenant, archive, files).examinedIfValid(budget));
+      drafts.add(of(call, last.basisOfNext(), tenant, archive, files).examinedIfValid(budget));
       previous = call;
     }
     return drafts;
@@ -254,7 +300,7 @@ sealed interface ResolvedChange {
         new TenantFiles(tenant, archive, basis.fabric(), parsedFiles));
   }
 
-  private static ResolvedChange of(
+  static ResolvedChange of(
       Call call, Basis basis, Tenant tenant, Archive archive, TenantFiles files) {
     try {
       Provenance provenance = call.getProvenance();
@@ -264,7 +310,7 @@ sealed interface ResolvedChange {
         asked = compiled.change();
         provenance = compiled.provenance();
       } else if (call.hasRollbackTo()) {
-        asked = rewind(call.getRollbackTo(), tenant, archive);
+        asked = rewind(call.getRollbackTo(), files);
         var target = new Version(call.getRollbackTo());
         Provenance then = archive.provenance(tenant, target).orElse(provenance);
         provenance =
@@ -294,8 +340,7 @@ sealed interface ResolvedChange {
         requireAttachmentsOf(
             call.getReroutedVersion(),
             basis.policy().after(difference, basis.next()),
-            tenant,
-            archive);
+            files);
       }
       if (!call.hasCompile() && Feature.ENDED_LEASES.isOnAt(basis.level())) {
         difference = endingLeases(difference, asked, basis.policy());
@@ -316,7 +361,11 @@ sealed interface ResolvedChange {
       } else if (call.getConfirmWithinMs() != 0) {
         Validation.examineWayBack(basis.fabric(), difference);
       }
-      return new Edits(basis, asked, provenance, difference, packed, result, examined);
+      var edits =
+          new Edits(basis, asked, provenance, difference, packed, result, examined, Optional.empty());
+      return NetworkCompiler.keepsWindow(call) && files.window().orElse(null) instanceof Rollback due
+          ? WayBack.addTo(edits, call, due, tenant, archive, files)
+          : edits;
     } catch (NetworkCompiler.Refused refused) {
       return new Invalid(basis, refused.obstacle());
     } catch (InvalidPolicyException invalid) {
@@ -342,8 +391,8 @@ sealed interface ResolvedChange {
 
   /** A rollback gives its ports their last interfaces, so it may bring no others than those. */
   private static void requireAttachmentsOf(
-      int version, Policy result, Tenant tenant, Archive archive) {
-    if (result.differenceMadeBy(rewind(version, tenant, archive)).edits().values().stream()
+      int version, Policy result, TenantFiles files) {
+    if (result.differenceMadeBy(rewind(version, files)).edits().values().stream()
         .anyMatch(edit -> edit.put().attachmentCount() + edit.delete().attachmentCount() > 0)) {
       throw new InvalidPolicyException(
           "put must have exactly the attachments of version %d, which rollbackTo names. For any other change, leave rollbackTo out"
@@ -351,10 +400,8 @@ sealed interface ResolvedChange {
     }
   }
 
-  private static Change rewind(int version, Tenant tenant, Archive archive) {
-    return archive
-        .policyAt(tenant, new Version(version))
-        .map(policy -> new Change(Policy.NONE.differenceTo(policy).edits(), true))
-        .orElseThrow(() -> TenantFiles.notInHistory(version, tenant.id()));
+  private static Change rewind(int version, TenantFiles files) {
+    return new Change(
+        Policy.NONE.differenceTo(files.requirePolicyAt(new Version(version))).edits(), true);
   }
 }

@@ -37,10 +37,8 @@ final class StandingWaits {
         pendingCommit.edits().stream()
             .flatMap(
                 edits ->
-                    edits.difference().edits().keySet().stream()
-                        .filter(
-                            id ->
-                                ledger.obstacleTo(tenant, edits.result(), List.of(id)).isPresent()))
+                    edits.switchesWithNeeds().stream()
+                        .filter(id -> edits.obstacleOn(List.of(id), tenant, ledger).isPresent()))
             .toList();
     return new Wait.Room(on, revisionOf(pendingCommit, on), why);
   }

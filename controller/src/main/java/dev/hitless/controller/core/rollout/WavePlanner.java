@@ -282,7 +282,7 @@ final class WavePlanner {
     long others = waveBytes + endings.refusalBytes();
     return others > 0
         && judgement instanceof Admission.Go(ResolvedChange.Edits edits)
-        && others + edits.packed().getSerializedSize() > PackedChanges.MAX_BYTES;
+        && others + edits.recordedBytes() > PackedChanges.MAX_BYTES;
   }
 
   private static Wait waitFor(
@@ -505,7 +505,9 @@ final class WavePlanner {
       PendingCommit pendingCommit, Tenant tenant, ResolvedChange.Edits edits) {
     Call call = pendingCommit.call();
     out.emit(new Effect.Timed(Effect.Phase.QUEUE, out.nowMs() - pendingCommit.arrivedMs()));
-    return Step.newBuilder()
+    Step.Builder step = Step.newBuilder();
+    edits.wayBack().flatMap(WayBack::change).ifPresent(step::setReserves);
+    return step
         .setRequestId(pendingCommit.id())
         .setFingerprint(call.getFingerprint())
         .setTokenKey(call.getTokenKey())

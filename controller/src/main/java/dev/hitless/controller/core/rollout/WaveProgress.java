@@ -226,7 +226,7 @@ final class WaveProgress {
   }
 
   /**
-   * Empty if the wave is inherited and the clocks don't agree. It can't be committed then, so it is
+   * Empty if the wave is inherited and the clocks don't agree, or have stepped past its deadline. It can't be committed then, so it is
    * undone, and whoever still waits for it has it begun again.
    */
   private Optional<Long> deadlineOf(Wave wave, Step step) {
@@ -234,7 +234,12 @@ final class WaveProgress {
         .find(step.getRequestId())
         .filter(_ -> isOwn(wave))
         .map(PendingCommit::deadlineMs)
-        .or(() -> replica.clocks().toStopwatchMs(step.getDeadlineMs()));
+        .or(
+            () ->
+                replica
+                    .clocks()
+                    .toStopwatchMs(step.getDeadlineMs())
+                    .filter(ms -> ms > replica.clocks().lastStepMs().orElse(Long.MIN_VALUE)));
   }
 
   /** The switches that it still waits for. */

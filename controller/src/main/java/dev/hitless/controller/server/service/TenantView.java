@@ -48,21 +48,26 @@ record TenantView(Tenant tenant, String tag, Archive archive) {
   Optional<String> sourceOf(Version version) {
     return archive
         .provenance(tenant, version)
+        // Such a rollback stores a file that its rules were not compiled from.
+        .filter(made -> !made.getFile().hasRulesOf())
         .map(Provenance::getSource)
         .map(CopyMark::takenFrom)
         .filter(text -> !text.isEmpty());
   }
 
-  /** The tenant's file, unless its history still has that, or it came after the version. */
+  /** The tenant's file, unless its history still shows that, or it came after the version. */
   Optional<String> keptFileOf(Version version) {
     return archive
         .files()
         .last(tenant)
+        .filter(file -> !version.isBefore(file.version()))
         .filter(
-            file ->
-                file.version().isBefore(version)
-                    && archive.storedProvenance(tenant, file.version()).isEmpty())
-        .flatMap(_ -> archive.files().lastKept(tenant))
+            file -> {
+              var shownIn =
+                  file.note().hasRulesOf() ? new Version(file.note().getRulesOf()) : file.version();
+              return shownIn.isBefore(version) && archive.storedProvenance(tenant, shownIn).filter(Provenance::hasFile).isEmpty();
+            })
+        .flatMap(file -> archive.files().withSource(tenant, file))
         .map(file -> CopyMark.takenFrom(file.provenance().getSource()));
   }
 
