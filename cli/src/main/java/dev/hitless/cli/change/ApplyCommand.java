@@ -29,7 +29,7 @@ public final class ApplyCommand extends OperatorCommand implements Runnable {
   @Override
   public void run() {
 
-    List<ChangeFile.Item> items = file.read();
+    List<ChangeFile.Item> items = file.read(this);
     if (file.isSingle(items)) {
       applyOne(items.getFirst().request().get());
     } else {

@@ -6,6 +6,7 @@ import dev.hitless.cli.session.CommandFailure;
 import dev.hitless.cli.session.Exit;
 import dev.hitless.cli.session.OperatorCommand;
 import dev.hitless.cli.session.TextFiles;
+import dev.hitless.network.source.KeptEdits;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.source.NetworkReader;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -89,12 +91,12 @@ public final class ChangeFile {
   }
 
   /** Mistakes that show without the fabric are reported without a cluster, and together. */
-  List<Item> read() {
+  List<Item> read(OperatorCommand command) {
     var items = new LinkedHashMap<String, Item>();
     var mistakes = new ArrayList<String>();
     for (Document each : documents()) {
       try {
-        Item item = isChange(each) ? change(each) : network(each);
+        Item item = isChange(each) ? change(each) : network(each, command);
         Item first = items.putIfAbsent(item.tenant(), item);
         if (first != null) {
           throw CommandFailure.notSent(
@@ -138,15 +140,14 @@ public final class ChangeFile {
     return new Item(document, change.getTenant(), change::clone);
   }
 
-  private Item network(Document document) {
+  private Item network(Document document, OperatorCommand command) {
     String text = document.text();
     if (ESCAPED_LINE_BREAK.matcher(text).find()) {
       throw CommandFailure.notSent(
           document
               + " has an odd line break that was printed as an escape, which can hide a rule in a comment. Put a line break in the place of each \\u000d and \\u0085");
     }
-    Network network = NetworkReader.read(document.file().toString(), text);
-    String tenant = network.tenant().value();
+    String tenant = checked(document.file().toString(), text, command).tenant().value();
     CommitRequest asText =
         CommitRequest.newBuilder()
             .setTenant(tenant)
@@ -155,6 +156,28 @@ public final class ChangeFile {
             .setOverwrite(overwrite)
             .build();
     return new Item(document, tenant, asText::toBuilder);
+  }
+
+  /**
+   * A name that the file lacks may be one that an edit has brought, which only the cluster knows.
+   */
+  private Network checked(String name, String text, OperatorCommand command) {
+    try {
+      return NetworkReader.read(name, text);
+    } catch (NetworkException mistake) {
+      if (overwrite || !mistake.isAboutAnUnknownName()) {
+        throw mistake;
+      }
+      String present;
+      try {
+        ClusterSession session = command.session();
+        String tenant = NetworkReader.tenantOf(name, text).value();
+        present = VersionHistory.fileOf(session, Submission.glanceAt(session, tenant)).text();
+      } catch (CommandFailure | CompletionException _) {
+        throw mistake;
+      }
+      return KeptEdits.inFile(name, text, present).read(name, text, NetworkReader::read);
+    }
   }
 
   static Policy policyOf(TenantPolicy stored) {

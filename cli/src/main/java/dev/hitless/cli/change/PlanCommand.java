@@ -53,7 +53,7 @@ public final class PlanCommand extends OperatorCommand implements Runnable {
 
   @Override
   public void run() {
-    List<ChangeFile.Item> items = file.read();
+    List<ChangeFile.Item> items = file.read(this);
     boolean differs =
         file.isSingle(items) ? planOne(items.getFirst().request().get()) : planAll(items);
     if (exitCode && differs) {

@@ -5,27 +5,18 @@ import static org.junit.jupiter.api.Named.named;
 
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.ledger.state.Archive;
-import dev.hitless.ledger.state.ControllerId;
-import dev.hitless.ledger.state.Ownership;
-import dev.hitless.ledger.state.Tenant;
 import dev.hitless.network.apply.CopyMark;
 import dev.hitless.network.compile.Compiler;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
-import dev.hitless.policy.Condition;
-import dev.hitless.policy.Fabric;
 import dev.hitless.policy.InterfaceIds;
 import dev.hitless.policy.Match;
-import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Policy;
-import dev.hitless.policy.Prefix;
 import dev.hitless.policy.Rule;
-import dev.hitless.policy.TenantId;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.ledger.LedgerRecord;
 import dev.hitless.wire.ledger.Provenance;
-import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.Retention;
 import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.peer.Answer;
@@ -45,118 +36,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Edits of machines, where they meet the other commits of their tenant. */
-class MachinesTest {
-  private static final TenantId SHOP = new TenantId("shop");
-  private static final Fabric FABRIC = new Fabric.Builder().add(Bench.LEAF, 10_000, false).build();
-  private static final String FILE =
-      """
-      tenant: shop
-      groups:
-        web: []
-      endpoints:
-        db: {switch: leaf, port: 999, mac: "02:00:00:00:09:99", address: 10.0.9.9}
-      rules:
-        - allow: {from: web, to: db, protocol: tcp, ports: 443}
-      """;
-  private static final String RISKY = FILE.replace("443", "22");
-
-  private Bench bench = new Bench(FABRIC);
-  private int requests;
-
-  private Call.Builder call(Change change) {
-    return Bench.commitOf(SHOP, "r" + ++requests, change, Stage.IN_FORCE);
-  }
-
-  private Call.Builder file(String text) {
-    return call(Change.NOTHING)
-        .setCompile(Compile.newBuilder().setFileName("shop.yaml"))
-        .setProvenance(Provenance.newBuilder().setSource(text));
-  }
-
-  private static String machine(int number) {
-    return "{switch: leaf, port: %d, mac: \"02:00:00:00:01:%02x\", address: 10.0.1.%1$d, groups: [web]}"
-        .formatted(number, number);
-  }
-
-  private Call.Builder edit(String name, String value) {
-    return call(Change.NOTHING)
-        .setCompile(
-            Compile.newBuilder()
-                .setEdit("{endpoints: {%s: %s}}".formatted(name, value))
-                .setOnlyEndpoints(true));
-  }
-
-  private Call.Builder boot(int number) {
-    return edit("vm-" + number, machine(number));
-  }
-
-  private Call.Builder rollbackTo(int version) {
-    return call(Change.NOTHING)
-        .setRollbackTo(version)
-        .setProvenance(Provenance.newBuilder().setRollbackTo(version));
-  }
-
-  private Call.Builder block(String source) {
-    Match match = Match.of(List.of(Condition.of(MatchField.IP_SRC, Prefix.parse(source))));
-    return call(
-        new Change.Builder().put(Bench.LEAF, new Rule(3_000, match, Action.DROP)).build(false));
-  }
-
-  private CallId submit(Call.Builder call) {
-    return bench.call(
-        bench.controllers.keySet().stream()
-            .filter(id -> !id.equals(owner()))
-            .findFirst()
-            .orElseThrow(),
-        call);
-  }
-
-  private Answer send(Call.Builder call) {
-    return bench.await(submit(call));
-  }
-
-  private int commit(Call.Builder call) {
-    Answer answer = send(call);
-    assertThat(answer.hasCommitted()).as(answer::toString).isTrue();
-    return answer.getCommitted().getVersion();
-  }
-
-  private String conflict(Call.Builder call) {
-    Answer answer = send(call);
-    assertThat(answer.getRefused().getReason())
-        .as(answer::toString)
-        .isEqualTo(Refusal.Reason.CONFLICT);
-    return answer.getRefused().getMessage();
-  }
-
-  private ControllerId owner() {
-    Ownership ownership = bench.ledger().ownership();
-    return ownership.owners().get(ownership.shardOf(SHOP));
-  }
-
-  private Tenant shop() {
-    return bench.ledger().tenantOrUnborn(SHOP);
-  }
-
-  private List<Integer> ports() {
-    return shop().committed().sliceOn(Bench.LEAF).attachments().stream()
-        .map(each -> each.port())
-        .toList();
-  }
-
-  private String sourceOf(int version) {
-    return bench
-        .ledger()
-        .archive()
-        .provenance(shop(), new Version(version))
-        .orElseThrow()
-        .getSource();
-  }
-
-  private String source() {
-    return sourceOf(shop().version().value());
-  }
-
+class MachinesTest extends Shop {
   private void assertHasTheRulesOfItsFile(int version) {
     Policy policy = bench.ledger().archive().policyAt(shop(), new Version(version)).orElseThrow();
     Change compiled =

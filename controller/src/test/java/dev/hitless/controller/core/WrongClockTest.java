@@ -133,6 +133,25 @@ class WrongClockTest {
     assertRolledBackBetween(bench, 9_800, 10_000 + 2 * LedgerClock.TICK_MS + 500);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStepOfAllClocksEndsNoConfirmWindowEarly(boolean restartInTurn) {
+    Bench bench = start(0, 0, 0);
+    commitAll(bench, "r", 90_000);
+    for (ControllerId id : List.of(C1, C2, C3)) {
+      bench.clockErrorsMs.put(id, 2 * HOUR_MS);
+      bench.run(4_000);
+    }
+    for (ControllerId id : List.of(C1, C2, C3)) {
+      if (restartInTurn) {
+        bench.restart(id);
+      }
+      bench.run(6_000);
+    }
+
+    assertRolledBackBetween(bench, 59_800, 60_000 + 2 * LedgerClock.TICK_MS + 500);
+  }
+
   @Test
   void aConfirmWindowThatEndedWhileTheClusterWasOffIsOverAtOnce() {
     Bench bench = start(0, 0, 0);

@@ -1,11 +1,11 @@
 package dev.hitless.ledger.state;
 
-import dev.hitless.protocol.Feature;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.Feature;
 import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.HistoryUsage;
 import dev.hitless.wire.ledger.PackedChange;
@@ -49,7 +49,12 @@ final class HistoryBudget {
 
   /** Steps up to the expired version may go for their age, and any for the room that they take. */
   void trim(
-      TenantNumber number, Version needed, List<Policy> live, Version expired, Retention kept, int level) {
+      TenantNumber number,
+      Version needed,
+      List<Policy> live,
+      Version expired,
+      Retention kept,
+      int level) {
     HistoryUsage before = usage(number);
     HistoryUsage.Builder usage = before.toBuilder();
     var from = new Version(usage.getTrimmedThrough() + 1);

@@ -1,6 +1,5 @@
 package dev.hitless.ledger.state;
 
-import dev.hitless.wire.ledger.Step;
 import com.google.protobuf.ByteString;
 import dev.hitless.ledger.store.Store;
 import dev.hitless.policy.Attachment;
@@ -37,6 +36,7 @@ import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.ledger.Reinstatement;
 import dev.hitless.wire.ledger.RestoreRecord;
 import dev.hitless.wire.ledger.Retention;
+import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.StoredOwnership;
 import dev.hitless.wire.ledger.TenantRecord;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -337,7 +337,9 @@ public final class Ledger {
   private void trim(LedgerRecord record) {
     archive
         .trim(ledgerClock.ms(), retentionOf(record))
-        .forEach((id, expired) -> tenants.trimHistory(id, expired, retentionOf(record), ownership.level()));
+        .forEach(
+            (id, expired) ->
+                tenants.trimHistory(id, expired, retentionOf(record), ownership.level()));
   }
 
   static Retention retentionOf(LedgerRecord record) {

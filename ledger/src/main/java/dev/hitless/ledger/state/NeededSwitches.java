@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -79,8 +80,8 @@ public final class NeededSwitches {
   }
 
   /**
-   * For a commit with a confirm window, whose rollback must not wait for an edge that it let lag, or
-   * left altogether.
+   * For a commit with a confirm window, whose rollback must not wait for an edge that it let lag,
+   * or left altogether.
    *
    * @param policy gives what that rollback would restore, or nothing if there is no window
    */
@@ -88,7 +89,9 @@ public final class NeededSwitches {
     wayBack = policy;
     List<SwitchId> emptied = touched.stream().filter(id -> !concerned.contains(id)).toList();
     if (goesWithout && !emptied.isEmpty() && policy.get().orElse(null) instanceof Policy earlier) {
-      emptied.stream().filter(id -> earlier.sliceOn(id).attachmentCount() > 0).forEach(concerned::add);
+      emptied.stream()
+          .filter(id -> earlier.sliceOn(id).attachmentCount() > 0)
+          .forEach(concerned::add);
     }
     return this;
   }

@@ -38,7 +38,8 @@ record RestoreTransition(Ledger ledger, Tenants tenants, long timeMs) {
               tenant.untidy()));
     } else if (tenant.version().isBefore(version)) {
       Step step = stepRenewing(tenant, version);
-      Tenant renewed = tenant.renewedAs(version, ledger.fabric()).reserving(List.of(step), ledger.fabric());
+      Tenant renewed =
+          tenant.renewedAs(version, ledger.fabric()).reserving(List.of(step), ledger.fabric());
       ledger.archive().add(tenant.number(), version, step, timeMs);
       ledger.recentCommits().add(tenant.id(), version);
       tenants.save(tenants.recount(tenant, renewed, renewed.untidy()));
@@ -51,7 +52,10 @@ record RestoreTransition(Ledger ledger, Tenants tenants, long timeMs) {
     var step = Step.newBuilder();
     if (ledger.has(EarlierRules.RENEWED_RESERVATIONS) && !tenant.forRollback().slices().isEmpty()) {
       var deleted = new TreeMap<SwitchId, Edit>();
-      tenant.forRollback().slices().forEach((on, slice) -> deleted.put(on, new Edit(slice, Slice.EMPTY)));
+      tenant
+          .forRollback()
+          .slices()
+          .forEach((on, slice) -> deleted.put(on, new Edit(slice, Slice.EMPTY)));
       step.setKeptForRollback(PackedChanges.pack(new Change(deleted, false)));
     }
     return step.setSkipped(to.value() - from.value() - 1)

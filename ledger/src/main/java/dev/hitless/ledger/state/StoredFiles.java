@@ -1,11 +1,10 @@
 package dev.hitless.ledger.state;
 
-import dev.hitless.policy.Rule;
-import java.util.stream.Stream;
-import dev.hitless.protocol.PackedChanges;
 import dev.hitless.ledger.store.Store;
+import dev.hitless.policy.Rule;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
+import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.FileNote;
 import dev.hitless.wire.ledger.FileSplice;
 import dev.hitless.wire.ledger.HistoryUsage;
@@ -17,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The network files in tenants' histories. An edit stores only its splices, and a tenant's last
@@ -65,7 +65,8 @@ public final class StoredFiles {
 
   /** Empty only if the history has been trimmed past that file while it was being read. */
   public Optional<Noted> withSource(Tenant tenant, Noted file) {
-    return withSource(tenant.number(), file.provenance()).map(made -> new Noted(file.version(), made));
+    return withSource(tenant.number(), file.provenance())
+        .map(made -> new Noted(file.version(), made));
   }
 
   /**
@@ -80,7 +81,9 @@ public final class StoredFiles {
   }
 
   private Optional<Version> lastKeptVersion(Tenant tenant) {
-    return keysOfKept(store, tenant.number()).stream().map(Keys::versionOfStep).reduce(Version::max);
+    return keysOfKept(store, tenant.number()).stream()
+        .map(Keys::versionOfStep)
+        .reduce(Version::max);
   }
 
   /** Whether the rules are those of the last file after that step, apart from blocks. */

@@ -1,6 +1,5 @@
 package dev.hitless.ledger.state;
 
-import dev.hitless.wire.ledger.Step;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hitless.ledger.store.Store;
@@ -12,6 +11,7 @@ import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.api.TenantSummary;
+import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.StoredTenant;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -255,7 +255,8 @@ public final class TableUsage {
       } else if (needed > free) {
         found =
             Blocker.passing(
-                Refusal.Reason.TABLE_FULL, why.formatted(id, free, table.contents, needed, tenant.id()));
+                Refusal.Reason.TABLE_FULL,
+                why.formatted(id, free, table.contents, needed, tenant.id()));
       }
     }
     return Optional.ofNullable(found);

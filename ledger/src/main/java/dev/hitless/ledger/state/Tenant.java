@@ -10,7 +10,6 @@ import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
-import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.ledger.Commit;
 import dev.hitless.wire.ledger.ConfirmWindow;
 import dev.hitless.wire.ledger.FoundByWave;

@@ -266,7 +266,8 @@ final class Tenants {
               StoredTenants.versionOf(header),
               List.of(),
               expired,
-              kept, level);
+              kept,
+              level);
     } else {
       Tenant tenant = find(id).orElseThrow();
       // Edits may have followed an unconfirmed version, whose rollback needs all steps since.

@@ -1,15 +1,15 @@
 package dev.hitless.network.apply;
 
-import java.util.function.Supplier;
-import dev.hitless.policy.Change;
 import static java.util.stream.Collectors.toSet;
 
 import dev.hitless.network.compile.Compiler;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.source.NetworkReader;
+import dev.hitless.policy.Change;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Keeps the TCP connections that were opened before their tenant was tracked, under rules that name

@@ -7,7 +7,6 @@ import dev.hitless.network.source.NetworkException;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Edit;
 import dev.hitless.policy.Fabric;
-import dev.hitless.policy.Policy;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import java.util.ArrayList;
@@ -75,14 +74,11 @@ public record FileCommit(Change policy, Version base, String source, List<String
   }
 
   private static FileCommit plain(
-      String text,
-      Network network,
-      Fabric fabric,
-      PathLimits limits,
-      TenantState tenant) {
+      String text, Network network, Fabric fabric, PathLimits limits, TenantState tenant) {
     boolean unchanged = CopyMark.areAlike(text, tenant.file());
     Change policy =
-        Compiler.compile(EarlierConnections.keptBy(network, tenant), fabric, tenant.policy(), limits);
+        Compiler.compile(
+            EarlierConnections.keptBy(network, tenant), fabric, tenant.policy(), limits);
     var warnings = new ArrayList<>(network.warnings());
     policy.edits().entrySet().stream()
         .filter(each -> Drains.areUsedBy(each.getValue().put(), fabric.require(each.getKey())))

@@ -67,11 +67,14 @@ public final class KeptCovers {
     AddressSet added = now.addresses().minus(then.addresses());
     boolean keepsDefaultRoute =
         now.hasDefaultRoute()
-            && present.stream().anyMatch(each -> isKept(each) && each.address().equals(version.any()));
+            && present.stream()
+                .anyMatch(each -> isKept(each) && each.address().equals(version.any()));
     return new Cover(
             now.kind(),
             now.named(),
-            added.isEmpty() ? added : added.minus(goingBack.computeIfAbsent(version, this::goingBack)),
+            added.isEmpty()
+                ? added
+                : added.minus(goingBack.computeIfAbsent(version, this::goingBack)),
             keepsDefaultRoute)
         .asNoted();
   }
@@ -92,6 +95,7 @@ public final class KeptCovers {
   }
 
   private boolean isKept(Endpoint endpoint) {
-    return edited.contains(endpoint.name()) || edited.contains(endpoint.name() + Network.SECOND_PLACE);
+    return edited.contains(endpoint.name())
+        || edited.contains(endpoint.name() + Network.SECOND_PLACE);
   }
 }

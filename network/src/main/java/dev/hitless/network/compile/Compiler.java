@@ -1,12 +1,11 @@
 package dev.hitless.network.compile;
 
-import dev.hitless.policy.Edit;
-import java.util.TreeMap;
 import dev.hitless.network.source.Effort;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkException;
 import dev.hitless.policy.Action;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Edit;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Policy;
@@ -15,6 +14,7 @@ import dev.hitless.policy.Slice;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Compiles a network. A packet is judged once, at the port where it enters; after that it is only
@@ -90,7 +90,10 @@ public final class Compiler {
     edits.replaceAll(
         (_, edit) -> {
           List<Rule> learning =
-              edit.put().rulesAboutConnections().filter(TurningRules::learnsOpenConnections).toList();
+              edit.put()
+                  .rulesAboutConnections()
+                  .filter(TurningRules::learnsOpenConnections)
+                  .toList();
           return new Edit(edit.delete(), edit.put().minus(Slice.of(learning)));
         });
     return new Change(edits, policy.replace());

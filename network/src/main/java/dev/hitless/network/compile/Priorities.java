@@ -1,6 +1,7 @@
 package dev.hitless.network.compile;
 
 import dev.hitless.policy.Rule;
+
 /** The bands of priority. Within one, a longer prefix ranks higher. */
 final class Priorities {
   static final int TO_DESTINATION = 100;

@@ -206,7 +206,8 @@ public record KeptEdits(String text, List<String> kept, Optional<String> undone)
     if (edited.isEmpty() || present.isEmpty()) {
       return Optional.empty();
     }
-    Set<String> had = NetworkText.parse("the last file", present).itemsOf(Section.ENDPOINTS).keySet();
+    Set<String> had =
+        NetworkText.parse("the last file", present).itemsOf(Section.ENDPOINTS).keySet();
     return edited.stream()
         .filter(name -> !had.contains(name))
         .sorted()

@@ -151,7 +151,8 @@ public final class ClusterClock {
 
   /**
    * When the agreed time last stepped ahead, on this controller's stopwatch. An agreed time that
-   * was noted before then seems nearer than it is. Those that start later hear of it from the others.
+   * was noted before then seems nearer than it is. Those that start later hear of it from the
+   * others.
    */
   public OptionalLong lastStepMs() {
     return steppedMs;

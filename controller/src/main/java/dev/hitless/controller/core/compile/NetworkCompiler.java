@@ -1,7 +1,6 @@
 package dev.hitless.controller.core.compile;
 
 import dev.hitless.ledger.state.Blocker;
-import dev.hitless.ledger.state.Rollback;
 import dev.hitless.network.apply.CompiledPolicies;
 import dev.hitless.network.apply.CopyMark;
 import dev.hitless.network.apply.EditCommit;
@@ -88,7 +87,8 @@ public final class NetworkCompiler {
     } catch (NetworkException | InvalidPolicyException mistake) {
       throw new Refused(Refusal.Reason.INVALID, String.valueOf(mistake.getMessage()));
     } catch (OverwriteException undoes) {
-      throw new Refused(Refusal.Reason.CONFLICT, undoes.getMessage() + (advice.isEmpty() ? "" : ". " + advice));
+      throw new Refused(
+          Refusal.Reason.CONFLICT, undoes.getMessage() + (advice.isEmpty() ? "" : ". " + advice));
     } catch (RuntimeException bug) {
       // It would otherwise stop each owner in turn, as the client sends the file again.
       throw new Refused(

@@ -1,14 +1,12 @@
 package dev.hitless.controller.core.compile;
 
-import dev.hitless.network.apply.EarlierConnections;
-import dev.hitless.network.apply.KeptCovers;
-import dev.hitless.policy.Change;
-import java.util.Optional;
 import dev.hitless.controller.core.compile.NetworkCompiler.Compiled;
 import dev.hitless.controller.core.compile.NetworkCompiler.Refused;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.network.apply.CompiledPolicies;
+import dev.hitless.network.apply.EarlierConnections;
 import dev.hitless.network.apply.FileCommit;
+import dev.hitless.network.apply.KeptCovers;
 import dev.hitless.network.apply.OverwriteException;
 import dev.hitless.network.apply.TenantState;
 import dev.hitless.network.compile.PathLimits;
@@ -16,15 +14,13 @@ import dev.hitless.network.source.KeptEdits;
 import dev.hitless.network.source.Network;
 import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.source.NetworkReader;
+import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
-import dev.hitless.policy.Policy;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.Feature;
 import dev.hitless.wire.ledger.Provenance;
-import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
-import java.util.HashSet;
-import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** What a rollback does about its tenant's network file. Machines don't go back with the rules. */
@@ -107,10 +103,13 @@ public final class RollbackCompiler {
             .anyMatch(
                 id ->
                     then.policy().sliceOn(id).attachments().stream()
-                        .anyMatch(at -> !files.policy().sliceOn(id).hasAttachment(at.port(), at.vlan())));
+                        .anyMatch(
+                            at -> !files.policy().sliceOn(id).hasAttachment(at.port(), at.vlan())));
     return bringsAnAttachment && !edited.isEmpty() && (files.isTrial() || !isAutomatic(call))
         ? KeptEdits.firstRemoved(
-                files.isTrial() ? files.state().file() : files.lastFileAfter(then.policy().version()),
+                files.isTrial()
+                    ? files.state().file()
+                    : files.lastFileAfter(then.policy().version()),
                 edited)
             .map("the removal of "::concat)
         : Optional.empty();

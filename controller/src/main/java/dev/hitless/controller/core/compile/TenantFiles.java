@@ -1,12 +1,10 @@
 package dev.hitless.controller.core.compile;
 
-import dev.hitless.ledger.state.Reserved;
-import java.util.HashMap;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import dev.hitless.ledger.state.Archive;
+import dev.hitless.ledger.state.Reserved;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.StoredFiles.Noted;
 import dev.hitless.ledger.state.Tenant;
@@ -25,7 +23,9 @@ import dev.hitless.protocol.Sha256;
 import dev.hitless.wire.ledger.FileNote;
 import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.peer.Call;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -196,7 +196,8 @@ public final class TenantFiles {
     StoredFile file = fileAt(then.version());
     Optional<Policy> compiled =
         versionWithRulesOf(file)
-            .flatMap(version -> version.equals(then.version()) ? Optional.of(then) : policyAt(version));
+            .flatMap(
+                version -> version.equals(then.version()) ? Optional.of(then) : policyAt(version));
     var found =
         new TenantState(
             then, file.text(), compiled.orElse(Policy.NONE), isUnconfirmed, file.lastApplied());

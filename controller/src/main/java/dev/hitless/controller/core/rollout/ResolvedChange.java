@@ -1,11 +1,5 @@
 package dev.hitless.controller.core.rollout;
 
-import dev.hitless.ledger.state.Ledger;
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.Collection;
-import java.util.TreeSet;
-import java.util.Set;
 import dev.hitless.controller.core.compile.NetworkCompiler;
 import dev.hitless.controller.core.compile.NetworkCompiler.Compiled;
 import dev.hitless.controller.core.compile.ParsedFiles;
@@ -13,6 +7,7 @@ import dev.hitless.controller.core.compile.RollbackCompiler;
 import dev.hitless.controller.core.compile.TenantFiles;
 import dev.hitless.ledger.state.Archive;
 import dev.hitless.ledger.state.Blocker;
+import dev.hitless.ledger.state.Ledger;
 import dev.hitless.ledger.state.Rollback;
 import dev.hitless.ledger.state.Tenant;
 import dev.hitless.network.apply.Blocks;
@@ -34,8 +29,13 @@ import dev.hitless.wire.ledger.Provenance;
 import dev.hitless.wire.ledger.Refusal;
 import dev.hitless.wire.peer.Call;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * What a request comes to against one policy and fabric. All of it is worked out from immutable
@@ -149,7 +149,8 @@ sealed interface ResolvedChange {
     }
 
     Edits with(WayBack way) {
-      return new Edits(basis, asked, provenance, difference, packed, result, examined, Optional.of(way));
+      return new Edits(
+          basis, asked, provenance, difference, packed, result, examined, Optional.of(way));
     }
 
     /** For a change on top of it. */
@@ -179,7 +180,9 @@ sealed interface ResolvedChange {
       }
       return Stream.of(
               ledger.obstacleTo(
-                  tenant, result, switches.stream().filter(difference.edits()::containsKey).toList()),
+                  tenant,
+                  result,
+                  switches.stream().filter(difference.edits()::containsKey).toList()),
               ledger.obstacleToReserving(tenant, result, wayBack.get().reserved(), switches))
           .flatMap(Optional::stream)
           .min(Comparator.comparing(Blocker::passing));
@@ -224,7 +227,8 @@ sealed interface ResolvedChange {
 
   /**
    * A draft of the first, and of the later ones on top of it while that is cheap, so that they can
-   * share its wave. No edit of machines goes on top of one with a window, since its way back needs the history.
+   * share its wave. No edit of machines goes on top of one with a window, since its way back needs
+   * the history.
    */
   static List<ResolvedChange> inTurn(
       Call first,
@@ -338,9 +342,7 @@ sealed interface ResolvedChange {
       }
       if (isAsSent && call.getReroutedVersion() != 0) {
         requireAttachmentsOf(
-            call.getReroutedVersion(),
-            basis.policy().after(difference, basis.next()),
-            files);
+            call.getReroutedVersion(), basis.policy().after(difference, basis.next()), files);
       }
       if (!call.hasCompile() && Feature.ENDED_LEASES.isOnAt(basis.level())) {
         difference = endingLeases(difference, asked, basis.policy());
@@ -362,8 +364,10 @@ sealed interface ResolvedChange {
         Validation.examineWayBack(basis.fabric(), difference);
       }
       var edits =
-          new Edits(basis, asked, provenance, difference, packed, result, examined, Optional.empty());
-      return NetworkCompiler.keepsWindow(call) && files.window().orElse(null) instanceof Rollback due
+          new Edits(
+              basis, asked, provenance, difference, packed, result, examined, Optional.empty());
+      return NetworkCompiler.keepsWindow(call)
+              && files.window().orElse(null) instanceof Rollback due
           ? WayBack.addTo(edits, call, due, tenant, archive, files)
           : edits;
     } catch (NetworkCompiler.Refused refused) {
@@ -390,8 +394,7 @@ sealed interface ResolvedChange {
   }
 
   /** A rollback gives its ports their last interfaces, so it may bring no others than those. */
-  private static void requireAttachmentsOf(
-      int version, Policy result, TenantFiles files) {
+  private static void requireAttachmentsOf(int version, Policy result, TenantFiles files) {
     if (result.differenceMadeBy(rewind(version, files)).edits().values().stream()
         .anyMatch(edit -> edit.put().attachmentCount() + edit.delete().attachmentCount() > 0)) {
       throw new InvalidPolicyException(

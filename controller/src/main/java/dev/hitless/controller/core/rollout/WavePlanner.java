@@ -507,8 +507,7 @@ final class WavePlanner {
     out.emit(new Effect.Timed(Effect.Phase.QUEUE, out.nowMs() - pendingCommit.arrivedMs()));
     Step.Builder step = Step.newBuilder();
     edits.wayBack().flatMap(WayBack::change).ifPresent(step::setReserves);
-    return step
-        .setRequestId(pendingCommit.id())
+    return step.setRequestId(pendingCommit.id())
         .setFingerprint(call.getFingerprint())
         .setTokenKey(call.getTokenKey())
         .setChargedTo(admission.chargedTo(call, tenant))

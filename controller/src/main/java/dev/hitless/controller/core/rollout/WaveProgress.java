@@ -226,8 +226,8 @@ final class WaveProgress {
   }
 
   /**
-   * Empty if the wave is inherited and the clocks don't agree, or have stepped past its deadline. It can't be committed then, so it is
-   * undone, and whoever still waits for it has it begun again.
+   * Empty if the wave is inherited and the clocks don't agree, or have stepped past its deadline.
+   * It can't be committed then, so it is undone, and whoever still waits for it has it begun again.
    */
   private Optional<Long> deadlineOf(Wave wave, Step step) {
     return pendingCommits

@@ -65,7 +65,11 @@ record TenantView(Tenant tenant, String tag, Archive archive) {
             file -> {
               var shownIn =
                   file.note().hasRulesOf() ? new Version(file.note().getRulesOf()) : file.version();
-              return shownIn.isBefore(version) && archive.storedProvenance(tenant, shownIn).filter(Provenance::hasFile).isEmpty();
+              return shownIn.isBefore(version)
+                  && archive
+                      .storedProvenance(tenant, shownIn)
+                      .filter(Provenance::hasFile)
+                      .isEmpty();
             })
         .flatMap(file -> archive.files().withSource(tenant, file))
         .map(file -> CopyMark.takenFrom(file.provenance().getSource()));

@@ -66,6 +66,9 @@ class OutdatedPolicyTest {
       assertThat(alarms(admin)).doesNotContain("bank");
 
       admin.commit("bank", "{'rollbackTo': 1, 'timeoutMs': 60000}").ok();
+      assertThat(admin.get("/v1/tenants?outdated=true").ok().findValuesAsText("tenant")).isEmpty();
+
+      admin.commit("bank", "{'rollbackTo': 1, 'overwrite': true, 'timeoutMs': 60000}").ok();
 
       assertThat(admin.get("/v1/tenants?outdated=true").ok().findValuesAsText("tenant"))
           .containsExactly("bank");
