@@ -27,6 +27,6 @@ It costs such a tenant one entry on each switch with an open rule's clients, and
 
 A server's segment that comes before its client's next one is dropped, as under a rule that names the port. TCP repeats it.
 
-A rollback to a version that vouches brings the vouching back. If a later version allowed a connection the other way round, to a server on a high port, and both edges then forget it, that server can revive it.
+A rollback to a version that vouches brought the vouching back, which [was mended later](rollback-undid-what-it-must-keep.md).
 
 **No switch can mend the rest.** Take a rule that lets A reach B on any port, and edges that have forgotten their connections. In one history A opened a connection from port p to port q. In the other B opened it from q to p, under a rule that has since been removed. The rules, the switches' state and the segments that follow are the same in both, and B's must pass in the first and not in the second. Only a record that outlasts both edges tells them apart: either of each connection, or of every rule that the tenant has ever had. This fix uses the second kind where it is one file long. To use it always, the ledger would have to keep which directions were ever allowed, and a rollback would have to compile its file again. That is not built.

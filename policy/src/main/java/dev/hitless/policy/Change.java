@@ -1,5 +1,6 @@
 package dev.hitless.policy;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -70,6 +71,44 @@ public record Change(SortedMap<SwitchId, Edit> edits, boolean replace) {
                   Edit theirs = other.edits.get(each.getKey());
                   return theirs != null && each.getValue().interferesWith(theirs);
                 });
+  }
+
+  /**
+   * Whether they name attachments with one place, interface or address, whatever their rules. Of
+   * two that name many it is simply assumed.
+   */
+  public boolean mayConcernOneHostWith(Change other) {
+    if ((long) attachmentCount() * other.attachmentCount() > MAX_COMPARED_ENTRIES) {
+      return true;
+    }
+    List<Placed> theirs = other.attachments();
+    return attachments().stream().anyMatch(mine -> theirs.stream().anyMatch(mine::meets));
+  }
+
+  private record Placed(SwitchId on, Attachment at) {
+    boolean meets(Placed other) {
+      List<Prefix> theirs = other.at.addressing().addresses();
+      return (on.equals(other.on)
+              && (at.place() == other.at.place()
+                  || (!at.interfaceId().isEmpty() && at.interfaceId().equals(other.at.interfaceId()))))
+          || at.addressing().addresses().stream()
+              .anyMatch(address -> theirs.stream().anyMatch(address::overlaps));
+    }
+  }
+
+  private int attachmentCount() {
+    return edits.values().stream()
+        .mapToInt(edit -> edit.delete().attachmentCount() + edit.put().attachmentCount())
+        .sum();
+  }
+
+  private List<Placed> attachments() {
+    var all = new ArrayList<Placed>();
+    edits.forEach(
+        (on, edit) ->
+            Stream.concat(edit.delete().attachments().stream(), edit.put().attachments().stream())
+                .forEach(at -> all.add(new Placed(on, at))));
+    return all;
   }
 
   /** Collects entries in the operator's order. */

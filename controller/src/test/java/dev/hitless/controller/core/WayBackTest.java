@@ -1,5 +1,6 @@
 package dev.hitless.controller.core;
 
+import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
@@ -202,6 +203,29 @@ class WayBackTest extends TwoLeaves {
 
     assertThat(Compiler.learnsOpenConnections(shop().committed())).isFalse();
     commit(boot(2));
+  }
+
+  @Test
+  void anEditIsRefusedIfItsRollbackWouldBeTooLargeToRecord() {
+    var leaves = IntStream.range(0, 44).mapToObj(at -> new SwitchId("leaf-" + at)).toList();
+    var fabric = new Fabric.Builder().add(SPINE, 50_000, false);
+    for (int at = 0; at < leaves.size(); at++) {
+      fabric.add(leaves.get(at), 50_000, false).link(new Port(leaves.get(at), 1_000), new Port(SPINE, 1 + at), false);
+    }
+    bench = new Bench(fabric.build());
+    IntFunction<String> cloud =
+        number ->
+            "vm-%d: {switch: %s, port: %d, mac: \"02:00:00:00:%02x:%02x\", address: 10.%4$d.%5$d.1, groups: [web]}"
+                .formatted(number, leaves.get(number % 44), 1 + number / 44, number / 256, number % 256);
+    String closed = "tenant: shop\nendpoints: {%s}\n".formatted(cloud.apply(0));
+    commit(file(closed + "rules: [{allow: {from: web, to: web, protocol: udp, ports: 53}}]"));
+    commit(file(closed).setConfirmWithinMs(3_000));
+    String thousands = IntStream.range(1, 9_500).mapToObj(cloud).collect(Collectors.joining(", "));
+    Call.Builder edit = edit("vm-0", "null");
+    edit.getCompileBuilder().setEdit("{endpoints: {%s}}".formatted(thousands));
+
+    assertThat(conflict(edit)).contains("its rollback could not keep this edit", "bytes to record");
+    awaitRollback(3_000);
   }
 
   private void pushOutOfTheHistory(int version) {

@@ -293,7 +293,7 @@ final class PendingCommit {
 
   /**
    * Whether the order of the two is likely to matter: they name one rule, or attachments of a
-   * switch.
+   * switch. Two edits of machines must share a name, a place or an address.
    */
   boolean interferesWith(PendingCommit other) {
     if (!(changeResolver.latest().orElse(null) instanceof ResolvedChange.Edits mine
@@ -303,7 +303,7 @@ final class PendingCommit {
       return mine.asked().mayInterfereWith(theirs.asked());
     }
     // An edit that is compiled whole asks for the whole policy, and means only its own machines.
-    return mine.difference().mayInterfereWith(theirs.difference())
+    return mine.difference().mayConcernOneHostWith(theirs.difference())
         || !Collections.disjoint(machinesOf(mine), machinesOf(theirs));
   }
 
