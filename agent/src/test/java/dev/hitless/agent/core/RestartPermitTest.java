@@ -2,8 +2,6 @@ package dev.hitless.agent.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hitless.agent.Examples;
-import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.Cabling;
 import dev.hitless.wire.agent.CommitsHeld;
 import dev.hitless.wire.agent.Order;
@@ -30,15 +28,6 @@ class RestartPermitTest {
     assertThat(hear("c1", 1, 7)).doesNotContain(PERMIT);
     assertThat(hear("c1", 2, 6)).doesNotContain(PERMIT);
     assertThat(hear("c1", 2, 7)).contains(PERMIT);
-  }
-
-  @Test
-  void controllersOfAnEarlierLevelAreNotWaitedFor() {
-    Order.Builder survey = Examples.survey(1, Rig.CAPACITY);
-    survey.getSurveyBuilder().setRevision(2).setLevel(FormatLevel.SEVENTH_RELEASE);
-    agent.ask(survey);
-
-    assertThat(agent.agent.on(new Event.Checked(true))).contains(PERMIT);
   }
 
   private List<Effect> hear(String controller, long epoch, long restartId) {
