@@ -1,6 +1,5 @@
 package dev.hitless.policy;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * A change to one tenant's policy, by switch.
@@ -90,7 +90,8 @@ public record Change(SortedMap<SwitchId, Edit> edits, boolean replace) {
       List<Prefix> theirs = other.at.addressing().addresses();
       return (on.equals(other.on)
               && (at.place() == other.at.place()
-                  || (!at.interfaceId().isEmpty() && at.interfaceId().equals(other.at.interfaceId()))))
+                  || (!at.interfaceId().isEmpty()
+                      && at.interfaceId().equals(other.at.interfaceId()))))
           || at.addressing().addresses().stream()
               .anyMatch(address -> theirs.stream().anyMatch(address::overlaps));
     }

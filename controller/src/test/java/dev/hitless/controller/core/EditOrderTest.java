@@ -1,34 +1,11 @@
 package dev.hitless.controller.core;
 
-import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.ledger.state.Archive;
-import dev.hitless.network.compile.Compiler;
-import dev.hitless.policy.Action;
-import dev.hitless.policy.Attachment;
-import dev.hitless.policy.Change;
-import dev.hitless.policy.Fabric;
-import dev.hitless.policy.Match;
-import dev.hitless.policy.Port;
-import dev.hitless.policy.Rule;
-import dev.hitless.policy.Slice;
-import dev.hitless.policy.Version;
-import dev.hitless.protocol.FabricPatches;
-import dev.hitless.wire.ledger.AdminRecord;
-import dev.hitless.wire.ledger.Provenance;
-import dev.hitless.wire.ledger.PutFabric;
-import dev.hitless.wire.peer.Answer;
-import dev.hitless.wire.peer.Call;
-import dev.hitless.wire.peer.Compile;
-import dev.hitless.wire.peer.Stage;
 import java.util.List;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which edits wait behind one that is held for a silent switch. */
 class EditOrderTest extends TwoLeaves {

@@ -1,6 +1,5 @@
 package dev.hitless.controller.core;
 
-import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
@@ -24,6 +23,7 @@ import dev.hitless.wire.peer.Call;
 import dev.hitless.wire.peer.Compile;
 import dev.hitless.wire.peer.Stage;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -180,7 +180,9 @@ class WayBackTest extends TwoLeaves {
 
   @Test
   void aVersionWithoutAFileBringsNoRemovedMachineBack() {
-    var attached = new Change.Builder().put(Bench.LEAF, new Attachment(999, Attachment.UNTAGGED, Attachment.NO_MAC));
+    var attached =
+        new Change.Builder()
+            .put(Bench.LEAF, new Attachment(999, Attachment.UNTAGGED, Attachment.NO_MAC));
     commit(call(attached.build(false)));
     commit(file(FILE).setCompile(Compile.newBuilder().setOverwrite(true)));
     commit(edit("db", "null"));
@@ -210,13 +212,16 @@ class WayBackTest extends TwoLeaves {
     var leaves = IntStream.range(0, 44).mapToObj(at -> new SwitchId("leaf-" + at)).toList();
     var fabric = new Fabric.Builder().add(SPINE, 50_000, false);
     for (int at = 0; at < leaves.size(); at++) {
-      fabric.add(leaves.get(at), 50_000, false).link(new Port(leaves.get(at), 1_000), new Port(SPINE, 1 + at), false);
+      fabric
+          .add(leaves.get(at), 50_000, false)
+          .link(new Port(leaves.get(at), 1_000), new Port(SPINE, 1 + at), false);
     }
     bench = new Bench(fabric.build());
     IntFunction<String> cloud =
         number ->
             "vm-%d: {switch: %s, port: %d, mac: \"02:00:00:00:%02x:%02x\", address: 10.%4$d.%5$d.1, groups: [web]}"
-                .formatted(number, leaves.get(number % 44), 1 + number / 44, number / 256, number % 256);
+                .formatted(
+                    number, leaves.get(number % 44), 1 + number / 44, number / 256, number % 256);
     String closed = "tenant: shop\nendpoints: {%s}\n".formatted(cloud.apply(0));
     commit(file(closed + "rules: [{allow: {from: web, to: web, protocol: udp, ports: 53}}]"));
     commit(file(closed).setConfirmWithinMs(3_000));
