@@ -13,6 +13,7 @@ import dev.hitless.policy.Match;
 import dev.hitless.policy.Port;
 import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
+import dev.hitless.policy.SwitchId;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.FabricPatches;
 import dev.hitless.wire.ledger.AdminRecord;
@@ -24,6 +25,7 @@ import dev.hitless.wire.peer.Compile;
 import dev.hitless.wire.peer.Stage;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -233,6 +235,30 @@ class WayBackTest extends TwoLeaves {
     awaitRollback(3_000);
   }
 
+  private void putFabric(Fabric.Builder fabric) {
+    var put =
+        PutFabric.newBuilder()
+            .setBaseRevision(bench.ledger().fabricRevision())
+            .setPatch(FabricPatches.between(bench.ledger().fabric(), fabric.build()));
+    Answer answer =
+        bench.await(
+            bench.administer(AdminRecord.newBuilder().setPutFabric(put.setPoweredOff(true))));
+    assertThat(answer.hasDone()).as("%s", answer).isTrue();
+  }
+
+  @Test
+  void aRollbackComesThoughASwitchThatItsFileAvoidsHasLeftTheFabric() {
+    putFabric(fabricBuilder(200).add(new SwitchId("old"), 200, false));
+    commit(file(FILE + "paths: {avoid: [old]}\n"));
+    commit(file(RISKY).setConfirmWithinMs(3_000));
+    commit(boot(1));
+
+    putFabric(fabricBuilder(200));
+
+    awaitRollback(3_000);
+    assertThat(ports()).containsExactly(1, 999);
+  }
+
   private void pushOutOfTheHistory(int version) {
     for (int number = 0;
         bench.ledger().archive().step(shop(), new Version(version)).isPresent();
@@ -268,16 +294,7 @@ class WayBackTest extends TwoLeaves {
     start(10_000, Archive.USUAL_RETENTION.toBuilder().setHistoryBytes(1));
     commit(file(FILE + "paths: {explicit: true}\n"));
     pushOutOfTheHistory(commit(bootFar(1)));
-    Fabric shorter =
-        fabricBuilder(10_000)
-            .link(new Port(Bench.LEAF, 1_001), new Port(FAR, 1_001), false)
-            .build();
-    var put =
-        PutFabric.newBuilder()
-            .setBaseRevision(bench.ledger().fabricRevision())
-            .setPatch(FabricPatches.between(bench.ledger().fabric(), shorter));
-    assertThat(bench.await(bench.administer(AdminRecord.newBuilder().setPutFabric(put))).hasDone())
-        .isTrue();
+    putFabric(fabricBuilder(10_000).link(new Port(Bench.LEAF, 1_001), new Port(FAR, 1_001), false));
 
     commit(edit("vm-1", "null"));
 

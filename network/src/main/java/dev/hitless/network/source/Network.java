@@ -1,6 +1,7 @@
 package dev.hitless.network.source;
 
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.Fabric;
 import dev.hitless.policy.IpVersion;
 import dev.hitless.policy.Match;
 import dev.hitless.policy.Policy;
@@ -119,6 +120,25 @@ public record Network(
         clauses,
         throughOneOf,
         avoid,
+        asksForExplicitPaths,
+        warnings,
+        start,
+        needOfStages,
+        level,
+        learnsOpenConnections);
+  }
+
+  /** Without the switches to avoid, and the waypoints to choose from, that have left the fabric. */
+  public Network among(Fabric fabric) {
+    Predicate<NamedSwitch> exists = named -> fabric.find(named.id()).isPresent();
+    return new Network(
+        tenant,
+        endpoints,
+        clauses,
+        throughOneOf.stream().anyMatch(exists)
+            ? throughOneOf.stream().filter(exists).toList()
+            : throughOneOf,
+        avoid.stream().filter(exists).toList(),
         asksForExplicitPaths,
         warnings,
         start,

@@ -145,7 +145,8 @@ public final class RollbackCompiler {
     TenantState present = files.state();
     FileCommit commit;
     try {
-      Network network = NetworkReader.readStored(nameOfVersion(), kept.text());
+      Network network =
+          NetworkReader.readStored(nameOfVersion(), kept.text()).among(files.fabric());
       var limits =
           PathLimits.lenient(NetworkCompiler.deadLinksOf(call), present.policy())
               .without(CompiledPolicies.portsPassedOverBy(then.policy()));
