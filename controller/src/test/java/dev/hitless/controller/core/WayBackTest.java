@@ -293,7 +293,8 @@ class WayBackTest extends TwoLeaves {
   void blocksAloneStopNoFileWhoseVersionHasGoneThoughItsPathsAreNoLongerTheBest() {
     start(10_000, Archive.USUAL_RETENTION.toBuilder().setHistoryBytes(1));
     commit(file(FILE + "paths: {explicit: true}\n"));
-    pushOutOfTheHistory(commit(bootFar(1)));
+    commit(bootFar(1));
+    pushOutOfTheHistory(commit(block("10.0.8.8")));
     putFabric(fabricBuilder(10_000).link(new Port(Bench.LEAF, 1_001), new Port(FAR, 1_001), false));
 
     commit(edit("vm-1", "null"));
