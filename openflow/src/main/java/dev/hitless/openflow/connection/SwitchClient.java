@@ -2,8 +2,6 @@ package dev.hitless.openflow.connection;
 
 import static dev.hitless.openflow.wire.Messages.FACTORY;
 
-import dev.hitless.openflow.frame.ConnectionKey;
-import dev.hitless.openflow.wire.ConnectionFlushCodec;
 import dev.hitless.openflow.flow.ConnectionStandIn;
 import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.FlowAction;
@@ -17,8 +15,10 @@ import dev.hitless.openflow.flow.FragmentMode;
 import dev.hitless.openflow.flow.PortState;
 import dev.hitless.openflow.flow.Role;
 import dev.hitless.openflow.flow.RoleState;
+import dev.hitless.openflow.frame.ConnectionKey;
 import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.PortFrame;
+import dev.hitless.openflow.wire.ConnectionFlushCodec;
 import dev.hitless.openflow.wire.FlowDump;
 import dev.hitless.openflow.wire.FlowModCodec;
 import dev.hitless.openflow.wire.FlowMonitorCodec;

@@ -444,7 +444,9 @@ public final class Device implements AutoCloseable {
   private CompletableFuture<Void> forget(List<StaleConnections> stale) {
     return stale.isEmpty()
         ? CompletableFuture.completedFuture(null)
-        : client.commit(List.of()).thenCompose(_ -> all(stale, each -> vendor.forget(each, client)));
+        : client
+            .commit(List.of())
+            .thenCompose(_ -> all(stale, each -> vendor.forget(each, client)));
   }
 
   /** The bundle has been applied by now, so no failure may pass for its refusal. */

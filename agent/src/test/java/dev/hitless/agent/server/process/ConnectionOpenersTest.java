@@ -20,7 +20,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.hitless.agent.Examples;
-import dev.hitless.wire.agent.TakenAddresses;
 import dev.hitless.knownbug.KnownBug;
 import dev.hitless.openflow.flow.Bits;
 import dev.hitless.openflow.flow.Field;
@@ -37,6 +36,7 @@ import dev.hitless.policy.Rule;
 import dev.hitless.policy.Slice;
 import dev.hitless.policy.Stamp;
 import dev.hitless.policy.Version;
+import dev.hitless.wire.agent.TakenAddresses;
 import dev.hitless.wire.api.PortStatus;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -128,7 +128,11 @@ class ConnectionOpenersTest {
   void itLearnsNothingFromTheLastHolderWhoseEdgeIsLate() throws IOException {
     edge.commit(allowing(9, 2));
     edge.takings.add(
-        TakenAddresses.newBuilder().setVersion(2).addPrefixes("10.0.0.9").setHandedOver(true).build());
+        TakenAddresses.newBuilder()
+            .setVersion(2)
+            .addPrefixes("10.0.0.9")
+            .setHandedOver(true)
+            .build());
     edge.hold(stamping(2));
     assertThat(edge.carried(LINK, 2, overTheLink(segment(9, 2, SYN), true))).hasSize(1);
 
