@@ -88,6 +88,15 @@ public enum Feature {
   /** Every port notes its tenants, and serves no other whose attachment comes back. */
   NOTED_PORT_TENANTS(FormatLevel.SEVENTH_RELEASE),
 
+  /** Such an attachment is barred by itself, and the port goes on serving its other tenants. */
+  BARRED_TENANTS(FormatLevel.TENTH_RELEASE),
+
+  /** The ledger notes which additions of attachments a switch may have missed, and tells it. */
+  MISSED_TENURES(FormatLevel.TENTH_RELEASE),
+
+  /** A port that is bound by a name serves no other device that is put behind the same row. */
+  INTERFACE_DEVICES(FormatLevel.TENTH_RELEASE),
+
   /** A commit that waits for an attachment has only its holder's old versions drained. */
   NAMED_HOLDERS(FormatLevel.EIGHTH_RELEASE),
 

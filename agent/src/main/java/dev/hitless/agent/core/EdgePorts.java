@@ -3,30 +3,38 @@ package dev.hitless.agent.core;
 import dev.hitless.agent.core.pipeline.PeeringEntries;
 import dev.hitless.agent.core.pipeline.PortEntries;
 import dev.hitless.agent.core.ports.BridgeInterface;
+import dev.hitless.agent.core.ports.PortBars;
 import dev.hitless.agent.core.ports.PortBindings;
 import dev.hitless.agent.core.ports.PortReleases;
 import dev.hitless.agent.core.ports.PortReports;
 import dev.hitless.agent.core.ports.PortUse;
+import dev.hitless.agent.core.ports.ReturningAttachments;
 import dev.hitless.agent.core.ports.StoredBindings;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
+import dev.hitless.openflow.flow.Field;
 import dev.hitless.openflow.flow.Flow;
+import dev.hitless.openflow.frame.Headers;
 import dev.hitless.openflow.frame.PortFrame;
 import dev.hitless.policy.Attachment;
+import dev.hitless.policy.InterfaceIds;
 import dev.hitless.protocol.Feature;
 import dev.hitless.wire.agent.EdgePortList;
-import dev.hitless.wire.agent.KnownPorts;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Report;
+import dev.hitless.wire.agent.Tenure;
 import dev.hitless.wire.agent.Write;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -44,6 +52,7 @@ final class EdgePorts {
   private final Outbox outbox;
   private final Streams streams;
   private final InstalledTables tables;
+  private final PortBars bars;
   private final PortReleases releases;
   private final Set<Long> toldStreams = new HashSet<>();
 
@@ -62,7 +71,12 @@ final class EdgePorts {
   /** Ports that have got a first attachment since the bindings were last stored. */
   private final Map<Integer, PortUse.Arrival> arrivals = new HashMap<>();
 
+  /** Those that writes have named, and that wait for a new reading of the interfaces. */
+  private final Set<Tenure> missedTenures = new LinkedHashSet<>();
+
+  private Mark newestMark = Mark.getDefaultInstance();
   private Set<Integer> foundClosed = Set.of();
+  private Set<Integer> foundBarred = Set.of();
   private Event.@Nullable InterfacesRead bridge;
   private boolean hasInterfaces;
   private boolean mustRead;
@@ -92,7 +106,13 @@ final class EdgePorts {
     this.outbox = outbox;
     this.streams = streams;
     this.tables = tables;
-    releases = new PortReleases(tables);
+    bars = new PortBars(tables);
+    releases = new PortReleases(tables, bars);
+  }
+
+  /** That of an order which has passed the fence. */
+  void hear(Mark mark) {
+    newestMark = InstalledTables.isNewer(mark, newestMark) ? mark : newestMark;
   }
 
   void onInterfacesChanged() {
@@ -117,6 +137,7 @@ final class EdgePorts {
   void recall(List<Flow> fixtures) {
     PortEntries.divertedAmong(fixtures).forEach(this::doubt);
     foundClosed = PortEntries.closedAmong(fixtures);
+    foundBarred = PortEntries.doubtedAmong(fixtures);
   }
 
   /** The agent remembers attachments on those ports from its last connection. */
@@ -133,13 +154,15 @@ final class EdgePorts {
 
   /**
    * A port in use, to which that write rolls back an attachment that was made for another
-   * interface. To close it would let one tenant cut another off. An automatic rollback closes it
-   * all the same, since its tenant still had the port when the window began.
+   * interface. An automatic rollback is made all the same, and that attachment is not served.
    */
   Optional<Integer> takenFrom(InstalledSlice held, InstalledSlice next, Write write) {
-    return enteredAsStranger(held, next, write).stream()
+    if (write.getRollsBack() || write.getKnownPorts().getRolledBackCount() == 0) {
+      return Optional.empty();
+    }
+    return judging(held, next, write).stream()
+        .flatMap(returning -> returning.enteredAsStranger().stream())
         .filter(write.getKnownPorts().getRolledBackList()::contains)
-        .filter(_ -> !write.getRollsBack())
         .filter(
             port ->
                 tables.edgePorts().contains(port)
@@ -166,80 +189,70 @@ final class EdgePorts {
 
   /** A write is about to be made. Returns the ports that it must {@link #dispute}. */
   Set<Integer> onAttaching(InstalledSlice held, InstalledSlice next, Write write) {
-    Set<Integer> ports = enteredAsStranger(held, next, write);
-    if (bridge != null && !ports.isEmpty()) {
-      decidedFor = null;
-      var use = new PortUse(write, next.live());
-      StoredBindings stored = bridge.bindings();
-      KnownPorts known = write.getKnownPorts();
-      ports.removeIf(
-          port ->
-              known.getRolledBackList().contains(port)
-                  ? write.getRollsBack()
-                      && stored.mayBeUnchanged(port)
-                      && !known.getPassedOnList().contains(port)
-                  : (!use.isPutBack(port) && !(use.wasTakenUnseen(port) && keepsItsMachine(port)))
-                      || (use.isRefilled(port) && stored.awaitsRefill(port, write.getTenant())));
+    if (!(judging(held, next, write).orElse(null) instanceof ReturningAttachments returning)) {
+      return Set.of();
     }
-    return ports;
-  }
-
-  /**
-   * The ports at which that write gives its tenant an interface that only others have had. Where
-   * the switch has yet to note whose it is, the ledger's word counts.
-   */
-  private Set<Integer> enteredAsStranger(InstalledSlice held, InstalledSlice next, Write write) {
-    var ports = new TreeSet<Integer>();
-    if (bridge == null || !isOn(bridge)) {
-      return ports;
+    SortedSet<Integer> strange = returning.enteredAsStranger();
+    if (strange.isEmpty()) {
+      return strange;
     }
-    next.claims().stream()
-        .filter(claim -> claim.interfaceId().isEmpty())
-        .filter(next::isCurrent)
-        .forEach(claim -> ports.add(claim.port()));
-    held.claims().stream().filter(held::isCurrent).forEach(claim -> ports.remove(claim.port()));
-    StoredBindings stored = bridge.bindings();
-    List<Integer> passedOn = write.getKnownPorts().getPassedOnList();
-    ports.removeIf(
-        port ->
-            !isStranger(stored, port, write.getTenant())
-                && (!passedOn.contains(port) || stored.keepsItsLast(port)));
-    return ports;
+    decidedFor = null;
+    return returning.doubtful(strange);
   }
 
-  /**
-   * Whether the port's last machine is still plugged into it. Nobody could unplug that while the
-   * switch was isolated, so the commit that has passed the port on says nothing of it.
-   */
-  private boolean keepsItsMachine(int port) {
-    return bridge != null && machinesAt(port).anyMatch(bridge.bindings().lastOf(port)::equals);
+  private Optional<ReturningAttachments> judging(
+      InstalledSlice held, InstalledSlice next, Write write) {
+    return Optional.ofNullable(bridge)
+        .filter(this::isOn)
+        .map(
+            known ->
+                new ReturningAttachments(
+                    write, held, next, known.interfaces(), known.bindings(), level));
   }
 
-  /** The interfaces with an id that have that number or ask for it, as a binding names them. */
-  private Stream<String> machinesAt(int number) {
-    return Objects.requireNonNull(bridge).interfaces().stream()
-        .filter(each -> each.number() == number || each.requested() == number)
-        .filter(each -> !each.id().isEmpty())
-        .map(BridgeInterface::identity);
+  /** The ports' notes and their report may then differ too. */
+  void onAttachmentsChanged() {
+    decidedFor = null;
   }
 
-  private boolean isStranger(StoredBindings stored, int port, int tenant) {
-    return Feature.NOTED_PORT_TENANTS.isOnAt(level)
-        ? stored.mayBeAnothers(port, tenant)
-        : stored.isAnothers(port, tenant);
+  /** Whether that tenant's write may change the ports' entries though it changes no port. */
+  boolean hasBarsBeside(int tenant) {
+    return bars.mayConcern(tenant);
   }
 
-  /** They serve nobody from now on. */
-  void dispute(Set<Integer> ports) {
-    disputed.addAll(ports);
+  /** Those of the ports that have an attachment which is not barred. */
+  Set<Integer> unbarred(Set<Integer> ports) {
+    var rest = new TreeSet<>(ports);
+    rest.removeAll(bars.wholePorts());
+    return rest;
   }
 
-  /** A write is about to change which ports have attachments. */
-  void onPortsAdded(Set<Integer> before, Set<Integer> after, PortUse use) {
-    if (bridge == null || !isOn(bridge)) {
+  /** The tables have just taken that write, whose tenant those ports must not serve. */
+  void dispute(Set<Integer> ports, InstalledSlice held, InstalledSlice next, Write write) {
+    var use = new PortUse(write, next.live());
+    judging(held, next, write).stream()
+        .flatMap(returning -> returning.entered().stream())
+        .filter(port -> !use.isPutBack(port) && !use.isRolledBack(port))
+        .forEach(port -> bars.lift(port, write.getTenant()));
+    if (Feature.BARRED_TENANTS.isOnAt(level)) {
+      ports.forEach(port -> bars.add(port, write.getTenant()));
+    } else {
+      disputed.addAll(ports);
+    }
+  }
+
+  /** The tables have just taken that write, which changes the ports that are {@link #unbarred}. */
+  void onPortsAdded(
+      Set<Integer> before,
+      Set<Integer> after,
+      InstalledSlice held,
+      InstalledSlice next,
+      Write write) {
+    if (!(judging(held, next, write).orElse(null) instanceof ReturningAttachments returning)) {
       return;
     }
-    StoredBindings stored = bridge.bindings();
+    var use = new PortUse(write, next.live());
+    StoredBindings stored = returning.stored();
     Map<Integer, String> stale = stored.used();
     stale.keySet().removeIf(port -> before.contains(port) || !use.isFree(port));
     ended.putAll(stale);
@@ -248,15 +261,16 @@ final class EdgePorts {
     added.removeAll(before);
     notNew.keySet().removeAll(added);
     added.removeAll(tables.interfaceIds().keySet());
-    PortBindings others = resolve(bridge, before);
+    PortBindings all = resolve(Objects.requireNonNull(bridge), before);
     for (int port : added) {
+      PortBindings others = withoutThoseFollowedBy(port, before).orElse(all);
       arrivals.put(port, use.arrivalAt(port));
       boolean isGivenAway = use.isKeptForAnother(port) && others.isAskedFor(port);
       if (isGivenAway || (use.comesBack(port) && others.isTaken(stored.lastOf(port)))) {
         doubt(port);
       } else if (use.comesBack(port)) {
         notNew.put(port, stored.lastOf(port));
-      } else if (use.wasTakenUnseen(port) && machinesAt(port).findAny().isPresent()) {
+      } else if (use.wasTakenUnseen(port) && returning.hasMachineAt(port)) {
         // Its caller can't have seen who has the number, so the interface must ask for it.
         doubt(port);
       } else if (use.isUsed(port)
@@ -265,6 +279,18 @@ final class EdgePorts {
         doubt(port);
       }
     }
+  }
+
+  /**
+   * Empty unless that port takes the place of named ones, whose interfaces are then free for it.
+   */
+  private Optional<PortBindings> withoutThoseFollowedBy(int port, Set<Integer> portsInUse) {
+    if (!tables.hasSuccessions()) {
+      return Optional.empty();
+    }
+    var ids = new HashMap<>(tables.interfaceIds());
+    ids.replaceAll((named, id) -> tables.areSuccessive(port, named) ? InterfaceIds.NONE : id);
+    return Optional.of(resolve(Objects.requireNonNull(bridge), portsInUse, ids));
   }
 
   /** Those fixtures, with these in place of any others. */
@@ -277,7 +303,7 @@ final class EdgePorts {
 
   /** A write that changes the ports in use has the difference of these in its bundle. */
   List<Flow> entriesFor(Set<Integer> portsInUse, Map<Integer, String> ids) {
-    List<Flow> entries = PeeringEntries.of(ids);
+    List<Flow> entries = PeeringEntries.of(ids, tables::admitsUntagged);
     if (bridge == null || !isOn(bridge)) {
       return entries;
     }
@@ -295,6 +321,11 @@ final class EdgePorts {
     var all = new ArrayList<>(entries);
     all.addAll(PortEntries.of(routes));
     barred.forEach(place -> all.add(PortEntries.barring(place)));
+    for (Attachment place : bars.attachments()) {
+      if (routes.get(place.port()) instanceof PortEntries.Route route) {
+        all.addAll(PortEntries.doubting(place, route.numbers()));
+      }
+    }
     return all;
   }
 
@@ -303,8 +334,12 @@ final class EdgePorts {
     return !hasInterfaces || bridge != null;
   }
 
-  /** Out of an interface that serves the port, if it has any. */
+  /** Out of an interface that serves the frame's attachment, if it has any. */
   void send(int port, byte[] frame) {
+    int tag = (int) Headers.of(frame).get(Field.VLAN_VID) & ~Field.VLAN_PRESENT;
+    if (bars.has(new Attachment(port, tag == 0 ? Attachment.UNTAGGED : tag, Attachment.NO_MAC))) {
+      return;
+    }
     Stream<Integer> numbers =
         bridge == null || !isOn(bridge)
             ? Stream.of(port)
@@ -327,6 +362,9 @@ final class EdgePorts {
       releases.onCommit(
           before, after, each -> missing.contains(each.port()) && use.isNewcomer(each));
     }
+    write.getMissedTenuresList().stream()
+        .filter(bridge.bindings()::hasMissed)
+        .forEach(missedTenures::add);
     mustRead |=
         !handedOver.isEmpty()
             && Stream.concat(before.claims().stream(), after.claims().stream())
@@ -351,6 +389,8 @@ final class EdgePorts {
         bridge != null
             && (!releases.isEmpty()
                 || !releases.notes().equals(bridge.bindings().newcomers())
+                || !bars.notes(bridge.bindings().present()).equals(bridge.bindings().bars())
+                || !missedTenures.isEmpty()
                 || !ended.isEmpty()
                 || !disputed.isEmpty()
                 || !wantedBindings.equals(bridge.bindings()));
@@ -388,7 +428,7 @@ final class EdgePorts {
     ask(
         new Effect.SyncInterfaces(StoredBindings.NONE, StoredBindings.NONE, Map.of()),
         now -> {
-          StoredBindings next = wantedBindings.after(releases);
+          StoredBindings next = withMissedTenures(wantedBindings).after(releases, bars);
           ended.clear();
           disputed.clear();
           arrivals.clear();
@@ -404,6 +444,21 @@ final class EdgePorts {
         });
   }
 
+  /** Such an attachment was added anew, so an interface that has gone was not meant for it. */
+  private StoredBindings withMissedTenures(StoredBindings wanted) {
+    StoredBindings heard = wanted;
+    for (Tenure tenure : missedTenures) {
+      if (wanted.hasMissed(tenure)) {
+        heard = heard.hearing(tenure);
+        if (missing.contains(Attachment.portOf(tenure.getPlace()))) {
+          releases.onRetaken(tenure.getPlace());
+        }
+      }
+    }
+    missedTenures.clear();
+    return heard;
+  }
+
   private void ask(Effect.Request request, Consumer<Event.InterfacesRead> then) {
     outbox.ask(
         request,
@@ -411,8 +466,10 @@ final class EdgePorts {
         now -> {
           if (bridge == null) {
             releases.recall(now.bindings().newcomers());
+            bars.recall(now.bindings(), foundBarred);
             recallDisputes(now.bindings());
           }
+          bars.liftWhereBoundByHand(now.bindings());
           bridge = now;
           notNew.replaceAll(
               (port, last) ->
@@ -432,8 +489,14 @@ final class EdgePorts {
   private void recallDisputes(StoredBindings stored) {
     foundClosed.stream()
         .filter(
-            port -> tables.tenantsAt(port).stream().anyMatch(each -> stored.isAnothers(port, each)))
+            port -> servedTenantsAt(port).stream().anyMatch(each -> stored.isAnothers(port, each)))
         .forEach(disputed::add);
+  }
+
+  private Set<Integer> servedTenantsAt(int port) {
+    var tenants = new HashSet<>(tables.tenantsAt(port));
+    tenants.removeIf(tenant -> bars.has(port, tenant));
+    return tenants;
   }
 
   private void findHandovers(Event.InterfacesRead now) {
@@ -453,9 +516,9 @@ final class EdgePorts {
     PortBindings bindings = resolve(known, decidedFor);
     decidedForIds = tables.interfaceIds();
     Set<Integer> numbered = withoutLinks(decidedFor);
-    numbered.removeAll(decidedForIds.keySet());
+    numbered.removeIf(bindings::isNamed);
     var wanted = new TreeMap<>(bindings.bindings());
-    wanted.keySet().removeAll(decidedForIds.keySet());
+    wanted.keySet().removeIf(bindings::isNamed);
     handedOver.forEach(port -> wanted.replace(port, PortBindings.AWAITS));
     StoredBindings stored = known.bindings();
     // Only while no port shows that numbers have changed, or that the database was lost.
@@ -464,12 +527,17 @@ final class EdgePorts {
         && decidedFor.stream().anyMatch(stored.present()::containsKey)) {
       stored = stored.withFirstNotes(known.interfaces());
     }
-    wantedBindings = stored.with(wanted, numbered, bindings, arrivals, tables::tenantsAt, level);
+    hear(tables.newestMark());
+    wantedBindings =
+        stored
+            .with(wanted, numbered, bindings, arrivals, this::servedTenantsAt, level)
+            .withPastsSince(stored, numbered, bindings, tables::hasUntagged, newestMark);
     pinChanges = bindings.pinChanges();
     missing = new TreeSet<>(numbered);
     missing.removeIf(port -> !bindings.serving(port).isEmpty());
     releases.forgetUnless(missing::contains);
-    EdgePortList now = PortReports.of(withoutLinks(decidedFor), bindings, decidedForIds);
+    EdgePortList now =
+        PortReports.of(withoutLinks(decidedFor), bindings, decidedForIds, bars.attachments());
     if (!now.equals(report)) {
       report = now;
       toldStreams.clear();
@@ -496,14 +564,17 @@ final class EdgePorts {
     ended.forEach(stored::remove);
     disputed.forEach(port -> stored.put(port, PortBindings.IN_DOUBT));
     portsInUse.forEach(port -> stored.computeIfAbsent(port, notNew::get));
+    var named = new HashMap<>(ids);
+    bars.wholePorts().forEach(port -> named.put(port, InterfaceIds.NONE));
     var bindings =
         new PortBindings(
             known.interfaces().stream().filter(each -> !linkPorts.contains(each.number())).toList(),
             stored,
             withoutLinks(portsInUse),
-            ids,
-            Feature.INTERFACE_ORIGINS.isOnAt(level));
-    return tables.hasSuccessions() ? bindings.sharing(tables::entranceOf) : bindings;
+            named,
+            level,
+            tables::areSuccessive);
+    return tables.hasSuccessions() ? bindings.sharing(tables::admitsUntagged) : bindings;
   }
 
   private Set<Integer> withoutLinks(Set<Integer> ports) {

@@ -8,7 +8,6 @@ import dev.hitless.agent.core.pipeline.MarkEntry;
 import dev.hitless.agent.core.pipeline.PlacedSlice;
 import dev.hitless.agent.core.pipeline.StagedWriteSplitter;
 import dev.hitless.agent.core.pipeline.TrackerFlows;
-import dev.hitless.agent.core.ports.PortUse;
 import dev.hitless.agent.core.tables.InstalledSlice;
 import dev.hitless.agent.core.tables.InstalledTables;
 import dev.hitless.agent.core.tables.Succession;
@@ -168,6 +167,9 @@ final class OrderBatch {
     if (!order.hasEcho() && order.getEpoch() != epoch.value()) {
       batchCounts.reject(new Epoch(order.getEpoch()));
       return ReportBuilder.fenced(epoch, epochSeal, tables.mark());
+    }
+    if (!order.hasEcho()) {
+      driftRepair.ports().hear(order.getMark());
     }
     return switch (order.getKindCase()) {
       case ECHO -> echo(order.getEcho());
@@ -331,25 +333,33 @@ final class OrderBatch {
     replaced.add(new Replaced(tenant, held));
     written.add(tenant.value());
     Set<Integer> disputed = driftRepair.ports().onAttaching(held, next, write);
-    boolean mayShare = tables.hasSuccessions() || Succession.mayBeIn(next.live());
+    boolean hasBars = driftRepair.ports().hasBarsBeside(tenant.value());
+    boolean mayShare = hasBars || tables.hasSuccessions() || Succession.mayBeIn(next.live());
     if (disputed.isEmpty() && !mayShare && claimAlike(held, next)) {
       tables.put(tenant, next);
       return;
     }
     SortedSet<Integer> before = settings.portsInUse(tables);
+    Set<Integer> unbarred = driftRepair.ports().unbarred(before);
     Map<Integer, String> idsBefore = tables.interfaceIds();
     // Only then do the ports' entries depend on the slices, which are about to change.
     List<Flow> entries = mayShare ? driftRepair.ports().entriesFor(before, idsBefore) : List.of();
     tables.put(tenant, next);
     SortedSet<Integer> after = settings.portsInUse(tables);
     boolean portsChange =
-        !before.equals(after) || !disputed.isEmpty() || !idsBefore.equals(tables.interfaceIds());
+        hasBars
+            || !before.equals(after)
+            || !disputed.isEmpty()
+            || !idsBefore.equals(tables.interfaceIds());
     if (portsChange) {
       entries = mayShare ? entries : driftRepair.ports().entriesFor(before, idsBefore);
-      driftRepair.ports().dispute(disputed);
-      driftRepair.ports().onPortsAdded(before, after, new PortUse(write, next.live()));
+      driftRepair.ports().dispute(disputed, held, next, write);
+      driftRepair
+          .ports()
+          .onPortsAdded(unbarred, driftRepair.ports().unbarred(after), held, next, write);
       FlowDiff.between(BaseFlows.turnbacks(before), BaseFlows.turnbacks(after)).addTo(bundle);
     }
+    driftRepair.ports().onAttachmentsChanged();
     if (portsChange || mayShare) {
       FlowDiff.between(entries, driftRepair.ports().entriesFor(after, tables.interfaceIds()))
           .addTo(bundle);

@@ -83,7 +83,10 @@ final class ShowSwitchCommand extends OperatorCommand implements Runnable {
                     port.getNumbersList().stream().map(String::valueOf).collect(joining(",")),
                     port.getState().name().toLowerCase(Locale.ROOT))));
     status.getPortsList().stream()
-        .filter(port -> port.getState() != PortStatus.State.UP)
+        .filter(
+            port ->
+                port.getState() != PortStatus.State.UP
+                    || port.getBarredVlansCount() + port.getUnservedTwinsCount() > 0)
         .forEach(port -> text.append(Phrases.printable(port.getMessage())).append('\n'));
     return text.toString();
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.controller.core.event.CallId;
 import dev.hitless.ledger.state.ControllerId;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Change;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.LiveSlice;
@@ -416,6 +417,27 @@ class IsolationTest extends IsolatingEast {
     assertThat(bench.agent(EAST).writes)
         .filteredOn(write -> write.getTenant() == number)
         .allSatisfy(write -> assertThat(write.getLateFreePortsList()).containsExactly(HOST.port()));
+  }
+
+  @Test
+  void aRollbackSaysThatItsSwitchHasMissedTheAttachmentWhichItBringsBack() {
+    var guest = new Attachment(HOST.port(), HOST.vlan() + 1, Attachment.NO_MAC);
+    isolateEast();
+    assertCommitted(commit(new Change.Builder().put(EAST, guest), Stage.COMMITTED));
+    int added = acme().version().value();
+    assertCommitted(commit(new Change.Builder().delete(EAST, guest), Stage.COMMITTED));
+    lightEast();
+    bench.runUntil(() -> isolated().isEmpty());
+    bench.agent(EAST).writes.clear();
+
+    var rollback = call(new Change.Builder(), Stage.IN_FORCE).setRollbackTo(added);
+    rollback.getProvenanceBuilder().setRollbackTo(added);
+    assertCommitted(bench.await(submit(rollback)));
+
+    assertThat(bench.agent(EAST).writes)
+        .filteredOn(write -> write.getKnownPorts().getRolledBackCount() > 0)
+        .isNotEmpty()
+        .allMatch(write -> write.getMissedTenures(0).getPlace() == guest.place());
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.hitless.protocol.PackedChanges;
 import dev.hitless.wire.agent.KnownPorts;
 import dev.hitless.wire.agent.Write;
 import dev.hitless.wire.ledger.Isolation;
+import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.VacatedPorts;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import java.util.ArrayList;
@@ -126,11 +127,13 @@ final class AttachedPorts {
                     .hasAttachment(Attachment.portOf(place), Attachment.vlanOf(place)));
   }
 
+  /** Whether the attachments that it adds are ones that the tenant has had before. */
+  static boolean isRollback(Step step) {
+    return step.getProvenance().hasRollbackTo() || step.getProvenance().getRerouted();
+  }
+
   private static Stream<Slice> rolledBackBy(Wave wave, SwitchId on, Ledger ledger) {
-    var rollbacks =
-        wave.steps().stream()
-            .filter(
-                step -> step.getProvenance().hasRollbackTo() || step.getProvenance().getRerouted());
+    var rollbacks = wave.steps().stream().filter(AttachedPorts::isRollback);
     return wave.steps().size() == 1
         ? rollbacks.map(_ -> wave.result().sliceOn(on))
         : rollbacks

@@ -11,6 +11,8 @@ import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.PackedChanges;
+import dev.hitless.wire.agent.Mark;
+import dev.hitless.wire.agent.Tenure;
 import dev.hitless.wire.ledger.Commit;
 import dev.hitless.wire.ledger.ConfirmWindow;
 import dev.hitless.wire.ledger.FoundByWave;
@@ -59,6 +61,7 @@ public final class Tenant {
    */
   private @Nullable SortedSet<SwitchId> foundWrong;
 
+  private MissedTenures missedTenures = MissedTenures.NONE;
   private Stamps stamps = Stamps.UNSHARED;
   private SortedSet<SwitchId> untidy = Collections.emptySortedSet();
   private SortedMap<SwitchId, Pin> pins = Collections.emptySortedMap();
@@ -187,6 +190,15 @@ public final class Tenant {
     }
     return !leftovers.contains(id)
         || (harmless.contains(id) ? continuesSeries(result) : lagging.contains(id));
+  }
+
+  /** For every write to that switch: the {@link MissedTenures} of the attachments that it gets. */
+  public List<Tenure> missedTenuresOn(SwitchId id) {
+    return missedTenures.in(open == null ? committed() : open.result(), id);
+  }
+
+  Tenant notingMissedTenures(Wave wave, Commit record, Mark now) {
+    return changed(next -> next.missedTenures = missedTenures.after(wave, record, now));
   }
 
   /** What its edges should stamp. */
@@ -395,6 +407,10 @@ public final class Tenant {
           next.inForceExact =
               (inForceExact || progress.getInForceExact()) && next.inForce.isBefore(version());
           next.collected = collected.max(new Version(progress.getCollected()));
+          next.missedTenures =
+              missedTenures.told(
+                  committed(),
+                  each -> next.inForce.equals(version()) && !next.leftovers.contains(each));
         });
   }
 
@@ -689,6 +705,7 @@ public final class Tenant {
     harmless.forEach(each -> stored.addHarmless(each.value()));
     lagging.forEach(each -> stored.addLagging(each.value()));
     asPinned.forEach(each -> stored.addAsPinned(each.value()));
+    stored.addAllMissedTenures(missedTenures.all());
     if (foundWrong != null) {
       stored.setFound(
           FoundByWave.newBuilder().addAllWrong(foundWrong.stream().map(SwitchId::value).toList()));
@@ -734,6 +751,7 @@ public final class Tenant {
     tenant.harmless = frozen(idsOf(stored.getHarmlessList()));
     tenant.lagging = frozen(idsOf(stored.getLaggingList()));
     tenant.asPinned = frozen(idsOf(stored.getAsPinnedList()));
+    tenant.missedTenures = new MissedTenures(stored.getMissedTenuresList());
     tenant.foundWrong = stored.hasFound() ? frozen(idsOf(stored.getFound().getWrongList())) : null;
     tenant.stamps =
         Stamps.of(
@@ -782,6 +800,7 @@ public final class Tenant {
     next.lagging = lagging;
     next.foundWrong = foundWrong;
     next.asPinned = asPinned;
+    next.missedTenures = missedTenures;
     next.stamps = stamps;
     next.untidy = untidy;
     next.pins = pins;

@@ -207,7 +207,9 @@ final class TenantTransition {
     tenants.putOff(
         Math.max(wave.touched().size(), wave.result().edgeCount()),
         () -> countAndStore(tenant, wave, committed));
-    return committed;
+    return ledger.has(Feature.MISSED_TENURES)
+        ? committed.notingMissedTenures(wave, record, ledger.marks().newest())
+        : committed;
   }
 
   /** A tenant that has just committed is unfinished, so nobody reads its slices from the store. */

@@ -79,6 +79,37 @@ class PortsIT {
   }
 
   @Test
+  void aBarredAttachmentIsShownToItsTenantAloneAndATwinOfAnInterfaceToAll() throws IOException {
+    try (var lab = new TestLab(scratch, "lab")) {
+      startWithShop(lab);
+      run("delete shop --wait collected --timeout 2m").succeeded();
+      vsctl(lab, "del-port vault");
+      plug(lab, "lodger", 102);
+      vsctl(lab, "set interface lodger external_ids:iface-id=guest");
+      String bank = NETWORK.replace("shop", "bank").replace("vlan: 10", "vlan: 11");
+      run("apply --timeout 2m -f " + Files.writeString(scratch.resolve("bank.yaml"), bank))
+          .succeeded();
+      awaitServing("iface-id:guest");
+      run("delete bank --wait collected --timeout 2m").succeeded();
+
+      run("rollback shop --to 1 --timeout 2m").succeeded();
+      run("rollback bank --to 1 --timeout 2m").succeeded();
+
+      awaitShown("switch show s1", "s1 port 102 is up. It doesn't serve VLAN 10");
+      assertThat(run("status").out()).contains("It doesn't serve VLAN 10");
+      assertThat(run("status shop").succeeded())
+          .contains("port 102 is closed")
+          .doesNotContain("guest");
+      assertThat(run("status bank").succeeded()).doesNotContain("port 102");
+      assertThat(run(TRACE).exitedWith(5)).contains("port 102 is closed");
+
+      plug(lab, "twin", 103);
+      vsctl(lab, "set interface twin external_ids:iface-id=guest");
+      awaitShown("status bank", "Its iface-id is also on twin");
+    }
+  }
+
+  @Test
   void anEarlierVersionShowsNothingOfWhoeverHasItsPortsNow() throws IOException {
     try (var lab = new TestLab(scratch, "lab")) {
       startWithShop(lab);

@@ -6,11 +6,14 @@ import dev.hitless.openflow.flow.FlowAction;
 import dev.hitless.openflow.flow.FlowMatch;
 import dev.hitless.policy.Peering;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.IntPredicate;
 
 /**
  * The fixtures that join the two halves of each {@link Peering}. What one tenant delivers there
@@ -37,11 +40,19 @@ public final class PeeringEntries {
 
   private PeeringEntries() {}
 
-  /** Given the ids by port, the port of each peering whose other half is there too, and that's. */
-  public static SortedMap<Integer, Integer> joinedAmong(Map<Integer, String> ids) {
+  /**
+   * Given the ids by port, the port of each peering whose other half is there too, and that's.
+   *
+   * @param admits whether packets enter by a port. A half that was added again may have two
+   */
+  public static SortedMap<Integer, Integer> joinedAmong(
+      Map<Integer, String> ids, IntPredicate admits) {
+    BinaryOperator<Integer> entrance =
+        BinaryOperator.minBy(
+            Comparator.comparing((Integer port) -> !admits.test(port)).thenComparing(port -> port));
     var ports = new HashMap<Peering, Integer>();
     ids.forEach(
-        (port, id) -> Peering.withId(id).ifPresent(half -> ports.merge(half, port, Math::min)));
+        (port, id) -> Peering.withId(id).ifPresent(half -> ports.merge(half, port, entrance)));
     var joined = new TreeMap<Integer, Integer>();
     ids.forEach(
         (port, id) ->
@@ -51,9 +62,9 @@ public final class PeeringEntries {
     return joined;
   }
 
-  public static List<Flow> of(Map<Integer, String> ids) {
+  public static List<Flow> of(Map<Integer, String> ids, IntPredicate admits) {
     var flows = new ArrayList<Flow>();
-    joinedAmong(ids).forEach((port, far) -> flows.add(joining(port, far)));
+    joinedAmong(ids, admits).forEach((port, far) -> flows.add(joining(port, far)));
     return flows;
   }
 

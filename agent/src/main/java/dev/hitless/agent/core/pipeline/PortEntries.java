@@ -33,6 +33,12 @@ public final class PortEntries {
   private static final int BARRING = 4;
   private static final int LEAVING = 9;
 
+  /** Above {@link #ENTERING}, in its table. */
+  private static final int TURNING_AWAY = 2;
+
+  /** Not {@link #BARRING}, so that the next agent can tell the two apart. */
+  private static final int DOUBTING = 5;
+
   /** The bit that makes an address local, which every stamp has. */
   private static final long STAMPED = 0x0200L << 32;
 
@@ -72,9 +78,32 @@ public final class PortEntries {
 
   /** Nothing is delivered to that attachment, whoever serves its port. */
   public static Flow barring(Attachment place) {
+    return barring(place, BARRING);
+  }
+
+  private static Flow barring(Attachment place, int priority) {
     FlowMatch match =
         stampedFor(place.port()).with(Field.VLAN_VID, PipelineLayout.vlanField(place.vlan()));
-    return entry(PipelineLayout.DELIVERY, BARRING, match);
+    return entry(PipelineLayout.DELIVERY, priority, match);
+  }
+
+  /** Nothing is delivered to that attachment, and nothing enters it by those numbers. */
+  public static List<Flow> doubting(Attachment place, List<Integer> numbers) {
+    var flows = new ArrayList<>(List.of(barring(place, DOUBTING)));
+    long tag = place.vlan() == Attachment.UNTAGGED ? 0 : PipelineLayout.vlanField(place.vlan());
+    for (int number : numbers) {
+      FlowMatch match = FlowMatch.ANY.with(Field.IN_PORT, number).with(Field.VLAN_VID, tag);
+      flows.add(entry(PipelineLayout.PORTS, TURNING_AWAY, match));
+    }
+    return flows;
+  }
+
+  /** The {@link Attachment#place}s that {@link #doubting} was given. */
+  public static Set<Integer> doubtedAmong(List<Flow> fixtures) {
+    return fixtures.stream()
+        .filter(flow -> flow.table() == PipelineLayout.DELIVERY && flow.priority() == DOUBTING)
+        .map(flow -> portOf(flow) << 12 | PipelineLayout.vlanIn(flow.match().value(Field.VLAN_VID)))
+        .collect(Collectors.toSet());
   }
 
   /** Whether the entry is in a place that only these take. */
@@ -82,8 +111,11 @@ public final class PortEntries {
     return switch (flow.table()) {
       case PipelineLayout.PORTS ->
           flow.priority() == ENTERING
-              && (flow.actions().isEmpty() || flow.actions().getFirst() instanceof SetInPort);
-      case PipelineLayout.DELIVERY -> flow.priority() == DELIVERING || flow.priority() == BARRING;
+              ? flow.actions().isEmpty() || flow.actions().getFirst() instanceof SetInPort
+              : flow.priority() == TURNING_AWAY
+                  && flow.match().has(Field.IN_PORT)
+                  && flow.match().has(Field.VLAN_VID);
+      case PipelineLayout.DELIVERY -> flow.priority() >= DELIVERING && flow.priority() <= DOUBTING;
       case PipelineLayout.EGRESS -> flow.priority() == LEAVING;
       default -> false;
     };

@@ -48,6 +48,11 @@ public record BridgeInterface(
         || (!id.isEmpty() && (binding.equals(id) || binding.equals(identity())));
   }
 
+  /** As {@link #isCalled}, or as what a network manager makes of it for that port at each boot. */
+  boolean isCalledAt(int port, String binding) {
+    return isCalled(binding) || (requested == port && origin.isRemadeFrom(name, binding));
+  }
+
   boolean isInGroup(String binding) {
     return groupOrigin.fits(group, binding);
   }

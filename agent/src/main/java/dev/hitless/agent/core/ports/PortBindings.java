@@ -3,6 +3,7 @@ package dev.hitless.agent.core.ports;
 import dev.hitless.agent.core.ports.BridgeInterface.Role;
 import dev.hitless.policy.InterfaceIds;
 import dev.hitless.policy.Peering;
+import dev.hitless.protocol.Feature;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,7 +16,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 
 /**
  * Decides which interfaces serve each port that has attachments.
@@ -38,7 +40,8 @@ public final class PortBindings {
   private final Map<String, List<BridgeInterface>> byId = new HashMap<>();
   private final Set<Integer> inUse;
   private final Set<Integer> named;
-  private final boolean addsOrigins;
+  private final int level;
+  private final BiPredicate<Integer, Integer> areSuccessive;
   private final SortedMap<Integer, String> bindings;
   private final Set<Integer> onlyDelivering = new HashSet<>();
   private Map<Integer, List<BridgeInterface>> serving;
@@ -47,16 +50,20 @@ public final class PortBindings {
    * @param interfaces without those at a link's port
    * @param ids by port, what its attachment names in place of a stored binding; empty if in doubt.
    *     No interface serves a peering
-   * @param addsOrigins whether a binding by name is to get its {@link Origin}
+   * @param level says how much of its {@link Origin} a binding by name is to get
+   * @param areSuccessive given a port and a named one, whether they take each other's place, and so
+   *     may share an interface
    */
   public PortBindings(
       List<BridgeInterface> interfaces,
       Map<Integer, String> stored,
       Set<Integer> inUse,
       Map<Integer, String> ids,
-      boolean addsOrigins) {
+      int level,
+      BiPredicate<Integer, Integer> areSuccessive) {
     named = ids.keySet();
-    this.addsOrigins = addsOrigins;
+    this.level = level;
+    this.areSuccessive = areSuccessive;
     this.inUse = new TreeSet<>(inUse);
     for (BridgeInterface each : interfaces) {
       byNumber.put(each.number(), each);
@@ -86,31 +93,34 @@ public final class PortBindings {
   }
 
   /**
-   * Lets an interface serve both the port that has it by its number and the one that names it,
-   * while one takes the other's place.
+   * Lets an interface serve all ports that take each other's place.
    *
-   * @param entrance given those two, the one by which its packets enter. Empty if they may not
-   *     share
+   * @param admits whether packets enter by that named port, and so by none of the others
    */
-  public PortBindings sharing(BiFunction<Integer, Integer, Optional<Integer>> entrance) {
+  public PortBindings sharing(IntPredicate admits) {
     for (int port : new TreeSet<>(named)) {
-      List<BridgeInterface> wanted = called(bindings.getOrDefault(port, AWAITS));
-      if (wanted.size() != 1 || !serving(port).isEmpty()) {
+      if (!serving(port).isEmpty()) {
         continue;
       }
-      for (int numbered : inUse) {
-        if (!isNamed(numbered)
-            && serving(numbered).equals(wanted)
-            && entrance.apply(numbered, port).orElse(null) instanceof Integer entering) {
-          serving.put(port, wanted);
-          onlyDelivering.add(entering == port ? numbered : port);
-        }
+      List<BridgeInterface> wanted =
+          called(bindings.getOrDefault(port, AWAITS)).stream().min(bestFor(port)).stream().toList();
+      List<Integer> others = wanted.isEmpty() ? List.of() : portsServedBy(wanted.getFirst());
+      if (!others.isEmpty()
+          && others.stream()
+              .allMatch(
+                  other -> serving(other).equals(wanted) && areSuccessive.test(other, port))) {
+        serving.put(port, wanted);
+        onlyDelivering.addAll(admits.test(port) ? others : List.of(port));
       }
     }
     return this;
   }
 
-  /** False for the one of two ports that {@link #sharing} leaves only its deliveries. */
+  private List<Integer> portsServedBy(BridgeInterface one) {
+    return serving.keySet().stream().filter(port -> serving(port).contains(one)).toList();
+  }
+
+  /** False for a port that {@link #sharing} leaves only its deliveries. */
   public boolean takesPackets(int port) {
     return !onlyDelivering.contains(port);
   }
@@ -133,6 +143,16 @@ public final class PortBindings {
   /** The preferred one first. Empty if the port must be closed. */
   public List<BridgeInterface> serving(int port) {
     return serving.getOrDefault(port, List.of());
+  }
+
+  /** The interfaces that have a carrier and the id by which the port is bound, and serve none. */
+  public List<BridgeInterface> unservedTwinsOf(int port) {
+    return serving(port).isEmpty()
+        ? List.of()
+        : called(bindings.getOrDefault(port, AWAITS)).stream()
+            .filter(each -> each.hasCarrier() && !serving(port).contains(each))
+            .filter(each -> portsServedBy(each).isEmpty())
+            .toList();
   }
 
   public Optional<BridgeInterface> holderOf(int number) {
@@ -232,16 +252,12 @@ public final class PortBindings {
   private void followToNewBridge(int port) {
     String binding = bindings.getOrDefault(port, AWAITS);
     BridgeInterface asking = byRequest.get(port);
-    if (asking == null
-        || Origin.in(binding)
-            .filter(old -> !old.bridge().equals(asking.origin().bridge()))
-            .isEmpty()
-        || !meantBy(binding).isEmpty()) {
+    if (asking == null || !meantBy(binding).isEmpty()) {
       return;
     }
-    if (asking.name().equals(Origin.nameIn(binding))) {
-      bindings.put(port, asking.origin().after(asking.name()));
-    } else if (asking.group().equals(Origin.nameIn(binding))) {
+    if (asking.origin().isRemadeFrom(asking.name(), binding)) {
+      bindings.put(port, asking.origin().with(Origin.Device.UNKNOWN).after(asking.name()));
+    } else if (asking.groupOrigin().isRemadeFrom(asking.group(), binding)) {
       bindings.put(port, asking.groupOrigin().after(asking.group()));
     }
   }
@@ -253,7 +269,9 @@ public final class PortBindings {
       return;
     }
     List<Integer> formerPorts =
-        serving.keySet().stream().filter(other -> serving(other).contains(holder)).toList();
+        portsServedBy(holder).stream()
+            .filter(other -> !(isNamed(other) && areSuccessive.test(port, other)))
+            .toList();
     if (holder.requested() == port || (isNew && formerPorts.isEmpty())) {
       formerPorts.stream()
           .filter(former -> !isNamed(former))
@@ -275,7 +293,7 @@ public final class PortBindings {
     }
     BridgeInterface first = serving(port).getFirst();
     String binding = bindings.getOrDefault(port, AWAITS);
-    boolean withOrigin = addsOrigins || Origin.in(binding).isPresent();
+    boolean withOrigin = Feature.INTERFACE_ORIGINS.isOnAt(level) || Origin.in(binding).isPresent();
     boolean hasBondToItself =
         first.role() != Role.ALONE
             && serving.entrySet().stream()
@@ -286,8 +304,23 @@ public final class PortBindings {
     } else if (binding.equals(first.id()) || List.of(first).equals(byId.get(first.id()))) {
       bindings.put(port, first.identity());
     } else if (withOrigin && !binding.equals(BridgeInterface.BY_ID + first.id())) {
-      bindings.put(port, first.origin().after(first.name()));
+      bindings.put(port, originToStore(first.origin(), binding).after(first.name()));
     }
+  }
+
+  /** The device that is stored stays until the level and the switch allow a later one. */
+  private Origin originToStore(Origin seen, String binding) {
+    return Feature.INTERFACE_DEVICES.isOnAt(level) && !seen.device().equals(Origin.Device.UNKNOWN)
+        ? seen
+        : seen.with(Origin.in(binding).map(Origin::device).orElse(Origin.Device.UNKNOWN));
+  }
+
+  /** Of several with one id, the older ones are what a machine's earlier starts have left. */
+  private static Comparator<BridgeInterface> bestFor(int port) {
+    return Comparator.comparing((BridgeInterface each) -> !each.hasCarrier())
+        .thenComparing(each -> each.number() != port)
+        .thenComparing(each -> -each.origin().device().index())
+        .thenComparing(each -> -each.number());
   }
 
   /** No interface serves two ports. One that is named itself goes before its bond. */
@@ -298,10 +331,7 @@ public final class PortBindings {
     for (int port : ports) {
       called(bindings.getOrDefault(port, AWAITS)).stream()
           .filter(each -> !taken.contains(each))
-          .min(
-              Comparator.comparing((BridgeInterface each) -> !each.hasCarrier())
-                  .thenComparing(each -> each.number() != port)
-                  .thenComparing(BridgeInterface::number))
+          .min(bestFor(port))
           .ifPresent(
               each -> {
                 taken.add(each);

@@ -19,14 +19,16 @@ import java.util.function.Predicate;
  */
 public final class PortReleases {
   private final InstalledTables tables;
+  private final PortBars bars;
 
   /** By port, the attachments that were added while its interface was missing. */
   private final Map<Integer, Set<Attachment>> newcomers = new HashMap<>();
 
   private final Set<Integer> released = new HashSet<>();
 
-  public PortReleases(InstalledTables tables) {
+  public PortReleases(InstalledTables tables, PortBars bars) {
     this.tables = tables;
+    this.bars = bars;
   }
 
   /**
@@ -42,16 +44,34 @@ public final class PortReleases {
     }
     for (Attachment claim : after.claims()) {
       if (waits.test(claim) && after.isCurrent(claim) && !before.isCurrent(claim)) {
-        newcomers
-            .computeIfAbsent(claim.port(), _ -> new HashSet<>())
-            .add(new Attachment(claim.port(), claim.vlan(), Attachment.NO_MAC));
+        addNewcomer(claim.place());
       }
     }
+    releaseToNewcomers();
+  }
+
+  /** The attachment at that place was added anew, and its port's interface is missing. */
+  public void onRetaken(int place) {
+    addNewcomer(place);
+    releaseToNewcomers();
+  }
+
+  private void addNewcomer(int place) {
+    int port = Attachment.portOf(place);
+    newcomers
+        .computeIfAbsent(port, _ -> new HashSet<>())
+        .add(new Attachment(port, Attachment.vlanOf(place), Attachment.NO_MAC));
+  }
+
+  private void releaseToNewcomers() {
     newcomers.forEach(
         (port, waiting) -> {
           waiting.removeIf(each -> !tables.isCurrent(each));
           if (!waiting.isEmpty()
-              && tables.attachmentsAt(port).filter(tables::isCurrent).allMatch(waiting::contains)) {
+              && tables
+                  .attachmentsAt(port)
+                  .filter(each -> tables.isCurrent(each) && !bars.has(each))
+                  .allMatch(waiting::contains)) {
             released.add(port);
           }
         });

@@ -1,6 +1,7 @@
 package dev.hitless.agent.core.ports;
 
 import dev.hitless.agent.core.pipeline.PeeringEntries;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Peering;
 import dev.hitless.wire.agent.EdgePortList;
 import dev.hitless.wire.api.PortStatus;
@@ -14,20 +15,28 @@ public final class PortReports {
   /** Half of what a controller takes. */
   private static final int MAX_BYTES = 128 << 10;
 
+  /** So many of a port's barred VLANs and twins fit in what a controller takes of one port. */
+  private static final int MAX_VLANS = 256;
+
+  private static final int MAX_TWINS = 3;
+
   private PortReports() {}
 
   /** If they don't all fit in a report, those that are up are the first to be left out. */
   public static EdgePortList of(
-      Set<Integer> ports, PortBindings bindings, Map<Integer, String> ids) {
-    Set<Integer> joined = PeeringEntries.joinedAmong(ids).keySet();
+      Set<Integer> ports,
+      PortBindings bindings,
+      Map<Integer, String> ids,
+      List<Attachment> barred) {
+    Set<Integer> joined = PeeringEntries.joinedAmong(ids, _ -> true).keySet();
     List<PortStatus> all =
         ports.stream()
             .map(
                 port ->
                     ids.get(port) instanceof String id && Peering.isId(id)
                         ? ofPeering(port, id, joined.contains(port))
-                        : of(port, bindings))
-            .sorted(Comparator.comparing(status -> status.getState() == PortStatus.State.UP))
+                        : of(port, bindings, barred))
+            .sorted(Comparator.comparing(PortReports::isSimplyUp))
             .toList();
     var list = EdgePortList.newBuilder();
     int bytes = 0;
@@ -40,6 +49,11 @@ public final class PortReports {
     return list.build();
   }
 
+  private static boolean isSimplyUp(PortStatus status) {
+    return status.getState() == PortStatus.State.UP
+        && status.getBarredVlansCount() + status.getUnservedTwinsCount() == 0;
+  }
+
   /** One that its peer has yet to agree to is no fault, like a machine that is off. */
   private static PortStatus ofPeering(int port, String id, boolean isJoined) {
     return PortStatus.newBuilder()
@@ -49,7 +63,7 @@ public final class PortReports {
         .build();
   }
 
-  private static PortStatus of(int port, PortBindings bindings) {
+  private static PortStatus of(int port, PortBindings bindings, List<Attachment> barred) {
     List<BridgeInterface> serving = bindings.serving(port);
     var status =
         PortStatus.newBuilder()
@@ -58,6 +72,13 @@ public final class PortReports {
             .setInterface(
                 Origin.nameIn(bindings.bindings().getOrDefault(port, PortBindings.AWAITS)));
     serving.forEach(each -> status.addNumbers(each.number()));
+    barred.stream()
+        .filter(each -> each.port() == port)
+        .limit(MAX_VLANS)
+        .forEach(each -> status.addBarredVlans(each.vlan()));
+    bindings.unservedTwinsOf(port).stream()
+        .limit(MAX_TWINS)
+        .forEach(each -> status.addUnservedTwins(each.name()));
     bindings
         .holderOf(port)
         .filter(holder -> !serving.contains(holder))

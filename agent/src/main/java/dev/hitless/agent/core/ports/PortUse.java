@@ -64,6 +64,10 @@ public final class PortUse {
     return lateAndFree.contains(port);
   }
 
+  public boolean isRolledBack(int port) {
+    return rolledBack.contains(port);
+  }
+
   /** Whether a commit adds it while another tenant's rollback may need it. */
   public boolean isKeptForAnother(int port) {
     return returning.contains(port) && !rolledBack.contains(port) && !isPutBack(port);

@@ -1,14 +1,18 @@
 package dev.hitless.agent.core.ports;
 
 import dev.hitless.agent.core.ports.PortUse.Arrival;
+import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Port;
 import dev.hitless.protocol.Feature;
+import dev.hitless.wire.agent.Mark;
+import dev.hitless.wire.agent.Tenure;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,14 +24,18 @@ import org.jspecify.annotations.Nullable;
  * @param tenants the {@link PortTenants} of each port; below {@link Feature#NOTED_PORT_TENANTS},
  *     only of those that have passed from one interface to another
  * @param newcomers as {@link PortReleases#notes}
+ * @param tenures the {@link PortPast} of each port
+ * @param bars as {@link PortBars#notes}
  */
 public record StoredBindings(
     Map<Integer, String> present,
     Map<Integer, String> last,
     Map<Integer, String> tenants,
-    Map<Integer, String> newcomers) {
+    Map<Integer, String> newcomers,
+    Map<Integer, String> tenures,
+    Map<Integer, String> bars) {
   public static final StoredBindings NONE =
-      new StoredBindings(Map.of(), Map.of(), Map.of(), Map.of());
+      new StoredBindings(Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
 
   /** Before a last binding whose interface had another number than its port. */
   private static final String MOVED = "moved:";
@@ -75,7 +83,70 @@ public record StoredBindings(
             .ifPresent(note -> served.put(port, note));
       }
     }
-    return new StoredBindings(next, notes, served, newcomers);
+    return new StoredBindings(next, notes, served, newcomers, tenures, bars);
+  }
+
+  /**
+   * With the past of each port in use, given the bindings that these follow.
+   *
+   * @param now the newest that the agent knows of
+   */
+  public StoredBindings withPastsSince(
+      StoredBindings before,
+      Set<Integer> inUse,
+      PortBindings ports,
+      IntPredicate hasUntagged,
+      Mark now) {
+    var pasts = new TreeMap<>(tenures);
+    pasts.keySet().retainAll(last.keySet());
+    for (int port : inUse) {
+      boolean keepsItsInterface =
+          before.last.containsKey(port)
+              && (lastOf(port).equals(before.lastOf(port)) || before.isServedByLast(port, ports));
+      PortPast past = keepsItsInterface ? pastOf(port) : PortPast.beginningAt(now);
+      pasts.put(port, past.serving(hasUntagged.test(port)).note());
+    }
+    return new StoredBindings(present, last, tenants, newcomers, pasts, bars);
+  }
+
+  private boolean isServedByLast(int port, PortBindings ports) {
+    return ports.serving(port).stream().anyMatch(each -> each.answersTo(lastOf(port)));
+  }
+
+  private PortPast pastOf(int port) {
+    return PortPast.parse(tenures.getOrDefault(port, ""));
+  }
+
+  /** As {@link PortPast#spans}. */
+  public boolean spans(Tenure tenure) {
+    int port = Attachment.portOf(tenure.getPlace());
+    return (!present.containsKey(port) || keepsItsLast(port)) && pastOf(port).spans(tenure);
+  }
+
+  /** As {@link PortPast#hasMissed}. */
+  public boolean hasMissed(Tenure tenure) {
+    return pastOf(Attachment.portOf(tenure.getPlace())).hasMissed(tenure);
+  }
+
+  public StoredBindings hearing(Tenure tenure) {
+    int port = Attachment.portOf(tenure.getPlace());
+    var pasts = new TreeMap<>(tenures);
+    pasts.put(port, pastOf(port).hearing(tenure).note());
+    return new StoredBindings(present, last, tenants, newcomers, pasts, bars);
+  }
+
+  /**
+   * Whether that interface is the one that the port last had, and belongs to one machine. A network
+   * card or a bond stays when its port passes on, and so does a trunk, which carries only VLANs and
+   * has no id.
+   *
+   * @param isUntagged whether it is to serve an untagged attachment now
+   */
+  public boolean isLastMachineOf(int port, BridgeInterface one, boolean isUntagged) {
+    return one.isCalledAt(port, lastOf(port))
+        && (!one.id().isEmpty()
+            || (one.origin().hardware().isEmpty()
+                && (isUntagged || pastOf(port).servedUntagged())));
   }
 
   private Optional<String> noteAfter(
@@ -85,9 +156,9 @@ public record StoredBindings(
       @Nullable Arrival arrival,
       IntFunction<Set<Integer>> tenantsAt) {
     boolean isRenamed =
-        arrival != Arrival.REUSED
-            && lastOf(port).equals(present.get(port))
-            && ports.serving(port).stream().anyMatch(each -> each.answersTo(lastOf(port)));
+        isServedByLast(port, ports)
+            && (Origin.in(lastOf(port)).isPresent()
+                || (arrival != Arrival.REUSED && lastOf(port).equals(present.get(port))));
     boolean isRebound =
         last.containsKey(port)
             ? !binding.equals(lastOf(port)) && !isRenamed
@@ -110,10 +181,10 @@ public record StoredBindings(
     return before.noteAfter(binding, attached, arrival);
   }
 
-  /** With those releases made. */
-  public StoredBindings after(PortReleases releases) {
+  /** With those releases made, and those bars. */
+  public StoredBindings after(PortReleases releases, PortBars barred) {
     Map<Integer, String> rest = releases.takeFrom(present);
-    return new StoredBindings(rest, last, tenants, releases.notes());
+    return new StoredBindings(rest, last, tenants, releases.notes(), tenures, barred.notes(rest));
   }
 
   /** Whether the port has passed to an interface that only other tenants were attached to. */
@@ -167,7 +238,7 @@ public record StoredBindings(
                     && each.number() <= Port.HIGHEST
                     && !present.containsKey(each.number()))
         .forEach(each -> notes.put(each.number(), each.identity()));
-    return new StoredBindings(present, notes, tenants, newcomers);
+    return new StoredBindings(present, notes, tenants, newcomers, tenures, bars);
   }
 
   /** {@link PortBindings#AWAITS} if none is known. */

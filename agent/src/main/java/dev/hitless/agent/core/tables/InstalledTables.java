@@ -53,6 +53,7 @@ public final class InstalledTables {
   private final Int2IntMap tenantByPlace = new Int2IntOpenHashMap();
   private final SortedMap<Integer, Integer> placesByPort = new TreeMap<>();
   private Map<Integer, String> interfaceIds = Map.of();
+  private boolean hasIdAtTwoPorts;
 
   /** The tenants for which {@link Succession#mayBeIn} holds. */
   private final Set<Integer> withSuccessions = new HashSet<>();
@@ -416,16 +417,35 @@ public final class InstalledTables {
 
   /** Whether the ports' entries may depend on which version some tenant stamps. */
   public boolean hasSuccessions() {
-    return !withSuccessions.isEmpty();
+    return !withSuccessions.isEmpty() || hasIdAtTwoPorts;
   }
 
-  /** As {@link Succession#entranceOf}, unless another tenant uses the numbered port. */
-  public Optional<Integer> entranceOf(int numbered, int named) {
-    int tenant =
-        tenantByPlace.get(new Attachment(named, Attachment.UNTAGGED, Attachment.NO_MAC).place());
-    return withSuccessions.contains(tenant) && Set.of(tenant).containsAll(tenantsAt(numbered))
-        ? Succession.entranceOf(holdings.get(tenant).serving(), numbered, named)
-        : Optional.empty();
+  /** Whether those ports are a {@link Succession}, and no other tenant uses the first. */
+  public boolean areSuccessive(int other, int named) {
+    int tenant = tenantAt(untaggedAt(named));
+    return hasSuccessions()
+        && holdings.get(tenant) instanceof InstalledSlice holding
+        && Set.of(tenant).containsAll(tenantsAt(other))
+        && Succession.isIn(holding.serving(), other, named);
+  }
+
+  /** Whether the version that is stamped has an untagged attachment there, as a named one is. */
+  public boolean admitsUntagged(int port) {
+    return admittingAt(untaggedAt(port)).isPresent();
+  }
+
+  /** Whether any live version has one. */
+  public boolean hasUntagged(int port) {
+    return tenantAt(untaggedAt(port)) != 0;
+  }
+
+  /** The number of the one that takes that place; 0 if none. */
+  public int tenantAt(Attachment place) {
+    return tenantByPlace.get(place.place());
+  }
+
+  private static Attachment untaggedAt(int port) {
+    return new Attachment(port, Attachment.UNTAGGED, Attachment.NO_MAC);
   }
 
   /** Damaged entries go on forwarding, and may have lost those that show their ids. */
@@ -451,6 +471,9 @@ public final class InstalledTables {
             (one, other) -> one.equals(other) ? one : InterfaceIds.NONE);
       }
     }
-    interfaceIds = ids.equals(interfaceIds) ? interfaceIds : Map.copyOf(ids);
+    if (!ids.equals(interfaceIds)) {
+      interfaceIds = Map.copyOf(ids);
+      hasIdAtTwoPorts = new HashSet<>(ids.values()).size() < ids.size();
+    }
   }
 }

@@ -2,16 +2,16 @@ package dev.hitless.agent.core.tables;
 
 import dev.hitless.policy.LiveSlice;
 import dev.hitless.policy.Slice;
-import java.util.Optional;
 
 /**
- * A machine that has a port by its number in some live versions, and names its interface in the
- * others. Those are two ports, so the interface serves both until the older versions have gone.
+ * A machine or a peer that has one port in some live versions, and another in the others: it has
+ * changed between a port's number and its interface's id, or was removed and added again. It is
+ * served at both until the older versions have gone.
  */
 public final class Succession {
   private Succession() {}
 
-  /** It misses none, and is quick for a tenant that names no interface. */
+  /** It misses none with a numbered port, and is quick for a tenant that names no interface. */
   public static boolean mayBeIn(LiveSlice live) {
     return live.rows().size() > 1
         && live.rows().stream()
@@ -25,14 +25,11 @@ public final class Succession {
                         .anyMatch(row -> !row.slice().hasAttachment(each.port(), each.vlan())));
   }
 
-  /** The port by which the stamped version lets packets in. Empty unless they follow each other. */
-  static Optional<Integer> entranceOf(LiveSlice live, int numbered, int named) {
-    if (live.rows().stream().noneMatch(row -> has(row.slice(), numbered))
-        || live.rows().stream()
-            .anyMatch(row -> has(row.slice(), numbered) && has(row.slice(), named))) {
-      return Optional.empty();
-    }
-    return Optional.of(has(live.seenBy(live.stamp()), named) ? named : numbered);
+  /** Given that some version has the named port: whether others have the other, and none both. */
+  static boolean isIn(LiveSlice live, int other, int named) {
+    return live.rows().stream().anyMatch(row -> has(row.slice(), other))
+        && live.rows().stream()
+            .noneMatch(row -> has(row.slice(), other) && has(row.slice(), named));
   }
 
   private static boolean has(Slice slice, int port) {

@@ -15,10 +15,13 @@ import dev.hitless.openflow.flow.PortState;
 import dev.hitless.policy.SwitchId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -36,6 +39,8 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
   private static final String LAST = "last";
   private static final String TENANTS = "tenants";
   private static final String NEWCOMERS = "next";
+  private static final String TENURES = "since";
+  private static final String BARS = "barred";
   private static final String REQUEST = "ofport_request";
 
   /** Its value is the agent's request, and then the one that it has replaced, or 0. */
@@ -46,7 +51,21 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
   static final List<String> PORT_COLUMNS =
       List.of("name", "interfaces", "bond_mode", "bond_active_slave");
   static final List<String> INTERFACE_COLUMNS =
-      List.of("name", "ofport", REQUEST, "mac_in_use", IDS, LinkResets.COLUMN, BfdSessions.COLUMN);
+      List.of(
+          "name",
+          "type",
+          "ifindex",
+          "ofport",
+          REQUEST,
+          "mac_in_use",
+          IDS,
+          LinkResets.COLUMN,
+          BfdSessions.COLUMN);
+
+  /** Open vSwitch makes the devices of other types itself, and anew whenever it starts. */
+  private static final Set<String> TYPES_OF_OTHERS_DEVICES = Set.of("", "system", "afxdp", "dummy");
+
+  private static final String BOOT = readBoot();
 
   CompletableFuture<Event.Reply> sync(Effect.SyncInterfaces request, SwitchClient client) {
     return CompletableFuture.supplyAsync(
@@ -54,11 +73,11 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
           try {
             var changes = new ArrayList<Map<String, ?>>();
             if (!request.before().equals(request.after())) {
-              changes.add(storing(PRESENT, request.before().present(), request.after().present()));
-              changes.add(storing(LAST, request.before().last(), request.after().last()));
-              changes.add(storing(TENANTS, request.before().tenants(), request.after().tenants()));
-              changes.add(
-                  storing(NEWCOMERS, request.before().newcomers(), request.after().newcomers()));
+              Map<String, Map<Integer, String>> before = byKind(request.before());
+              byKind(request.after())
+                  .forEach(
+                      (kind, after) ->
+                          changes.add(storing(kind, before.getOrDefault(kind, Map.of()), after)));
             }
             request.pins().forEach((each, pin) -> changes.addAll(pinning(each, pin)));
             if (!changes.isEmpty()) {
@@ -109,7 +128,19 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
             bindings(PRESENT, root),
             bindings(LAST, root),
             bindings(TENANTS, root),
-            bindings(NEWCOMERS, root)));
+            bindings(NEWCOMERS, root),
+            bindings(TENURES, root),
+            bindings(BARS, root)));
+  }
+
+  private static Map<String, Map<Integer, String>> byKind(StoredBindings stored) {
+    return Map.of(
+        PRESENT, stored.present(),
+        LAST, stored.last(),
+        TENANTS, stored.tenants(),
+        NEWCOMERS, stored.newcomers(),
+        TENURES, stored.tenures(),
+        BARS, stored.bars());
   }
 
   /** A binding that an operator has changed meanwhile stays as it is. */
@@ -206,7 +237,7 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
     return new BridgeInterface(
         row.text("name"),
         row.map(IDS).getOrDefault("iface-id", ""),
-        new Origin(groupOrigin.bridge(), shortId(row), burnedInAddressOf(row)),
+        new Origin(groupOrigin.bridge(), shortId(row), burnedInAddressOf(row), deviceOf(row)),
         port.text("name"),
         groupOrigin,
         state.number(),
@@ -214,6 +245,22 @@ record BridgeInterfaces(Ovsdb database, String bridge, SwitchId id) {
         pin,
         state.hasCarrier(),
         roleOf(row, port));
+  }
+
+  private static Origin.Device deviceOf(Row row) {
+    int index = row.optional("ifindex").map(Long::valueOf).orElse(0L).intValue();
+    return index > 0 && !BOOT.isEmpty() && TYPES_OF_OTHERS_DEVICES.contains(row.text("type"))
+        ? new Origin.Device(BOOT, index)
+        : Origin.Device.UNKNOWN;
+  }
+
+  /** Empty if the kernel doesn't show it. */
+  private static String readBoot() {
+    try {
+      return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).substring(0, 8);
+    } catch (IOException hidden) {
+      return "";
+    }
   }
 
   private static String shortId(Row row) {

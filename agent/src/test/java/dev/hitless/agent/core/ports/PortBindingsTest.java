@@ -3,6 +3,8 @@ package dev.hitless.agent.core.ports;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hitless.agent.core.ports.BridgeInterface.Role;
+import dev.hitless.agent.core.ports.Origin.Device;
+import dev.hitless.protocol.FormatLevel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -49,14 +51,17 @@ class PortBindingsTest {
       }
       String given = interfaces + " " + stored + " " + inUse;
       for (int time = 0; time < PORTS; time++) {
-        var decided = new PortBindings(interfaces, stored, inUse, Map.of(), round % 2 == 0);
+        var decided =
+            bind(interfaces, stored, inUse, Map.of(), round % 2 == 0 ? FormatLevel.SUPPORTED : 0);
         assertThat(inUse.stream().flatMap(port -> decided.serving(port).stream()))
             .as(given)
             .doesNotHaveDuplicates();
         stored = decided.bindings();
       }
 
-      assertThat(new PortBindings(interfaces, stored, inUse, Map.of(), round % 2 == 0).bindings())
+      assertThat(
+              bind(interfaces, stored, inUse, Map.of(), round % 2 == 0 ? FormatLevel.SUPPORTED : 0)
+                  .bindings())
           .as(given)
           .isEqualTo(stored);
     }
@@ -69,11 +74,17 @@ class PortBindingsTest {
             "tap", "x", FIRST, "tap", FIRST, 9, 0, 0, true, BridgeInterface.Role.ALONE);
     Map<Integer, String> ids = Map.of(40_000, "x");
 
-    assertThat(new PortBindings(List.of(tap), Map.of(), Set.of(40_000), ids, true).serving(40_000))
+    assertThat(
+            bind(List.of(tap), Map.of(), Set.of(40_000), ids, FormatLevel.SUPPORTED)
+                .serving(40_000))
         .containsExactly(tap);
     assertThat(
-            new PortBindings(
-                    List.of(tap), Map.of(50_000, "iface-id:x"), Set.of(40_000, 50_000), ids, true)
+            bind(
+                    List.of(tap),
+                    Map.of(50_000, "iface-id:x"),
+                    Set.of(40_000, 50_000),
+                    ids,
+                    FormatLevel.SUPPORTED)
                 .serving(40_000))
         .isEmpty();
   }
@@ -82,8 +93,7 @@ class PortBindingsTest {
   void aNewPortDoesNotTakeAnotherPortsInterfaceThatHasItsNumberByChance() {
     var vault = vault(FIRST, 0);
 
-    var bindings =
-        new PortBindings(List.of(vault), Map.of(5, "vault"), Set.of(5, 9), Map.of(), false);
+    var bindings = bind(List.of(vault), Map.of(5, "vault"), Set.of(5, 9), Map.of(), 0);
 
     assertThat(bindings.serving(5)).containsExactly(vault);
     assertThat(bindings.serving(9)).isEmpty();
@@ -93,8 +103,7 @@ class PortBindingsTest {
   void anInterfaceGoesToANewPortWhoseNumberItWasGivenOnPurpose() {
     var vault = vault(FIRST, 9);
 
-    var bindings =
-        new PortBindings(List.of(vault), Map.of(5, "vault"), Set.of(5, 9), Map.of(), false);
+    var bindings = bind(List.of(vault), Map.of(5, "vault"), Set.of(5, 9), Map.of(), 0);
 
     assertThat(bindings.bindings()).isEqualTo(Map.of(5, PortBindings.AWAITS, 9, "vault"));
   }
@@ -113,12 +122,53 @@ class PortBindingsTest {
       String bridge, String row, String hardware, int requested, boolean isServed) {
     BridgeInterface first = vault(new Origin("bridge", "row1", "card1"), 0);
     Map<Integer, String> stored =
-        new PortBindings(List.of(first), Map.of(5, "vault"), Set.of(5), Map.of(), true).bindings();
+        bind(List.of(first), Map.of(5, "vault"), Set.of(5), Map.of(), FormatLevel.SUPPORTED)
+            .bindings();
     BridgeInterface next = vault(new Origin(bridge, row, hardware), requested);
 
-    var bindings = new PortBindings(List.of(next), stored, Set.of(5), Map.of(), true);
+    var bindings = bind(List.of(next), stored, Set.of(5), Map.of(), FormatLevel.SUPPORTED);
 
     assertThat(bindings.serving(5).contains(next)).isEqualTo(isServed);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "first, 8, '', true",
+    "first, 9, '', false",
+    "later, 9, '', true",
+    "first, 9, card, true"
+  })
+  void anotherDeviceBehindTheSameRowIsNotServed(
+      String boot, int index, String hardware, boolean isServed) {
+    BridgeInterface first = vault(new Origin("bridge", "row", hardware, new Device("first", 8)), 0);
+    Map<Integer, String> stored =
+        bind(List.of(first), Map.of(5, "vault"), Set.of(5), Map.of(), FormatLevel.SUPPORTED)
+            .bindings();
+    BridgeInterface next = vault(first.origin().with(new Device(boot, index)), 0);
+
+    var beforeAnySurvey = bind(List.of(next), stored, Set.of(5), Map.of(), 0);
+
+    assertThat(beforeAnySurvey.serving(5).contains(next)).isEqualTo(isServed);
+    assertThat(beforeAnySurvey.bindings()).isEqualTo(stored);
+  }
+
+  @Test
+  void theReleaseBeforeCanReadWhatIsStoredAtItsLevel() {
+    BridgeInterface first = vault(new Origin("bridge", "row", "", new Device("first", 8)), 0);
+
+    var bindings =
+        bind(List.of(first), Map.of(5, "vault"), Set.of(5), Map.of(), FormatLevel.NINTH_RELEASE);
+
+    assertThat(bindings.bindings()).isEqualTo(Map.of(5, "vault/bridge.row."));
+  }
+
+  private static PortBindings bind(
+      List<BridgeInterface> interfaces,
+      Map<Integer, String> stored,
+      Set<Integer> inUse,
+      Map<Integer, String> ids,
+      int level) {
+    return new PortBindings(interfaces, stored, inUse, ids, level, (_, _) -> false);
   }
 
   private static BridgeInterface vault(Origin origin, int requested) {

@@ -24,7 +24,9 @@ import dev.hitless.policy.Stamp;
 import dev.hitless.policy.Version;
 import dev.hitless.protocol.FormatLevel;
 import dev.hitless.wire.agent.KnownPorts;
+import dev.hitless.wire.agent.Mark;
 import dev.hitless.wire.agent.Order;
+import dev.hitless.wire.agent.Tenure;
 import dev.hitless.wire.api.PortStatus;
 import dev.hitless.wire.api.PortStatus.State;
 import java.io.IOException;
@@ -37,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** On a real Open vSwitch, whose tenant has host 1 on the interface till, and host 2 on port 2. */
@@ -44,12 +47,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BoundPortsTest {
   private static final Slice SLICE =
       Slice.of(attachment(1, 20), attachment(2, 20), deliver(1, 1, 20), deliver(2, 2, 20));
+  private static final Slice OTHERS =
+      Slice.of(attachment(1, 30), attachment(2, 30), deliver(1, 1, 30), deliver(2, 2, 30));
   private static final Pattern OUTPUT = Pattern.compile("(?<=^|,)[a-z0-9-]+(?=,|$)");
 
   private final Site site;
   private final PrivateOvs ovs;
   private AgentServer agent;
   private Peer peer;
+  private long position;
   private int level = FormatLevel.SUPPORTED;
 
   BoundPortsTest(@TempDir Path folder) throws Exception {
@@ -114,6 +120,101 @@ class BoundPortsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theWayBackToItsNumberNeedsNoRequestForIt(boolean isRollback) throws Exception {
+    plug("vault", "external_ids:iface-id=host-2");
+    Slice numbered = untaggedAt(2, InterfaceIds.NONE);
+    Slice named = untaggedAt(InterfaceIds.portsOf("host-2").getFirst(), "host-2");
+    commit(1, numbered);
+    awaitState(State.UP);
+    commit(2, named);
+    settle();
+
+    var rows = List.of(Examples.row(2, named, 0), Examples.row(3, numbered, 0));
+    var prepared = new LiveSlice(rows, true, Stamp.firstOf(new Version(2)));
+    writeAfter(7, 2, prepared, isRollback ? rollingBack() : KnownPorts.newBuilder());
+    settle();
+    assertTalksUntagged("while it is prepared");
+    commit(3, numbered);
+    settle();
+
+    assertTalksUntagged("once the named port has gone");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anInterfaceThatIsAddedAgainAtAnotherPortIsServedAtOnce(boolean isLower) throws Exception {
+    plug("vault", "external_ids:iface-id=host-2");
+    List<Integer> ports = InterfaceIds.portsOf("host-2").stream().sorted().toList();
+    Slice first = untaggedAt(ports.get(1), "host-2");
+    Slice again = untaggedAt(ports.get(isLower ? 0 : 2), "host-2");
+    commit(1, first);
+    settle();
+
+    for (int stamp = 1; stamp <= 2; stamp++) {
+      peer.ask(write(1, 7, Examples.live(stamp, first, again))).join();
+      assertTalksUntagged("version %d is stamped".formatted(stamp));
+    }
+    assertASuccessorRewritesNothing();
+  }
+
+  @Test
+  void ofTwoInterfacesWithOneIdTheNewerIsServedAndTheOtherIsReported() throws Exception {
+    plug("leftover", "external_ids:iface-id=host-2");
+    commit(1, untaggedAt(InterfaceIds.portsOf("host-2").getFirst(), "host-2"));
+
+    plug("vault", "external_ids:iface-id=host-2");
+
+    await().atMost(Site.PATIENCE).untilAsserted(() -> assertTalksUntagged("beside a leftover"));
+    assertThat(exitsOf("in_port=leftover", 1)).isEmpty();
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> peer.edgePorts.getFirst().getUnservedTwinsList().equals(List.of("leftover")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anotherDeviceBehindAKeptRowIsShutOut(boolean agentIsDown) throws Exception {
+    plug("vault", "options:ifindex=41");
+    commit(1, SLICE);
+    awaitState(State.UP);
+    settle();
+    if (agentIsDown) {
+      agent.stop(Site.ID);
+    }
+
+    vsctl("set interface vault options:ifindex=42");
+    if (agentIsDown) {
+      restartAgent();
+    }
+
+    await().atMost(Site.PATIENCE).untilAsserted(() -> assertShutOut("vault"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anInterfaceThatIsReplacedUnderItsNameInOneTransactionIsShutOutByTheAgent(boolean agentIsDown)
+      throws Exception {
+    plug("vault", "external_ids:iface-id=host-2");
+    commit(1, SLICE);
+    awaitState(State.UP);
+    settle();
+    if (agentIsDown) {
+      agent.stop(Site.ID);
+    }
+
+    vsctl(
+        "del-port vault -- add-port br0 vault -- set interface vault type=dummy external_ids:iface-id=x");
+    if (agentIsDown) {
+      List<String> unwatched = exits("till", 2);
+      KnownBug.shows("Y11", "vault", () -> assertThat(unwatched).isEmpty());
+      restartAgent();
+    }
+
+    await().atMost(Site.PATIENCE).untilAsserted(() -> assertShutOut("vault"));
+  }
+
   @Test
   void anInterfaceThatAnotherTenantHasByItsNumberIsNotShared() throws Exception {
     plug("vault", "ofport_request=2", "external_ids:iface-id=host-2");
@@ -126,9 +227,7 @@ class BoundPortsTest {
             new LiveSlice.Row(new Version(1), numbered), new LiveSlice.Row(new Version(2), named));
     peer.ask(write(1, 7, new LiveSlice(rows, true, Stamp.firstOf(new Version(2))))).join();
 
-    Slice others =
-        Slice.of(attachment(1, 30), attachment(2, 30), deliver(1, 1, 30), deliver(2, 2, 30));
-    assertThat(peer.ask(write(1, 8, settled(1, others))).join().hasWritten()).isTrue();
+    assertThat(peer.ask(write(1, 8, settled(1, OTHERS))).join().hasWritten()).isTrue();
 
     assertThat(exitsOf("in_port=vault,dl_vlan=30", 1)).containsExactly("till");
     assertThat(exits("till", 2)).isEmpty();
@@ -536,7 +635,7 @@ class BoundPortsTest {
     agent.stop(Site.ID);
     restartAgent();
     assertShutOut("lodger");
-    assertThat(port().getInterface()).isEqualTo("(unknown)");
+    assertThat(port().getBarredVlansList()).containsExactly(20);
     plug("vault");
     vsctl("set Open_vSwitch . external_ids:hitless-leaf-1-port-2=vault");
     awaitServing("vault");
@@ -880,6 +979,17 @@ class BoundPortsTest {
   }
 
   @Test
+  void butNotOneThatItHasToItselfAndWhoseInterfaceAsksForIt() throws Exception {
+    plug("lodger");
+    rollBackAutomatically(rollingBack());
+    assertShutOut("lodger");
+
+    plug("vault", "ofport_request=2");
+
+    awaitServing("vault");
+  }
+
+  @Test
   void itClosesOneThatHasBeenBoundByHandSince() throws Exception {
     shareThePortThatTenant7ThenLeaves();
     bindLodgerByHand();
@@ -1033,6 +1143,218 @@ class BoundPortsTest {
     return KnownPorts.newBuilder().addReturning(2).addRolledBack(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRollbackToAnAttachmentThatTheSwitchNeverSawSharesThePort(boolean isAutomatic)
+      throws Exception {
+    plug("vault", "external_ids:iface-id=trunk");
+    attachTenant8(1);
+    Tenure missed = missTenure();
+
+    rollBackTo(missed, rollingBack().addUsed(2), isAutomatic);
+
+    assertThat(exits("till", 2)).containsExactly("vault");
+    assertThat(port().getBarredVlansList()).isEmpty();
+  }
+
+  @Test
+  void orGetsTheInterfaceThatAsksForAPortThatWasNeverUsed() throws Exception {
+    plug("vault", "ofport_request=2");
+
+    rollBackTo(missTenure(), rollingBack(), false);
+
+    awaitServing("vault");
+  }
+
+  @Test
+  void orForOneWhoseLastMachineHasGone() throws Exception {
+    plug("lodger", "external_ids:iface-id=host-3");
+    attachTenant8(1);
+    writeAfter(8, 2, LiveSlice.ABSENT, KnownPorts.newBuilder());
+    settle();
+    vsctl("del-port lodger");
+    plug("vault", "ofport_request=2");
+
+    rollBackTo(missTenure(), rollingBack(), false);
+
+    awaitServing("vault");
+  }
+
+  @Test
+  void butNotAnotherTenantsMachineThatIsStillPluggedIn() throws Exception {
+    plug("lodger", "ofport_request=2", "external_ids:iface-id=host-3");
+    attachTenant8(1);
+    writeAfter(8, 2, LiveSlice.ABSENT, KnownPorts.newBuilder());
+    settle();
+
+    rollBackTo(missTenure(), rollingBack(), false);
+
+    assertShutOut("lodger");
+  }
+
+  @Test
+  void norAnInterfaceThatHasComeToThePortSince() throws Exception {
+    Tenure missed = missTenure();
+    plug("lodger", "ofport_request=2");
+    attachTenant8(1);
+
+    rollBackTo(missed, rollingBack().addUsed(2), true);
+
+    assertShutOut("lodger");
+  }
+
+  @Test
+  void aRestoreBringsBackAnAttachmentThatTheSwitchNeverSaw() throws Exception {
+    plug("vault");
+    attachTenant8(1);
+    Order.Builder rows = write(1, 7, settled(9, SLICE));
+    rows.getWriteBuilder().clearStamp().setKeepStamp(true).addMissedTenures(missTenure());
+
+    assertThat(peer.ask(rows).join().hasWritten()).isTrue();
+    settle();
+
+    assertThat(port().getBarredVlansList()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMachineThatHasReplacedAnotherUnseenIsServedButNotTheOneAfterIt(boolean afterAReboot)
+      throws Exception {
+    serveAMachine();
+    agent.stop(Site.ID);
+    if (afterAReboot) {
+      ovs.powerOff();
+      ovs.powerOn();
+    }
+    vsctl("del-port vault");
+    plug("next", "ofport_request=2");
+    restartAgent();
+    Tenure missed = missTenure();
+
+    catchUp(3, missed);
+    awaitServing("next");
+
+    vsctl("del-port next");
+    plug("lodger", "ofport_request=2");
+    catchUp(4, missed);
+    await().atMost(Site.PATIENCE).until(() -> port().getNumberHeldBy().equals("lodger"));
+    assertShutOut("lodger");
+  }
+
+  @Test
+  void aTenureThatHasHadTheOldInterfaceGetsNoOther() throws Exception {
+    serveAMachine();
+    Tenure missed = missTenure();
+    catchUp(3, missed);
+    agent.stop(Site.ID);
+    vsctl("del-port vault");
+    plug("lodger", "ofport_request=2");
+    restartAgent();
+
+    catchUp(4, missed);
+
+    assertShutOut("lodger");
+  }
+
+  /** The ledger gives tenant 7 its place at port 2 now, and the switch hears nothing. */
+  private Tenure missTenure() {
+    position += 2;
+    return Tenure.newBuilder()
+        .setPlace(attachment(2, 20).place())
+        .setEpoch(1)
+        .setPosition(position - 1)
+        .build();
+  }
+
+  private void catchUp(int version, Tenure missed) {
+    Order.Builder order = Examples.writeAfter(version, 7, settled(version, SLICE));
+    order.getWriteBuilder().addMissedTenures(missed);
+    assertThat(peer.ask(marked(order)).join().hasWritten()).isTrue();
+    settle();
+  }
+
+  private void rollBackTo(Tenure missed, KnownPorts.Builder ports, boolean isAutomatic) {
+    Order.Builder rollback = Examples.writeAfter(2, 7, settled(3, SLICE));
+    rollback
+        .getWriteBuilder()
+        .setKnownPorts(ports)
+        .setRollsBack(isAutomatic)
+        .addMissedTenures(missed);
+    assertThat(peer.ask(marked(rollback)).join().hasWritten()).isTrue();
+    settle();
+  }
+
+  private Order.Builder marked(Order.Builder order) {
+    return order.setMark(Mark.newBuilder().setEpoch(1).setPosition(position));
+  }
+
+  @Test
+  void aDoubtBarsOneTenantAndLeavesThePortToTheOtherUntilItIsBoundByHand() throws Exception {
+    passThePortToTenant8();
+    writeAfter(8, 1, settled(2, OTHERS), KnownPorts.newBuilder().addUsed(1).addUsed(2));
+
+    rollBackAutomatically(rollingBack().addUsed(2));
+
+    assertOnlyTenant8IsServed();
+    assertThat(port().getBarredVlansList()).containsExactly(20);
+    assertASuccessorRewritesNothing();
+    assertOnlyTenant8IsServed();
+    agent.stop(Site.ID);
+    ovs.powerOff();
+    ovs.powerOn();
+    restartAgent();
+    refill(7, SLICE);
+    assertShutOut("lodger");
+    refill(8, OTHERS);
+    assertOnlyTenant8IsServed();
+    vsctl("set Open_vSwitch . external_ids:hitless-leaf-1-port-2=lodger");
+    awaitServing("lodger");
+  }
+
+  @Test
+  void norDoesItKeepTheInterfacesLastTenantFromComingBack() throws Exception {
+    passThePortToTenant8();
+    writeAfter(8, 2, settled(2, Slice.of(attachment(1, 30))), KnownPorts.newBuilder());
+    settle();
+    rollBackAutomatically(rollingBack());
+
+    writeAfter(8, 2, settled(3, OTHERS), rollingBack().addUsed(2));
+    settle();
+
+    assertOnlyTenant8IsServed();
+  }
+
+  @Test
+  void aNewCommitOfTheBarredTenantIsServed() throws Exception {
+    passThePortToTenant8();
+    rollBackAutomatically(rollingBack().addUsed(2));
+    Slice rest = Slice.of(attachment(1, 20));
+    writeAfter(7, 4, settled(4, rest), KnownPorts.newBuilder().addUsed(1).addUsed(2));
+
+    writeAfter(7, 4, settled(5, SLICE), KnownPorts.newBuilder().addUsed(1).addUsed(2));
+
+    awaitServing("lodger");
+  }
+
+  @Test
+  void beforeTheRaiseADoubtClosesThePortAsTheReleaseBeforeExpects() throws Exception {
+    level = FormatLevel.NINTH_RELEASE;
+    agent.stop(Site.ID);
+    restartAgent();
+    passThePortToTenant8();
+
+    rollBackAutomatically(rollingBack().addUsed(2));
+
+    assertShutOut("lodger");
+    assertThat(boundName(2)).isEqualTo("(unknown)");
+  }
+
+  private void assertOnlyTenant8IsServed() throws IOException {
+    assertShutOut("lodger");
+    assertThat(exitsOf("in_port=till,dl_vlan=30", 2)).containsExactly("lodger");
+    assertThat(exitsOf("in_port=lodger,dl_vlan=30", 1)).containsExactly("till");
+  }
+
   @Test
   void aTenantThatHasJoinedItThereGetsItBack() throws Exception {
     passThePortToTenant8();
@@ -1087,6 +1409,51 @@ class BoundPortsTest {
     awaitServing("lodger");
   }
 
+  @ParameterizedTest
+  @CsvSource({"4095, 4095", "4095, 20", "20, 4095"})
+  void norOneWithoutAnIdThatIsNoTrunk(int lastVlan, int nextVlan) throws Exception {
+    plug("vault", "ofport_request=2");
+    commit(1, at(lastVlan));
+    awaitState(State.UP);
+    agent.stop(Site.ID);
+    ovs.powerOff();
+    ovs.powerOn();
+    restartAgent();
+
+    passThePortOnUnseen(at(nextVlan));
+
+    assertThat(exits("till", 2)).isEmpty();
+    assertThat(exitsOf("in_port=vault" + (nextVlan == 20 ? ",dl_vlan=20" : ""), 1)).isEmpty();
+  }
+
+  @Test
+  void aCardPassesOnWithItsUntaggedSide() throws Exception {
+    plug("vault", "ofport_request=2", "type=internal", "mac=\"00:1b:21:00:00:07\"");
+    commit(1, at(Attachment.UNTAGGED));
+    awaitState(State.UP);
+
+    passThePortOnUnseen(at(Attachment.UNTAGGED));
+
+    assertTalksUntagged("after the switch's return");
+  }
+
+  @Test
+  void norAnotherPortsLastMachineThatHasGotTheNumberByChance() throws Exception {
+    plug("vault");
+    vsctl("set Open_vSwitch . external_ids:hitless-leaf-1-port-5=vault");
+    commit(1, Slice.of(attachment(1, 20), attachment(5, Attachment.UNTAGGED)));
+    await().atMost(Site.PATIENCE).until(() -> peer.edgePorts.size() == 2);
+    settle();
+
+    passThePortOnUnseen();
+
+    assertShutOut("vault");
+  }
+
+  private static Slice at(int vlan) {
+    return Slice.of(attachment(1, 20), attachment(2, vlan), deliver(1, 1, 20), deliver(2, 2, vlan));
+  }
+
   private void serveAMachine() throws IOException {
     plug("vault", "ofport_request=2", "external_ids:iface-id=host-2");
     commit(1, SLICE);
@@ -1096,8 +1463,12 @@ class BoundPortsTest {
 
   /** Tenant 8 has both of tenant 7's ports, and the switch hears of that only when it returns. */
   private void passThePortOnUnseen() {
+    passThePortOnUnseen(SLICE);
+  }
+
+  private void passThePortOnUnseen(Slice slice) {
     assertThat(peer.ask(write(1, 7, LiveSlice.ABSENT)).join().hasWritten()).isTrue();
-    Order.Builder order = write(1, 8, settled(1, SLICE));
+    Order.Builder order = write(1, 8, settled(1, slice));
     order.getWriteBuilder().getCommittedBuilder().setVersion(1).setSeries(1);
     order.getWriteBuilder().addAllLatePorts(List.of(1, 2)).addAllLateFreePorts(List.of(1, 2));
     assertThat(peer.ask(order).join().hasWritten()).isTrue();
@@ -1238,7 +1609,7 @@ class BoundPortsTest {
         .getCommittedBuilder()
         .setVersion(committed)
         .setSeries(committed);
-    assertThat(peer.ask(order).join().hasWritten()).isTrue();
+    assertThat(peer.ask(marked(order)).join().hasWritten()).isTrue();
   }
 
   private void awaitServing(String name) {

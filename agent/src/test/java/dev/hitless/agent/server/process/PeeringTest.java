@@ -154,6 +154,21 @@ class PeeringTest {
     assertThat(arrivesFrom("till,dl_vlan=20")).isTrue();
   }
 
+  @Test
+  void aHalfThatIsAddedAgainAtAnotherPortIsJoinedWhileItsOldOneAwaitsCollection() throws Exception {
+    List<Integer> ports = InterfaceIds.portsOf("bank>shop").stream().sorted().toList();
+    var out = new Action.Output(2, 20, Action.Output.KEEP_DSCP);
+    Slice first = through(1, BANK, out, attachment(2, 20), half("bank>shop", ports.get(0)));
+    Slice again = through(1, BANK, out, attachment(2, 20), half("bank>shop", ports.get(1)));
+    commit(SHOP, sending(1));
+    commit(BANK, first);
+
+    for (int stamp = 1; stamp <= 2; stamp++) {
+      peer.ask(write(1, BANK, Examples.live(stamp, first, again))).join();
+      assertThat(arrivesFrom("till,dl_vlan=20")).as("stamp %d", stamp).isTrue();
+    }
+  }
+
   private static Slice sending(int stages) {
     var out = new Action.Output(SHOPS_PORT, Attachment.UNTAGGED, Action.Output.KEEP_DSCP);
     return through(stages, SHOP, out, attachment(1, 20), half("shop>bank", SHOPS_PORT));

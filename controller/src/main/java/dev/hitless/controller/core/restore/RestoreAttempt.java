@@ -10,6 +10,7 @@ import dev.hitless.controller.core.switches.PacketDrain;
 import dev.hitless.controller.core.switches.SurveyScheduler;
 import dev.hitless.controller.core.underlay.LostRoutes;
 import dev.hitless.controller.core.underlay.Underlay;
+import dev.hitless.ledger.state.Tenant;
 import dev.hitless.policy.Fabric;
 import dev.hitless.policy.Footprint;
 import dev.hitless.policy.LiveSlice;
@@ -313,10 +314,12 @@ final class RestoreAttempt {
   }
 
   private Write.Builder describe(Step next, TenantNumber number, SwitchId id, boolean whole) {
-    LiveSlice slice = replica.ledger().tenant(number).orElseThrow().sliceOn(id);
+    Tenant tenant = replica.ledger().tenant(number).orElseThrow();
+    LiveSlice slice = tenant.sliceOn(id);
     Write.Builder write =
         SliceWrites.describe(
             number, slice, whole ? List.of() : slice.generations(), replica.ledger().digestKey(id));
+    write.addAllMissedTenures(tenant.missedTenuresOn(id));
     if (next != Step.COLLECT) {
       write.addAllKeptStamps(divergedTenants.stampsToKeep(number));
     }

@@ -280,6 +280,7 @@ final class SliceWriter {
             .setOverwritesHistory(mayHoldLostHistory(sliceProgress.id))
             .setBackground(sliceProgress.isSuspect() && !tenant.isUnfinished());
     replica.ledger().portsBeside(tenant, sliceProgress.id).ifPresent(write::setKnownPorts);
+    write.addAllMissedTenures(tenant.missedTenuresOn(sliceProgress.id));
     replica.ledger().addLatePorts(tenant, sliceProgress.id, write);
     tenant.open().ifPresent(wave -> cutLabels(wave, sliceProgress.id).forEach(write::addCutLabels));
     return write.build();

@@ -11,6 +11,7 @@ import dev.hitless.policy.Attachment;
 import dev.hitless.policy.InterfaceIds;
 import dev.hitless.policy.Peering;
 import dev.hitless.policy.Policy;
+import dev.hitless.policy.Slice;
 import dev.hitless.policy.SwitchId;
 import dev.hitless.wire.api.PortStatus;
 import dev.hitless.wire.api.PortStatus.State;
@@ -30,6 +31,7 @@ import java.util.Map;
 public record PortStatuses(ConnectedAgents agents) {
   private static final int MAX_ALARMS = 10;
   private static final int MAX_PER_TENANT = 10_000;
+  private static final String IN_DOUBT = "(unknown)";
 
   public void addMeters(MeterRegistry meters) {
     for (State state : EnumSet.complementOf(EnumSet.of(State.UNRECOGNIZED))) {
@@ -61,7 +63,10 @@ public record PortStatuses(ConnectedAgents agents) {
     var found = new ArrayList<PortStatus>();
     for (SwitchId id : policy.switches()) {
       List<PortStatus> troubled =
-          reported(id).stream().filter(port -> port.getState() != State.UP).toList();
+          reported(id).stream()
+              .map(port -> seenFrom(policy.sliceOn(id), port))
+              .filter(port -> port.getState() != State.UP || port.getUnservedTwinsCount() > 0)
+              .toList();
       if (!troubled.isEmpty()) {
         Map<Integer, List<Attachment>> own =
             policy.sliceOn(id).attachments().stream().collect(groupingBy(Attachment::port));
@@ -113,7 +118,10 @@ public record PortStatuses(ConnectedAgents agents) {
     var troubled = new ArrayList<PortStatus>();
     for (AgentConnection agent : agents.all()) {
       agent.edgePorts().stream()
-          .filter(port -> port.getState() != State.UP && port.getState() != State.DOWN)
+          .filter(
+              port ->
+                  port.getBarredVlansCount() > 0
+                      || (port.getState() != State.UP && port.getState() != State.DOWN))
           .forEach(
               port -> troubled.add(port.toBuilder().setSwitch(agent.switchId().value()).build()));
     }
@@ -130,6 +138,26 @@ public record PortStatuses(ConnectedAgents agents) {
 
   private List<PortStatus> reported(SwitchId id) {
     return agents.find(id).map(AgentConnection::edgePorts).orElse(List.of());
+  }
+
+  /** A port is closed to a tenant that it bars, and its other tenants hear nothing of that. */
+  private static PortStatus seenFrom(Slice own, PortStatus port) {
+    if (port.getBarredVlansCount() == 0) {
+      return port;
+    }
+    return port.getBarredVlansList().stream().anyMatch(vlan -> hasAttachment(own, port, vlan))
+        ? PortStatus.newBuilder()
+            .setPort(port.getPort())
+            .setState(State.MISSING)
+            .setInterface(IN_DOUBT)
+            .build()
+        : port.toBuilder().clearBarredVlans().build();
+  }
+
+  private static boolean hasAttachment(Slice own, PortStatus port, int vlan) {
+    return !own.attachmentsAt(
+            place -> Attachment.portOf(place) == port.getPort() && Attachment.vlanOf(place) == vlan)
+        .isEmpty();
   }
 
   private static PortStatus worded(SwitchId id, PortStatus reported) {
@@ -156,13 +184,34 @@ public record PortStatuses(ConnectedAgents agents) {
               "has only part of a bond, since attachments name another member too. Let them all name"
                   + " one, and the bond fails over";
           case UP, UNRECOGNIZED -> "is up";
-        };
+        }
+        + whatIsUnserved(port);
+  }
+
+  private static String whatIsUnserved(PortStatus port) {
+    if (port.getBarredVlansCount() > 0 && port.getState() != State.MISSING) {
+      return ". It doesn't serve %s, which came back and may have been made for another interface. If this interface is right, run there: %s"
+          .formatted(
+              port.getBarredVlansList().stream()
+                  .map(vlan -> Attachment.describeVlan("VLAN ", vlan))
+                  .collect(joining(" or ")),
+              bindingCommand(port));
+    }
+    return port.getUnservedTwinsCount() == 0
+        ? ""
+        : ". Its iface-id is also on %s, which is not served. Unplug the interface that is left over"
+            .formatted(String.join(" and ", port.getUnservedTwinsList()));
+  }
+
+  private static String bindingCommand(PortStatus port) {
+    return "ovs-vsctl set Open_vSwitch . external_ids:hitless-%s-port-%d=INTERFACE"
+        .formatted(port.getSwitch(), port.getPort());
   }
 
   private static String whatIsMissing(PortStatus port) {
     return switch (port.getInterface()) {
       case "" -> "no interface has ofport_request=" + port.getPort();
-      case "(unknown)" -> "an attachment came back that may have been made for another interface";
+      case IN_DOUBT -> "an attachment came back that may have been made for another interface";
       case String name when name.startsWith("iface-id:") ->
           "its interface %s is gone or serves another port".formatted(name);
       case String name ->
@@ -180,8 +229,7 @@ public record PortStatuses(ConnectedAgents agents) {
         port.getNumberHeldBy().isEmpty()
             ? ""
             : ", and %s, which has that number, is not let in".formatted(port.getNumberHeldBy());
-    return ("is closed: %s%s. To give the port to an interface, run there: ovs-vsctl set"
-            + " Open_vSwitch . external_ids:hitless-%s-port-%d=INTERFACE")
-        .formatted(whatIsMissing(port), refused, port.getSwitch(), port.getPort());
+    return "is closed: %s%s. To give the port to an interface, run there: %s"
+        .formatted(whatIsMissing(port), refused, bindingCommand(port));
   }
 }

@@ -133,7 +133,12 @@ final class Bridge {
     return new Event.InterfacesRead(
         all,
         new StoredBindings(
-            new TreeMap<>(bindings), notes.last(), notes.tenants(), notes.newcomers()));
+            new TreeMap<>(bindings),
+            notes.last(),
+            notes.tenants(),
+            notes.newcomers(),
+            notes.tenures(),
+            notes.bars()));
   }
 
   private BridgeInterface describe(int number, String name) {
