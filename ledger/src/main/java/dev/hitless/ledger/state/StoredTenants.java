@@ -11,6 +11,7 @@ import dev.hitless.policy.TenantId;
 import dev.hitless.policy.TenantNumber;
 import dev.hitless.policy.Version;
 import dev.hitless.wire.api.TenantSummary;
+import dev.hitless.wire.ledger.Step;
 import dev.hitless.wire.ledger.StoredTenant;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -82,11 +83,16 @@ record StoredTenants(Store store, Archive archive, Supplier<Fabric> fabric) {
       live.addFirst(policy);
     }
     Tenant tenant = Tenant.restored(id, header, live, fabric.get());
-    return tenant.rollback().isEmpty()
-        ? tenant
-        : tenant.reserving(
-            archive.storedStep(number, tenant.rollback().get().unconfirmed()).orElseThrow(),
-            fabric.get());
+    if (!(tenant.rollback().orElse(null) instanceof Rollback due)) {
+      return tenant;
+    }
+    var steps = new ArrayList<Step>();
+    for (Version at = tenant.version();
+        !at.isBefore(due.unconfirmed());
+        at = at.plus(-1 - steps.getLast().getSkipped())) {
+      steps.add(archive.storedStep(number, at).orElseThrow());
+    }
+    return tenant.reserving(steps.reversed(), fabric.get());
   }
 
   /** Reads every policy, and needs no index. */

@@ -3,6 +3,7 @@ package dev.hitless.agent.core.ports;
 import dev.hitless.agent.core.pipeline.PeeringEntries;
 import dev.hitless.policy.Attachment;
 import dev.hitless.policy.Peering;
+import dev.hitless.protocol.EdgePortLists;
 import dev.hitless.wire.agent.EdgePortList;
 import dev.hitless.wire.api.PortStatus;
 import java.util.Comparator;
@@ -12,9 +13,6 @@ import java.util.Set;
 
 /** Describes ports for operators. */
 public final class PortReports {
-  /** Half of what a controller takes. */
-  private static final int MAX_BYTES = 128 << 10;
-
   /** So many of a port's barred VLANs and twins fit in what a controller takes of one port. */
   private static final int MAX_VLANS = 256;
 
@@ -22,7 +20,7 @@ public final class PortReports {
 
   private PortReports() {}
 
-  /** If they don't all fit in a report, those that are up are the first to be left out. */
+  /** If they don't all fit in a report, those that are up are the first to lose their details. */
   public static EdgePortList of(
       Set<Integer> ports,
       PortBindings bindings,
@@ -38,15 +36,7 @@ public final class PortReports {
                         : of(port, bindings, barred))
             .sorted(Comparator.comparing(PortReports::isSimplyUp))
             .toList();
-    var list = EdgePortList.newBuilder();
-    int bytes = 0;
-    for (PortStatus status : all) {
-      bytes += status.getSerializedSize();
-      if (bytes <= MAX_BYTES) {
-        list.addPorts(status);
-      }
-    }
-    return list.build();
+    return EdgePortLists.of(all);
   }
 
   private static boolean isSimplyUp(PortStatus status) {
