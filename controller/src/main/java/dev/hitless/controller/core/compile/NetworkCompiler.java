@@ -1,12 +1,12 @@
 package dev.hitless.controller.core.compile;
 
 import dev.hitless.ledger.state.Blocker;
-import dev.hitless.ledger.state.Rollback;
 import dev.hitless.network.apply.CompiledPolicies;
 import dev.hitless.network.apply.CopyMark;
 import dev.hitless.network.apply.EditCommit;
 import dev.hitless.network.apply.EndedLeases;
 import dev.hitless.network.apply.FileCommit;
+import dev.hitless.network.apply.LostConditions;
 import dev.hitless.network.apply.OverwriteException;
 import dev.hitless.network.apply.TenantState;
 import dev.hitless.network.compile.Compiler;
@@ -19,7 +19,9 @@ import dev.hitless.network.source.NetworkException;
 import dev.hitless.network.source.NetworkReader;
 import dev.hitless.network.source.NetworkSearch;
 import dev.hitless.policy.Change;
+import dev.hitless.policy.Fabric;
 import dev.hitless.policy.InvalidPolicyException;
+import dev.hitless.policy.MatchField;
 import dev.hitless.policy.Policy;
 import dev.hitless.policy.Port;
 import dev.hitless.protocol.FabricSpecs;
@@ -88,7 +90,8 @@ public final class NetworkCompiler {
     } catch (NetworkException | InvalidPolicyException mistake) {
       throw new Refused(Refusal.Reason.INVALID, String.valueOf(mistake.getMessage()));
     } catch (OverwriteException undoes) {
-      throw new Refused(Refusal.Reason.CONFLICT, undoes.getMessage() + ". " + advice);
+      throw new Refused(
+          Refusal.Reason.CONFLICT, undoes.getMessage() + (advice.isEmpty() ? "" : ". " + advice));
     } catch (RuntimeException bug) {
       // It would otherwise stop each owner in turn, as the client sends the file again.
       throw new Refused(
@@ -198,10 +201,6 @@ public final class NetworkCompiler {
             files.isCompiledAt(level),
             files::state);
     List<String> endpoints = file.text().endpointsChangedBy(edit);
-    if (keepsWindow(call) && files.window().orElse(null) instanceof Rollback window) {
-      RollbackCompiler.requireWayBack(
-          window, commit.file().text().text(), endpoints, call, level, files);
-    }
     Provenance.Builder provenance = files.storing(commit.file(), call.getProvenance().toBuilder());
     provenance
         .getFileBuilder()
@@ -253,6 +252,7 @@ public final class NetworkCompiler {
         return claimed.build();
       }
       TenantState state = files.state();
+      requireWholePlan(call, state.policy(), result, files.fabric());
       if (!notesFiles && NetworkReader.needOfLevel11("the source", source).isPresent()) {
         return claimed.clearSource().addWarnings(NOT_ITS_SOURCE).build();
       }
@@ -268,10 +268,26 @@ public final class NetworkCompiler {
           return (notesFiles ? TenantFiles.storing(text, claimed) : claimed).build();
         }
       }
+    } catch (Refused refused) {
+      throw refused;
     } catch (RuntimeException _) {
       // A bug in the compiler must not stop each owner in turn.
     }
     return claimed.clearSource().addWarnings(NOT_ITS_SOURCE).build();
+  }
+
+  /** A saved plan has a base and replaces nothing. Other programs may compile as they like. */
+  private static void requireWholePlan(Call call, Policy before, Policy result, Fabric fabric) {
+    if (call.hasBaseVersion()
+        && !call.getChange().getReplace()
+        && LostConditions.inPlanOf(call.getProvenance().getSource(), before, result, fabric)
+                .orElse(null)
+            instanceof MatchField lost) {
+      throw new Refused(
+          Refusal.Reason.INVALID,
+          "this plan's rules have lost the field %s, and would let more through than its file. Save it again with the command of the cluster's release"
+              .formatted(lost.jsonName()));
+    }
   }
 
   private static String shortened(String message) {
